@@ -1,0 +1,1 @@
+ronde_add_module(io DEPENDS ronde_base)

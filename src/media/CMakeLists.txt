@@ -1,0 +1,1 @@
+ronde_add_module(media DEPENDS ronde_base)

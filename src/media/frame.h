@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/identifiers.h"
+#include "base/units.h"
+
+namespace ronde {
+
+enum class Codec : uint8_t { kOpus, kVp8, kH264 };
+
+inline constexpr int kMaxSimulcastLayers = 3;
+inline constexpr int kMaxTemporalLayers = 3;
+inline constexpr size_t kMaxFrameSize = 2 << 20;
+
+// RFC 6464 level in -dBov: 0 is the loudest.
+inline constexpr uint8_t kSilentAudioLevel = 127;
+
+// The timeline of one source, shared by its simulcast layers. It starts near the wall time of the node
+// that first received the source, and advances by the source's RTP clock.
+struct CaptureTimeline {
+  using duration = TimeDelta;
+};
+using CaptureTime = std::chrono::time_point<CaptureTimeline, TimeDelta>;
+
+// The total order of one source's frames. `generation` increases each time the sender reconnects, so
+// the order does not depend on the clocks of two ingress nodes. It is zero for composites.
+struct FramePosition {
+  uint32_t generation = 0;
+  CaptureTime capture_time;
+
+  auto operator<=>(const FramePosition&) const = default;
+  RONDE_SERIALIZE(generation, capture_time)
+};
+
+// One complete encoded video frame or audio packet: the unit that the cluster routes. The ingress node
+// assembles it from RTP packets, and each egress node packetizes it again.
+struct Frame {
+  Codec codec = Codec::kVp8;
+  // The writer's epoch: a rendition's ownership epoch, or a sender's generation.
+  Epoch epoch{};
+  // The sender whose media this is. Zero for composites.
+  ParticipantId participant_id{};
+  FramePosition position;
+
+  // Numbers the video frames of one stream and epoch from 1; see `ReferenceChain`.
+  uint32_t sequence = 0;
+  // For each temporal layer, the `sequence` of its newest frame that this frame may depend on, or zero.
+  std::array<uint32_t, kMaxTemporalLayers> references{};
+  bool is_keyframe = false;
+  uint8_t temporal_layer = 0;
+  // Of the latest keyframe.
+  uint16_t width = 0;
+  uint16_t height = 0;
+
+  // Bit masks of the source's simulcast layers for which, when the ingress node completed this frame, a
+  // keyframe had been requested and not completed, and had partly arrived. They let a subscriber that is
+  // switching layers hold this frame back in favour of a keyframe with the same capture time.
+  uint8_t requested_keyframe_layers = 0;
+  uint8_t incoming_keyframe_layers = 0;
+
+  uint8_t audio_level = kSilentAudioLevel;
+
+  // An Opus packet, a VP8 frame without payload descriptors, or an H.264 access unit in Annex B format.
+  Bytes payload;
+
+  RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
+                  width, height, requested_keyframe_layers, incoming_keyframe_layers, audio_level, payload)
+};
+
+using FramePointer = std::shared_ptr<const Frame>;
+
+}  // namespace ronde
