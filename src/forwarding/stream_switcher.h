@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "io/timer.h"
+#include "media/frame_dependencies.h"
+#include "media/source.h"
+#include "relay/stream_router.h"
+
+namespace ronde {
+
+struct StreamTarget {
+  StreamLocation location;
+  // The simulcast layer that the stream carries. Empty for a rendition.
+  std::optional<int> layer_index;
+  int max_temporal_layer = kMaxTemporalLayers - 1;
+
+  bool operator==(const StreamTarget&) const = default;
+};
+
+// Delivers one source to one consumer, as decodable frames in strictly increasing position, while the
+// stream that carries it changes between layers, renditions and writers. It keeps delivering the current
+// stream until the target stream has a usable keyframe, and requests keyframes as needed.
+class StreamSwitcher {
+ public:
+  // Only frames after `last_position` are delivered. `on_frame` must not destroy this object.
+  StreamSwitcher(Scheduler& scheduler, StreamRouter& router, std::optional<FramePosition> last_position,
+                 std::function<void(const FramePointer&)> on_frame);
+
+  void SetTarget(const StreamTarget& target);
+  // Stops delivery at once. The next `SetTarget` starts from a keyframe.
+  void Stop();
+  // For a consumer whose decoder lost its state.
+  void RequestKeyframe();
+  // For a consumer that received frames up to `position` by another path.
+  void AdvancePosition(FramePosition position);
+  std::optional<FramePosition> GetLastPosition() const { return last_position_; }
+
+ private:
+  struct Input {
+    StreamTarget target;
+    std::unique_ptr<Subscription> subscription;
+  };
+
+  void HandleFrame(StreamId stream_id, const FramePointer& frame);
+  void HandleCurrentFrame(const FramePointer& frame);
+  void HandlePendingFrame(const FramePointer& frame);
+  void DeliverFrame(const FramePointer& frame);
+  void ReleaseHeldFrames();
+
+  Scheduler& scheduler_;
+  StreamRouter& router_;
+  std::function<void(const FramePointer&)> on_frame_;
+  std::optional<FramePosition> last_position_;
+  std::optional<Input> current_;
+  std::optional<Input> pending_;
+  DecodabilityTracker decodability_;
+  std::deque<FramePointer> held_frames_;
+  Timer hold_timer_;
+};
+
+}  // namespace ronde

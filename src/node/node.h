@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "auth/cluster_keys.h"
+#include "base/counters.h"
+#include "io/datagram_socket.h"
+#include "io/disk.h"
+#include "io/http.h"
+#include "io/metadata_store.h"
+#include "io/timer.h"
+#include "io/worker_pool.h"
+#include "node/node_config.h"
+
+namespace ronde {
+
+// The node's view of its machine, real or simulated. Everything in it outlives the node.
+struct NodeEnvironment {
+  Scheduler& scheduler;
+  DatagramSocket& media_socket;
+  DatagramSocket& peer_socket;
+  MetadataStore& metadata_store;
+  Disk& disk;
+  WorkerPool& worker_pool;
+  Counters& counters;
+  // Served without authorisation, by path: the meeting page.
+  std::map<std::string, HttpResponse> static_files;
+};
+
+class NodeIncarnation;
+
+// A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
+// has revoked the current one.
+class Node : public HttpService {
+ public:
+  Node(NodeConfig config, ClusterKeys keys, NodeEnvironment environment);
+  ~Node() override;
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) override;
+  void AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) override;
+
+ private:
+  void StartIncarnation();
+
+  const NodeConfig config_;
+  const ClusterKeys keys_;
+  const NodeEnvironment environment_;
+  std::unique_ptr<NodeIncarnation> incarnation_;
+  Timer restart_timer_;
+};
+
+}  // namespace ronde
