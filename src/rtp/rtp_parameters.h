@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "media/frame.h"
+
+namespace ronde {
+
+// The longest MID or RID that fits a one-byte header extension (RFC 8285, section 4.2).
+inline constexpr size_t kMaxRtpIdentifierSize = 16;
+// Only extensions with IDs up to this value are sent; higher IDs are still received.
+inline constexpr uint8_t kMaxOneByteExtensionId = 14;
+
+enum class MediaKind : uint8_t { kAudio, kVideo };
+
+// From the point of view of the local endpoint.
+enum class TrackDirection : uint8_t { kSend, kReceive };
+
+constexpr int64_t GetRtpClockRate(MediaKind kind) { return kind == MediaKind::kAudio ? 48'000 : 90'000; }
+
+struct PayloadFormat {
+  Codec codec = Codec::kVp8;
+  uint8_t payload_type = 0;
+  std::optional<uint8_t> rtx_payload_type;  // RFC 4588.
+
+  bool operator==(const PayloadFormat&) const = default;
+};
+
+// Zero means that the extension was not negotiated.
+struct HeaderExtensionIds {
+  uint8_t mid = 0;
+  uint8_t rid = 0;
+  uint8_t repaired_rid = 0;
+  uint8_t transport_sequence_number = 0;
+  uint8_t audio_level = 0;
+
+  bool operator==(const HeaderExtensionIds&) const = default;
+};
+
+// One RTP stream of a track, with its retransmission stream.
+struct LayerParameters {
+  std::string rid;  // Empty without simulcast.
+  // Required for sending. For receiving, absent SSRCs are learned from the MID and RID extensions.
+  std::optional<uint32_t> ssrc;
+  // Without it, a sender retransmits on `ssrc` and sends no padding.
+  std::optional<uint32_t> rtx_ssrc;
+
+  bool operator==(const LayerParameters&) const = default;
+};
+
+// One accepted media section of a session description.
+struct TrackParameters {
+  std::string mid;
+  MediaKind kind = MediaKind::kVideo;
+  TrackDirection direction = TrackDirection::kReceive;
+  std::vector<PayloadFormat> formats;   // A frame is sent with the first format of its codec.
+  HeaderExtensionIds extension_ids;     // In a bundle, an extension has the same ID in all tracks.
+  std::vector<LayerParameters> layers;  // 1 to kMaxSimulcastLayers.
+
+  bool operator==(const TrackParameters&) const = default;
+};
+
+// The result of negotiation for one bundled transport. A track index is an index into `tracks`.
+struct RtpParameters {
+  std::vector<TrackParameters> tracks;
+  std::string cname;                 // Of the local endpoint; at most 255 bytes.
+  bool is_reduced_size_rtcp = true;  // RFC 5506.
+
+  bool operator==(const RtpParameters&) const = default;
+};
+
+}  // namespace ronde

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/counters.h"
+#include "base/result.h"
+#include "rtp/packet_result.h"
+#include "rtp/packet_sink.h"
+#include "rtp/received_frame.h"
+#include "rtp/rtp_parameters.h"
+
+namespace ronde {
+
+struct RtpSessionOptions {
+  // Seeds the initial sequence numbers and picture IDs.
+  uint64_t random_seed = 0;
+  // Required. Used for sender reports and for the origin of capture times.
+  std::function<WallTime()> get_wall_time;
+  // Bytes that the layers below add to each RTP packet: IPv4, UDP and the AES-GCM tag.
+  size_t transport_overhead = 20 + 8 + 16;
+  // Of transport-wide feedback. Feedback is sent sooner in the first second and after padding.
+  TimeDelta feedback_interval = 100ms;
+  // In IP bytes. Without it, each frame leaves at once as one batch.
+  std::optional<DataRate> pacing_rate;
+};
+
+// Each callback is optional. A callback may call the sending methods of the session, but must not destroy it.
+struct RtpSessionCallbacks {
+  // Called for each audio packet and each decodable video frame, in order within a layer.
+  std::function<void(ReceivedFrame frame)> on_frame;
+  // A received layer cannot continue without a keyframe. Repeated at most twice a second while its packets
+  // keep arriving. The session sends no PLI by itself.
+  std::function<void(int track_index, int layer_index)> on_keyframe_needed;
+  // The peer sent a PLI or a FIR for a sent layer.
+  std::function<void(int track_index, int layer_index)> on_keyframe_requested;
+  // One call per transport-wide feedback message, in sending order.
+  std::function<void(std::span<const PacketResult> results)> on_packet_results;
+  // The last packet of `frame` was passed to the sink at `send_time`. Without pacing, this happens inside
+  // `SendFrame`.
+  std::function<void(int track_index, int layer_index, const FramePointer& frame, Timestamp send_time)>
+      on_frame_sent;
+};
+
+// The plaintext media of one peer connection, for either role: packetization, frame assembly,
+// retransmission, transport-wide feedback and reports. Sans-IO: the owner supplies the time, and calls
+// `HandleTimeout` at `GetNextDeadline`, which any other call may move earlier.
+class RtpSession {
+ public:
+  static constexpr size_t kMaxPayloadSize = 1200;
+
+  // `sink` and `counters` must outlive the session. Call the sending methods only once the sink can send.
+  RtpSession(RtpParameters parameters, RtpSessionOptions options, RtpSessionCallbacks callbacks,
+             PacketSink& sink, Counters& counters);
+  ~RtpSession();
+
+  const RtpParameters& GetParameters() const;
+
+  // Renumbers the layers of a received track so that layer i has the RID `rids[i]`; unlisted layers follow.
+  // Call it before the first packet. Fails if a RID was not negotiated or is listed twice.
+  Status SetLayerOrder(int track_index, std::span<const std::string> rids);
+
+  // `packet` is decrypted and is not retained. Malformed packets are counted and dropped.
+  void ReceiveRtpPacket(ByteView packet, Timestamp arrival_time);
+  void ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time);
+
+  // Sends a PLI for a received layer. Returns false if the layer's SSRC is not known yet.
+  bool RequestKeyframe(int track_index, int layer_index);
+
+  // Sends a frame that the peer can decode after the earlier frames of this layer. Reads the codec, payload,
+  // keyframe flag, temporal layer, `references` and audio level. Sender reports align the simulcast layers of
+  // a track by `position.capture_time`. Returns false, and sends nothing, if the track has no format for the
+  // codec, the payload is empty or the pacer's queue is full.
+  bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t> csrc, Timestamp now);
+
+  // Sends `packet_count` unpaced padding packets of about `ip_size` bytes each (clamped to about 80 to 1,250)
+  // on a retransmission stream. Returns the IP bytes sent: zero if no sent track has such a stream.
+  size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
+
+  // The session must have been created with a pacing rate.
+  void SetPacingRate(DataRate rate);
+
+  // From receiver reports; absent until the peer has answered a sender report.
+  std::optional<TimeDelta> GetRoundTripTime() const;
+
+  // Takes constant time.
+  std::optional<Timestamp> GetNextDeadline() const;
+  void HandleTimeout(Timestamp now);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ronde
