@@ -1,0 +1,23 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <string>
+
+#include "history/run_history.h"
+
+namespace ronde {
+
+struct RunReport {
+  boost::json::object figures;  // The report of docs/workloads.md.
+  std::string summary;          // For a terminal: figures, failed gate conditions and the first findings.
+  bool is_successful = false;   // The run finished and no promise was violated: the exit code is 0.
+  bool passes_quality_gate = false;
+};
+
+// Checks `history` against each promise and computes the figures.
+RunReport CreateRunReport(const RunHistory& history);
+
+// Returns `report.figures` as indented JSON text, for --report.
+std::string FormatReportJson(const RunReport& report);
+
+}  // namespace ronde
