@@ -1,0 +1,41 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "auth/cluster_keys.h"
+#include "base/units.h"
+#include "io/socket_address.h"
+
+namespace CLI {
+class App;
+}
+
+namespace ronde {
+
+inline constexpr std::string_view kDefaultDataDirectory = "ronde-data";
+
+// How a command reaches a cluster. By default it is the one that `ronde up` runs in ./ronde-data.
+class ClusterClient {
+ public:
+  // Adds --data-directory, --server and --key-file, which write to this object.
+  void AddOptions(CLI::App& subcommand);
+
+  Result<ClusterKeys> LoadKeys() const;
+  Result<std::vector<SocketAddress>> LoadServerAddresses() const;
+
+  // Sends an API request to the first node that accepts a connection, and returns the JSON response. An
+  // error response becomes an Error with the server's message. A null `body` sends none.
+  Result<boost::json::value> SendApiRequest(const std::string& method, const std::string& target,
+                                            const boost::json::value& body = nullptr,
+                                            TimeDelta timeout = 60s) const;
+
+ private:
+  std::string data_directory_{kDefaultDataDirectory};
+  std::string server_;
+  std::string key_file_;
+};
+
+}  // namespace ronde

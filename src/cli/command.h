@@ -1,0 +1,24 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace ronde {
+
+// Runs `handler` when `subcommand` is selected. Its value is the exit code of the process; its error is
+// printed to stderr and gives exit code 1.
+void SetCommandHandler(CLI::App& subcommand, std::function<Result<int>()> handler);
+
+// Each function adds one subcommand, is defined in <name>_command.cc and is called from main.cc.
+void AddUpCommand(CLI::App& app);
+void AddNodeCommand(CLI::App& app);
+void AddMonitorCommand(CLI::App& app);
+void AddTokenCommand(CLI::App& app);
+void AddRecordingCommand(CLI::App& app);
+void AddBenchCommand(CLI::App& app);
+
+}  // namespace ronde

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "auth/cluster_keys.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "io/socket_address.h"
+
+namespace ronde {
+
+struct LocalClusterOptions {
+  // Receives keys, configuration, data and logs. A directory from an earlier run keeps its keys, ports and
+  // data. The caller removes it.
+  std::filesystem::path data_directory;
+  int node_count = 5;
+  int zone_count = 3;
+  int encoder_slots = 24;
+  double burn_ns_per_pixel = 9.5;
+  // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
+  bool enable_fault_injection = false;
+  // The search for free ports starts here.
+  uint16_t first_port = 20000;
+  std::filesystem::path ronde_executable = "/proc/self/exe";
+};
+
+enum class NodePartition { kNone, kOutgoing, kBothDirections };
+enum class RestartDisk { kKept, kEmpty, kSnapshot };
+
+struct ClusterUsage {
+  // User and kernel time since the start, of exited processes too.
+  TimeDelta node_cpu_time{};
+  TimeDelta control_host_cpu_time{};
+  uint64_t max_node_memory_bytes = 0;  // The highest peak resident size among the running nodes.
+};
+
+// Media nodes and five control hosts (an etcd member and a monitor each) as child processes on loopback.
+// A node's index is its NodeId. Nodes and control hosts are in zone `index % zone_count`.
+//
+// Use it from one thread: the children are killed when the thread that started them exits. Destruction
+// ends them too. Methods return within milliseconds unless they say otherwise.
+class LocalCluster {
+ public:
+  static constexpr int kControlHostCount = 5;
+
+  // Returns once every node accepts joins.
+  static Result<std::unique_ptr<LocalCluster>> Start(const LocalClusterOptions& options);
+
+  virtual ~LocalCluster() = default;
+
+  virtual const ClusterKeys& GetKeys() const = 0;
+  // Indexed by node.
+  virtual const std::vector<SocketAddress>& GetHttpAddresses() const = 0;
+  virtual ClusterUsage MeasureUsage() = 0;
+  // Describes each process that exited by itself since the last call, with the last lines of its log.
+  virtual std::vector<std::string> PollUnexpectedExits() = 0;
+
+  virtual void KillNode(int node_index) = 0;    // SIGKILL
+  virtual void DrainNode(int node_index) = 0;   // SIGTERM
+  virtual void PauseNode(int node_index) = 0;   // SIGSTOP
+  virtual void ResumeNode(int node_index) = 0;  // SIGCONT
+  // Kills the node if it still runs, and starts it without waiting until it is ready.
+  virtual Status RestartNode(int node_index, RestartDisk disk = RestartDisk::kKept) = 0;
+
+  // These three stay in effect across restarts. A partition cuts the node from other nodes and from the
+  // control hosts, not from clients.
+  virtual Status SetNodePartition(int node_index, NodePartition partition) = 0;
+  virtual Status SetNodeDiskFull(int node_index, bool is_full) = 0;
+  virtual Status SetNodeClockOffset(int node_index, TimeDelta offset) = 0;
+
+  // Copies the node's disk for RestartDisk::kSnapshot. Takes time in proportion to the stored data.
+  virtual Status SnapshotNodeDisk(int node_index) = 0;
+  // Inverts some bytes in each stored file of at least 4 KiB, and returns the number of such files.
+  virtual Result<int> CorruptNodeDisk(int node_index, uint64_t seed) = 0;
+
+  // Returns the index of the control host. Takes up to 2 s if there is no leader.
+  virtual Result<int> FindEtcdLeader() = 0;
+  virtual void KillControlHost(int host_index) = 0;
+  virtual void PauseControlHost(int host_index) = 0;
+  virtual void ResumeControlHost(int host_index) = 0;
+  virtual Status RestartControlHost(int host_index) = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "io/scheduler.h"
+#include "platform/file_descriptor.h"
+#include "platform/task_queue.h"
+
+namespace ronde {
+
+// Reads the monotonic clock, which all threads and processes of a machine share.
+Timestamp ReadMonotonicClock();
+
+// The real scheduler. Waking a thread costs about three times as much as sending a datagram, so a busy
+// loop is not woken by input: it handles all input and due tasks once per `poll_interval`. An idle loop
+// blocks until there is work.
+//
+// One thread at a time uses a loop, except for `PostTask` and `Stop`. The loop outlives its users.
+class EventLoop final : public Scheduler {
+ public:
+  // Raising it saves CPU and adds up to the same amount of delay to each hop and timer.
+  static constexpr TimeDelta kDefaultPollInterval = 1ms;
+
+  explicit EventLoop(TimeDelta poll_interval = kDefaultPollInterval);
+
+  // While the loop runs, this is the time at which the current task or batch of input started.
+  Timestamp GetNow() const override { return is_running_ ? now_ : ReadMonotonicClock(); }
+  WallTime GetWallTime() const override;
+  uint64_t GenerateRandom() override { return random_engine_(); }
+  TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override;
+  void CancelTask(TaskId task_id) override { tasks_.CancelTask(task_id); }
+
+  // Runs until `Stop`.
+  void Run();
+  // Runs until `condition` holds, `timeout` passes or `Stop` is called, and returns the condition's value.
+  // The condition is evaluated after each iteration, and at least every 10 ms.
+  bool RunUntil(const std::function<bool()>& condition, TimeDelta timeout);
+  // Ends the current run, or the next one. Thread-safe.
+  void Stop();
+  // Runs `task` on the loop's thread, in the order of posting. Thread-safe.
+  void PostTask(std::function<void()> task);
+
+  // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
+  // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
+  Registration WatchReadable(int descriptor, std::function<void()> callback, bool is_polled = false);
+  // Calls `callback` once, after the due tasks of this iteration and before the thread sleeps.
+  void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }
+  // Starts the next iteration without a delay. For a reader that left input unread.
+  void SkipNextSleep() { has_backlog_ = true; }
+  // Advances `GetNow` to the current time.
+  void UpdateNow() { now_ = ReadMonotonicClock(); }
+
+  // Shifts `GetWallTime`, for fault injection.
+  void SetWallClockOffset(TimeDelta offset) { wall_clock_offset_ = offset; }
+
+ private:
+  void RunIterations(const std::function<bool()>& condition, Timestamp deadline);
+  void HandleInput(Timestamp wake_deadline);
+  void RunPostedTasks();
+  void RunDueTasks();
+  void RunFlushCallbacks();
+
+  const TimeDelta poll_interval_;
+  const FileDescriptor epoll_;
+  const FileDescriptor wake_event_;
+  std::mt19937_64 random_engine_;
+  TimeDelta wall_clock_offset_{};
+
+  bool is_running_ = false;
+  bool is_busy_ = false;
+  bool has_backlog_ = false;
+  Timestamp now_;
+  Timestamp iteration_start_time_;
+  Timestamp due_time_;  // Tasks with deadlines up to this time run before the thread sleeps.
+  bool is_stopping_ = false;
+
+  std::vector<std::shared_ptr<std::function<void()>>> readers_;  // Indexed by descriptor.
+  int polled_descriptor_count_ = 0;
+  TaskQueue tasks_;
+  std::vector<std::function<void()>> flush_callbacks_;
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> posted_tasks_;  // Guarded by `mutex_`.
+  bool is_blocked_ = false;                          // Guarded by `mutex_`.
+};
+
+}  // namespace ronde
