@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "cluster/node_record.h"
+#include "io/metadata_store.h"
+
+namespace ronde {
+
+// Any callback may be null. A callback may add and remove observers.
+struct MembershipObserver {
+  // Called after the view has changed. A restart is a revocation followed by an addition.
+  std::function<void(const NodeRecord&)> on_node_added;
+  std::function<void(const NodeIdentity&)> on_node_revoked;
+  std::function<void(bool has_lease)> on_lease_changed;
+};
+
+// One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
+// has just registered is neither live nor revoked. Revocation is final. See docs/membership.md.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  virtual const NodeRecord& GetSelf() const = 0;
+  // Sorted by node ID, the local node included. References are valid until the next change of the view.
+  virtual const std::vector<NodeRecord>& GetLiveNodes() const = 0;
+  // Returns null if the node has no live incarnation.
+  const NodeRecord* FindNode(NodeId node_id) const;
+  bool IsLive(const NodeIdentity& node) const;
+  virtual bool IsRevoked(const NodeIdentity& node) const = 0;
+
+  // Whether this node may write renditions now. It reads the clock, so it is right after a pause too:
+  // check it before each write. A lost lease can return.
+  virtual bool HasLease() const = 0;
+  // Whether a majority of the monitors answers. A node can hold its lease without them.
+  virtual bool IsControlPlaneReachable() const = 0;
+
+  // The epoch of an ownership key that was written at `revision`, under the cluster generation.
+  Epoch MakeEpoch(Revision revision) const;
+
+  // The setters change one field each, since different components own them.
+  virtual void SetLocalSlotsUsed(int slots_used) = 0;
+  virtual void SetLocalParticipantCount(int participant_count) = 0;
+  // Exact for the local node, at most about 300 ms old for others, and zero for an unknown node.
+  virtual NodeLoad GetLoad(NodeId node_id) const = 0;
+
+  // The registration may outlive this object.
+  Registration AddObserver(MembershipObserver observer);
+
+ protected:
+  void NotifyNodeAdded(const NodeRecord& node);
+  void NotifyNodeRevoked(const NodeIdentity& node);
+  void NotifyLeaseChanged(bool has_lease);
+
+ private:
+  using ObserverMap = std::map<uint64_t, MembershipObserver>;
+
+  template <typename Callback, typename Argument>
+  void NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument);
+
+  const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
+  uint64_t next_observer_id_ = 0;
+};
+
+// Transaction conditions that hold if and only if the incarnation is still registered, or was revoked.
+MetadataCondition MakeRegisteredCondition(const NodeIdentity& node);
+MetadataCondition MakeRevokedCondition(const NodeIdentity& node);
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(crypto DEPENDS ronde_base OpenSSL::Crypto IPSec_MB)
