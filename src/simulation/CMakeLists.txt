@@ -1,0 +1,1 @@
+ronde_add_module(simulation DEPENDS ronde_io)

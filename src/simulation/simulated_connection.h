@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+#include "base/lifetime.h"
+
+namespace ronde {
+
+class SimulatedHost;
+
+// One end of a TCP connection. It transports callbacks instead of bytes: each runs on the peer's host, in
+// order. Destruction or a crash of the host closes it after the callbacks that were sent.
+class SimulatedConnection {
+ public:
+  using Pointer = std::shared_ptr<SimulatedConnection>;
+
+  // Returns the client's end and the server's end. The end of a crashed host is closed.
+  static std::pair<Pointer, Pointer> CreatePair(SimulatedHost& client, SimulatedHost& server);
+
+  ~SimulatedConnection() { Close(); }
+
+  // `on_arrival` is dropped if the peer's end is closed by then.
+  void Send(std::function<void(SimulatedConnection& peer)> on_arrival);
+  void Close();
+
+  std::function<void(std::string_view message)> on_message;
+  // Called when the peer has closed its end.
+  std::function<void()> on_close;
+
+ private:
+  class Channel;
+
+  void Open(SimulatedHost& host, SimulatedHost& peer_host, const Pointer& peer);
+
+  std::shared_ptr<Channel> channel_;  // Null once closed.
+  std::weak_ptr<SimulatedConnection> peer_;
+  Registration crash_observer_;
+};
+
+}  // namespace ronde
