@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/counters.h"
+#include "io/datagram_socket.h"
+#include "io/scheduler.h"
+#include "rtp/rtp_session.h"
+
+namespace ronde {
+
+class DtlsContext;
+class IceAgent;
+struct NegotiatedSession;
+
+// Each callback is optional, and may call any method of any connection. Only `on_connected` and `on_closed`
+// may destroy the connection that calls them.
+struct PeerConnectionCallbacks {
+  // ICE and DTLS have completed: frames can be sent from now on.
+  std::function<void()> on_connected;
+  // The connection failed, did not complete in time, or the peer stopped giving consent. No callback follows.
+  std::function<void(const Error& cause)> on_closed;
+  // As in RtpSessionCallbacks.
+  std::function<void(ReceivedFrame frame)> on_frame;
+  std::function<void(int track_index, int layer_index)> on_keyframe_needed;
+  std::function<void(int track_index, int layer_index)> on_keyframe_requested;
+  std::function<void(int track_index, int layer_index, const FramePointer& frame, Timestamp send_time)>
+      on_frame_sent;
+  // `GetBandwidthEstimate` has a new value.
+  std::function<void(DataRate estimate)> on_estimate_changed;
+};
+
+struct PeerConnectionOptions {
+  // As in RtpSessionOptions.
+  TimeDelta feedback_interval = 100ms;
+  std::optional<DataRate> pacing_rate;
+  // Runs a BandwidthEstimator on the peer's feedback, and sends its probes. WebRtcServer turns it on.
+  bool estimates_bandwidth = false;
+};
+
+// One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
+// `WebRtcServer::AcceptOffer` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no callback.
+class PeerConnection {
+ public:
+  static constexpr TimeDelta kConnectTimeout = 15s;
+  static constexpr TimeDelta kConsentTimeout = 30s;  // RFC 7675, section 5.1.
+
+  // The referenced objects must outlive the connection.
+  struct Environment {
+    Scheduler& scheduler;
+    DatagramSocket& socket;
+    const DtlsContext& dtls_context;
+    Counters& counters;
+  };
+
+  PeerConnection(Environment environment, NegotiatedSession session, std::unique_ptr<IceAgent> ice_agent,
+                 const PeerConnectionOptions& options, PeerConnectionCallbacks callbacks);
+  ~PeerConnection();
+
+  // The accepted media sections, in the order of the offer. A track index is an index into its `tracks`.
+  const RtpParameters& GetParameters() const;
+  std::optional<int> FindTrack(std::string_view mid) const;
+  // See RtpSession::SetLayerOrder.
+  Status SetLayerOrder(int track_index, std::span<const std::string> rids);
+
+  bool IsConnected() const;
+  // The arrival time of the latest authenticated packet, or the creation time before the first.
+  Timestamp GetLastReceiveTime() const;
+  std::optional<TimeDelta> GetRoundTripTime() const;
+
+  // See RtpSession. Both also return false, and send nothing, unless `IsConnected`.
+  bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t> csrc = std::nullopt);
+  bool RequestKeyframe(int track_index, int layer_index);
+  void SetPacingRate(DataRate rate);
+
+  // The rate, in IP bytes and with audio, that the path to the peer carries. See BandwidthEstimator. Both
+  // require `estimates_bandwidth`.
+  DataRate GetBandwidthEstimate() const;
+  void SetDesiredRate(DataRate rate);
+
+  // For the owner of the socket. `datagram` is decrypted in place.
+  void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ronde
