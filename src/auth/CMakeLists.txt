@@ -1,0 +1,1 @@
+ronde_add_module(auth DEPENDS ronde_config Boost::json OpenSSL::Crypto)
