@@ -76,7 +76,8 @@ struct RunHistory {
   // Why the run did not finish as planned, for example an event that selected nothing.
   std::vector<std::string> run_errors;
 
-  RONDE_SERIALIZE(plan, mode, clients, recordings, node_events, node_samples, resource_samples,
+  // `clients` is stored separately; see history_file.cc.
+  RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
                   is_load_generator_saturated, run_errors)
 };
 

@@ -1,0 +1,80 @@
+#include "history/history_file.h"
+
+#include <fmt/format.h>
+
+#include <istream>
+#include <ostream>
+
+#include "base/hash.h"
+#include "base/serialization.h"
+
+// The file is a signature line with the format version, a block with the history without its clients,
+// then one block per client, so that neither direction holds a second copy of the history in memory.
+//
+//   +---------------+----------------------------+---------+
+//   | size (32 bit) | XXH3 of `payload` (64 bit) | payload |
+//   +---------------+----------------------------+---------+
+
+namespace ronde {
+namespace {
+
+// Increase the version with any change to a serialized field of RunHistory.
+constexpr std::string_view kSignature = "ronde history, version 1";
+constexpr size_t kBlockHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
+
+// Reading in steps bounds the allocation that a corrupt size can cause.
+constexpr size_t kReadStepSize = 1 << 20;
+
+void WriteBlock(ByteView payload, std::ostream& output) {
+  Bytes header;
+  AppendBigEndian<uint32_t>(header, payload.size());
+  AppendBigEndian<uint64_t>(header, ComputeHash(payload));
+  output << AsText(header) << AsText(payload);
+}
+
+Bytes ReadBytes(size_t size, std::istream& input) {
+  Bytes bytes;
+  while (bytes.size() < size && input) {
+    const size_t offset = bytes.size();
+    bytes.resize(std::min(size, offset + kReadStepSize));
+    input.read(reinterpret_cast<char*>(bytes.data() + offset), bytes.size() - offset);
+  }
+  return bytes;
+}
+
+template <typename T>
+Result<T> ReadBlock(std::istream& input) {
+  const Bytes header = ReadBytes(kBlockHeaderSize, input);
+  const Bytes payload = ReadBytes(LoadBigEndian<uint32_t>(header.data()), input);
+  if (!input) return Error{ErrorCode::kDataCorrupted, "the history is truncated"};
+  if (ComputeHash(payload) != LoadBigEndian<uint64_t>(header.data() + sizeof(uint32_t))) {
+    return Error{ErrorCode::kDataCorrupted, "a block of the history fails its checksum"};
+  }
+  return Deserialize<T>(payload);
+}
+
+}  // namespace
+
+Status WriteHistory(const RunHistory& history, std::ostream& output) {
+  RONDE_CHECK(history.clients.size() == history.plan.clients.size());
+  output << kSignature << '\n';
+  WriteBlock(Serialize(history), output);
+  for (const ClientHistory& client : history.clients) WriteBlock(Serialize(client), output);
+  if (!output.flush()) return Error{ErrorCode::kInternal, "writing the history failed"};
+  return kOk;
+}
+
+Result<RunHistory> ReadHistory(std::istream& input) {
+  if (AsText(ReadBytes(kSignature.size() + 1, input)) != fmt::format("{}\n", kSignature)) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("the file does not start with {:?}", kSignature)};
+  }
+  Result<RunHistory> history = ReadBlock<RunHistory>(input);
+  while (history && history->clients.size() < history->plan.clients.size()) {
+    Result<ClientHistory> client = ReadBlock<ClientHistory>(input);
+    if (!client) return client.GetError();
+    history->clients.push_back(*std::move(client));
+  }
+  return history;
+}
+
+}  // namespace ronde
