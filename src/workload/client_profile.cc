@@ -2,11 +2,6 @@
 
 namespace ronde {
 
-std::string_view GetName(ClientKind kind) {
-  constexpr std::array<std::string_view, kClientKinds.size()> kNames = {"browser", "phone", "room"};
-  return kNames.at(ToInteger(kind));
-}
-
 const ClientProfile& GetClientProfile(ClientKind kind) {
   constexpr auto kFromKbps = DataRate::FromKbps;
   static const std::array<ClientProfile, kClientKinds.size()> kProfiles = {{

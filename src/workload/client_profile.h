@@ -12,7 +12,9 @@ enum class ClientKind : uint8_t { kBrowser, kPhone, kRoom };
 inline constexpr std::array<ClientKind, 3> kClientKinds = {ClientKind::kBrowser, ClientKind::kPhone,
                                                            ClientKind::kRoom};
 
-std::string_view GetName(ClientKind kind);
+inline constexpr std::array<std::string_view, kClientKinds.size()> kClientKindNames = {"browser", "phone", "room"};
+
+inline std::string_view GetName(ClientKind kind) { return kClientKindNames.at(ToInteger(kind)); }
 
 // What a synthetic client of one kind sends, and its access link without events.
 struct ClientProfile {
