@@ -11,7 +11,7 @@
 
 namespace ronde {
 
-// Any callback may be null. A callback may add and remove observers.
+// Any callback may be null. A callback may add and remove observers, but not destroy the Membership.
 struct MembershipObserver {
   // Called after the view has changed. A restart is a revocation followed by an addition.
   std::function<void(const NodeRecord&)> on_node_added;

@@ -93,7 +93,7 @@ class Messenger {
     });
   }
 
-  // Of all datagrams, with IP and UDP headers. The counter "peer_bytes_sent" sums this over all messengers.
+  // Of all datagrams, with IP and UDP headers. Equal to the counter "peer_bytes_sent".
   uint64_t GetBytesSent() const;
 
  private:
@@ -105,9 +105,12 @@ class Messenger {
 
   struct PendingCall {
     Destination destination;
+    std::string_view type_name;
     std::optional<NodeIdentity> callee;
     BodyCallback callback;
     TaskId timeout_task{};
+
+    Error MakeError(ErrorCode code, std::string_view cause) const;
   };
 
   template <typename Body>
@@ -133,10 +136,13 @@ class Messenger {
   void SendResponse(const SocketAddress& address, Lane lane, uint64_t call_id, EncodedMessage response);
   void StartCall(const Destination& destination, const MessageType& type, uint64_t call_id,
                  EncodedMessage request, TimeDelta timeout, BodyCallback callback);
+  // Calls back from a task of its own.
+  void FailCall(uint64_t call_id, ErrorCode code, std::string_view cause);
   void FinishCall(uint64_t call_id, const Result<ByteView>& body);
   void FailCallsToNode(const NodeIdentity& node);
   Registration AddHandler(const MessageType& type, Handler handler);
   void DispatchMessage(const SocketAddress& source, Lane lane, ByteView message);
+  void RememberSender(const MessageSender& sender);
 
   Scheduler& scheduler_;
   Counters& counters_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
 #include <string>
 
 #include "base/identifiers.h"
@@ -18,6 +20,14 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
   RONDE_SERIALIZE(identity, zone, peer_address, http_address, encoder_slots)
 };
+
+inline NodeId GetNodeId(const NodeRecord& node) { return node.identity.id; }
+
+// `nodes` is sorted by node ID. Returns null if `node_id` is absent.
+inline const NodeRecord* FindNodeById(std::span<const NodeRecord> nodes, NodeId node_id) {
+  const auto node = std::ranges::lower_bound(nodes, node_id, {}, GetNodeId);
+  return node != nodes.end() && node->identity.id == node_id ? &*node : nullptr;
+}
 
 struct NodeLoad {
   int slots_used = 0;

@@ -1,0 +1,1 @@
+ronde_add_module(cluster DEPENDS ronde_peer)

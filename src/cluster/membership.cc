@@ -1,0 +1,57 @@
+#include "cluster/membership.h"
+
+#include "cluster/membership_keys.h"
+
+namespace ronde {
+
+const NodeRecord* Membership::FindNode(NodeId node_id) const { return FindNodeById(GetLiveNodes(), node_id); }
+
+bool Membership::IsLive(const NodeIdentity& node) const {
+  const NodeRecord* record = FindNode(node.id);
+  return record != nullptr && record->identity == node;
+}
+
+Epoch Membership::MakeEpoch(Revision revision) const {
+  return Epoch{CombineGenerationAndRevision(GetGeneration(GetSelf().identity.incarnation), revision)};
+}
+
+Registration Membership::AddObserver(MembershipObserver observer) {
+  const uint64_t observer_id = next_observer_id_++;
+  observers_->emplace(observer_id, std::move(observer));
+  return Registration([weak_observers = std::weak_ptr(observers_), observer_id] {
+    if (const auto observers = weak_observers.lock()) observers->erase(observer_id);
+  });
+}
+
+template <typename Callback, typename Argument>
+void Membership::NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument) {
+  // An observer that a callback adds has seen the change already.
+  const uint64_t end_id = next_observer_id_;
+  for (auto entry = observers_->begin(); entry != observers_->end() && entry->first < end_id;) {
+    const uint64_t observer_id = entry->first;
+    if (const Callback function = entry->second.*callback) function(argument);
+    entry = observers_->upper_bound(observer_id);
+  }
+}
+
+void Membership::NotifyNodeAdded(const NodeRecord& node) {
+  NotifyObservers(&MembershipObserver::on_node_added, node);
+}
+
+void Membership::NotifyNodeRevoked(const NodeIdentity& node) {
+  NotifyObservers(&MembershipObserver::on_node_revoked, node);
+}
+
+void Membership::NotifyLeaseChanged(bool has_lease) {
+  NotifyObservers(&MembershipObserver::on_lease_changed, has_lease);
+}
+
+MetadataCondition MakeRegisteredCondition(const NodeIdentity& node) {
+  return {GetNodeKey(node.id), GetRevision(node.incarnation), MetadataCondition::Comparison::kEqual};
+}
+
+MetadataCondition MakeRevokedCondition(const NodeIdentity& node) {
+  return {GetNodeKey(node.id), GetRevision(node.incarnation), MetadataCondition::Comparison::kNotEqual};
+}
+
+}  // namespace ronde

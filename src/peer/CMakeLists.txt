@@ -1,0 +1,1 @@
+ronde_add_module(peer DEPENDS ronde_crypto ronde_io)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/counters.h"
+
+namespace ronde {
+
+struct PeerCounters {
+  Counters& counters;
+  uint64_t& bytes_sent = counters.GetCounter("peer_bytes_sent");
+  uint64_t& packets_sent = counters.GetCounter("peer_packets_sent");
+  uint64_t& retransmitted_bytes = counters.GetCounter("peer_retransmitted_bytes");
+  // Not acknowledged within their lifetime. They may have been delivered.
+  uint64_t& expired_messages = counters.GetCounter("peer_expired_messages");
+  uint64_t& oversized_messages = counters.GetCounter("peer_oversized_messages");
+  uint64_t& queue_overflows = counters.GetCounter("peer_queue_overflows");
+  // Includes packets from a process that has another cluster key or protocol version.
+  uint64_t& invalid_packets = counters.GetCounter("peer_invalid_packets");
+  uint64_t& replayed_packets = counters.GetCounter("peer_replayed_packets");
+};
+
+}  // namespace ronde

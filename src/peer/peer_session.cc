@@ -1,0 +1,113 @@
+#include "peer/peer_session.h"
+
+#include "crypto/hmac.h"
+#include "crypto/secure_random.h"
+
+namespace ronde {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kFixedHeaderSize = 24;
+constexpr size_t kHandshakeSize = 16;
+
+// Zero means "none" on the wire.
+uint64_t GenerateNonzeroId() { return GenerateSecureInteger() | 1; }
+
+AesGcm DeriveKey(ByteView cluster_key, uint64_t sender_id) {
+  Bytes context;
+  AppendBytes(context, AsBytes("ronde peer key"));
+  AppendBigEndian(context, sender_id);
+  const auto digest = ComputeHmacSha256(cluster_key, context);
+  return AesGcm(ByteView(digest).first(AesGcm::kKeySize));
+}
+
+AesGcm::Nonce MakeNonce(uint64_t packet_number) {
+  AesGcm::Nonce nonce{};
+  StoreBigEndian(nonce.data(), packet_number);
+  return nonce;
+}
+
+}  // namespace
+
+PeerSession::PeerSession(ByteView cluster_key)
+    : cluster_key_(cluster_key),
+      local_id_(GenerateNonzeroId()),
+      local_key_(DeriveKey(cluster_key, local_id_)),
+      challenge_(GenerateNonzeroId()) {}
+
+size_t PeerSession::GetOverhead() const {
+  return kFixedHeaderSize + (HasHandshake() ? kHandshakeSize : 0) + AesGcm::kTagSize;
+}
+
+void PeerSession::SealPacket(ByteView payload, MutableByteView packet) {
+  const uint64_t packet_number = next_packet_number_++;
+  packet[0] = kVersion;
+  packet[1] = HasHandshake() ? 1 : 0;
+  StoreBigEndian(&packet[2], local_id_);
+  StoreBigEndian(&packet[10], remote_id_);
+  StoreBigEndian<uint64_t, 6>(&packet[18], packet_number);
+  if (HasHandshake()) {
+    StoreBigEndian(&packet[24], challenge_);
+    StoreBigEndian(&packet[32], remote_challenge_);
+  }
+  const size_t header_size = GetOverhead() - AesGcm::kTagSize;
+  local_key_.Encrypt(MakeNonce(packet_number), packet.first(header_size), {&payload, 1},
+                     packet.subspan(header_size));
+}
+
+PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
+  ByteReader reader(packet);
+  const auto version = reader.ReadInteger<uint8_t>();
+  const bool has_handshake = reader.ReadInteger<uint8_t>() != 0;
+  const auto sender_id = reader.ReadInteger<uint64_t>();
+  const auto receiver_id = reader.ReadInteger<uint64_t>();
+  const auto packet_number = reader.ReadInteger<uint64_t, 6>();
+  const uint64_t challenge = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
+  const uint64_t echo = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
+  if (reader.HasFailed() || version != kVersion || sender_id == local_id_) return {};
+
+  const size_t header_size = packet.size() - reader.GetRemaining().size();
+  const MutableByteView body = packet.subspan(header_size);
+  std::optional<AesGcm> new_key;
+  if (!remote_key_ || sender_id != remote_id_) new_key = DeriveKey(cluster_key_, sender_id);
+  const AesGcm& key = new_key ? *new_key : *remote_key_;
+  if (!key.DecryptInPlace(MakeNonce(packet_number), packet.first(header_size), body)) return {};
+  if (!new_key && !AcceptPacketNumber(packet_number)) return {.outcome = Outcome::kReplayed};
+
+  OpenedPacket opened{.outcome = Outcome::kAuthentic};
+  if (has_handshake) remote_challenge_ = challenge;
+  if (new_key) {
+    if (echo != challenge_) {
+      is_reply_requested_ = true;
+      return opened;
+    }
+    challenge_ = GenerateNonzeroId();
+    remote_id_ = sender_id;
+    remote_key_ = std::move(new_key);
+    // Only this packet and its successors are known to be fresh.
+    highest_packet_number_ = packet_number;
+    received_packets_.set();
+    opened.is_remote_new = true;
+  }
+
+  is_confirmed_ = receiver_id == local_id_;
+  if (is_confirmed_) {
+    opened.payload = body.first(body.size() - AesGcm::kTagSize);
+  } else {
+    is_reply_requested_ = true;
+  }
+  return opened;
+}
+
+bool PeerSession::AcceptPacketNumber(uint64_t packet_number) {
+  if (packet_number > highest_packet_number_) {
+    received_packets_ <<= packet_number - highest_packet_number_;
+    highest_packet_number_ = packet_number;
+  }
+  const uint64_t age = highest_packet_number_ - packet_number;
+  if (age >= kReplayWindowSize || received_packets_[age]) return false;
+  received_packets_[age] = true;
+  return true;
+}
+
+}  // namespace ronde
