@@ -1,0 +1,1 @@
+ronde_add_module(bitstream DEPENDS ronde_media)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "bitstream/frame_stamp.h"
+
+namespace ronde {
+
+// The codec-independent encoding of a stamp. It contains no zero byte, so it needs no H.264 emulation
+// prevention.
+//
+//   | UUID (16) | checksum (5) | fields (variable-length integers) | filler |
+
+// Returns a block of at least `minimum_size` bytes, without its checksum.
+Bytes EncodeStampBlock(const FrameStamp& stamp, size_t minimum_size);
+// Call once the rest of `payload` is final. The block starts at `block_offset`.
+void WriteStampChecksum(MutableByteView payload, size_t block_offset);
+
+bool StartsWithStampBlock(ByteView bytes);
+Result<FrameStamp> DecodeStampBlock(ByteView payload, size_t block_offset);
+
+}  // namespace ronde

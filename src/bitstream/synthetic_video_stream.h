@@ -1,0 +1,36 @@
+#pragma once
+
+#include <random>
+
+#include "bitstream/synthetic_frame.h"
+#include "media/frame_dependencies.h"
+
+namespace ronde {
+
+// Produces the consecutive frames of one simulcast layer or rendition, for synthetic senders and for the
+// synthetic encoder.
+//
+// A keyframe is 6 times the mean frame size. Other frames vary uniformly by 30% around the mean of their
+// temporal layer, which follows from `VideoFormat::GetBitrate`. The temporal pattern (0, 2, 1, 2 with three
+// layers; 0, 1 with two) restarts at each keyframe, and a frame references the latest one of a lower layer,
+// or of layer 0 if it is in layer 0.
+class SyntheticVideoStream {
+ public:
+  SyntheticVideoStream(Codec codec, const VideoFormat& format, uint64_t seed);
+
+  // The caller sets the fields of `stamp` from `source` to `tiles`; this sets the others. The first frame
+  // is always a keyframe. In the result, `position` is the stamped capture time in generation zero.
+  Frame GenerateFrame(FrameStamp stamp, bool force_keyframe);
+
+ private:
+  size_t GenerateFrameSize(const FrameStamp& stamp);
+
+  Codec codec_;
+  VideoFormat format_;
+  std::minstd_rand random_engine_;
+  StreamContext context_;
+  uint32_t last_frame_number_ = 0;
+  ReferenceChain reference_chain_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/message.h"
+#include "media/rendition.h"
+
+namespace ronde {
+
+// Why a slot is needed. The failover reserve is cluster-wide, so the requester applies it from the nodes'
+// loads; a node enforces only its own slot count.
+enum class AdmissionClass : uint8_t { kFailover, kComposite, kTranscode };
+
+enum class StartOutcome : uint8_t {
+  kStarted,         // The rendition runs on the node that answered.
+  kOwnedElsewhere,  // Another live node owns it: send further requests to `location.origin`.
+  kNoSlot,
+  kControlPlaneUnavailable,
+};
+
+struct StartRenditionResponse {
+  StartOutcome outcome = StartOutcome::kStarted;
+  StreamLocation location;  // For kStarted and kOwnedElsewhere.
+
+  RONDE_SERIALIZE(outcome, location)
+};
+
+// Starts a rendition, or updates and refreshes a running one. The call's controller repeats it about once a
+// second. The answer can take as long as a metadata transaction. A malformed request is kInvalidArgument.
+struct StartRenditionRequest {
+  static constexpr MessageType kType{"encoding.start_rendition", Lane::kControl};
+  using Response = StartRenditionResponse;
+
+  CallId call_id;
+  RenditionKey key;
+  AdmissionClass admission_class = AdmissionClass::kComposite;
+  CompositeLayout layout = CompositeLayout::kGrid;
+  // A composite's tiles, the main one first, or the source of a transcode. May be empty.
+  std::vector<VideoSource> tiles;
+  // The recording that an H.264 composite feeds.
+  std::optional<std::string> recording_id;
+  // A request with a lower version than the previous one from the same node only refreshes.
+  uint64_t version = 0;
+
+  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, recording_id, version)
+};
+
+// Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.
+struct StopRenditionRequest {
+  static constexpr MessageType kType{"encoding.stop_rendition", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  RenditionKey key;
+
+  RONDE_SERIALIZE(call_id, key)
+};
+
+}  // namespace ronde
