@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <random>
+#include <span>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -12,6 +15,8 @@
 #include "platform/task_queue.h"
 
 namespace ronde {
+
+class NetworkThread;
 
 // Reads the monotonic clock, which all threads and processes of a machine share.
 Timestamp ReadMonotonicClock();
@@ -27,6 +32,7 @@ class EventLoop final : public Scheduler {
   static constexpr TimeDelta kDefaultPollInterval = 1ms;
 
   explicit EventLoop(TimeDelta poll_interval = kDefaultPollInterval);
+  ~EventLoop() override;
 
   // While the loop runs, this is the time at which the current task or batch of input started.
   Timestamp GetNow() const override { return is_running_ ? now_ : ReadMonotonicClock(); }
@@ -48,19 +54,24 @@ class EventLoop final : public Scheduler {
   // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
   // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
   Registration WatchReadable(int descriptor, std::function<void()> callback, bool is_polled = false);
-  // Calls `callback` once, after the due tasks of this iteration and before the thread sleeps.
+  // Calls `callback` once, after the due tasks of this iteration and before the thread sleeps. It only
+  // writes queued output, and does not call this method.
   void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }
   // Starts the next iteration without a delay. For a reader that left input unread.
   void SkipNextSleep() { has_backlog_ = true; }
   // Advances `GetNow` to the current time.
   void UpdateNow() { now_ = ReadMonotonicClock(); }
 
+  // Returns the thread that serves this loop's TCP connections, and starts it on first use.
+  NetworkThread& GetNetworkThread();
+
   // Shifts `GetWallTime`, for fault injection.
   void SetWallClockOffset(TimeDelta offset) { wall_clock_offset_ = offset; }
 
  private:
-  void RunIterations(const std::function<bool()>& condition, Timestamp deadline);
+  bool RunIterations(const std::function<bool()>& condition, Timestamp deadline);
   void HandleInput(Timestamp wake_deadline);
+  int WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline);
   void RunPostedTasks();
   void RunDueTasks();
   void RunFlushCallbacks();
@@ -70,6 +81,7 @@ class EventLoop final : public Scheduler {
   const FileDescriptor wake_event_;
   std::mt19937_64 random_engine_;
   TimeDelta wall_clock_offset_{};
+  std::unique_ptr<NetworkThread> network_thread_;
 
   bool is_running_ = false;
   bool is_busy_ = false;

@@ -19,24 +19,26 @@ class TaskQueue {
   std::function<void()> PopDueTask(Timestamp time);
 
  private:
+  // A task ID holds the slot's use count in its upper half and the slot's index in its lower half.
   struct Slot {
-    std::function<void()> task;
-    TaskId task_id{};  // Zero while the slot is free.
+    std::function<void()> task;  // Null while the slot is free.
+    uint64_t task_id = 0;
   };
-  // A task ID is a sequence number above a slot index, so IDs increase and are never reused.
   struct HeapEntry {
     Timestamp deadline;
-    TaskId task_id;
+    uint64_t sequence = 0;
+    TaskId task_id{};
     auto operator<=>(const HeapEntry&) const = default;
   };
 
   bool IsPending(TaskId task_id) const;
   std::function<void()> ReleaseSlot(TaskId task_id);
+  void PopHeapEntry();
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indices_;
   std::vector<HeapEntry> heap_;  // Also holds entries of cancelled tasks.
-  uint64_t next_sequence_ = 1;
+  uint64_t next_sequence_ = 0;
 };
 
 }  // namespace ronde

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ronde {
+
+// A command that can be started again after it has exited. It runs in its own process group, so the
+// terminal's Ctrl-C reaches only the parent. It is killed on destruction, and when the thread that started
+// it exits.
+class ChildProcess {
+ public:
+  // `arguments[0]` is looked up in PATH. The output is appended to `log_path`.
+  ChildProcess(std::vector<std::string> arguments, std::filesystem::path log_path)
+      : arguments_(std::move(arguments)), log_path_(std::move(log_path)) {}
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  ~ChildProcess() { KillAndWait(); }
+
+  // Kills the previous process if it still runs.
+  Status Start();
+  // Does nothing after the exit. An exit that follows SIGKILL, SIGTERM or SIGINT is expected.
+  void SendSignal(int signal_number);
+  void KillAndWait();
+  bool IsRunning();
+
+  // After an unexpected exit, returns its status and the end of the log, once.
+  std::optional<std::string> PollUnexpectedExit();
+  std::string ReadLogTail() const;
+  const std::filesystem::path& GetLogPath() const { return log_path_; }
+
+  // User and kernel time of all starts together.
+  TimeDelta MeasureCpuTime();
+  // Returns zero after the exit.
+  uint64_t MeasurePeakMemoryBytes();
+
+ private:
+  void CollectExit(int wait_options);
+
+  const std::vector<std::string> arguments_;
+  const std::filesystem::path log_path_;
+  pid_t process_id_ = 0;  // Zero unless there is a process to wait for.
+  bool is_exit_expected_ = false;
+  std::optional<std::string> unexpected_exit_;
+  TimeDelta exited_cpu_time_{};
+};
+
+}  // namespace ronde

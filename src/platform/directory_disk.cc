@@ -1,0 +1,159 @@
+#include "platform/directory_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <set>
+
+#include "base/hash.h"
+#include "platform/files.h"
+#include "platform/thread_pool.h"
+
+namespace ronde {
+namespace {
+
+using Path = std::filesystem::path;
+
+// Files of different shards are synced concurrently. A sync delays the other files of its own shard.
+constexpr size_t kShardCount = 8;
+constexpr size_t kMaxDurablePathCount = 1024;
+
+// One thread, which keeps the operations on each of its files in order.
+struct Shard {
+  std::set<Path> durable_paths;  // Files whose directory entry needs no further sync.
+  ThreadPool thread{1, "ronde-disk"};
+};
+
+Status WriteRange(const Path& path, uint64_t offset, ByteView data) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.IsValid()) return MakeSystemError("write", path.native());
+  return WriteAtOffset(file.GetValue(), data, offset, path);
+}
+
+// fdatasync also covers writes through closed descriptors, and reports their writeback errors.
+Status SyncPath(const Path& path, Shard& shard) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.IsValid() || fdatasync(file.GetValue()) != 0) return MakeSystemError("sync", path.native());
+  if (shard.durable_paths.contains(path)) return kOk;
+  if (Status status = SyncDirectory(path.parent_path()); !status) return status;
+  if (shard.durable_paths.size() == kMaxDurablePathCount) shard.durable_paths.clear();
+  shard.durable_paths.insert(path);
+  return kOk;
+}
+
+Result<Bytes> ReadRange(const Path& path, uint64_t offset, size_t size) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes {};
+  if (!file.IsValid() || fstat(file.GetValue(), &attributes) != 0) return MakeSystemError("read", path.native());
+  const auto file_size = static_cast<uint64_t>(attributes.st_size);
+  Bytes data(std::min(size, file_size - std::min(offset, file_size)));
+  for (size_t position = 0; position < data.size();) {
+    const ssize_t read_size =
+        pread(file.GetValue(), &data[position], data.size() - position, static_cast<off_t>(offset + position));
+    if (read_size < 0) return MakeSystemError("read", path.native());
+    if (read_size == 0) data.resize(position);
+    position += read_size;
+  }
+  return data;
+}
+
+Status RemovePath(const Path& path, Shard& shard) {
+  shard.durable_paths.erase(path);
+  if (unlink(path.c_str()) != 0) return MakeSystemError("remove", path.native());
+  return SyncDirectory(path.parent_path());
+}
+
+Result<std::vector<FileInfo>> ListDirectory(const Path& directory) try {
+  std::vector<FileInfo> files;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (!entry.is_regular_file()) continue;
+    std::error_code error;
+    const uint64_t size = entry.file_size(error);
+    if (error == std::errc::no_such_file_or_directory) continue;  // Removed by a later operation.
+    if (error) throw std::filesystem::filesystem_error("cannot get file size", entry.path(), error);
+    files.push_back({entry.path().filename(), size});
+  }
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+} catch (const std::filesystem::filesystem_error& error) {
+  return Error{ErrorCode::kUnavailable, error.what()};
+}
+
+class DirectoryDisk final : public Disk {
+ public:
+  DirectoryDisk(EventLoop& loop, Path directory, FileDescriptor lock)
+      : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+  void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) override {
+    RunFileOperation(name, std::move(callback), [offset, data = std::move(data)](const Path& path, Shard&) {
+      return WriteRange(path, offset, data);
+    });
+  }
+
+  void SyncFile(std::string name, StatusCallback callback) override {
+    RunFileOperation(name, std::move(callback), SyncPath);
+  }
+
+  void ReadFile(std::string name, uint64_t offset, size_t size,
+                std::function<void(Result<Bytes>)> callback) override {
+    RunFileOperation(name, std::move(callback),
+                     [offset, size](const Path& path, Shard&) { return ReadRange(path, offset, size); });
+  }
+
+  void RemoveFile(std::string name, StatusCallback callback) override {
+    RunFileOperation(name, std::move(callback), RemovePath);
+  }
+
+  // The last shard to finish its earlier operations lists the directory, so the list reflects them all.
+  void ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) override {
+    auto remaining_count = std::make_shared<std::atomic<size_t>>(kShardCount);
+    auto shared_callback = std::make_shared<decltype(callback)>(guard_.Bind(std::move(callback)));
+    for (Shard& shard : shards_) {
+      shard.thread.PostTask([this, remaining_count, shared_callback] {
+        if (--*remaining_count == 0) PostResult(std::move(*shared_callback), ListDirectory(directory_));
+      });
+    }
+  }
+
+ private:
+  template <typename T, typename Operation>
+  void RunFileOperation(const std::string& name, std::function<void(Result<T>)> callback, Operation operation) {
+    callback = guard_.Bind(std::move(callback));
+    if (name.empty() || name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+      return PostResult<T>(std::move(callback),
+                           Error{ErrorCode::kInvalidArgument, fmt::format("{:?} is not a file name", name)});
+    }
+    Shard& shard = shards_[ComputeHash(AsBytes(name)) % kShardCount];
+    shard.thread.PostTask([this, &shard, path = directory_ / name, operation = std::move(operation),
+                           callback = std::move(callback)]() mutable {
+      PostResult(std::move(callback), operation(path, shard));
+    });
+  }
+
+  template <typename T>
+  void PostResult(std::function<void(Result<T>)> callback, Result<T> result) {
+    loop_.PostTask(
+        [callback = std::move(callback), result = std::move(result)]() mutable { callback(std::move(result)); });
+  }
+
+  EventLoop& loop_;
+  const Path directory_;
+  const FileDescriptor lock_;
+  CallbackGuard guard_;
+  std::array<Shard, kShardCount> shards_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> OpenDirectoryDisk(EventLoop& loop, const Path& directory) {
+  if (const Status status = CreateDirectories(directory); !status) return status.GetError();
+  Result<FileDescriptor> lock = LockDirectory(directory);
+  if (!lock) return lock.GetError();
+  return {std::make_unique<DirectoryDisk>(loop, directory, std::move(*lock))};
+}
+
+}  // namespace ronde

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "io/disk.h"
+#include "platform/event_loop.h"
+
+namespace ronde {
+
+// Opens `directory` as a Disk, creates it if necessary, and locks it against other processes. Operations
+// run on background threads; destruction waits for them and drops their callbacks.
+Result<std::unique_ptr<Disk>> OpenDirectoryDisk(EventLoop& loop, const std::filesystem::path& directory);
+
+}  // namespace ronde

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/http.h"
+#include "io/metadata_store.h"
+
+// The requests and responses of etcd's v3 JSON gateway. It encodes bytes in base64 and 64-bit integers as
+// strings, and omits fields that have their default value.
+namespace ronde {
+
+HttpRequest MakeTransactionRequest(const MetadataTransaction& transaction);
+Result<MetadataResponse> ParseTransactionResponse(const HttpResponse& response);
+
+// True if the member refused the request before proposing it, because it knows no leader.
+bool IsNoLeaderResponse(const HttpResponse& response);
+
+HttpRequest MakeWatchRequest(const std::string& prefix, Revision start_revision);
+// Parses one line of the response into one element per revision. Fails if the watch has ended.
+Result<std::vector<MetadataChanges>> ParseWatchResponse(std::string_view line);
+
+HttpRequest MakeStatusRequest();
+bool IsLeaderStatus(const HttpResponse& response);
+
+}  // namespace ronde

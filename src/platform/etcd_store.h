@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/metadata_store.h"
+#include "platform/http_client.h"
+
+namespace ronde {
+
+// The MetadataStore of an etcd cluster, through its v3 JSON gateway. It uses one member until that fails
+// or is slow. A transaction with writes is retried only if it cannot have been applied: a second attempt
+// could otherwise report failed conditions for a transaction that succeeded.
+class EtcdStore final : public MetadataStore {
+ public:
+  // `member_addresses` holds the client addresses of the members and is not empty.
+  EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses);
+
+  void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
+  Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override;
+
+ private:
+  struct PendingTransaction;
+  class Watch;
+
+  void StartAttempt(const std::shared_ptr<PendingTransaction>& transaction);
+  void AvoidMember(size_t member_index);
+
+  EventLoop& loop_;
+  const std::vector<SocketAddress> member_addresses_;
+  size_t member_index_;
+  HttpClient http_client_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,174 @@
+#include "platform/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "platform/network_thread.h"
+
+namespace ronde {
+namespace {
+
+constexpr size_t kMaxEventCount = 256;
+constexpr TimeDelta kConditionInterval = 10ms;
+constexpr TimeDelta kMaxBlockingTime = 1h;
+// Tasks that keep scheduling due tasks yield to input and output after this time.
+constexpr TimeDelta kMaxTaskPhaseDuration = 5ms;
+
+}  // namespace
+
+Timestamp ReadMonotonicClock() { return std::chrono::floor<TimeDelta>(std::chrono::steady_clock::now()); }
+
+EventLoop::EventLoop(TimeDelta poll_interval)
+    : poll_interval_(poll_interval),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      random_engine_((uint64_t{std::random_device()()} << 32) | std::random_device()()) {
+  // An edge-triggered eventfd reports each write without being read.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = wake_event_.GetValue()}};
+  RONDE_CHECK(epoll_ctl(epoll_.GetValue(), EPOLL_CTL_ADD, wake_event_.GetValue(), &event) == 0);
+}
+
+EventLoop::~EventLoop() {
+  // Tasks may own connections, which must be destroyed before the I/O context but after its thread ended.
+  if (network_thread_) network_thread_->Stop();
+  posted_tasks_.clear();
+  while (tasks_.PopDueTask(Timestamp::max())) continue;
+  network_thread_.reset();
+}
+
+WallTime EventLoop::GetWallTime() const {
+  return std::chrono::floor<TimeDelta>(std::chrono::system_clock::now()) + wall_clock_offset_;
+}
+
+TaskId EventLoop::ScheduleTask(Timestamp deadline, std::function<void()> task) {
+  if (deadline <= now_) due_time_ = std::max(due_time_, deadline);
+  return tasks_.AddTask(deadline, std::move(task));
+}
+
+void EventLoop::Run() { RunIterations(nullptr, Timestamp::max()); }
+
+bool EventLoop::RunUntil(const std::function<bool()>& condition, TimeDelta timeout) {
+  return RunIterations(condition, ReadMonotonicClock() + timeout);
+}
+
+void EventLoop::Stop() {
+  PostTask([this] { is_stopping_ = true; });
+}
+
+void EventLoop::PostTask(std::function<void()> task) {
+  std::unique_lock lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  const bool needs_wake_up = std::exchange(is_blocked_, false);
+  lock.unlock();
+  if (needs_wake_up) eventfd_write(wake_event_.GetValue(), 1);
+}
+
+Registration EventLoop::WatchReadable(int descriptor, std::function<void()> callback, bool is_polled) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  RONDE_CHECK(epoll_ctl(epoll_.GetValue(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+  readers_.resize(std::max<size_t>(readers_.size(), descriptor + 1));
+  readers_[descriptor] = std::make_shared<std::function<void()>>(std::move(callback));
+  polled_descriptor_count_ += is_polled;
+  return Registration([this, descriptor, is_polled] {
+    epoll_ctl(epoll_.GetValue(), EPOLL_CTL_DEL, descriptor, nullptr);
+    readers_[descriptor] = nullptr;
+    polled_descriptor_count_ -= is_polled;
+  });
+}
+
+NetworkThread& EventLoop::GetNetworkThread() {
+  if (!network_thread_) network_thread_ = std::make_unique<NetworkThread>();
+  return *network_thread_;
+}
+
+bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp deadline) {
+  RONDE_CHECK(!is_running_);
+  is_running_ = true;
+  UpdateNow();
+  bool is_satisfied = false;
+  while (true) {
+    is_satisfied = condition && condition();
+    RunFlushCallbacks();
+    if (is_satisfied || is_stopping_ || now_ >= deadline) break;
+    UpdateNow();
+    const Timestamp wake_deadline = now_ + (condition ? kConditionInterval : kMaxBlockingTime);
+    // Input comes first, so that after a stall no timeout fires for a message that has already arrived.
+    HandleInput(std::min({deadline, wake_deadline, tasks_.GetNextDeadline()}));
+    RunPostedTasks();
+    RunDueTasks();
+  }
+  is_running_ = false;
+  is_stopping_ = false;
+  return is_satisfied;
+}
+
+void EventLoop::HandleInput(Timestamp wake_deadline) {
+  std::array<epoll_event, kMaxEventCount> events;
+  const int event_count = WaitForInput(events, wake_deadline);
+  has_backlog_ = event_count == kMaxEventCount;
+  for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    const auto descriptor = static_cast<size_t>(event.data.fd);
+    // The copy outlives a callback that destroys its own registration.
+    if (const auto reader = descriptor < readers_.size() ? readers_[descriptor] : nullptr) (*reader)();
+  }
+}
+
+int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline) {
+  const bool is_polling = polled_descriptor_count_ > 0;
+  if ((is_busy_ || is_polling) && !has_backlog_) {
+    std::this_thread::sleep_for(iteration_start_time_ + poll_interval_ - now_);
+    UpdateNow();
+  }
+  const Timestamp wait_start_time = now_;
+  bool should_block = !is_polling && !has_backlog_ && wake_deadline > now_;
+  if (should_block) {
+    const std::lock_guard lock(mutex_);
+    should_block = is_blocked_ = posted_tasks_.empty();
+  }
+  const TimeDelta timeout = should_block ? wake_deadline - now_ : 0us;
+  const timespec native_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
+  const int event_count =
+      epoll_pwait2(epoll_.GetValue(), events.data(), static_cast<int>(events.size()), &native_timeout, nullptr);
+  RONDE_CHECK(event_count >= 0 || errno == EINTR);
+  UpdateNow();
+  iteration_start_time_ = now_;
+  is_busy_ = now_ - wait_start_time < poll_interval_;
+  // SIGCONT interrupts the wait, and input has probably arrived during the pause.
+  if (event_count < 0) return epoll_wait(epoll_.GetValue(), events.data(), static_cast<int>(events.size()), 0);
+  return event_count;
+}
+
+void EventLoop::RunPostedTasks() {
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(posted_tasks_);
+    is_blocked_ = false;
+  }
+  for (std::function<void()>& task : tasks) {
+    UpdateNow();
+    std::exchange(task, nullptr)();
+  }
+}
+
+void EventLoop::RunDueTasks() {
+  // A task that became due after the input was read waits for the next iteration.
+  due_time_ = std::max(due_time_, iteration_start_time_);
+  UpdateNow();
+  const Timestamp yield_time = now_ + kMaxTaskPhaseDuration;
+  while (const std::function<void()> task = tasks_.PopDueTask(due_time_)) {
+    task();
+    UpdateNow();
+    if (now_ >= yield_time) return SkipNextSleep();
+  }
+}
+
+void EventLoop::RunFlushCallbacks() {
+  for (const std::function<void()>& callback : flush_callbacks_) callback();
+  flush_callbacks_.clear();
+}
+
+}  // namespace ronde

@@ -1,0 +1,183 @@
+#include "platform/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/inotify.h>
+
+#include "config/toml_reader.h"
+#include "io/timer.h"
+#include "platform/files.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kTransactionTimeout = 1s;
+constexpr TimeDelta kReconnectInterval = 100ms;
+
+class PartitionedSocket final : public DatagramSocket {
+ public:
+  PartitionedSocket(const FaultSettings& settings, std::unique_ptr<DatagramSocket> socket)
+      : settings_(settings), socket_(std::move(socket)) {}
+
+  SocketAddress GetLocalAddress() const override { return socket_->GetLocalAddress(); }
+
+  void SetReceiver(Receiver receiver) override {
+    socket_->SetReceiver([this, receiver = std::move(receiver)](const SocketAddress& source,
+                                                                MutableByteView datagram, Timestamp arrival_time) {
+      if (receiver && !settings_.drop_incoming) receiver(source, datagram, arrival_time);
+    });
+  }
+
+  MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
+    if (!settings_.drop_outgoing) return socket_->QueueMessage(destination, size, segment_size);
+    dropped_message_.resize(size);
+    return dropped_message_;
+  }
+
+ private:
+  const FaultSettings& settings_;
+  const std::unique_ptr<DatagramSocket> socket_;
+  Bytes dropped_message_;
+};
+
+class PartitionedStore final : public MetadataStore {
+ public:
+  PartitionedStore(Scheduler& scheduler, const FaultSettings& settings, std::unique_ptr<MetadataStore> store)
+      : scheduler_(scheduler), settings_(settings), store_(std::move(store)) {}
+
+  void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override {
+    auto time_out = [this, callback, deadline = scheduler_.GetNow() + kTransactionTimeout] {
+      scheduler_.ScheduleTask(deadline, guard_.Bind([callback] {
+        callback(Error{ErrorCode::kTimeout, "etcd is unreachable: injected partition"});
+      }));
+    };
+    if (IsPartitioned()) return time_out();
+    store_->ExecuteTransaction(std::move(transaction), [this, callback = std::move(callback),
+                                                        time_out](Result<MetadataResponse> response) {
+      IsPartitioned() ? time_out() : callback(std::move(response));
+    });
+  }
+
+  Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override {
+    return Registration([watch = std::make_shared<Watch>(*this, std::move(prefix), std::move(callback))] {});
+  }
+
+ private:
+  // Ends at the first change that the partition drops, and starts again once the partition has healed.
+  struct Watch {
+    Watch(PartitionedStore& owner, std::string prefix, std::function<void(const MetadataChanges&)> callback)
+        : reconnect_timer(owner.scheduler_, [this, &owner, prefix = std::move(prefix), callback = std::move(callback)] {
+            registration = owner.store_->WatchPrefix(prefix, [this, &owner, callback](const MetadataChanges& changes) {
+              if (!owner.IsPartitioned()) return callback(changes);
+              registration = {};
+              reconnect_timer.StartAfter(kReconnectInterval);
+            });
+          }) {
+      reconnect_timer.StartAfter(0us);
+    }
+
+    Registration registration;
+    Timer reconnect_timer;
+  };
+
+  bool IsPartitioned() const { return settings_.drop_outgoing || settings_.drop_incoming; }
+
+  Scheduler& scheduler_;
+  const FaultSettings& settings_;
+  const std::unique_ptr<MetadataStore> store_;
+  CallbackGuard guard_;
+};
+
+class FillableDisk final : public Disk {
+ public:
+  FillableDisk(const FaultSettings& settings, std::unique_ptr<Disk> disk)
+      : settings_(settings), disk_(std::move(disk)) {}
+
+  void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) override {
+    if (!settings_.is_disk_full) {
+      return disk_->WriteFile(std::move(name), offset, std::move(data), std::move(callback));
+    }
+    // An empty read keeps the failure in order with the file's other operations.
+    disk_->ReadFile(name, 0, 0, [name, callback = std::move(callback)](const Result<Bytes>&) {
+      errno = ENOSPC;
+      callback(MakeSystemError("write", name));
+    });
+  }
+  void SyncFile(std::string name, StatusCallback callback) override {
+    disk_->SyncFile(std::move(name), std::move(callback));
+  }
+  void ReadFile(std::string name, uint64_t offset, size_t size,
+                std::function<void(Result<Bytes>)> callback) override {
+    disk_->ReadFile(std::move(name), offset, size, std::move(callback));
+  }
+  void RemoveFile(std::string name, StatusCallback callback) override {
+    disk_->RemoveFile(std::move(name), std::move(callback));
+  }
+  void ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) override {
+    disk_->ListFiles(std::move(callback));
+  }
+
+ private:
+  const FaultSettings& settings_;
+  const std::unique_ptr<Disk> disk_;
+};
+
+}  // namespace
+
+std::string FormatFaultSettings(const FaultSettings& settings) {
+  return fmt::format("drop_outgoing = {}\ndrop_incoming = {}\ndisk_full = {}\nclock_offset_us = {}\n",
+                     settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full,
+                     settings.clock_offset.count());
+}
+
+FaultInjector::FaultInjector(EventLoop& loop, std::filesystem::path fault_file)
+    : loop_(loop), fault_file_(std::move(fault_file)), inotify_(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {}
+
+Result<std::unique_ptr<FaultInjector>> FaultInjector::Start(EventLoop& loop,
+                                                            const std::filesystem::path& fault_file) {
+  std::unique_ptr<FaultInjector> injector(new FaultInjector(loop, std::filesystem::absolute(fault_file)));
+  const int descriptor = injector->inotify_.GetValue();
+  if (descriptor < 0 ||
+      inotify_add_watch(descriptor, injector->fault_file_.parent_path().c_str(), IN_MOVED_TO) < 0) {
+    return MakeSystemError("watch", fault_file.native());
+  }
+  if (const Status status = injector->LoadSettings(); !status) return status.GetError();
+  injector->watch_ = loop.WatchReadable(descriptor, [descriptor, injector = injector.get()] {
+    std::array<char, 4096> events;
+    if (read(descriptor, events.data(), events.size()) <= 0) return;
+    if (const Status status = injector->LoadSettings(); !status) spdlog::error("{}", status.GetError().message);
+  });
+  return injector;
+}
+
+Status FaultInjector::LoadSettings() {
+  constexpr int64_t kMaxOffset = TimeDelta(std::chrono::years(100)).count();
+  const Result<std::string> text = ReadWholeFile(fault_file_);
+  if (!text) return text.GetError();
+  Result<TomlReader> reader = TomlReader::ParseDocument(*text, fault_file_);
+  if (!reader) return reader.GetError();
+  const FaultSettings settings{
+      .drop_outgoing = reader->ReadBoolean("drop_outgoing", false),
+      .drop_incoming = reader->ReadBoolean("drop_incoming", false),
+      .is_disk_full = reader->ReadBoolean("disk_full", false),
+      .clock_offset = TimeDelta(reader->ReadInteger("clock_offset_us", -kMaxOffset, kMaxOffset, 0))};
+  if (Status status = reader->Finish(); !status) return status;
+  settings_ = settings;
+  loop_.SetWallClockOffset(settings.clock_offset);
+  spdlog::info("fault injection drop_outgoing={} drop_incoming={} disk_full={} clock_offset_us={}",
+               settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full, settings.clock_offset.count());
+  return kOk;
+}
+
+std::unique_ptr<DatagramSocket> FaultInjector::WrapPeerSocket(std::unique_ptr<DatagramSocket> socket) const {
+  return std::make_unique<PartitionedSocket>(settings_, std::move(socket));
+}
+
+std::unique_ptr<MetadataStore> FaultInjector::WrapMetadataStore(std::unique_ptr<MetadataStore> store) const {
+  return std::make_unique<PartitionedStore>(loop_, settings_, std::move(store));
+}
+
+std::unique_ptr<Disk> FaultInjector::WrapDisk(std::unique_ptr<Disk> disk) const {
+  return std::make_unique<FillableDisk>(settings_, std::move(disk));
+}
+
+}  // namespace ronde

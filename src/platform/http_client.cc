@@ -1,0 +1,194 @@
+#include "platform/http_client.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <optional>
+
+#include "platform/network_thread.h"
+
+namespace ronde {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+
+constexpr uint64_t kMaxResponseSize = 256 << 20;
+constexpr size_t kReadBufferSize = 32 << 10;
+constexpr size_t kMaxIdleConnectionsPerServer = 32;
+// Below the time after which HttpServer closes an idle connection.
+constexpr TimeDelta kMaxIdleTime = 30s;
+
+}  // namespace
+
+// Used on the network thread.
+class HttpClient::ConnectionPool {
+ public:
+  explicit ConnectionPool(std::map<std::string, std::string> headers) : headers_(std::move(headers)) {}
+
+  const std::map<std::string, std::string>& GetHeaders() const { return headers_; }
+
+  std::optional<tcp::socket> TakeConnection(const SocketAddress& server) {
+    std::vector<IdleConnection>& connections = idle_connections_[server];
+    while (!connections.empty()) {
+      IdleConnection connection = std::move(connections.back());
+      connections.pop_back();
+      // A request on a connection that the server has closed would have an unknown outcome.
+      char byte = 0;
+      const bool is_open =
+          recv(connection.socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
+      if (is_open && ReadMonotonicClock() < connection.expiry_time) return std::move(connection.socket);
+    }
+    return std::nullopt;
+  }
+
+  void ReturnConnection(const SocketAddress& server, tcp::socket socket) {
+    std::vector<IdleConnection>& connections = idle_connections_[server];
+    if (connections.size() < kMaxIdleConnectionsPerServer) {
+      connections.push_back({std::move(socket), ReadMonotonicClock() + kMaxIdleTime});
+    }
+  }
+
+ private:
+  struct IdleConnection {
+    tcp::socket socket;
+    Timestamp expiry_time;
+  };
+
+  const std::map<std::string, std::string> headers_;
+  std::map<SocketAddress, std::vector<IdleConnection>> idle_connections_;
+};
+
+// One request and its response. Constructed on the loop's thread, and used on the network thread.
+class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  using DataCallback = std::function<void(std::string_view)>;
+
+  Exchange(HttpClient& client, const SocketAddress& server, HttpRequest request, Callback callback,
+           DataCallback on_data)
+      : loop_(client.loop_),
+        pool_(client.pool_),
+        server_(server),
+        callback_(std::move(callback)),
+        on_data_(std::move(on_data)),
+        stream_(loop_.GetNetworkThread().GetContext()) {
+    request_.method_string(request.method);
+    request_.target(request.target);
+    request_.set(http::field::host, server.ToString());
+    for (const auto& [name, value] : pool_->GetHeaders()) request_.set(name, value);
+    if (!request.authorization.empty()) request_.set(http::field::authorization, request.authorization);
+    if (!request.body.empty()) request_.set(http::field::content_type, "application/json");
+    request_.body() = std::move(request.body);
+    request_.prepare_payload();
+    parser_.body_limit(on_data_ ? UINT64_MAX : kMaxResponseSize);
+    buffer_.reserve(kReadBufferSize);
+  }
+
+  void Start(std::optional<TimeDelta> timeout) {
+    if (timeout) stream_.expires_after(*timeout);
+    if (std::optional<tcp::socket> socket = pool_->TakeConnection(server_)) {
+      stream_.socket() = std::move(*socket);
+      return WriteRequest();
+    }
+    stream_.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
+      if (!error) self->stream_.socket().set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
+      error ? self->Finish(error) : self->WriteRequest();
+    });
+  }
+
+  void Cancel() { stream_.close(); }
+
+ private:
+  void WriteRequest() {
+    was_sent_ = true;
+    http::async_write(stream_, request_, [self = shared_from_this()](beast::error_code error, size_t) {
+      error ? self->Finish(error) : self->ReadResponse();
+    });
+  }
+
+  void ReadResponse() {
+    http::async_read_some(stream_, buffer_, parser_, [self = shared_from_this()](beast::error_code error, size_t) {
+      if (std::string& body = self->parser_.get().body(); self->on_data_ && !body.empty()) {
+        self->loop_.PostTask([on_data = self->on_data_, data = std::exchange(body, {})] { on_data(data); });
+      }
+      error || self->parser_.is_done() ? self->Finish(error) : self->ReadResponse();
+    });
+  }
+
+  void Finish(beast::error_code error) {
+    if (!error && parser_.keep_alive() && buffer_.size() == 0) {
+      pool_->ReturnConnection(server_, stream_.release_socket());
+    }
+    http::response<http::string_body>& response = parser_.get();
+    Result<HttpResponse> result =
+        error ? Result<HttpResponse>(MakeNetworkError("HTTP request to", server_, error))
+              : HttpResponse{.status = static_cast<int>(response.result_int()),
+                             .content_type = response[http::field::content_type],
+                             .body = std::move(response.body())};
+    // The callback moves to the loop's thread, so that its captures are destroyed there.
+    loop_.PostTask([callback = std::move(callback_), result = std::move(result), was_sent = was_sent_]() mutable {
+      callback(std::move(result), was_sent);
+    });
+  }
+
+  EventLoop& loop_;
+  const std::shared_ptr<ConnectionPool> pool_;
+  const SocketAddress server_;
+  Callback callback_;
+  const DataCallback on_data_;
+  beast::tcp_stream stream_;
+  beast::flat_buffer buffer_;
+  http::request<http::string_body> request_;
+  http::response_parser<http::string_body> parser_;
+  bool was_sent_ = false;
+};
+
+HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> headers)
+    : loop_(loop), pool_(std::make_shared<ConnectionPool>(std::move(headers))) {}
+
+HttpClient::~HttpClient() = default;
+
+void HttpClient::SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
+                             Callback callback) {
+  auto exchange =
+      std::make_shared<Exchange>(*this, server, std::move(request), guard_.Bind(std::move(callback)), nullptr);
+  asio::post(loop_.GetNetworkThread().GetContext(),
+             [exchange = std::move(exchange), timeout] { exchange->Start(timeout); });
+}
+
+Result<HttpResponse> HttpClient::SendRequestAndWait(const SocketAddress& server, HttpRequest request,
+                                                    TimeDelta timeout, bool* was_sent) {
+  std::optional<Result<HttpResponse>> result;
+  SendRequest(server, std::move(request), timeout, [&](Result<HttpResponse> response, bool was_request_sent) {
+    result = std::move(response);
+    if (was_sent) *was_sent = was_request_sent;
+  });
+  while (!loop_.RunUntil([&] { return result.has_value(); }, timeout)) continue;
+  return std::move(*result);
+}
+
+Registration HttpClient::StreamResponse(const SocketAddress& server, HttpRequest request,
+                                        std::function<void(std::string_view)> on_data,
+                                        std::function<void()> on_end) {
+  // The registration owns `on_data`, because the exchange may be destroyed on the network thread.
+  auto data_callback = std::make_shared<Exchange::DataCallback>(guard_.Bind(std::move(on_data)));
+  const std::weak_ptr weak_callback(data_callback);
+  auto exchange = std::make_shared<Exchange>(
+      *this, server, std::move(request),
+      guard_.Bind([weak_callback, on_end = std::move(on_end)](const Result<HttpResponse>&, bool) {
+        if (!weak_callback.expired()) on_end();
+      }),
+      [weak_callback](std::string_view data) {
+        if (const auto callback = weak_callback.lock()) (*callback)(data);
+      });
+  asio::io_context& context = loop_.GetNetworkThread().GetContext();
+  asio::post(context, [exchange] { exchange->Start(std::nullopt); });
+  return Registration([&context, exchange, data_callback] { asio::post(context, [exchange] { exchange->Cancel(); }); });
+}
+
+}  // namespace ronde

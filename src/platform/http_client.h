@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/http.h"
+#include "platform/event_loop.h"
+
+namespace ronde {
+
+// An HTTP/1.1 client that reuses connections. Callbacks run on the loop's thread while the client exists.
+class HttpClient {
+ public:
+  // If `was_sent` is false, the server cannot have received the request, so any request may be retried.
+  using Callback = std::function<void(Result<HttpResponse> response, bool was_sent)>;
+
+  // `headers` are added to each request.
+  explicit HttpClient(EventLoop& loop, std::map<std::string, std::string> headers = {});
+  ~HttpClient();
+
+  void SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);
+
+  // Runs the loop until the response has arrived. For callers outside the loop.
+  Result<HttpResponse> SendRequestAndWait(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
+                                          bool* was_sent = nullptr);
+
+  // Passes the body of an open-ended response to `on_data` as it arrives, and then calls `on_end`.
+  Registration StreamResponse(const SocketAddress& server, HttpRequest request,
+                              std::function<void(std::string_view)> on_data, std::function<void()> on_end);
+
+ private:
+  class ConnectionPool;
+  class Exchange;
+
+  EventLoop& loop_;
+  std::shared_ptr<ConnectionPool> pool_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

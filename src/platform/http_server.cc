@@ -1,0 +1,189 @@
+#include "platform/http_server.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+#include <boost/json/serialize.hpp>
+#include <optional>
+
+#include "platform/network_thread.h"
+#include "platform/web_socket_connection.h"
+
+namespace ronde {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+
+// For reading one request, idle time included, and for writing one response.
+constexpr TimeDelta kTransferTimeout = 60s;
+constexpr TimeDelta kDiscardTimeout = 2s;
+constexpr TimeDelta kAcceptRetryDelay = 100ms;
+
+// Calls the service on the loop's thread while the server exists.
+using ServiceInvoker = std::function<void(const std::function<void(HttpService&)>& function)>;
+
+// One HTTP connection, on the network thread. A pending operation or a responder keeps it alive, so
+// dropping the responder closes the connection.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(EventLoop& loop, ServiceInvoker invoke_service, tcp::socket socket)
+      : loop_(loop), invoke_service_(std::move(invoke_service)), stream_(std::move(socket)) {}
+
+  void ReadRequest() {
+    parser_.emplace();
+    parser_->header_limit(HttpServer::kMaxHeaderSize);
+    parser_->body_limit(HttpServer::kMaxBodySize);
+    stream_.expires_after(kTransferTimeout);
+    http::async_read(stream_, buffer_, *parser_, [self = shared_from_this()](beast::error_code error, size_t) {
+      error ? self->HandleReadError(error) : self->DispatchRequest();
+    });
+  }
+
+ private:
+  void HandleReadError(beast::error_code error) {
+    if (error == http::error::body_limit) {
+      RefuseRequest(413, fmt::format("the request body exceeds {} bytes", HttpServer::kMaxBodySize));
+    } else if (error == http::error::header_limit) {
+      RefuseRequest(431, fmt::format("the request header exceeds {} bytes", HttpServer::kMaxHeaderSize));
+    } else if (error != http::error::end_of_stream &&
+               error.category() == make_error_code(http::error::bad_method).category()) {
+      RefuseRequest(400, "malformed HTTP request: " + error.message());
+    }
+  }
+
+  void RefuseRequest(int status, const std::string& message) {
+    const boost::json::object error = {{"code", GetName(ErrorCode::kInvalidArgument)}, {"message", message}};
+    WriteResponse({.status = status, .body = boost::json::serialize(boost::json::object{{"error", error}})},
+                  /*keep_alive=*/false, /*omit_body=*/false);
+  }
+
+  void DispatchRequest() {
+    http::request<http::string_body> request = parser_->release();
+    if (beast::websocket::is_upgrade(request)) {
+      return AcceptWebSocket(
+          loop_, std::move(stream_), request,
+          [invoke_service = invoke_service_,
+           target = std::string(request.target())](Result<std::unique_ptr<WebSocket>> web_socket) {
+            if (!web_socket) return;
+            invoke_service([&](HttpService& service) { service.AcceptWebSocket(target, std::move(*web_socket)); });
+          });
+    }
+    const bool is_head = request.method() == http::verb::head;
+    HttpResponder responder = [session = std::make_shared<std::shared_ptr<Session>>(shared_from_this()),
+                               executor = stream_.get_executor(), keep_alive = request.keep_alive(),
+                               is_head](HttpResponse response) {
+      if (!*session) return;
+      asio::post(executor, [self = std::move(*session), response = std::move(response), keep_alive,
+                            is_head]() mutable { self->WriteResponse(std::move(response), keep_alive, is_head); });
+    };
+    loop_.PostTask([invoke_service = invoke_service_, responder = std::move(responder),
+                    converted = HttpRequest{.method = is_head ? "GET" : request.method_string(),
+                                            .target = request.target(),
+                                            .authorization = request[http::field::authorization],
+                                            .body = std::move(request.body())}]() mutable {
+      invoke_service([&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
+    });
+  }
+
+  void WriteResponse(HttpResponse response, bool keep_alive, bool omit_body) {
+    auto message = std::make_shared<http::response<http::string_body>>();
+    message->result(response.status);
+    message->set(http::field::content_type, response.content_type);
+    message->set(http::field::cache_control, "no-store");
+    message->set("X-Content-Type-Options", "nosniff");
+    if (response.status == 401) message->set(http::field::www_authenticate, "Bearer");
+    message->keep_alive(keep_alive);
+    message->content_length(response.body.size());
+    if (!omit_body) message->body() = std::move(response.body);
+    stream_.expires_after(kTransferTimeout);
+    http::async_write(stream_, *message, [self = shared_from_this(), message](beast::error_code error, size_t) {
+      if (error) return;
+      if (message->keep_alive()) return self->ReadRequest();
+      self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);  // NOLINT(bugprone-unused-return-value)
+      self->stream_.expires_after(kDiscardTimeout);
+      self->DiscardInput();
+    });
+  }
+
+  // Closing with unread input would reset the connection and could lose the response (RFC 9112, section 9.6).
+  void DiscardInput() {
+    stream_.async_read_some(buffer_.prepare(16384), [self = shared_from_this()](beast::error_code error, size_t) {
+      if (!error) self->DiscardInput();
+    });
+  }
+
+  EventLoop& loop_;
+  const ServiceInvoker invoke_service_;
+  beast::tcp_stream stream_;
+  beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+};
+
+}  // namespace
+
+class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  // Throws boost::system::system_error. The acceptor sets SO_REUSEADDR.
+  Listener(EventLoop& loop, const SocketAddress& address, ServiceInvoker invoke_service)
+      : loop_(loop),
+        invoke_service_(std::move(invoke_service)),
+        acceptor_(loop.GetNetworkThread().GetContext(), ToTcpEndpoint(address)),
+        retry_timer_(acceptor_.get_executor()) {
+    acceptor_.set_option(tcp::no_delay(true));  // Accepted sockets inherit it.
+  }
+
+  uint16_t GetPort() const { return acceptor_.local_endpoint().port(); }
+
+  void AcceptConnection() {
+    if (!acceptor_.is_open()) return;
+    acceptor_.async_accept([self = shared_from_this()](beast::error_code error, tcp::socket socket) {
+      if (error) {  // For example, the process is out of file descriptors.
+        self->retry_timer_.expires_after(kAcceptRetryDelay);
+        return self->retry_timer_.async_wait([self](beast::error_code) { self->AcceptConnection(); });
+      }
+      std::make_shared<Session>(self->loop_, self->invoke_service_, std::move(socket))->ReadRequest();
+      self->AcceptConnection();
+    });
+  }
+
+  void PostToNetworkThread(std::function<void(Listener&)> function) {
+    asio::post(loop_.GetNetworkThread().GetContext(),
+               [self = shared_from_this(), function = std::move(function)] { function(*self); });
+  }
+
+  void Close() { acceptor_.close(); }
+
+ private:
+  EventLoop& loop_;
+  const ServiceInvoker invoke_service_;
+  tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+};
+
+Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, const SocketAddress& address,
+                                                      HttpService& service) {
+  std::unique_ptr<HttpServer> server(new HttpServer());
+  try {
+    server->listener_ = std::make_shared<Listener>(
+        loop, address, server->guard_.Bind([&service](const auto& function) { function(service); }));
+  } catch (const boost::system::system_error& error) {
+    return MakeNetworkError("cannot listen on TCP address", address, error.code());
+  }
+  server->local_address_ = {address.ip, server->listener_->GetPort()};
+  server->listener_->PostToNetworkThread(&Listener::AcceptConnection);
+  return server;
+}
+
+HttpServer::~HttpServer() {
+  if (listener_) listener_->PostToNetworkThread(&Listener::Close);
+}
+
+}  // namespace ronde

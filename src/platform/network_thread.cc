@@ -1,0 +1,30 @@
+#include "platform/network_thread.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/core/error.hpp>
+
+namespace ronde {
+
+NetworkThread::NetworkThread()
+    : context_(1), work_guard_(context_.get_executor()), thread_([this] { context_.run(); }) {
+  pthread_setname_np(thread_.native_handle(), "ronde-network");
+}
+
+void NetworkThread::Stop() {
+  context_.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+boost::asio::ip::tcp::endpoint ToTcpEndpoint(const SocketAddress& address) {
+  return {boost::asio::ip::make_address(address.FormatIp()), address.port};
+}
+
+Error MakeNetworkError(std::string_view operation, const SocketAddress& server,
+                       const boost::system::error_code& error) {
+  const bool is_timeout = error == boost::beast::error::timeout;
+  return Error{is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+               fmt::format("{} {}: {}", operation, server.ToString(), is_timeout ? "timeout" : error.message())};
+}
+
+}  // namespace ronde

@@ -1,0 +1,253 @@
+#include "platform/udp_socket.h"
+
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "platform/native_address.h"
+
+namespace ronde {
+namespace {
+
+constexpr size_t kBatchSize = 64;
+// Bounds the time for which one flooded socket can keep timers and other sockets waiting.
+constexpr int kMaxBatchesPerIteration = 16;
+constexpr size_t kMaxDatagramSize = 2048;
+constexpr size_t kMaxGroMessageSize = 65536;
+// Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
+constexpr size_t kMaxSendBufferSize = 256 << 10;
+
+template <size_t kSize>
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<uint8_t, kSize> bytes;
+};
+
+// The argument of recvmmsg. The sockets of one thread share it, so an idle socket needs no buffer.
+struct ReceiveBatch {
+  explicit ReceiveBatch(size_t message_size)
+      : payloads(std::make_unique_for_overwrite<uint8_t[]>(kBatchSize * message_size)) {
+    for (size_t index = 0; index < kBatchSize; ++index) {
+      vectors[index] = {&payloads[index * message_size], message_size};
+    }
+  }
+
+  // Restores the headers that the last call overwrote.
+  void ResetHeaders() {
+    for (size_t index = 0; index < used_count; ++index) {
+      headers[index].msg_hdr = {.msg_name = &sources[index],
+                                .msg_namelen = sizeof(NativeAddress),
+                                .msg_iov = &vectors[index],
+                                .msg_iovlen = 1,
+                                .msg_control = &controls[index],
+                                .msg_controllen = sizeof(controls[index])};
+    }
+  }
+
+  std::unique_ptr<uint8_t[]> payloads;
+  std::array<mmsghdr, kBatchSize> headers{};
+  std::array<iovec, kBatchSize> vectors{};
+  std::array<NativeAddress, kBatchSize> sources{};
+  std::array<ControlBuffer<CMSG_SPACE(sizeof(timeval)) + 2 * CMSG_SPACE(sizeof(int))>, kBatchSize> controls{};
+  size_t used_count = kBatchSize;
+};
+
+ReceiveBatch& GetReceiveBatch(bool enable_gro) {
+  if (enable_gro) {
+    thread_local ReceiveBatch gro_batch(kMaxGroMessageSize);
+    return gro_batch;
+  }
+  thread_local ReceiveBatch batch(kMaxDatagramSize);
+  return batch;
+}
+
+template <typename T>
+T LoadControlValue(const cmsghdr* control) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof(T));
+  return value;
+}
+
+bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.GetValue(), level, name, &value, sizeof(value)) == 0;
+}
+
+class UdpSocket final : public DatagramSocket {
+ public:
+  UdpSocket(EventLoop& loop, Counters& counters, FileDescriptor socket, const NativeAddress& local_address,
+            const UdpSocketOptions& options)
+      : loop_(loop),
+        counters_(counters),
+        socket_(std::move(socket)),
+        local_address_(local_address),
+        enable_gro_(options.enable_gro),
+        watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {}
+
+  ~UdpSocket() override {
+    *is_alive_ = false;
+    SendQueuedMessages();
+  }
+
+  SocketAddress GetLocalAddress() const override { return FromNativeAddress(local_address_); }
+
+  void SetReceiver(Receiver receiver) override {
+    receiver_ = receiver ? std::make_shared<Receiver>(std::move(receiver)) : nullptr;
+  }
+
+  MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
+    RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
+    if (queue_.size() == kBatchSize || queued_size_ + size > kMaxSendBufferSize) SendQueuedMessages();
+    if (!std::exchange(is_flush_scheduled_, true)) {
+      loop_.ScheduleFlush([this, is_alive = is_alive_] {
+        if (!*is_alive) return;
+        is_flush_scheduled_ = false;
+        SendQueuedMessages();
+      });
+    }
+    const size_t offset = std::exchange(queued_size_, queued_size_ + size);
+    if (send_buffer_.size() < queued_size_) send_buffer_.resize(queued_size_);
+    queue_.push_back({ToNativeAddress(destination, local_address_.generic.sa_family), offset, size, segment_size});
+    return MutableByteView(send_buffer_).subspan(offset, size);
+  }
+
+ private:
+  struct QueuedMessage {
+    NativeAddress destination;
+    size_t offset;
+    size_t size;
+    size_t segment_size;
+  };
+
+  void SendQueuedMessages() {
+    std::array<mmsghdr, kBatchSize> headers;
+    std::array<iovec, kBatchSize> vectors;
+    std::array<ControlBuffer<CMSG_SPACE(sizeof(uint16_t))>, kBatchSize> controls;
+    for (size_t index = 0; index < queue_.size(); ++index) {
+      QueuedMessage& message = queue_[index];
+      vectors[index] = {send_buffer_.data() + message.offset, message.size};
+      msghdr& header = headers[index].msg_hdr;
+      header = {.msg_name = &message.destination,
+                .msg_namelen = sizeof(NativeAddress),
+                .msg_iov = &vectors[index],
+                .msg_iovlen = 1};
+      if (message.size <= message.segment_size) continue;
+      header.msg_control = &controls[index];
+      header.msg_controllen = sizeof(controls[index]);
+      cmsghdr* control = CMSG_FIRSTHDR(&header);
+      *control = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+      const auto segment_size = static_cast<uint16_t>(message.segment_size);
+      std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+    }
+    for (size_t index = 0; index < queue_.size();) {
+      const int sent_count = sendmmsg(socket_.GetValue(), &headers[index], queue_.size() - index, 0);
+      if (sent_count <= 0) HandleSendError(queue_[index]);
+      index += std::max(sent_count, 1);
+    }
+    queue_.clear();
+    queued_size_ = 0;
+  }
+
+  void HandleSendError(const QueuedMessage& message) {
+    // The kernel refuses GSO on a device without checksum offload, and above the path MTU (udp(7)).
+    if (message.size <= message.segment_size || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) {
+      return counters_.Increment("udp_send_errors");
+    }
+    for (size_t offset = 0; offset < message.size; offset += message.segment_size) {
+      if (sendto(socket_.GetValue(), &send_buffer_[message.offset + offset],
+                 std::min(message.segment_size, message.size - offset), 0, &message.destination.generic,
+                 sizeof(NativeAddress)) < 0) {
+        counters_.Increment("udp_send_errors");
+      }
+    }
+  }
+
+  void ReceiveMessages() {
+    const std::shared_ptr<bool> is_alive = is_alive_;
+    ReceiveBatch& batch = GetReceiveBatch(enable_gro_);
+    for (int batch_index = 0; batch_index < kMaxBatchesPerIteration; ++batch_index) {
+      batch.ResetHeaders();
+      batch.used_count = std::max(0, recvmmsg(socket_.GetValue(), batch.headers.data(), kBatchSize, 0, nullptr));
+      loop_.UpdateNow();
+      const WallTime wall_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
+      for (size_t index = 0; index < batch.used_count; ++index) {
+        DeliverMessage(batch.headers[index], wall_time, *is_alive);
+        if (!*is_alive) return;
+      }
+      if (batch.used_count < kBatchSize) return;
+    }
+    loop_.SkipNextSleep();
+  }
+
+  void DeliverMessage(mmsghdr& message, WallTime wall_time, const bool& is_alive) {
+    msghdr& header = message.msg_hdr;
+    if (header.msg_flags & MSG_TRUNC) return counters_.Increment("udp_oversized_datagrams");
+    size_t segment_size = message.msg_len;
+    TimeDelta queueing_time{};
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
+      if (control->cmsg_level == SOL_UDP) {
+        segment_size = LoadControlValue<int>(control);
+      } else if (control->cmsg_type == SO_TIMESTAMP) {
+        const auto time = LoadControlValue<timeval>(control);
+        queueing_time = wall_time - WallTime(time.tv_sec * 1s + time.tv_usec * 1us);
+      } else if (control->cmsg_type == SO_RXQ_OVFL) {
+        const auto drop_count = LoadControlValue<uint32_t>(control);
+        counters_.GetCounter("udp_receive_overflows") += drop_count - std::exchange(drop_count_, drop_count);
+      }
+    }
+    // The kernel stamps with the wall clock. The bounds keep arrival times ordered when that clock steps.
+    last_arrival_time_ = std::max(last_arrival_time_, loop_.GetNow() - std::max(queueing_time, 0us));
+    const SocketAddress source = FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name));
+    const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
+    for (size_t offset = 0; offset < payload.size() && is_alive && receiver_; offset += segment_size) {
+      const std::shared_ptr<Receiver> receiver = receiver_;  // The call may replace it or destroy the socket.
+      (*receiver)(source, payload.subspan(offset, std::min(segment_size, payload.size() - offset)),
+                  Timestamp(last_arrival_time_));
+    }
+  }
+
+  EventLoop& loop_;
+  Counters& counters_;
+  const FileDescriptor socket_;
+  const NativeAddress local_address_;
+  const bool enable_gro_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+
+  std::shared_ptr<Receiver> receiver_;
+  Timestamp last_arrival_time_ = loop_.GetNow();
+  uint32_t drop_count_ = 0;
+
+  Bytes send_buffer_;
+  size_t queued_size_ = 0;
+  std::vector<QueuedMessage> queue_;
+  bool is_flush_scheduled_ = false;
+
+  const Registration watch_;
+};
+
+void SetBufferSizes(const FileDescriptor& socket, int size) {
+  if (!SetOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, size)) SetOption(socket, SOL_SOCKET, SO_RCVBUF, size);
+  if (!SetOption(socket, SOL_SOCKET, SO_SNDBUFFORCE, size)) SetOption(socket, SOL_SOCKET, SO_SNDBUF, size);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counters& counters,
+                                                        const SocketAddress& address,
+                                                        const UdpSocketOptions& options) {
+  const int family = address.IsIpv4() ? AF_INET : AF_INET6;
+  FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  NativeAddress local_address = ToNativeAddress(address, family);
+  socklen_t address_size = sizeof(local_address);
+  if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1) ||
+      !SetOption(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1) ||
+      (options.enable_gro && !SetOption(descriptor, SOL_UDP, UDP_GRO, 1)) ||
+      bind(descriptor.GetValue(), &local_address.generic, address_size) != 0 ||
+      getsockname(descriptor.GetValue(), &local_address.generic, &address_size) != 0) {
+    return MakeSystemError("bind UDP address", address.ToString());
+  }
+  SetBufferSizes(descriptor, options.kernel_buffer_size);
+  return {std::make_unique<UdpSocket>(loop, counters, std::move(descriptor), local_address, options)};
+}
+
+}  // namespace ronde

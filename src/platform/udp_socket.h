@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "base/counters.h"
+#include "io/datagram_socket.h"
+#include "platform/event_loop.h"
+
+namespace ronde {
+
+struct UdpSocketOptions {
+  // Receives a GSO message as one buffer, which cuts the kernel's cost per datagram on both sides.
+  bool enable_gro = false;
+  // See EventLoop::WatchReadable.
+  bool is_polled = false;
+  // Of each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
+  int kernel_buffer_size = 32 << 20;
+};
+
+// Binds `address`. The socket batches with recvmmsg and sendmmsg, and takes arrival times from the kernel.
+// It counts udp_send_errors, udp_oversized_datagrams and udp_receive_overflows (kernel drops).
+Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counters& counters,
+                                                        const SocketAddress& address,
+                                                        const UdpSocketOptions& options = {});
+
+}  // namespace ronde

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <functional>
+#include <memory>
+
+#include "io/http.h"
+#include "platform/event_loop.h"
+
+namespace ronde {
+
+// Runs on the loop's thread, once.
+using WebSocketCallback = std::function<void(Result<std::unique_ptr<WebSocket>>)>;
+
+// Answers the handshake `request` that was read from `stream`. Called on the loop's network thread.
+void AcceptWebSocket(EventLoop& loop, boost::beast::tcp_stream stream,
+                     const boost::beast::http::request<boost::beast::http::string_body>& request,
+                     WebSocketCallback callback);
+
+// Called on the loop's thread.
+void ConnectWebSocket(EventLoop& loop, const SocketAddress& server, std::string target, TimeDelta timeout,
+                      WebSocketCallback callback);
+
+}  // namespace ronde
