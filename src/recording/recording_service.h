@@ -26,12 +26,6 @@ struct RecordingEnvironment {
   Counters& counters;
 };
 
-struct RecordingQuery {
-  std::optional<CallId> call_id;
-  std::optional<RecordingId> start_after;
-  int limit = 100;  // 1 to 1000.
-};
-
 // One node's part in recording: it writes ledgers, stores and repairs replicas, and answers for any
 // recording in the cluster. The protocol is specified in docs/recording.md.
 //
@@ -57,7 +51,8 @@ class RecordingService {
   // One metadata read.
   void FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback);
   // Records that the call has video but its composite could not be started, so that the timeline has a gap
-  // from now until the next writer or the stop. Call it once per outage; repeating it changes nothing.
+  // from now until the next writer or the stop. Repeat it every few seconds while that lasts: each repeat
+  // costs one metadata read.
   void ReportMissingEncoder(const RecordingId& recording_id);
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -36,6 +37,12 @@ struct RecordingSummary {
   std::vector<NodeId> replicas;
 };
 
+struct RecordingQuery {
+  std::optional<CallId> call_id;
+  std::optional<RecordingId> start_after;
+  int limit = 100;  // 1 to 1000.
+};
+
 struct RecordingPage {
   std::vector<RecordingSummary> recordings;
   // Set if more recordings may follow: the `start_after` of the next page.
@@ -69,13 +76,11 @@ struct RecordingTimeline {
 };
 
 struct VerificationReport {
-  uint64_t segment_count = 0;
-  uint64_t intact_copy_count = 0;
+  RecordingId recording_id;
+  std::map<uint64_t, uint32_t> intact_copy_counts;  // By segment index, for every saved segment.
   uint64_t corrupt_copy_count = 0;
   uint64_t missing_copy_count = 0;
   uint64_t unreachable_copy_count = 0;
-  std::vector<uint64_t> degraded_segments;    // Indexes with one or two intact copies.
-  std::vector<uint64_t> unreadable_segments;  // Indexes with none.
 };
 
 }  // namespace ronde

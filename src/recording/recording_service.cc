@@ -1,0 +1,100 @@
+#include "recording/recording_service.h"
+
+#include "recording/recording_control.h"
+#include "recording/recording_reader.h"
+#include "recording/repair_scheduler.h"
+#include "recording/scrubber.h"
+#include "recording/segment_store.h"
+#include "recording/timeline.h"
+#include "recording/writer_host.h"
+
+namespace ronde {
+
+struct RecordingService::Components {
+  Components(const RecordingEnvironment& environment, std::function<void(const CallId&)> change_callback)
+      : on_recording_changed(std::move(change_callback)),
+        context{environment.scheduler, environment.messenger, environment.membership, environment.counters,
+                RecordingCatalog(environment.scheduler, environment.metadata_store)},
+        files(environment.disk),
+        repair_scheduler(context, files),
+        store(context, files,
+              {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
+               .on_corruption_found = CreateCheckCallback()}),
+        writer_host(context, CreateCheckCallback()),
+        tasks(environment.scheduler) {
+    tasks.AddTask(ScrubSegments(context, files, store, CreateCheckCallback()));
+  }
+
+  std::function<void(const RecordingId&)> CreateCheckCallback() {
+    return [this](const RecordingId& recording_id) { repair_scheduler.ScheduleCheck(recording_id, 0s); };
+  }
+
+  const std::function<void(const CallId&)> on_recording_changed;
+  RecordingContext context;
+  LedgerFiles files;
+  RepairScheduler repair_scheduler;
+  SegmentStore store;
+  WriterHost writer_host;
+  TaskSet tasks;
+};
+
+RecordingService::RecordingService(RecordingEnvironment environment,
+                                   std::function<void(const CallId&)> on_recording_changed)
+    : components_(std::make_unique<Components>(environment, std::move(on_recording_changed))) {}
+
+RecordingService::~RecordingService() = default;
+
+void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
+  components_->tasks.AddTask(components_->context.catalog.CreateRecording(call_id),
+                             [this, call_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+                               if (!stored) return callback(stored.GetError());
+                               components_->on_recording_changed(call_id);
+                               callback(CreateSummary(stored->id, stored->record));
+                             });
+}
+
+void RecordingService::StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
+  components_->tasks.AddTask(RequestStop(components_->context, recording_id),
+                             [this, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+                               if (!stored) return callback(stored.GetError());
+                               components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored), callback);
+                               components_->on_recording_changed(*ParseCallId(stored->id));
+                             });
+}
+
+void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {
+  components_->tasks.AddTask(ronde::DeleteRecording(components_->context, recording_id), std::move(callback));
+}
+
+void RecordingService::FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback) {
+  components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id), std::move(callback));
+}
+
+void RecordingService::ReportMissingEncoder(const RecordingId& recording_id) {
+  components_->tasks.AddTask(MarkMissingEncoder(components_->context, recording_id));
+}
+
+std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId& recording_id, Epoch epoch,
+                                                              std::function<void()> request_keyframe) {
+  return components_->writer_host.CreateWriter(recording_id, epoch, std::move(request_keyframe));
+}
+
+size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
+
+void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
+  components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)), std::move(callback));
+}
+
+void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
+  components_->tasks.AddTask(ReadTimeline(components_->context, recording_id), std::move(callback));
+}
+
+void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback) {
+  components_->tasks.AddTask(ReadSegmentVideo(components_->context, recording_id, segment_index), std::move(callback));
+}
+
+void RecordingService::VerifyRecording(const RecordingId& recording_id, Callback<VerificationReport> callback) {
+  components_->tasks.AddTask(VerifyCopies(components_->context, recording_id), std::move(callback));
+}
+
+}  // namespace ronde

@@ -1,0 +1,119 @@
+#include "recording/timeline.h"
+
+namespace ronde {
+namespace {
+
+// The length of a gap whose ends, taken from the clocks of two nodes, are not in order.
+constexpr TimeDelta kMinGapDuration = 1ms;
+
+// A composite's capture time starts at its node's wall time.
+CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
+
+class TimelineBuilder {
+ public:
+  explicit TimelineBuilder(RecordingTimeline& timeline) : timeline_(timeline) {}
+
+  void AppendLedger(uint64_t number, const Ledger& ledger, const SegmentListing& listing) {
+    const CaptureTime open_time = ToCaptureTime(ledger.open_time);
+    std::optional<TimeDelta> offset;
+    bool is_tail_missing = false;
+    for (const Fragment& fragment : ledger.fragments) {
+      for (uint32_t index = fragment.begin_index; index < fragment.end_index; ++index) {
+        const auto entry = listing.find(index);
+        is_tail_missing = entry == listing.end();
+        if (is_tail_missing) {
+          BeginGap(GapReason::kNoReadableCopy, open_time);
+          continue;
+        }
+        const SegmentInfo& info = entry->second;
+        if (!offset) offset = ComputeOffset(info.start_time);
+        if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
+        EndGap(info.start_time + *offset);
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index, ledger.epoch, info.start_time + *offset,
+                                      info.end_time + *offset, *offset, info.frame_count, info.video_checksum,
+                                      fragment.nodes});
+        end_time_ = info.end_time + *offset;
+      }
+    }
+
+    switch (ledger.state) {
+      case LedgerState::kOpen:
+        break;
+      case LedgerState::kRecovering:
+        BeginGap(GapReason::kRecovering, open_time);
+        gap_reason_ = GapReason::kRecovering;
+        break;
+      case LedgerState::kRecovered:
+        BeginGap(GapReason::kWriterFailed, open_time);
+        break;
+      case LedgerState::kNoEncoder:
+        BeginGap(GapReason::kNoEncoder, open_time);
+        break;
+      case LedgerState::kFinished:
+        if (!ledger.end_time) break;
+        const CaptureTime end_time = *ledger.end_time + offset.value_or(0us);
+        if (is_tail_missing || !offset || end_time > *end_time_) {
+          BeginGap(GapReason::kNotSaved, open_time);
+          EndPendingGap(end_time);
+        }
+        break;
+    }
+  }
+
+  void EndPendingGap(CaptureTime end_time) {
+    if (gap_reason_) EndGap(std::max(end_time, *end_time_ + kMinGapDuration));
+  }
+
+ private:
+  // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
+  TimeDelta ComputeOffset(CaptureTime start_time) const {
+    return end_time_ ? std::max(0us, *end_time_ + kMinGapDuration - start_time) : 0us;
+  }
+
+  // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
+  void BeginGap(GapReason reason, CaptureTime first_time) {
+    if (!gap_reason_) gap_reason_ = reason;
+    if (!end_time_) end_time_ = first_time;
+  }
+
+  void EndGap(CaptureTime end_time) {
+    if (end_time_ && end_time > *end_time_) {
+      timeline_.gaps.push_back({*end_time_, end_time, gap_reason_.value_or(GapReason::kNoVideo)});
+      end_time_ = end_time;
+    }
+    gap_reason_.reset();
+  }
+
+  RecordingTimeline& timeline_;
+  std::optional<CaptureTime> end_time_;   // Of the last entry.
+  std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
+};
+
+}  // namespace
+
+RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record) {
+  RecordingSummary summary{.id = recording_id,
+                           .call_id = *ParseCallId(recording_id),
+                           .state = record.GetState(),
+                           .start_time = record.start_time,
+                           .stop_time = record.stop_time};
+  for (const Ledger& ledger : record.ledgers) {
+    if (ledger.state == LedgerState::kOpen) summary.writer_node = ledger.writer.id;
+    if (!ledger.fragments.empty()) summary.replicas = ledger.fragments.back().nodes;
+    if (!ledger.write_set.empty()) summary.replicas = GetNodeIds(ledger.write_set);
+  }
+  return summary;
+}
+
+RecordingTimeline CreateTimeline(const RecordingId& recording_id, const RecordingRecord& record,
+                                 const std::vector<SegmentListing>& listings, WallTime now) {
+  RecordingTimeline timeline{.summary = CreateSummary(recording_id, record)};
+  TimelineBuilder builder(timeline);
+  for (size_t number = 0; number < record.ledgers.size(); ++number) {
+    builder.AppendLedger(number, record.ledgers[number], listings.at(number));
+  }
+  builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
+  return timeline;
+}
+
+}  // namespace ronde
