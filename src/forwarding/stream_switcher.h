@@ -50,8 +50,8 @@ class StreamSwitcher {
   void HandlePendingFrame(const FramePointer& frame);
   void DeliverFrame(const FramePointer& frame);
   void ReleaseHeldFrames();
+  bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
 
-  Scheduler& scheduler_;
   StreamRouter& router_;
   std::function<void(const FramePointer&)> on_frame_;
   std::optional<FramePosition> last_position_;
@@ -59,6 +59,8 @@ class StreamSwitcher {
   std::optional<Input> pending_;
   DecodabilityTracker decodability_;
   std::deque<FramePointer> held_frames_;
+  // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
+  bool has_missed_keyframe_ = false;
   Timer hold_timer_;
 };
 

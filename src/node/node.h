@@ -10,7 +10,7 @@
 #include "io/disk.h"
 #include "io/http.h"
 #include "io/metadata_store.h"
-#include "io/timer.h"
+#include "io/scheduler.h"
 #include "io/worker_pool.h"
 #include "node/node_config.h"
 
@@ -29,6 +29,8 @@ struct NodeEnvironment {
   std::map<std::string, HttpResponse> static_files;
 };
 
+class MembershipAgent;
+class Messenger;
 class NodeIncarnation;
 
 // A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
@@ -41,14 +43,22 @@ class Node : public HttpService {
   void HandleRequest(HttpRequest request, HttpResponder responder) override;
   void AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) override;
 
+  // Revokes the incarnation, so that other nodes take over its work at once, and does not register again.
+  // `on_left` may run inside this call.
+  void LeaveCluster(std::function<void()> on_left);
+
  private:
-  void StartIncarnation();
+  void StartRegistration();
+  void HandleRevocation();
 
   const NodeConfig config_;
   const ClusterKeys keys_;
   const NodeEnvironment environment_;
+  std::unique_ptr<Messenger> messenger_;
+  std::unique_ptr<MembershipAgent> membership_agent_;
+  // Null until the node is registered.
   std::unique_ptr<NodeIncarnation> incarnation_;
-  Timer restart_timer_;
+  std::function<void()> on_left_;
 };
 
 }  // namespace ronde

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "call/call_state.h"
+#include "cluster/message.h"
+
+namespace ronde {
+
+struct EdgeReportResponse {
+  // Set if the edge's state is not the current one.
+  std::optional<CallState> state;
+  // Participants of the report that have resumed elsewhere, or whose identity has joined again.
+  std::vector<std::pair<ParticipantId, uint32_t>> superseded_generations;
+
+  RONDE_SERIALIZE(state, superseded_generations)
+};
+
+// Everything that one edge node knows about a call. Sent on each change and each second.
+struct EdgeReport {
+  static constexpr MessageType kType{"call.edge_report", Lane::kControl};
+  using Response = EdgeReportResponse;
+
+  CallId call_id;
+  // On the sender's monotonic clock. It orders the reports of one incarnation.
+  Timestamp send_time;
+  std::vector<Participant> participants;
+  std::set<RenditionKey> demanded_renditions;
+  // The version of the edge's state, once the addressed controller has acknowledged a report.
+  uint64_t state_version = 0;
+  // The edge's state until then.
+  std::optional<CallState> previous_state;
+
+  RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state)
+};
+
+struct CallStateUpdate {
+  static constexpr MessageType kType{"call.state_update", Lane::kControl};
+
+  CallId call_id;
+  CallState state;
+
+  RONDE_SERIALIZE(call_id, state)
+};
+
+// An edge found that one of its participants dominates the active speaker.
+struct SpeakerClaim {
+  static constexpr MessageType kType{"call.speaker_claim", Lane::kControl};
+
+  CallId call_id;
+  ParticipantId participant_id{};
+
+  RONDE_SERIALIZE(call_id, participant_id)
+};
+
+// The call's recording was started or stopped: the controller reads it from the metadata store.
+struct RecordingChangeNotice {
+  static constexpr MessageType kType{"call.recording_change", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
+};
+
+struct RosterPage {
+  uint32_t participant_count = 0;
+  std::vector<Participant> participants;
+
+  RONDE_SERIALIZE(participant_count, participants)
+};
+
+struct RosterRequest {
+  static constexpr MessageType kType{"call.roster", Lane::kControl};
+  static constexpr size_t kPageSize = 100;
+  using Response = RosterPage;
+
+  CallId call_id;
+  uint32_t offset = 0;
+
+  RONDE_SERIALIZE(call_id, offset)
+};
+
+}  // namespace ronde

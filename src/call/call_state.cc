@@ -1,0 +1,26 @@
+#include "call/call_state.h"
+
+#include "base/hash.h"
+
+namespace ronde {
+namespace {
+
+// Keeps hashed stream IDs apart from those of simulcast layers, which are below 2^56.
+constexpr uint64_t kAudioStreamBit = uint64_t{1} << 62;
+
+}  // namespace
+
+std::vector<VideoSource> CallState::ListSources() const {
+  std::vector<VideoSource> sources;
+  for (const Participant& publisher : publishers) {
+    sources.insert(sources.end(), publisher.sources.begin(), publisher.sources.end());
+  }
+  return sources;
+}
+
+StreamLocation GetAudioLocation(const CallId& call_id, NodeIdentity node) {
+  return {StreamId{ComputeHash(AsBytes(call_id), ToInteger(node.id)) | kAudioStreamBit}, node,
+          Epoch{ToInteger(node.incarnation)}};
+}
+
+}  // namespace ronde

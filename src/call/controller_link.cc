@@ -1,0 +1,86 @@
+#include "call/controller_link.h"
+
+#include "cluster/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRefreshInterval = 1s;
+constexpr TimeDelta kReportTimeout = 500ms;
+// Two views of the membership differ for milliseconds, during which a controller refuses reports.
+constexpr TimeDelta kRetryDelay = 30ms;
+// Bounds the reporting cost of a large call, whose every report lists all its local participants.
+constexpr TimeDelta kSpacingPerParticipant = 200us;
+
+}  // namespace
+
+NodeIdentity SelectController(const Membership& membership, const CallId& call_id) {
+  return SelectNodeByHash(membership.GetLiveNodes(), call_id)->identity;
+}
+
+ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger,
+                               Membership& membership, Callbacks callbacks)
+    : call_id_(std::move(call_id)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      membership_(membership),
+      callbacks_(std::move(callbacks)),
+      controller_(SelectController(membership, call_id_)),
+      report_timer_(scheduler, [this] { SendReport(); }) {}
+
+void ControllerLink::ScheduleReport() {
+  has_changes_ = true;
+  if (!is_in_flight_) report_timer_.StartNoLaterThan(earliest_report_time_);
+}
+
+void ControllerLink::HandleMembershipChange() {
+  const NodeIdentity controller = SelectController(membership_, call_id_);
+  if (controller == controller_) return;
+  controller_ = controller;
+  guard_.CancelCallbacks();
+  is_in_flight_ = false;
+  is_attached_ = false;
+  earliest_report_time_ = scheduler_.GetNow();
+  ScheduleReport();
+}
+
+void ControllerLink::HandleState(CallState state) {
+  if (state.controller != controller_) return;
+  if (state.controller == state_.controller && state.version <= state_.version) return;
+  std::swap(state, state_);
+  callbacks_.on_state_changed(state);
+}
+
+void ControllerLink::SendReport() {
+  const Timestamp now = scheduler_.GetNow();
+  EdgeReport report{call_id_, now};
+  callbacks_.fill_report(report);
+  if (is_attached_) {
+    report.state_version = state_.version;
+  } else if (state_.version > 0) {
+    report.previous_state = state_;
+  }
+  has_changes_ = false;
+  is_in_flight_ = true;
+  earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));
+  messenger_.Call(
+      controller_.id, report, kReportTimeout,
+      guard_.Bind([this](Result<EdgeReportResponse> response) { HandleResponse(std::move(response)); }));
+}
+
+void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
+  is_in_flight_ = false;
+  is_attached_ = response.IsOk();
+  if (!response) {
+    earliest_report_time_ = scheduler_.GetNow() + kRetryDelay;
+    return ScheduleReport();
+  }
+  report_timer_.StartAfter(kRefreshInterval);
+  if (has_changes_) ScheduleReport();
+  if (response->state) HandleState(*std::move(response->state));
+  for (const auto& [participant_id, generation] : response->superseded_generations) {
+    callbacks_.on_superseded(participant_id, generation);
+  }
+}
+
+}  // namespace ronde

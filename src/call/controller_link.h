@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "call/call_messages.h"
+#include "cluster/messenger.h"
+#include "io/timer.h"
+
+namespace ronde {
+
+// Returns the node that controls `call_id` in this node's view of the cluster.
+NodeIdentity SelectController(const Membership& membership, const CallId& call_id);
+
+// An edge node's connection to the controller of one call, whichever node that is. The state stays valid
+// while no controller is reachable.
+class ControllerLink {
+ public:
+  struct Callbacks {
+    // Sets the participants and the demanded renditions.
+    std::function<void(EdgeReport& report)> fill_report;
+    std::function<void(const CallState& previous_state)> on_state_changed;
+    std::function<void(ParticipantId participant_id, uint32_t generation)> on_superseded;
+  };
+
+  ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
+                 Callbacks callbacks);
+
+  // Coalesces changes into the next report.
+  void ScheduleReport();
+  // True if the controller has acknowledged every change.
+  bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
+  void HandleMembershipChange();
+  void HandleState(CallState state);
+
+  const CallState& GetState() const { return state_; }
+  NodeId GetControllerId() const { return controller_.id; }
+
+ private:
+  void SendReport();
+  void HandleResponse(Result<EdgeReportResponse> response);
+
+  const CallId call_id_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  Membership& membership_;
+  Callbacks callbacks_;
+  NodeIdentity controller_;
+  CallState state_;
+  bool has_changes_ = false;
+  bool is_in_flight_ = false;
+  // The controller has acknowledged a report, and so has the previous controller's state.
+  bool is_attached_ = false;
+  Timestamp earliest_report_time_;
+  Timer report_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

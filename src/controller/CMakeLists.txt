@@ -1,0 +1,1 @@
+ronde_add_module(controller DEPENDS ronde_call ronde_recording)

@@ -1,0 +1,193 @@
+#include "controller/call_controller.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+// An edge that is live but cannot reach this node loses its participants after this long.
+constexpr TimeDelta kSilentEdgeTimeout = 10s;
+// A recording survives this long without participants, so that one who rejoins continues it.
+constexpr TimeDelta kEmptyRecordedCallTimeout = 10s;
+// A longer hold prevents more flapping when people interrupt each other.
+constexpr TimeDelta kMinSpeakerHold = 400ms;
+// Together these bound the cost of a large call's updates, each of which goes to every edge.
+constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
+constexpr TimeDelta kCountUpdateSpacing = 250ms;
+constexpr TimeDelta kRecordingRetryInterval = 250ms;
+
+}  // namespace
+
+CallController::CallController(const ControllerContext& context, RecordingService& recording_service,
+                               CallId call_id)
+    : context_(context),
+      recording_service_(recording_service),
+      call_id_(std::move(call_id)),
+      creation_time_(context.scheduler.GetNow()),
+      renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
+      recording_timer_(context.scheduler, [this] { RefreshRecording(); }),
+      last_occupied_time_(creation_time_),
+      update_timer_(context.scheduler, [this] { UpdateState(); }) {
+  state_.controller = context.membership.GetSelf().identity;
+  RefreshRecording();
+}
+
+bool CallController::IsYoung() const {
+  return context_.scheduler.GetNow() - creation_time_ < kResumeGracePeriod;
+}
+
+EdgeReportResponse CallController::HandleReport(NodeIdentity edge_node, EdgeReport report) {
+  const Timestamp now = context_.scheduler.GetNow();
+  EdgeReportResponse response;
+  Edge& edge = edges_[edge_node];
+  if (!edge.report_time || *edge.report_time <= report.send_time) {
+    edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
+    response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
+    has_resumed_participant_ |= std::ranges::any_of(
+        report.participants, [](const Participant& participant) { return participant.generation > 1; });
+    if (report.previous_state) AdoptState(*report.previous_state);
+    if (report.participants.empty()) edge.expiry_time = now;
+    ScheduleUpdate();
+  }
+  if (state_.version != 0 && state_.version != report.state_version) response.state = state_;
+  return response;
+}
+
+void CallController::AdoptState(const CallState& state) {
+  const bool is_own_state = state.controller == state_.controller &&
+                            state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
+  if (is_own_state || !IsYoung()) return;
+  const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
+  for (const Participant& publisher : state.publishers) edges_.try_emplace(publisher.edge_node, adopted_edge);
+  for (const NodeIdentity& node : state.audio_nodes) {
+    Edge& edge = edges_.try_emplace(node, adopted_edge).first->second;
+    edge.has_adopted_audio = !edge.report_time;
+  }
+  roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
+  renditions_.AdoptRenditions(state.renditions);
+  if (recording_knowledge_ != RecordingKnowledge::kRead) {
+    recording_id_ = state.recording_id;
+    recording_knowledge_ = RecordingKnowledge::kPresumed;
+  }
+}
+
+void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (state_.active_speaker == participant_id || now - speaker_change_time_ < kMinSpeakerHold) return;
+  speaker_change_time_ = now;
+  roster_.SetActiveSpeaker(participant_id);
+  ScheduleUpdate();
+}
+
+void CallController::HandleNodeRevoked(NodeIdentity node) {
+  renditions_.HandleNodeRevoked(node);
+  if (const auto edge = edges_.find(node); edge != edges_.end()) {
+    edge->second.expiry_time =
+        std::min(edge->second.expiry_time, context_.scheduler.GetNow() + kResumeGracePeriod);
+  }
+}
+
+void CallController::RefreshRecording() {
+  recording_timer_.Stop();
+  recording_guard_.CancelCallbacks();
+  recording_service_.FindActiveRecording(
+      call_id_, recording_guard_.Bind([this](const Result<std::optional<RecordingId>>& id) {
+        if (id) {
+          recording_id_ = *id;
+          recording_knowledge_ = RecordingKnowledge::kRead;
+        } else {
+          recording_knowledge_ = std::max(recording_knowledge_, RecordingKnowledge::kPresumed);
+          recording_timer_.StartAfter(
+              kRecordingRetryInterval +
+              TimeDelta(context_.scheduler.GenerateRandom() % kRecordingRetryInterval.count()));
+        }
+        ScheduleUpdate();
+      }));
+}
+
+RosterPage CallController::GetRosterPage(uint32_t offset) const {
+  return {static_cast<uint32_t>(roster_.GetParticipantCount()),
+          roster_.ListParticipants(offset, RosterRequest::kPageSize)};
+}
+
+bool CallController::RunMaintenance() {
+  const Timestamp now = context_.scheduler.GetNow();
+  std::erase_if(edges_, [&](const auto& entry) {
+    // Adoption relies on knowing which edges have reported, the empty ones included.
+    if (entry.second.expiry_time > now || (IsYoung() && roster_.GetParticipantCount() > 0)) return false;
+    roster_.RemoveEdge(entry.first, now);
+    ScheduleUpdate();
+    return true;
+  });
+  if (!edges_.empty()) last_occupied_time_ = now;
+  if (!edges_.empty() || (recording_id_ && now - last_occupied_time_ < kEmptyRecordedCallTimeout))
+    return true;
+  EndCall();
+  return false;
+}
+
+void CallController::EndCall() {
+  renditions_.StopAllRenditions();
+  if (recording_id_) recording_service_.StopRecording(*recording_id_, [](const Result<RecordingSummary>&) {});
+}
+
+void CallController::ScheduleUpdate() {
+  update_timer_.StartNoLaterThan(
+      std::max(context_.scheduler.GetNow(), publish_time_ + kUpdateSpacingPerEdge * std::ssize(edges_)));
+}
+
+void CallController::UpdateState() {
+  CallState state = state_;
+  roster_.FillState(state);
+  for (const auto& [node, edge] : edges_) {
+    if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
+      state.audio_nodes.push_back(node);
+  }
+  if (recording_knowledge_ != RecordingKnowledge::kUnknown && context_.membership.HasLease()) {
+    renditions_.ApplyDemand(ComputeDemand(state));
+  }
+  const bool is_encoder_missing = recording_id_ && renditions_.IsRefused(kMainComposite);
+  if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing) {
+    recording_service_.ReportMissingEncoder(*recording_id_);
+  }
+  state.renditions = renditions_.ListStatuses();
+  state.recording_id = recording_id_;
+
+  const bool has_urgent_change = state != state_;
+  state.participant_count = static_cast<uint32_t>(roster_.GetParticipantCount());
+  if (state == state_) return;
+  if (has_urgent_change || context_.scheduler.GetNow() >= publish_time_ + kCountUpdateSpacing) {
+    PublishState(std::move(state));
+  } else {
+    update_timer_.StartNoLaterThan(publish_time_ + kCountUpdateSpacing);
+  }
+}
+
+RenditionDemand CallController::ComputeDemand(const CallState& state) const {
+  RenditionDemand demand{.sources = state.ListSources(),
+                         .recording_id = recording_id_,
+                         .audience_size = roster_.GetParticipantCount(),
+                         .is_recovering = has_resumed_participant_ && IsYoung()};
+  for (const auto& [node, edge] : edges_)
+    demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
+  if (recording_id_) demand.keys.insert(kMainComposite);
+  if (const Participant* earliest = roster_.FindEarliestParticipant()) {
+    demand.layout = earliest->composite_layout;
+    demand.preferred_node = earliest->encoder_node_hint;
+  }
+  return demand;
+}
+
+void CallController::PublishState(CallState state) {
+  publish_time_ = context_.scheduler.GetNow();
+  // The monotonic clock keeps versions increasing across the controllers that this incarnation runs.
+  state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
+  state_ = std::move(state);
+  std::vector<NodeId> destinations;
+  for (const auto& [node, edge] : edges_) {
+    if (edge.report_time && !context_.membership.IsRevoked(node)) destinations.push_back(node.id);
+  }
+  context_.messenger.SendToMany(destinations, CallStateUpdate{call_id_, state_});
+}
+
+}  // namespace ronde

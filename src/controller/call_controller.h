@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "call/call_messages.h"
+#include "controller/rendition_set.h"
+#include "controller/roster.h"
+#include "recording/recording_service.h"
+
+namespace ronde {
+
+// Controls one call: merges the reports of its edge nodes into the call's state, sends that state back, and
+// keeps the renditions running that subscribers and the recording need. All its state is rebuilt from the
+// edges and the metadata store. Destruction leaves the renditions to the next controller.
+class CallController {
+ public:
+  CallController(const ControllerContext& context, RecordingService& recording_service, CallId call_id);
+
+  EdgeReportResponse HandleReport(NodeIdentity edge_node, EdgeReport report);
+  void HandleSpeakerClaim(ParticipantId participant_id);
+  void HandleNodeRevoked(NodeIdentity node);
+  // Reads the call's active recording from the metadata store, until that succeeds.
+  void RefreshRecording();
+  RosterPage GetRosterPage(uint32_t offset) const;
+
+  // Call a few times per second. Removes expired edges. Returns false once the call has ended.
+  bool RunMaintenance();
+
+ private:
+  struct Edge {
+    // Of the newest report, on the edge's clock. Absent while the edge is known from an adopted state only.
+    std::optional<Timestamp> report_time;
+    Timestamp expiry_time;
+    std::set<RenditionKey> demanded_renditions;
+    bool has_adopted_audio = false;
+  };
+
+  bool IsYoung() const;
+  void AdoptState(const CallState& state);
+  void ScheduleUpdate();
+  void UpdateState();
+  RenditionDemand ComputeDemand(const CallState& state) const;
+  void PublishState(CallState state);
+  void EndCall();
+
+  const ControllerContext& context_;
+  RecordingService& recording_service_;
+  const CallId call_id_;
+  const Timestamp creation_time_;
+  Roster roster_;
+  std::map<NodeIdentity, Edge> edges_;
+  RenditionSet renditions_;
+  CallState state_;
+  bool has_resumed_participant_ = false;
+
+  std::optional<std::string> recording_id_;
+  // Renditions are left alone while kUnknown, because a request without the recording would end its writer.
+  enum class RecordingKnowledge {
+    kUnknown,
+    kPresumed,
+    kRead
+  } recording_knowledge_ = RecordingKnowledge::kUnknown;
+  bool has_reported_missing_encoder_ = false;
+  Timer recording_timer_;
+  CallbackGuard recording_guard_;
+
+  Timestamp speaker_change_time_;
+  Timestamp publish_time_;
+  Timestamp last_occupied_time_;
+  Timer update_timer_;
+};
+
+}  // namespace ronde

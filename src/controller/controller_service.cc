@@ -1,0 +1,112 @@
+#include "controller/controller_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "call/controller_link.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaintenanceInterval = 250ms;
+constexpr TimeDelta kNoticeTimeout = 500ms;
+constexpr TimeDelta kNoticeRetryDelay = 100ms;
+constexpr int kMaxNoticeAttempts = 100;
+
+}  // namespace
+
+ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service)
+    : context_(context),
+      recording_service_(recording_service),
+      maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
+  Messenger& messenger = context_.messenger;
+  registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
+      [this](const MessageSender& sender, EdgeReport report, const auto& responder) {
+        responder(HandleReport(sender, std::move(report)));
+      }));
+  registrations_.push_back(
+      messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
+        if (CallController* controller = FindController(claim.call_id))
+          controller->HandleSpeakerClaim(claim.participant_id);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RecordingChangeNotice>(
+      [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
+        if (CallController* controller = FindController(notice.call_id)) controller->RefreshRecording();
+        responder(CheckOwnership(notice.call_id));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
+      [this](const MessageSender&, const RosterRequest& request, const auto& responder) {
+        if (const Status status = CheckOwnership(request.call_id); !status)
+          return responder(status.GetError());
+        const CallController* controller = FindController(request.call_id);
+        responder(controller != nullptr ? controller->GetRosterPage(request.offset) : RosterPage{});
+      }));
+  registrations_.push_back(context_.membership.AddObserver(
+      {.on_node_added =
+           [this](const NodeRecord&) {
+             std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
+           },
+       .on_node_revoked =
+           [this](const NodeIdentity& node) {
+             for (auto& [call_id, controller] : controllers_) controller.HandleNodeRevoked(node);
+           }}));
+  maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+}
+
+std::vector<CallId> ControllerService::ListCalls() const {
+  std::vector<CallId> call_ids;
+  call_ids.reserve(controllers_.size());
+  for (const auto& [call_id, controller] : controllers_) call_ids.push_back(call_id);
+  return call_ids;
+}
+
+Status ControllerService::CheckOwnership(const CallId& call_id) const {
+  const NodeIdentity owner = SelectController(context_.membership, call_id);
+  if (owner == context_.membership.GetSelf().identity) return kOk;
+  return Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved to node_id={}",
+                                                    call_id, ToInteger(owner.id))};
+}
+
+CallController* ControllerService::FindController(const CallId& call_id) {
+  const auto entry = controllers_.find(call_id);
+  return entry != controllers_.end() ? &entry->second : nullptr;
+}
+
+Result<EdgeReportResponse> ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report) {
+  if (context_.membership.IsRevoked(edge_node)) {
+    return Error{ErrorCode::kStaleEpoch,
+                 fmt::format("incarnation={} of node_id={} was revoked", ToInteger(edge_node.incarnation),
+                             ToInteger(edge_node.id))};
+  }
+  CallController* controller = FindController(report.call_id);
+  if (controller == nullptr) {
+    if (const Status status = CheckOwnership(report.call_id); !status) return status.GetError();
+    controller =
+        &controllers_.try_emplace(report.call_id, context_, recording_service_, report.call_id).first->second;
+  }
+  return controller->HandleReport(edge_node, std::move(report));
+}
+
+void ControllerService::SendRecordingNotice(const CallId& call_id, int attempt_index) {
+  context_.messenger.Call(
+      SelectController(context_.membership, call_id).id, RecordingChangeNotice{call_id}, kNoticeTimeout,
+      guard_.Bind([this, call_id, attempt_index](const Status& status) {
+        if (status) return;
+        if (attempt_index + 1 == kMaxNoticeAttempts) {
+          return spdlog::error("recording change did not reach the controller call_id={}: {}", call_id,
+                               status.GetError().message);
+        }
+        context_.scheduler.ScheduleTask(
+            context_.scheduler.GetNow() + kNoticeRetryDelay,
+            guard_.Bind([this, call_id, attempt_index] { SendRecordingNotice(call_id, attempt_index + 1); }));
+      }));
+}
+
+void ControllerService::RunMaintenance() {
+  // Without a lease, silence from the edges says nothing about the call.
+  if (!context_.membership.HasLease()) return;
+  for (auto entry = controllers_.begin(); entry != controllers_.end();) {
+    entry = entry->second.RunMaintenance() ? std::next(entry) : controllers_.erase(entry);
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,171 @@
+#include "controller/rendition_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "policy/placement.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRefreshInterval = 1s;
+// Longer than a metadata transaction.
+constexpr TimeDelta kRequestTimeout = 1200ms;
+// With the age of the load figures, this bounds the time until a freed slot serves a waiting request.
+constexpr TimeDelta kRefusalRetryInterval = 400ms;
+constexpr TimeDelta kErrorRetryInterval = 50ms;
+// Bounds the requests of one placement when many controllers compete for the last slots.
+constexpr size_t kMaxCandidates = 8;
+
+std::vector<PlacementNode> ListPlacementNodes(const Membership& membership,
+                                              std::span<const VideoSource> sources) {
+  std::vector<PlacementNode> nodes;
+  for (const NodeRecord& node : membership.GetLiveNodes()) {
+    nodes.push_back(
+        {node.identity.id, node.encoder_slots, membership.GetLoad(node.identity.id).slots_used,
+         static_cast<int>(std::ranges::count(sources, node.identity, &VideoSource::ingress_node))});
+  }
+  return nodes;
+}
+
+}  // namespace
+
+RenditionSupervisor::RenditionSupervisor(const ControllerContext& context, const CallId& call_id,
+                                         RenditionKey key, std::optional<StreamLocation> location,
+                                         bool is_failover, std::function<void()> on_status_changed)
+    : context_(context),
+      call_id_(call_id),
+      key_(key),
+      on_status_changed_(std::move(on_status_changed)),
+      location_(location),
+      is_failover_(is_failover),
+      timer_(context.scheduler, [this] { Advance(); }) {}
+
+void RenditionSupervisor::SetSpecification(RenditionSpecification specification) {
+  const bool has_changed = !specification_ || specification_->content != specification.content ||
+                           specification_->recording_id != specification.recording_id;
+  specification_ = std::move(specification);
+  if (!has_changed) return;
+  has_unsent_changes_ = true;
+  if (!awaited_node_ && !refusal_) timer_.StartNoLaterThan(context_.scheduler.GetNow());
+}
+
+void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
+  if (!specification_ || !location_ || location_->origin != node) return;
+  if (awaited_node_ && awaited_node_ != node.id) return;
+  guard_.CancelCallbacks();
+  awaited_node_.reset();
+  timer_.StartAfter(GetFailoverDelay(key_.IsComposite(), specification_->recording_id.has_value(),
+                                     specification_->audience_size));
+}
+
+void RenditionSupervisor::StopRendition() {
+  // Requests to one node arrive in order, so this also ends a start that is under way.
+  const std::optional<NodeId> node_id = location_ && !awaited_node_ ? location_->origin.id : awaited_node_;
+  if (node_id)
+    context_.messenger.Call(*node_id, StopRenditionRequest{call_id_, key_}, kRequestTimeout,
+                            [](const Status&) {});
+}
+
+std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
+  if (refusal_) return RenditionStatus{key_, std::nullopt, *refusal_};
+  if (location_) return RenditionStatus{key_, location_};
+  return std::nullopt;
+}
+
+void RenditionSupervisor::Advance() {
+  // Without a lease, another node may control the call by now.
+  if (!context_.membership.HasLease()) return timer_.StartAfter(kErrorRetryInterval);
+  if (location_ && !context_.membership.IsRevoked(location_->origin))
+    return SendRequest(location_->origin.id);
+  PlaceRendition();
+}
+
+void RenditionSupervisor::PlaceRendition() {
+  if (!context_.membership.IsControlPlaneReachable()) return Refuse(DeliveryReason::kControlPlaneUnavailable);
+  is_failover_ |= location_.has_value();
+  const AdmissionPriority priority = is_failover_         ? AdmissionPriority::kFailover
+                                     : key_.IsComposite() ? AdmissionPriority::kComposite
+                                                          : AdmissionPriority::kTranscode;
+  const std::vector<PlacementNode> nodes =
+      ListPlacementNodes(context_.membership, specification_->content.tiles);
+  if (!IsAdmitted(priority, nodes)) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
+  candidates_.resize(std::min(candidates_.size(), kMaxCandidates));
+  std::ranges::reverse(candidates_);
+  TryNextCandidate();
+}
+
+void RenditionSupervisor::TryNextCandidate() {
+  if (candidates_.empty()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  const NodeId node_id = candidates_.back();
+  candidates_.pop_back();
+  SendRequest(node_id);
+}
+
+void RenditionSupervisor::SendRequest(NodeId node_id) {
+  awaited_node_ = node_id;
+  has_unsent_changes_ = false;
+  const StartRenditionRequest request{
+      .call_id = call_id_,
+      .key = key_,
+      .admission_class = is_failover_         ? AdmissionClass::kFailover
+                         : key_.IsComposite() ? AdmissionClass::kComposite
+                                              : AdmissionClass::kTranscode,
+      .layout = specification_->content.layout,
+      .tiles = specification_->content.tiles,
+      .recording_id = specification_->recording_id,
+      .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
+  context_.messenger.Call(node_id, request, kRequestTimeout,
+                          guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));
+}
+
+void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
+  const NodeId node_id = *std::exchange(awaited_node_, std::nullopt);
+  if (!response) {
+    context_.counters.Increment("controller_rendition_request_failures");
+    if (!candidates_.empty()) return TryNextCandidate();
+    return timer_.StartAfter(kErrorRetryInterval);
+  }
+  switch (response->outcome) {
+    case StartOutcome::kStarted:
+      SetLocation(response->location);
+      return timer_.StartAfter(has_unsent_changes_ ? TimeDelta() : kRefreshInterval);
+    case StartOutcome::kOwnedElsewhere: {
+      // The same answer twice means that the nodes' views of the membership differ for a moment.
+      const bool is_new_location = location_ != response->location;
+      SetLocation(response->location);
+      return timer_.StartAfter(is_new_location ? TimeDelta() : kErrorRetryInterval);
+    }
+    case StartOutcome::kNoSlot:
+      if (!location_ || location_->origin.id != node_id) return TryNextCandidate();
+      return PlaceRendition();
+    case StartOutcome::kControlPlaneUnavailable:
+      return Refuse(DeliveryReason::kControlPlaneUnavailable);
+  }
+}
+
+void RenditionSupervisor::SetLocation(const StreamLocation& location) {
+  candidates_.clear();
+  if (location_ == location) return;
+  spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
+               key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
+  location_ = location;
+  refusal_.reset();
+  on_status_changed_();
+}
+
+void RenditionSupervisor::Refuse(DeliveryReason reason) {
+  candidates_.clear();
+  location_.reset();
+  // The jitter keeps the waiting requests of a cluster from retrying at once.
+  const TimeDelta interval = is_failover_ ? kRefusalRetryInterval / 4 : kRefusalRetryInterval;
+  timer_.StartAfter(interval / 2 + TimeDelta(context_.scheduler.GenerateRandom() % interval.count()));
+  if (std::exchange(refusal_, reason) == reason) return;
+  context_.counters.Increment("controller_renditions_refused");
+  spdlog::warn("rendition refused call_id={} key={} reason={}", call_id_, key_.ToString(), GetName(reason));
+  on_status_changed_();
+}
+
+}  // namespace ronde

@@ -1,0 +1,133 @@
+#include "controller/roster.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+#include <set>
+
+namespace ronde {
+namespace {
+
+// Longer than any edge keeps reporting a disconnected participant.
+constexpr TimeDelta kTombstoneLifetime = 4 * kResumeGracePeriod;
+
+bool HasScreenShare(const Participant& participant) {
+  return std::ranges::any_of(participant.sources,
+                             [](const VideoSource& source) { return source.id.kind == SourceKind::kScreen; });
+}
+
+}  // namespace
+
+Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants,
+                                        Timestamp now) {
+  std::erase_if(tombstones_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+
+  std::set<ParticipantId> reported_ids;
+  for (const Participant& participant : participants) reported_ids.insert(participant.id);
+  Generations departed;
+  for (const auto& [participant_id, entry] : entries_) {
+    if (entry.participant.edge_node == edge_node && !reported_ids.contains(participant_id)) {
+      departed.emplace_back(participant_id, entry.participant.generation);
+    }
+  }
+  // An edge that was only unreachable may report the same generation again.
+  for (const auto& [participant_id, generation] : departed)
+    RemoveParticipant(participant_id, generation - 1, now);
+
+  Generations superseded;
+  for (const Participant& participant : participants) {
+    if (!InsertParticipant(participant, now)) superseded.emplace_back(participant.id, participant.generation);
+  }
+  return superseded;
+}
+
+bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
+  const auto tombstone = tombstones_.find(participant.id);
+  if (tombstone != tombstones_.end() && participant.generation <= tombstone->second.generation) return false;
+
+  if (const auto entry = entries_.find(participant.id); entry != entries_.end()) {
+    if (participant.generation < entry->second.participant.generation) return false;
+    entry->second.participant = participant;
+    return true;
+  }
+  if (const auto holder = participant_ids_by_identity_.find(participant.identity);
+      holder != participant_ids_by_identity_.end()) {
+    // A resumed session is older than any other session of its identity.
+    if (participant.generation > 1 &&
+        participant.join_time < entries_.at(holder->second).participant.join_time)
+      return false;
+    RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
+  }
+  entries_.emplace(participant.id, Entry{participant});
+  participant_ids_by_identity_.emplace(participant.identity, participant.id);
+  return true;
+}
+
+void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now) {
+  const auto entry = entries_.extract(participant_id);
+  participant_ids_by_identity_.erase(entry.mapped().participant.identity);
+  if (last_generation > 0) tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime};
+  if (active_speaker_ == participant_id) active_speaker_.reset();
+}
+
+void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported) {
+  uint64_t speaker_rank = kMaxAnnouncedPublishers;
+  for (const Participant& publisher : state.publishers) {
+    if (!entries_.contains(publisher.id) && !has_reported(publisher.edge_node) &&
+        !participant_ids_by_identity_.contains(publisher.identity)) {
+      InsertParticipant(publisher, {});
+    }
+    const auto entry = entries_.find(publisher.id);
+    if (entry != entries_.end() && entry->second.speaker_rank == 0) entry->second.speaker_rank = speaker_rank;
+    if (speaker_rank > 0) --speaker_rank;
+  }
+  if (last_speaker_rank_ == kMaxAnnouncedPublishers) active_speaker_ = state.active_speaker;
+}
+
+void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
+
+void Roster::SetActiveSpeaker(ParticipantId participant_id) {
+  const auto entry = entries_.find(participant_id);
+  if (entry == entries_.end()) return;
+  active_speaker_ = participant_id;
+  entry->second.speaker_rank = ++last_speaker_rank_;
+}
+
+const Participant* Roster::FindEarliestParticipant() const {
+  const auto entry = std::ranges::min_element(
+      entries_, {}, [](const auto& pair) { return pair.second.participant.join_time; });
+  return entry == entries_.end() ? nullptr : &entry->second.participant;
+}
+
+std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
+  std::vector<Participant> page;
+  auto entry = std::next(entries_.begin(), static_cast<ptrdiff_t>(std::min(offset, entries_.size())));
+  for (; entry != entries_.end() && page.size() < max_count; ++entry)
+    page.push_back(entry->second.participant);
+  return page;
+}
+
+void Roster::FillState(CallState& state) const {
+  std::vector<const Entry*> publishers;
+  std::set<NodeIdentity> audio_nodes;
+  for (const auto& [participant_id, entry] : entries_) {
+    if (!entry.participant.sources.empty()) publishers.push_back(&entry);
+    if (entry.participant.has_microphone) audio_nodes.insert(entry.participant.edge_node);
+  }
+  const auto get_speaker_order = [](const Entry* entry) {
+    return std::tuple(~entry->speaker_rank, entry->participant.join_time, entry->participant.id);
+  };
+  // Screen sharers are always announced, but keep their position in the speaker order.
+  std::ranges::sort(publishers, {}, [&](const Entry* entry) {
+    return std::pair(!HasScreenShare(entry->participant), get_speaker_order(entry));
+  });
+  publishers.resize(std::min(publishers.size(), kMaxAnnouncedPublishers));
+  std::ranges::sort(publishers, {}, get_speaker_order);
+
+  state.active_speaker = active_speaker_;
+  state.audio_nodes.assign(audio_nodes.begin(), audio_nodes.end());
+  state.publishers.clear();
+  for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
+}
+
+}  // namespace ronde

@@ -1,0 +1,82 @@
+#include "edge/admission.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "auth/tokens.h"
+#include "cluster/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
+constexpr size_t kStandbyCount = 4;
+constexpr uint8_t kResumeTokenVersion = 1;
+
+Result<Admission> AdmitNewClient(const std::string& token, std::string_view token_key, Scheduler& scheduler) {
+  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
+  if (!claims) return claims.GetError();
+  return Admission{
+      claims->call_id,
+      {.id = ParticipantId{1 + scheduler.GenerateRandom() % kMaxParticipantId},
+       .generation = 1,
+       .identity = claims->identity,
+       .name = claims->name,
+       .join_time = scheduler.GetWallTime(),
+       .composite_layout = claims->layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
+       .encoder_node_hint = claims->encoder_node}};
+}
+
+Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_view token_key, WallTime now) {
+  const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now);
+  if (!payload) return payload.GetError();
+  auto content = Deserialize<std::pair<uint8_t, Admission>>(*payload);
+  if (!content || content->first != kResumeTokenVersion) {
+    return Error{ErrorCode::kUnauthenticated,
+                 "resume.token has an unknown format: join again with a join token"};
+  }
+  Admission& admission = content->second;
+  if (resume.generation <= admission.participant.generation) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("resume.generation={} must exceed the token's generation={}", resume.generation,
+                             admission.participant.generation)};
+  }
+  admission.participant.generation = resume.generation;
+  return std::move(admission);
+}
+
+std::vector<SocketAddress> SelectStandbys(const Membership& membership, ParticipantId participant_id) {
+  std::vector<const NodeRecord*> nodes =
+      RankNodesByHash(membership.GetLiveNodes(), fmt::to_string(ToInteger(participant_id)));
+  std::erase_if(nodes,
+                [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
+  std::set<std::string_view> zones = {membership.GetSelf().zone};
+  std::vector<SocketAddress> standbys;
+  std::vector<SocketAddress> remaining;
+  for (const NodeRecord* node : nodes)
+    (zones.insert(node->zone).second ? standbys : remaining).push_back(node->http_address);
+  standbys.insert(standbys.end(), remaining.begin(), remaining.end());
+  standbys.resize(std::min(standbys.size(), kStandbyCount));
+  return standbys;
+}
+
+}  // namespace
+
+Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
+                              const EdgeContext& context) {
+  Result<Admission> admission =
+      join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
+                  : AdmitNewClient(join.token, token_key, context.scheduler);
+  if (admission) admission->participant.edge_node = context.membership.GetSelf().identity;
+  return admission;
+}
+
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
+                            const EdgeContext& context) {
+  return {CreateResumeToken(Serialize(std::pair(kResumeTokenVersion, admission)),
+                            context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key),
+          SelectStandbys(context.membership, admission.participant.id)};
+}
+
+}  // namespace ronde

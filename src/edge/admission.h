@@ -1,0 +1,28 @@
+#pragma once
+
+#include "call/call_state.h"
+#include "edge/edge_context.h"
+#include "signalling/client_messages.h"
+#include "signalling/node_messages.h"
+
+namespace ronde {
+
+// Who a client is. A resume token carries it from one node to the next.
+struct Admission {
+  CallId call_id;
+  Participant participant;  // Without sources.
+
+  RONDE_SERIALIZE(call_id, participant)
+};
+
+// Verifies the join token or the resume token of `join`.
+Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
+                              const EdgeContext& context);
+
+// Returns a new resume token, and standby nodes that start with one of each other zone.
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
+                            const EdgeContext& context);
+
+inline constexpr TimeDelta kResumeTokenLifetime = 2h;
+
+}  // namespace ronde

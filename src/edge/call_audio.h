@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "call/call_state.h"
+#include "edge/edge_context.h"
+#include "forwarding/audio_selector.h"
+#include "forwarding/speaker_detector.h"
+#include "webrtc/peer_connection.h"
+
+namespace ronde {
+
+// The audio of one call on one edge node. Each edge publishes its loudest local speakers as one stream,
+// subscribes to the streams of all edges that have a microphone, and sends the loudest of those to its
+// listeners. No packet passes through the controller.
+class CallAudio {
+ public:
+  // `claim_speaker` runs, repeatedly, while a local participant dominates the active speaker.
+  CallAudio(const EdgeContext& context, CallId call_id, std::function<void(ParticipantId)> claim_speaker);
+
+  void ApplyState(const CallState& state);
+  // `packet.participant_id` must be a local participant.
+  void PublishPacket(const std::shared_ptr<Frame>& packet);
+  // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
+  Registration AddListener(ParticipantId participant_id, PeerConnection& connection);
+
+ private:
+  struct Listener {
+    ParticipantId participant_id{};
+    PeerConnection& connection;
+    std::vector<int> track_indexes;
+  };
+
+  void DistributePacket(const FramePointer& packet);
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  std::function<void(ParticipantId)> claim_speaker_;
+  const StreamLocation location_;
+  std::unique_ptr<Publication> publication_;
+  std::map<NodeIdentity, std::unique_ptr<Subscription>> subscriptions_;
+  AudioSelector local_selector_;
+  // Element i serves the listeners that have i + 1 slots.
+  std::vector<AudioSelector> listener_selectors_;
+  // Keyed in order of registration.
+  std::map<uint64_t, Listener> listeners_;
+  uint64_t next_listener_id_ = 0;
+  SpeakerDetector speaker_detector_;
+  ParticipantId active_speaker_{};
+  Timestamp next_claim_time_;
+};
+
+}  // namespace ronde

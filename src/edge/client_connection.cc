@@ -1,0 +1,121 @@
+#include "edge/client_connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kJoinTimeout = 10s;
+constexpr TimeDelta kMessageInterval = 20ms;
+constexpr int kMaxMessageBurst = 100;
+
+}  // namespace
+
+ClientConnection::ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket,
+                                   std::function<void()> on_closed)
+    : host_(host),
+      web_socket_(std::move(web_socket)),
+      join_timer_(host.context.scheduler,
+                  [this] { CloseWithError({ErrorCode::kTimeout, "no join message within 10 s"}); }),
+      close_timer_(host.context.scheduler, std::move(on_closed)) {
+  web_socket_->SetCallbacks({[this](std::string_view text) { HandleText(text); }, [this] { Close(); }});
+  join_timer_.StartAfter(kJoinTimeout);
+}
+
+void ClientConnection::AdviseReconnect(std::string_view reason) {
+  if (session_) web_socket_->SendMessage(FormatReconnect(reason));
+}
+
+void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
+  const Timestamp now = host_.context.scheduler.GetNow();
+  const bool is_token_old = now - token_time_ > kResumeTokenLifetime / 4;
+  if (!session_ || (!has_membership_changed && !is_token_old)) return;
+  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, host_.context);
+  if (!is_token_old && resume.standbys == standbys_) return;
+  standbys_ = resume.standbys;
+  token_time_ = now;
+  web_socket_->SendMessage(FormatResumeToken(resume));
+}
+
+bool ClientConnection::ConsumeRateLimit() {
+  const Timestamp now = host_.context.scheduler.GetNow();
+  conforming_time_ = std::max(conforming_time_, now) + kMessageInterval;
+  return conforming_time_ - now <= kMaxMessageBurst * kMessageInterval;
+}
+
+void ClientConnection::HandleText(std::string_view text) {
+  if (close_timer_.IsRunning()) return;
+  if (!ConsumeRateLimit()) {
+    return CloseWithError(
+        {ErrorCode::kResourceExhausted, "more than 50 messages per second, or 100 in a burst"});
+  }
+  const Result<ClientMessage> message = ParseClientMessage(text);
+  const Status status = message ? DispatchMessage(*message) : message.GetError();
+  if (status) return;
+  host_.context.counters.Increment("edge_rejected_messages");
+  if (!session_) return CloseWithError(status.GetError());
+  web_socket_->SendMessage(FormatError(status.GetError()));
+}
+
+Status ClientConnection::DispatchMessage(const ClientMessage& message) {
+  if (std::holds_alternative<PingMessage>(message)) {
+    web_socket_->SendMessage(FormatPong());
+    return kOk;
+  }
+  if (const auto* join = std::get_if<JoinMessage>(&message)) return Join(*join);
+  if (!session_) return Error{ErrorCode::kInvalidArgument, "the first message must be join"};
+
+  if (const auto* source = std::get_if<SourceMessage>(&message))
+    return session_->SetSourceEnabled(source->kind, source->is_enabled);
+  if (const auto* view = std::get_if<ViewMessage>(&message)) {
+    session_->GetEgress().SetView(view->view);
+  } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
+    session_->GetEgress().AdvancePositions(positions->positions);
+  } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
+    session_->SendRosterPage(roster->offset);
+  } else if (std::holds_alternative<LeaveMessage>(message)) {
+    session_->MarkAsLeft();
+    Close();
+  }
+  return kOk;
+}
+
+Status ClientConnection::Join(const JoinMessage& join) {
+  if (session_) return Error{ErrorCode::kConflict, "this connection has already joined a call"};
+  const EdgeContext& context = host_.context;
+  if (!context.membership.HasLease())
+    return Error{ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"};
+  Result<Admission> admission = AdmitClient(join, host_.token_key, context);
+  if (!admission) return admission.GetError();
+  admission_ = *std::move(admission);
+
+  auto session = std::make_unique<ParticipantSession>(
+      context, host_.get_call(admission_.call_id), admission_.participant,
+      [this](std::string message) { web_socket_->SendMessage(std::move(message)); },
+      [this](const Error& error) { CloseWithError(error); });
+  const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.webrtc_server);
+  if (!answer_sdp) return answer_sdp.GetError();
+
+  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, context);
+  standbys_ = resume.standbys;
+  token_time_ = context.scheduler.GetNow();
+  web_socket_->SendMessage(
+      FormatJoined(admission_.participant.id, admission_.participant.edge_node.id, *answer_sdp, resume));
+  join_timer_.Stop();
+  session_ = std::move(session);
+  session_->StartReceiving(join);
+  context.counters.Increment(join.resume ? "edge_resumes" : "edge_joins");
+  spdlog::debug("participant joined call_id={} participant_id={} generation={}", admission_.call_id,
+                ToInteger(admission_.participant.id), admission_.participant.generation);
+  return kOk;
+}
+
+void ClientConnection::CloseWithError(const Error& error) {
+  if (close_timer_.IsRunning()) return;
+  web_socket_->SendMessage(FormatError(error));
+  Close();
+}
+
+void ClientConnection::Close() { close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow()); }
+
+}  // namespace ronde

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "edge/participant_session.h"
+#include "io/http.h"
+
+namespace ronde {
+
+// The signalling connection of one client: limits, parses and dispatches its messages.
+class ClientConnection {
+ public:
+  // What the connections of one node share.
+  struct Host {
+    const EdgeContext& context;
+    WebRtcServer& webrtc_server;
+    std::string token_key;
+    std::function<EdgeCall&(const CallId&)> get_call;
+  };
+
+  // `on_closed` runs from a task of its own, and destroys this object.
+  ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket, std::function<void()> on_closed);
+
+  bool HasJoined() const { return session_ != nullptr; }
+  void AdviseReconnect(std::string_view reason);
+  // Sends a new resume token if the standbys have changed or the token is old.
+  void RefreshResumeInfo(bool has_membership_changed);
+
+ private:
+  void HandleText(std::string_view text);
+  bool ConsumeRateLimit();
+  Status Join(const JoinMessage& join);
+  Status DispatchMessage(const ClientMessage& message);
+  void CloseWithError(const Error& error);
+  void Close();
+
+  const Host& host_;
+  std::unique_ptr<WebSocket> web_socket_;
+  Admission admission_;
+  std::unique_ptr<ParticipantSession> session_;
+  std::vector<SocketAddress> standbys_;
+  Timestamp token_time_;
+  // When the client's messages so far conform to the sustained rate.
+  Timestamp conforming_time_;
+  Timer join_timer_;
+  Timer close_timer_;
+};
+
+}  // namespace ronde

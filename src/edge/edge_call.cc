@@ -1,0 +1,141 @@
+#include "edge/edge_call.h"
+
+#include "bitstream/frame_stamp.h"
+#include "bitstream/synthetic_frame.h"
+#include "signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// A change of the participant count alone waits this long per participant of the call, up to the limit, so
+// that the joins of a large call cost a bounded number of messages.
+constexpr TimeDelta kCountDelayPerParticipant = 10ms;
+constexpr TimeDelta kMaxCountDelay = 2s;
+
+}  // namespace
+
+EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
+    : context_(context),
+      call_id_(call_id),
+      controller_link_(
+          call_id, context.scheduler, context.messenger, context.membership,
+          {std::bind_front(&EdgeCall::FillReport, this), std::bind_front(&EdgeCall::HandleStateChange, this),
+           std::bind_front(&EdgeCall::RemoveSuperseded, this)}),
+      audio_(context, call_id,
+             [this](ParticipantId participant_id) {
+               context_.messenger.Send(controller_link_.GetControllerId(),
+                                       SpeakerClaim{call_id_, participant_id});
+             }),
+      call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }) {}
+
+bool EdgeCall::AddMember(const Participant& participant, Member& member) {
+  LocalParticipant& local = participants_[participant.id];
+  if (local.participant.generation >= participant.generation) return false;
+  if (local.member != nullptr) local.member->HandleSuperseded();
+  local = {participant, &member};
+  controller_link_.ScheduleReport();
+  return true;
+}
+
+EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id, uint32_t generation) {
+  const auto entry = participants_.find(participant_id);
+  return entry != participants_.end() && entry->second.participant.generation == generation ? &entry->second
+                                                                                            : nullptr;
+}
+
+void EdgeCall::UpdateMember(const Participant& participant) {
+  LocalParticipant* local = FindGeneration(participant.id, participant.generation);
+  if (local == nullptr) return;
+  local->participant = participant;
+  controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
+  LocalParticipant* local = FindGeneration(participant.id, participant.generation);
+  if (local == nullptr) return;
+  local->member = nullptr;
+  local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
+  if (has_left) controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveSuperseded(ParticipantId participant_id, uint32_t generation) {
+  LocalParticipant* local = FindGeneration(participant_id, generation);
+  if (local == nullptr) return;
+  if (local->member != nullptr) return local->member->HandleSuperseded();
+  RemoveMember(local->participant, true);
+}
+
+void EdgeCall::AddRenditionDemand(const RenditionKey& key) {
+  if (++rendition_demand_counts_[key] == 1) controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveRenditionDemand(const RenditionKey& key) {
+  if (--rendition_demand_counts_[key] > 0) return;
+  rendition_demand_counts_.erase(key);
+  controller_link_.ScheduleReport();
+}
+
+void EdgeCall::FillReport(EdgeReport& report) {
+  std::erase_if(participants_, [&](const auto& entry) {
+    return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
+  });
+  for (const auto& [participant_id, local] : participants_) report.participants.push_back(local.participant);
+  for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
+}
+
+void EdgeCall::HandleStateChange(const CallState& previous_state) {
+  const CallState& state = controller_link_.GetState();
+  audio_.ApplyState(state);
+
+  const bool has_media_changed =
+      state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
+  if (has_media_changed || previous_state.version == 0 ||
+      state.active_speaker != previous_state.active_speaker ||
+      state.recording_id != previous_state.recording_id) {
+    BroadcastCallMessage();
+  } else {
+    call_message_timer_.StartNoLaterThan(
+        context_.scheduler.GetNow() +
+        std::min(kCountDelayPerParticipant * state.participant_count, kMaxCountDelay));
+  }
+  if (!has_media_changed) return;
+  sources_ = state.ListSources();
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->HandleMediaChange();
+  }
+}
+
+void EdgeCall::BroadcastCallMessage() {
+  call_message_timer_.Stop();
+  std::string message = FormatCall(controller_link_.GetState());
+  if (message == call_message_) return;
+  call_message_ = std::move(message);
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->SendMessage(call_message_);
+  }
+}
+
+const std::vector<SourceId>& EdgeCall::GetLateTiles(const FramePointer& composite_frame) {
+  if (composite_frame == last_composite_frame_) return late_tiles_;
+  last_composite_frame_ = composite_frame;
+  late_tiles_.clear();
+  if (const auto stamp = ReadFrameStamp(composite_frame->codec, composite_frame->payload)) {
+    for (const auto& tile : stamp->tiles) {
+      if (tile.is_late) late_tiles_.push_back(tile.source);
+    }
+  }
+  return late_tiles_;
+}
+
+size_t EdgeCall::CountMembers() const {
+  return std::ranges::count_if(participants_,
+                               [](const auto& entry) { return entry.second.member != nullptr; });
+}
+
+size_t EdgeCall::CountSenders() const {
+  return std::ranges::count_if(participants_, [](const auto& entry) {
+    return entry.second.member != nullptr && !entry.second.participant.sources.empty();
+  });
+}
+
+}  // namespace ronde

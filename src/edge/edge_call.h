@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "call/controller_link.h"
+#include "edge/call_audio.h"
+#include "policy/delivery_policy.h"
+
+namespace ronde {
+
+// One call on one edge node: its local participants, and the state that the controller sends.
+class EdgeCall {
+ public:
+  // A connected local participant. Its methods must not add or remove members.
+  class Member {
+   public:
+    virtual ~Member() = default;
+    virtual void HandleMediaChange() = 0;
+    virtual void SendMessage(std::string message) = 0;
+    // A newer connection of the participant or of its identity exists.
+    virtual void HandleSuperseded() = 0;
+  };
+
+  EdgeCall(const EdgeContext& context, const CallId& call_id);
+
+  // Returns false if this node already serves the same or a later generation of the participant.
+  bool AddMember(const Participant& participant, Member& member);
+  // Both do nothing if the participant's generation was superseded.
+  void UpdateMember(const Participant& participant);
+  // A participant who has not left stays in the call for `kResumeGracePeriod`.
+  void RemoveMember(const Participant& participant, bool has_left);
+
+  void AddRenditionDemand(const RenditionKey& key);
+  void RemoveRenditionDemand(const RenditionKey& key);
+
+  const CallId& GetCallId() const { return call_id_; }
+  CallMedia GetMedia() const { return {sources_, controller_link_.GetState().renditions}; }
+  // The latest `call` message; empty until the controller has answered.
+  const std::string& GetCallMessage() const { return call_message_; }
+  CallAudio& GetAudio() { return audio_; }
+  ControllerLink& GetControllerLink() { return controller_link_; }
+  // Parses each frame's stamp once for all local viewers.
+  const std::vector<SourceId>& GetLateTiles(const FramePointer& composite_frame);
+
+  size_t CountMembers() const;
+  size_t CountSenders() const;
+  // True once nothing is left to serve or to report.
+  bool IsIdle() const { return participants_.empty() && controller_link_.IsSynchronized(); }
+
+ private:
+  struct LocalParticipant {
+    Participant participant;
+    Member* member = nullptr;  // Null while disconnected.
+    Timestamp expiry_time;
+  };
+
+  LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
+  void FillReport(EdgeReport& report);
+  void HandleStateChange(const CallState& previous_state);
+  void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
+  void BroadcastCallMessage();
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  std::map<ParticipantId, LocalParticipant> participants_;
+  std::map<RenditionKey, int> rendition_demand_counts_;
+  ControllerLink controller_link_;
+  CallAudio audio_;
+  std::vector<VideoSource> sources_;
+  std::string call_message_;
+  Timer call_message_timer_;
+  FramePointer last_composite_frame_;
+  std::vector<SourceId> late_tiles_;
+};
+
+}  // namespace ronde

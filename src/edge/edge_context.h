@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/messenger.h"
+#include "relay/stream_router.h"
+
+namespace ronde {
+
+// The services of one incarnation that the edge uses. They outlive it.
+struct EdgeContext {
+  Scheduler& scheduler;
+  Messenger& messenger;
+  Membership& membership;
+  StreamRouter& router;
+  Counters& counters;
+};
+
+// Sends one signalling message to a client.
+using ClientSender = std::function<void(std::string message)>;
+
+}  // namespace ronde

@@ -1,0 +1,59 @@
+#include "edge/edge_service.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaintenanceInterval = 500ms;
+
+}  // namespace
+
+EdgeService::EdgeService(const EdgeContext& context, DatagramSocket& media_socket,
+                         SocketAddress media_address, std::string token_key)
+    : context_(context),
+      webrtc_server_(context.scheduler, media_socket, {media_address}, context.counters),
+      host_{context_, webrtc_server_, std::move(token_key),
+            [this](const CallId& call_id) -> EdgeCall& {
+              return calls_.try_emplace(call_id, context_, call_id).first->second;
+            }},
+      maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
+      state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
+          [this](const MessageSender&, CallStateUpdate update) {
+            const auto call = calls_.find(update.call_id);
+            if (call != calls_.end()) call->second.GetControllerLink().HandleState(std::move(update.state));
+          })),
+      membership_observer_(
+          context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
+                                          [this](const NodeIdentity&) { HandleMembershipChange(); },
+                                          [this](bool has_lease) { HandleLeaseChange(has_lease); }})) {
+  maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+}
+
+void EdgeService::AcceptWebSocket(std::unique_ptr<WebSocket> web_socket) {
+  const uint64_t connection_id = next_connection_id_++;
+  connections_.try_emplace(connection_id, host_, std::move(web_socket),
+                           [this, connection_id] { connections_.erase(connection_id); });
+}
+
+size_t EdgeService::CountParticipants() const {
+  return std::ranges::count_if(connections_, [](const auto& entry) { return entry.second.HasJoined(); });
+}
+
+void EdgeService::HandleMembershipChange() {
+  has_membership_changed_ = true;
+  for (auto& [call_id, call] : calls_) call.GetControllerLink().HandleMembershipChange();
+}
+
+void EdgeService::HandleLeaseChange(bool has_lease) {
+  if (has_lease) return;
+  for (auto& [connection_id, connection] : connections_) connection.AdviseReconnect("node_cut_off");
+}
+
+void EdgeService::RunMaintenance() {
+  std::erase_if(calls_, [](const auto& entry) { return entry.second.IsIdle(); });
+  for (auto& [connection_id, connection] : connections_)
+    connection.RefreshResumeInfo(has_membership_changed_);
+  has_membership_changed_ = false;
+  context_.membership.SetLocalParticipantCount(static_cast<int>(CountParticipants()));
+}
+
+}  // namespace ronde

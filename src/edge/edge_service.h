@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "edge/client_connection.h"
+
+namespace ronde {
+
+// Serves the clients of one incarnation.
+class EdgeService {
+ public:
+  EdgeService(const EdgeContext& context, DatagramSocket& media_socket, SocketAddress media_address,
+              std::string token_key);
+
+  void AcceptWebSocket(std::unique_ptr<WebSocket> web_socket);
+
+  const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
+  size_t CountParticipants() const;
+
+ private:
+  void HandleMembershipChange();
+  void HandleLeaseChange(bool has_lease);
+  void RunMaintenance();
+
+  const EdgeContext context_;
+  WebRtcServer webrtc_server_;
+  const ClientConnection::Host host_;
+  std::map<CallId, EdgeCall> calls_;
+  std::map<uint64_t, ClientConnection> connections_;
+  uint64_t next_connection_id_ = 0;
+  bool has_membership_changed_ = false;
+  Timer maintenance_timer_;
+  Registration state_handler_;
+  Registration membership_observer_;
+};
+
+}  // namespace ronde

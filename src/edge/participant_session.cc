@@ -1,0 +1,153 @@
+#include "edge/participant_session.h"
+
+#include <fmt/format.h>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRosterTimeout = 1s;
+
+}  // namespace
+
+ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
+                                       ClientSender send_to_client, std::function<void(const Error&)> close)
+    : context_(context),
+      call_(call),
+      participant_(std::move(participant)),
+      send_to_client_(std::move(send_to_client)),
+      close_(std::move(close)) {}
+
+ParticipantSession::~ParticipantSession() {
+  if (egress_) call_.RemoveMember(participant_, has_left_);
+}
+
+Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, WebRtcServer& server) {
+  Result<WebRtcServer::AcceptedOffer> offer = server.AcceptOffer(
+      join.sdp,
+      {.on_connected = [this] { HandleConnected(); },
+       .on_closed = close_,
+       .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
+       .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, this),
+       .on_keyframe_requested = [this](int track_index, int) { egress_->HandleKeyframeRequest(track_index); },
+       .on_estimate_changed = [this](DataRate) { egress_->HandleEstimateChange(); }});
+  if (!offer) return offer.GetError();
+  connection_ = std::move(offer->connection);
+
+  std::vector<int> track_indexes;
+  for (const SourceDeclaration& declaration : join.sources) {
+    const Result<int> track_index = FindSourceTrack(declaration);
+    if (!track_index) return track_index.GetError();
+    track_indexes.push_back(*track_index);
+  }
+  if (!call_.AddMember(participant_, *this)) {
+    return Error{ErrorCode::kConflict,
+                 fmt::format("generation={} of the participant was already used", participant_.generation)};
+  }
+  for (size_t index = 0; index < track_indexes.size(); ++index)
+    AddSource(join.sources[index], track_indexes[index]);
+  egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, *connection_, send_to_client_);
+  AnnounceSources();
+  return std::move(offer->answer_sdp);
+}
+
+void ParticipantSession::StartReceiving(const JoinMessage& join) {
+  if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
+  if (join.resume) egress_->AdvancePositions(join.resume->positions);
+  egress_->SetView(join.view);
+}
+
+Result<int> ParticipantSession::FindSourceTrack(const SourceDeclaration& declaration) {
+  const std::optional<int> track_index = connection_->FindTrack(declaration.mid);
+  const TrackParameters* track = track_index ? &connection_->GetParameters().tracks[*track_index] : nullptr;
+  const bool is_audio = declaration.kind == SourceKind::kMicrophone;
+  if (track == nullptr || track->direction != TrackDirection::kReceive ||
+      is_audio != (track->kind == MediaKind::kAudio)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the {} has mid={:?}, which is not a sending media section with {}",
+                             GetName(declaration.kind), declaration.mid, is_audio ? "Opus" : "VP8 or H.264")};
+  }
+  if (declaration.rids.size() > 1 || (!is_audio && !declaration.rids.front().empty())) {
+    if (const Status status = connection_->SetLayerOrder(*track_index, declaration.rids); !status)
+      return status.GetError();
+  }
+  return *track_index;
+}
+
+void ParticipantSession::AddSource(const SourceDeclaration& declaration, int track_index) {
+  Source& source = sources_by_track_[track_index] = {declaration.kind, declaration.is_enabled};
+  if (declaration.kind == SourceKind::kMicrophone) return;
+  VideoSource video{{participant_.id, declaration.kind},
+                    connection_->GetParameters().tracks[track_index].formats.front().codec,
+                    participant_.edge_node,
+                    participant_.generation};
+  for (const VideoFormat& format : declaration.formats) video.layers.push_back({format});
+  source.ingress = std::make_unique<VideoIngress>(context_, std::move(video), *connection_, track_index,
+                                                  send_to_client_, [this] { AnnounceSources(); });
+}
+
+void ParticipantSession::AnnounceSources() {
+  participant_.has_microphone = false;
+  participant_.sources.clear();
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (!source.is_enabled) continue;
+    if (source.ingress) {
+      participant_.sources.push_back(source.ingress->GetSource());
+    } else {
+      participant_.has_microphone = true;
+    }
+  }
+  call_.UpdateMember(participant_);
+}
+
+Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
+  for (auto& [track_index, source] : sources_by_track_) {
+    if (source.kind != kind) continue;
+    source.is_enabled = is_enabled;
+    AnnounceSources();
+    return kOk;
+  }
+  return Error{ErrorCode::kNotFound,
+               fmt::format("the join message declared no source with kind={}", GetName(kind))};
+}
+
+void ParticipantSession::SendRosterPage(uint32_t offset) {
+  context_.messenger.Call(
+      call_.GetControllerLink().GetControllerId(), RosterRequest{call_.GetCallId(), offset}, kRosterTimeout,
+      guard_.Bind([this, offset](const Result<RosterPage>& page) {
+        send_to_client_(page ? FormatRoster(offset, *page) : FormatError(page.GetError()));
+      }));
+}
+
+void ParticipantSession::HandleSuperseded() {
+  has_left_ = true;
+  close_({ErrorCode::kConflict, "a newer connection of this participant or identity has joined the call"});
+}
+
+void ParticipantSession::HandleConnected() {
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.ingress) source.ingress->HandleConnected();
+  }
+  audio_listener_ = call_.GetAudio().AddListener(participant_.id, *connection_);
+  egress_->HandleConnected();
+}
+
+void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
+  const auto entry = sources_by_track_.find(received.track_index);
+  if (entry == sources_by_track_.end() || !entry->second.is_enabled) return;
+  received.frame->participant_id = participant_.id;
+  received.frame->position.generation = participant_.generation;
+  received.frame->epoch = Epoch{participant_.generation};
+  if (entry->second.ingress) {
+    entry->second.ingress->HandleFrame(received.layer_index, received.frame);
+  } else {
+    call_.GetAudio().PublishPacket(received.frame);
+  }
+}
+
+void ParticipantSession::HandleKeyframeNeeded(int track_index, int layer_index) {
+  const auto entry = sources_by_track_.find(track_index);
+  if (entry != sources_by_track_.end() && entry->second.ingress)
+    entry->second.ingress->RequestKeyframe(layer_index);
+}
+
+}  // namespace ronde

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "edge/admission.h"
+#include "edge/video_egress.h"
+#include "edge/video_ingress.h"
+#include "webrtc/webrtc_server.h"
+
+namespace ronde {
+
+// One admitted connection of a participant: ties its peer connection to its call.
+class ParticipantSession : public EdgeCall::Member {
+ public:
+  // `close` asks the owner to destroy the session from a later task.
+  ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
+                     ClientSender send_to_client, std::function<void(const Error&)> close);
+  ~ParticipantSession() override;
+
+  // Negotiates the connection and enters the call. Returns the SDP answer and sends no message.
+  Result<std::string> AcceptOffer(const JoinMessage& join, WebRtcServer& server);
+  // Call once the client has the answer.
+  void StartReceiving(const JoinMessage& join);
+
+  VideoEgress& GetEgress() { return *egress_; }
+  Status SetSourceEnabled(SourceKind kind, bool is_enabled);
+  void SendRosterPage(uint32_t offset);
+  void MarkAsLeft() { has_left_ = true; }
+
+  void HandleMediaChange() override { egress_->UpdateSlots(); }
+  void SendMessage(std::string message) override { send_to_client_(std::move(message)); }
+  void HandleSuperseded() override;
+
+ private:
+  struct Source {
+    SourceKind kind = SourceKind::kCamera;
+    bool is_enabled = true;
+    std::unique_ptr<VideoIngress> ingress;  // Null for the microphone.
+  };
+
+  Result<int> FindSourceTrack(const SourceDeclaration& declaration);
+  void AddSource(const SourceDeclaration& declaration, int track_index);
+  void AnnounceSources();
+  void HandleConnected();
+  void HandleFrame(const ReceivedFrame& received);
+  void HandleKeyframeNeeded(int track_index, int layer_index);
+
+  const EdgeContext& context_;
+  EdgeCall& call_;
+  Participant participant_;
+  ClientSender send_to_client_;
+  std::function<void(const Error&)> close_;
+  bool has_left_ = false;
+  std::unique_ptr<PeerConnection> connection_;
+  std::map<int, Source> sources_by_track_;
+  std::unique_ptr<VideoEgress> egress_;
+  Registration audio_listener_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

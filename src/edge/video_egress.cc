@@ -1,0 +1,159 @@
+#include "edge/video_egress.h"
+
+#include <spdlog/spdlog.h>
+
+#include "signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// One 32 kbps speaker with packet headers, and RTCP.
+constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
+// The estimator's first probes have finished by then.
+constexpr TimeDelta kMeasurementTime = 1s;
+// While a view is not served in full, the budget can rise without a new estimate.
+constexpr TimeDelta kUpgradeCheckInterval = 250ms;
+// A later position would move a shared composite's timeline by that much.
+constexpr TimeDelta kMaxPositionLead = 24h;
+constexpr size_t kMaxRememberedPositions = 256;
+
+bool HasCodec(const TrackParameters& track, Codec codec) {
+  return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
+}
+
+}  // namespace
+
+VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
+                         PeerConnection& connection, ClientSender send_to_client)
+    : context_(context),
+      call_(call),
+      viewer_(viewer),
+      client_{connection,
+              std::move(send_to_client),
+              {},
+              [this](const FramePointer& frame) { SendLateTiles(frame); }},
+      update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
+  const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
+  for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
+    if (tracks[index].kind != MediaKind::kVideo || tracks[index].direction != TrackDirection::kSend) continue;
+    slots_.emplace_back(context, client_, index);
+    link_.supports_vp8 &= HasCodec(tracks[index], Codec::kVp8);
+    link_.supports_h264 &= HasCodec(tracks[index], Codec::kH264);
+  }
+}
+
+VideoEgress::~VideoEgress() {
+  for (const VideoSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
+}
+
+void VideoEgress::SetView(View view) {
+  view_ = std::move(view);
+  UpdateSlots();
+}
+
+void VideoEgress::AdvancePositions(const SourcePositions& positions) {
+  const CaptureTime latest_time(context_.scheduler.GetWallTime().time_since_epoch() + kMaxPositionLead);
+  for (const auto& [source, position] : positions) {
+    if (position.capture_time > latest_time || client_.positions.size() >= 2 * kMaxRememberedPositions)
+      continue;
+    FramePosition& known_position = client_.positions.try_emplace(source, position).first->second;
+    known_position = std::max(known_position, position);
+  }
+  for (VideoSlot& slot : slots_) slot.RefreshPosition();
+}
+
+void VideoEgress::HandleConnected() {
+  connect_time_ = context_.scheduler.GetNow();
+  UpdateSlots();
+}
+
+void VideoEgress::HandleEstimateChange() {
+  if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_) UpdateSlots();
+}
+
+void VideoEgress::HandleKeyframeRequest(int track_index) {
+  const auto slot = std::ranges::find(slots_, track_index, &VideoSlot::GetTrackIndex);
+  if (slot != slots_.end()) slot->HandleKeyframeRequest();
+}
+
+DataRate VideoEgress::GetAvailableRate() const {
+  return client_.connection.GetBandwidthEstimate() - kNonVideoRate;
+}
+
+void VideoEgress::UpdateSlots() {
+  const Timestamp now = context_.scheduler.GetNow();
+  const CallMedia media = call_.GetMedia();
+  link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
+  link_.is_budget_measured = connect_time_ && now - *connect_time_ >= kMeasurementTime;
+  DeliveryPlan plan =
+      PlanDelivery(SelectSubscriptions(view_, media.sources, viewer_, slots_.size()), media, link_, viewer_);
+  allocated_rate_ = plan.allocated_rate;
+  desired_rate_ = plan.desired_rate;
+  client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(desired_rate_) * 1.01 + kNonVideoRate);
+  if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);
+
+  const auto decisions = AssignSlots(std::move(plan.decisions));
+  bool has_changed = false;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].GetDecision() != decisions[index]) {
+      has_changed = true;
+      ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);
+    }
+    slots_[index].ApplyDecision(decisions[index], link_.budget);
+  }
+  if (has_changed) SendSlots();
+
+  if (client_.positions.size() > kMaxRememberedPositions) {
+    std::erase_if(client_.positions, [&](const auto& entry) {
+      return entry.first != kCompositeSource &&
+             std::ranges::find(media.sources, entry.first, &VideoSource::id) == media.sources.end();
+    });
+  }
+}
+
+std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(
+    std::vector<DeliveryDecision> decisions) const {
+  std::vector<std::optional<DeliveryDecision>> assignments(slots_.size());
+  std::erase_if(decisions, [&](const DeliveryDecision& decision) {
+    const auto slot = std::ranges::find_if(slots_, [&](const VideoSlot& candidate) {
+      return candidate.GetDecision() && candidate.GetDecision()->request.source == decision.request.source;
+    });
+    if (slot != slots_.end()) assignments[slot - slots_.begin()] = decision;
+    return slot != slots_.end();
+  });
+  for (const DeliveryDecision& decision : decisions) {
+    *std::ranges::find_if(assignments, std::logical_not()) = decision;
+  }
+  return assignments;
+}
+
+void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
+                                       const std::optional<DeliveryDecision>& next) {
+  if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
+  if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
+  if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason)) return;
+  context_.counters.Increment(
+      fmt::format("edge_decisions_{}_{}", GetName(next->mode), GetName(next->reason)));
+  const bool is_denied = next->mode == DeliveryMode::kRefuse || next->mode == DeliveryMode::kDowngrade;
+  spdlog::log(is_denied ? spdlog::level::info : spdlog::level::debug,
+              "delivery decision call_id={} participant_id={} source={} mode={} reason={} budget_kbps={}",
+              call_.GetCallId(), ToInteger(viewer_), next->request.source.ToString(), GetName(next->mode),
+              GetName(next->reason), link_.budget.GetKbps());
+}
+
+void VideoEgress::SendSlots() {
+  std::vector<SlotAssignment> assignments;
+  for (const VideoSlot& slot : slots_) {
+    if (slot.GetDecision()) assignments.push_back({slot.GetMid(), &*slot.GetDecision()});
+  }
+  client_.send_message(FormatSlots(assignments));
+}
+
+void VideoEgress::SendLateTiles(const FramePointer& composite_frame) {
+  const std::vector<SourceId>& late_tiles = call_.GetLateTiles(composite_frame);
+  if (late_tiles == late_tiles_) return;
+  late_tiles_ = late_tiles;
+  client_.send_message(FormatLateTiles(late_tiles));
+}
+
+}  // namespace ronde

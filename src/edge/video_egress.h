@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "edge/edge_call.h"
+#include "edge/video_slot.h"
+#include "policy/delivery_policy.h"
+#include "policy/video_budget.h"
+
+namespace ronde {
+
+// The video that one client receives: applies the view and the delivery policy to its receive slots.
+class VideoEgress {
+ public:
+  VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer, PeerConnection& connection,
+              ClientSender send_to_client);
+  ~VideoEgress();
+
+  void SetView(View view);
+  // Only frames after `positions` are sent from now on.
+  void AdvancePositions(const SourcePositions& positions);
+  void HandleConnected();
+  void HandleEstimateChange();
+  void HandleKeyframeRequest(int track_index);
+  // Call when the call's sources or renditions have changed.
+  void UpdateSlots();
+
+ private:
+  DataRate GetAvailableRate() const;
+  // Returns each slot's new decision. A source keeps its slot.
+  std::vector<std::optional<DeliveryDecision>> AssignSlots(std::vector<DeliveryDecision> decisions) const;
+  void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
+                            const std::optional<DeliveryDecision>& next);
+  void SendSlots();
+  void SendLateTiles(const FramePointer& composite_frame);
+
+  const EdgeContext& context_;
+  EdgeCall& call_;
+  const ParticipantId viewer_;
+  VideoSlot::Client client_;
+  std::deque<VideoSlot> slots_;
+  View view_;
+  SubscriberLink link_;
+  VideoBudget budget_;
+  DataRate allocated_rate_;
+  DataRate desired_rate_;
+  std::optional<Timestamp> connect_time_;
+  std::vector<SourceId> late_tiles_;
+  Timer update_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,117 @@
+#include "edge/video_ingress.h"
+
+#include "signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// A shorter delay saves uplink and CPU; a longer one saves the signalling round trip when a view returns.
+constexpr TimeDelta kPauseDelay = 1500ms;
+// Longer than the wait for a rate-limited keyframe after a loss.
+constexpr TimeDelta kLayerTimeout = 1300ms;
+constexpr TimeDelta kLayerCheckInterval = 250ms;
+// A sender starts with a keyframe, so an earlier request would only use up the rate limit.
+constexpr TimeDelta kInitialKeyframeWait = 150ms;
+
+}  // namespace
+
+VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, PeerConnection& connection,
+                           int track_index, ClientSender send_to_client,
+                           std::function<void()> on_source_changed)
+    : context_(context),
+      source_(std::move(source)),
+      connection_(connection),
+      track_index_(track_index),
+      send_to_client_(std::move(send_to_client)),
+      on_source_changed_(std::move(on_source_changed)),
+      layers_(source_.layers.size()),
+      keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
+      layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    const StreamLocation location = source_.GetLayerLocation(index);
+    layers_[index].publication =
+        context.router.Publish(location.stream_id, location.epoch,
+                               {.on_keyframe_request = [this, index] { RequestKeyframe(index); },
+                                .on_demand_changed =
+                                    [this, index](bool has_subscribers) {
+                                      layers_[index].demand_end_time = context_.scheduler.GetNow();
+                                      if (has_subscribers && !layers_[index].is_active) UpdateLayerStates();
+                                    }});
+  }
+}
+
+void VideoIngress::HandleConnected() {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (Layer& layer : layers_) layer.activity_time = layer.demand_end_time = now;
+  first_request_time_ = now + kInitialKeyframeWait;
+  keyframe_timer_.StartAt(*first_request_time_);
+  layer_timer_.StartPeriodic(kLayerCheckInterval);
+}
+
+void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame) {
+  if (layer_index >= std::ssize(layers_)) return;
+  Layer& layer = layers_[layer_index];
+  layer.activity_time = context_.scheduler.GetNow();
+  SetLayerAvailable(layer_index, true);
+  if (frame->is_keyframe) {
+    layer.limiter.ClearRequest();
+    requested_keyframe_layers_ &= ~(1 << layer_index);
+    if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
+  }
+  frame->requested_keyframe_layers = requested_keyframe_layers_;
+  layer.publication->SendFrame(frame);
+}
+
+void VideoIngress::RequestKeyframe(int layer_index) {
+  if (layer_index >= std::ssize(layers_) || !layers_[layer_index].publication->HasSubscribers()) return;
+  layers_[layer_index].limiter.AddRequest();
+  if (first_request_time_)
+    keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
+}
+
+void VideoIngress::SendDueKeyframeRequests() {
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    KeyframeRequestLimiter& limiter = layers_[index].limiter;
+    if (!layers_[index].publication->HasSubscribers()) limiter.ClearRequest();
+    if (limiter.PollDueRequest(context_.scheduler.GetNow()) &&
+        connection_.RequestKeyframe(track_index_, index)) {
+      requested_keyframe_layers_ |= 1 << index;
+      context_.counters.Increment("edge_keyframe_requests_sent");
+    }
+    if (const std::optional<Timestamp> deadline = limiter.GetNextDeadline())
+      keyframe_timer_.StartNoLaterThan(*deadline);
+  }
+}
+
+void VideoIngress::UpdateLayerStates() {
+  const Timestamp now = context_.scheduler.GetNow();
+  bool has_changed = false;
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    Layer& layer = layers_[index];
+    // The smallest layer is the fallback, and a static screen sends nothing for seconds.
+    if (index > 0 && source_.id.kind == SourceKind::kCamera && layer.is_active &&
+        now - layer.activity_time > kLayerTimeout) {
+      SetLayerAvailable(index, false);
+    }
+    // An unavailable layer has no subscribers. It stays active so that its return is noticed.
+    const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < kPauseDelay ||
+                           !source_.layers[index].is_available;
+    if (is_active == layer.is_active) continue;
+    layer.is_active = is_active;
+    layer.activity_time = now;
+    has_changed = true;
+  }
+  if (!has_changed) return;
+  std::vector<bool> active_layers;
+  active_layers.reserve(layers_.size());
+  for (const Layer& layer : layers_) active_layers.push_back(layer.is_active);
+  send_to_client_(FormatLayers(source_.id.kind, active_layers));
+}
+
+void VideoIngress::SetLayerAvailable(int layer_index, bool is_available) {
+  if (std::exchange(source_.layers[layer_index].is_available, is_available) == is_available) return;
+  layers_[layer_index].demand_end_time = context_.scheduler.GetNow();
+  on_source_changed_();
+}
+
+}  // namespace ronde

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "edge/edge_context.h"
+#include "io/timer.h"
+#include "relay/keyframe_request_limiter.h"
+#include "webrtc/peer_connection.h"
+
+namespace ronde {
+
+// Publishes the simulcast layers of one camera or screen share. It asks the sender for keyframes at a
+// limited rate, pauses the layers that nobody watches, and notices layers that the sender does not deliver.
+class VideoIngress {
+ public:
+  // `on_source_changed` runs when `GetSource` has changed.
+  VideoIngress(const EdgeContext& context, VideoSource source, PeerConnection& connection, int track_index,
+               ClientSender send_to_client, std::function<void()> on_source_changed);
+
+  void HandleConnected();
+  void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame);
+  void RequestKeyframe(int layer_index);
+
+  const VideoSource& GetSource() const { return source_; }
+
+ private:
+  struct Layer {
+    std::unique_ptr<Publication> publication;
+    KeyframeRequestLimiter limiter;
+    bool is_active = true;
+    // When the layer last delivered a frame or was resumed.
+    Timestamp activity_time;
+    Timestamp demand_end_time;
+  };
+
+  void SendDueKeyframeRequests();
+  void UpdateLayerStates();
+  void SetLayerAvailable(int layer_index, bool is_available);
+
+  const EdgeContext& context_;
+  VideoSource source_;
+  PeerConnection& connection_;
+  const int track_index_;
+  ClientSender send_to_client_;
+  std::function<void()> on_source_changed_;
+  std::vector<Layer> layers_;
+  uint8_t requested_keyframe_layers_ = 0;
+  std::optional<Timestamp> first_request_time_;
+  Timer keyframe_timer_;
+  Timer layer_timer_;
+};
+
+}  // namespace ronde

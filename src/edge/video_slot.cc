@@ -1,0 +1,60 @@
+#include "edge/video_slot.h"
+
+#include "signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// Keyframes cost every subscriber of a stream, so the spacing of one receiver's requests doubles while
+// they persist. A receiver repeats a request that is ignored.
+constexpr TimeDelta kMinKeyframeRequestSpacing = 250ms;
+constexpr TimeDelta kMaxKeyframeRequestSpacing = 2s;
+
+}  // namespace
+
+VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index)
+    : context_(context), client_(client), track_index_(track_index) {}
+
+void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget) {
+  const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
+  if (!decision || !decision->option || !client_.connection.IsConnected()) return switcher_.reset();
+
+  const DeliveryOption& option = *decision->option;
+  if (!switcher_ || source_ != option.source) {
+    source_ = option.source;
+    switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
+                      [this](const FramePointer& frame) { SendFrame(frame); });
+    RefreshPosition();
+  } else if (previous->option->location.stream_id != option.location.stream_id &&
+             previous->option->rate > budget) {
+    // Continuing the old stream until the new one has a keyframe would overflow the link.
+    switcher_->Stop();
+  }
+  switcher_->SetTarget({option.location, option.layer_index, option.max_temporal_layer});
+}
+
+void VideoSlot::RefreshPosition() {
+  const auto position = client_.positions.find(source_);
+  if (switcher_ && position != client_.positions.end()) switcher_->AdvancePosition(position->second);
+}
+
+void VideoSlot::HandleKeyframeRequest() {
+  const TimeDelta elapsed_time = context_.scheduler.GetNow() - last_keyframe_request_time_;
+  if (!switcher_ || elapsed_time < keyframe_request_spacing_) return;
+  keyframe_request_spacing_ = elapsed_time > 2 * kMaxKeyframeRequestSpacing
+                                  ? kMinKeyframeRequestSpacing
+                                  : std::min(2 * keyframe_request_spacing_, kMaxKeyframeRequestSpacing);
+  last_keyframe_request_time_ += elapsed_time;
+  switcher_->RequestKeyframe();
+}
+
+void VideoSlot::SendFrame(const FramePointer& frame) {
+  const SlotClock::Tick tick = clock_.AdvanceClock(source_, frame->position, context_.scheduler.GetNow());
+  if (tick.has_new_offset)
+    client_.send_message(FormatSlotTiming(GetMid(), source_, frame->position, tick.rtp_timestamp));
+  client_.positions[source_] = frame->position;
+  client_.connection.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
+  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
+}
+
+}  // namespace ronde

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "edge/edge_context.h"
+#include "forwarding/slot_clock.h"
+#include "forwarding/stream_switcher.h"
+#include "policy/delivery_decision.h"
+#include "signalling/client_messages.h"
+#include "webrtc/peer_connection.h"
+
+namespace ronde {
+
+// One video receive slot of a client: sends it the frames that the current decision selects.
+class VideoSlot {
+ public:
+  // What the slots of one client share.
+  struct Client {
+    PeerConnection& connection;
+    ClientSender send_message;
+    // The last frame that the client was sent from each source, on any slot or earlier connection.
+    SourcePositions positions;
+    std::function<void(const FramePointer&)> on_composite_frame;
+  };
+
+  VideoSlot(const EdgeContext& context, Client& client, int track_index);
+
+  // No value frees the slot. Frames flow once the connection is up and this is called again.
+  void ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget);
+  // Takes `Client::positions` into account after the client has reported later ones.
+  void RefreshPosition();
+  void HandleKeyframeRequest();
+
+  const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
+  int GetTrackIndex() const { return track_index_; }
+  const std::string& GetMid() const { return client_.connection.GetParameters().tracks[track_index_].mid; }
+
+ private:
+  void SendFrame(const FramePointer& frame);
+
+  const EdgeContext& context_;
+  Client& client_;
+  const int track_index_;
+  std::optional<DeliveryDecision> decision_;
+  // The source that `switcher_` delivers.
+  SourceId source_;
+  std::optional<StreamSwitcher> switcher_;
+  SlotClock clock_;
+  Timestamp last_keyframe_request_time_;
+  TimeDelta keyframe_request_spacing_{};
+};
+
+}  // namespace ronde

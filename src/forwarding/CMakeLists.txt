@@ -1,0 +1,1 @@
+ronde_add_module(forwarding DEPENDS ronde_relay ronde_media ronde_io)

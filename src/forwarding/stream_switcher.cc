@@ -1,0 +1,134 @@
+#include "forwarding/stream_switcher.h"
+
+namespace ronde {
+namespace {
+
+// Frames of two layers whose capture times differ by less than this show the same picture.
+constexpr TimeDelta kSamePictureMargin = 4ms;
+// The longest wait for a keyframe that has partly arrived. A longer one is a visible freeze.
+constexpr TimeDelta kMaxHoldTime = 250ms;
+
+bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
+  return layer_index && (layer_mask >> *layer_index & 1) != 0;
+}
+
+FramePosition AddMargin(FramePosition position, TimeDelta margin) {
+  return {position.generation, position.capture_time + margin};
+}
+
+}  // namespace
+
+StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
+                               std::optional<FramePosition> last_position,
+                               std::function<void(const FramePointer&)> on_frame)
+    : router_(router),
+      on_frame_(std::move(on_frame)),
+      last_position_(last_position),
+      hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
+
+void StreamSwitcher::SetTarget(const StreamTarget& target) {
+  const StreamId stream_id = target.location.stream_id;
+  const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
+    return input && input->target.location.stream_id == stream_id;
+  };
+  if (is_same_stream(current_) && pending_) {
+    pending_.reset();
+    ReleaseHeldFrames();
+  }
+  std::optional<Input>& input = is_same_stream(current_) ? current_ : pending_;
+  if (is_same_stream(input)) {
+    const bool has_moved = input->target.location != target.location;
+    input->target = target;
+    if (!has_moved) return;
+    input->subscription->UpdateLocation(target.location);
+  } else {
+    has_missed_keyframe_ = false;
+    input = Input{target, router_.Subscribe(target.location, {[this, stream_id](const FramePointer& frame) {
+                                              HandleFrame(stream_id, frame);
+                                            }})};
+  }
+  if (last_position_) input->subscription->ReportPosition(*last_position_);
+  input->subscription->RequestKeyframe();
+}
+
+void StreamSwitcher::Stop() {
+  current_.reset();
+  pending_.reset();
+  held_frames_.clear();
+  hold_timer_.Stop();
+}
+
+void StreamSwitcher::RequestKeyframe() {
+  if (const std::optional<Input>& input = pending_ ? pending_ : current_)
+    input->subscription->RequestKeyframe();
+}
+
+void StreamSwitcher::AdvancePosition(FramePosition position) {
+  if (!IsAfterLastPosition(position, {})) return;
+  last_position_ = position;
+  if (current_) current_->subscription->ReportPosition(position);
+  if (pending_) pending_->subscription->ReportPosition(position);
+}
+
+bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margin) const {
+  return !last_position_ || position > AddMargin(*last_position_, margin);
+}
+
+void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) {
+  if (pending_ && pending_->target.location.stream_id == stream_id) {
+    HandlePendingFrame(frame);
+  } else {
+    HandleCurrentFrame(frame);
+  }
+}
+
+// A sender emits a picture's small layer first, so the keyframe of a larger layer arrives after the
+// current layer's frame of the same picture, and would be out of order. While such a keyframe is
+// expected, the newest frame waits for the next one, or for the keyframe once that has partly arrived.
+void StreamSwitcher::HandleCurrentFrame(const FramePointer& frame) {
+  if (!pending_) return DeliverFrame(frame);
+  const std::optional<int> layer_index = pending_->target.layer_index;
+  const bool is_keyframe_incoming = HasLayer(frame->incoming_keyframe_layers, layer_index);
+  if (!is_keyframe_incoming) ReleaseHeldFrames();
+  if (is_keyframe_incoming || has_missed_keyframe_ || !layer_index ||
+      HasLayer(frame->requested_keyframe_layers, layer_index)) {
+    held_frames_.push_back(frame);
+    if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(kMaxHoldTime);
+  } else {
+    DeliverFrame(frame);
+  }
+}
+
+void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
+  if (!frame->is_keyframe) return;
+  if (!IsAfterLastPosition(frame->position, kSamePictureMargin)) {
+    has_missed_keyframe_ = true;
+    pending_->subscription->RequestKeyframe();
+    return;
+  }
+  std::erase_if(held_frames_, [&](const FramePointer& held_frame) {
+    return AddMargin(held_frame->position, kSamePictureMargin) >= frame->position;
+  });
+  ReleaseHeldFrames();
+  current_ = std::exchange(pending_, std::nullopt);
+  DeliverFrame(frame);
+}
+
+void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
+  if (frame->temporal_layer > current_->target.max_temporal_layer) return;
+  if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
+    // An upper temporal layer recovers by itself at its next sync frame.
+    if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
+    return;
+  }
+  decodability_.AcceptFrame(*frame);
+  last_position_ = frame->position;
+  on_frame_(frame);
+}
+
+void StreamSwitcher::ReleaseHeldFrames() {
+  hold_timer_.Stop();
+  for (; !held_frames_.empty(); held_frames_.pop_front()) DeliverFrame(held_frames_.front());
+}
+
+}  // namespace ronde

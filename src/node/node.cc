@@ -1,0 +1,73 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/node_incarnation.h"
+#include "signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+std::string_view GetPath(std::string_view target) { return target.substr(0, target.find('?')); }
+
+Error MakeUnregisteredError() {
+  return {ErrorCode::kUnavailable, "the node is not registered with the cluster: try another node"};
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config, ClusterKeys keys, NodeEnvironment environment)
+    : config_(std::move(config)), keys_(std::move(keys)), environment_(std::move(environment)) {
+  StartRegistration();
+}
+
+Node::~Node() = default;
+
+void Node::StartRegistration() {
+  messenger_ = std::make_unique<Messenger>(environment_.scheduler, environment_.peer_socket,
+                                           keys_.cluster_key, environment_.counters);
+  const NodeRecord self{
+      {config_.node_id}, config_.zone, config_.peer_address, config_.http_address, config_.encoder_slots};
+  membership_agent_ = std::make_unique<MembershipAgent>(
+      MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
+      environment_.metadata_store, environment_.counters,
+      MembershipAgent::Callbacks{.on_registered =
+                                     [this] {
+                                       incarnation_ = std::make_unique<NodeIncarnation>(
+                                           config_, keys_, environment_, *messenger_, *membership_agent_);
+                                     },
+                                 .on_revoked = [this] { HandleRevocation(); }});
+}
+
+void Node::HandleRevocation() {
+  incarnation_.reset();
+  membership_agent_.reset();
+  messenger_.reset();
+  if (on_left_) return on_left_();
+  spdlog::warn("node_id={} was revoked, and registers as a new incarnation", ToInteger(config_.node_id));
+  StartRegistration();
+}
+
+void Node::LeaveCluster(std::function<void()> on_left) {
+  on_left_ = std::move(on_left);
+  if (incarnation_) return membership_agent_->Deregister();
+  HandleRevocation();
+}
+
+void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
+  const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
+  if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
+  if (!incarnation_) return responder(MakeErrorResponse(MakeUnregisteredError()));
+  incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
+}
+
+void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) {
+  const bool is_signalling = GetPath(target) == "/v1/signal";
+  if (is_signalling && incarnation_) return incarnation_->GetEdge().AcceptWebSocket(std::move(web_socket));
+  web_socket->SetCallbacks({[](std::string_view) {}, [] {}});
+  web_socket->SendMessage(
+      FormatError(is_signalling ? MakeUnregisteredError()
+                                : Error{ErrorCode::kNotFound, "the signalling path is /v1/signal"}));
+}
+
+}  // namespace ronde

@@ -1,0 +1,79 @@
+#include "node/node_incarnation.h"
+
+#include "api/recording_routes.h"
+#include "encoding/synthetic_encoder.h"
+
+namespace ronde {
+
+NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys,
+                                 const NodeEnvironment& environment, Messenger& messenger,
+                                 Membership& membership)
+    : environment_(environment),
+      membership_(membership),
+      stream_router_(environment.scheduler, messenger, membership, environment.counters),
+      recording_service_(
+          {environment.scheduler, environment.metadata_store, environment.disk, messenger, membership,
+           environment.counters},
+          [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
+      rendition_host_({environment.scheduler, membership, stream_router_, environment.counters,
+                       CreateSyntheticEncoderFactory(environment.scheduler, environment.worker_pool,
+                                                     config.burn_ns_per_pixel),
+                       std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
+                      messenger, environment.metadata_store),
+      controller_service_({environment.scheduler, messenger, membership, environment.counters},
+                          recording_service_),
+      edge_({environment.scheduler, messenger, membership, stream_router_, environment.counters},
+            environment.media_socket, config.media_address, keys.token_key),
+      http_router_(keys.api_key) {
+  AddRecordingRoutes(http_router_, recording_service_);
+  http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
+    responder(MakeJsonResponse(DescribeNode()));
+  });
+  http_router_.AddRoute(
+      "GET", "/readyz",
+      [this](const ApiRequest&, const HttpResponder& responder) {
+        responder(membership_.HasLease()
+                      ? MakeJsonResponse({{"ready", true}})
+                      : MakeErrorResponse({ErrorCode::kUnavailable, "the node has no lease"}));
+      },
+      HttpRouter::Access::kPublic);
+}
+
+boost::json::value NodeIncarnation::DescribeNode() const {
+  boost::json::array live_nodes;
+  for (const NodeRecord& node : membership_.GetLiveNodes()) {
+    live_nodes.push_back(
+        {{"node_id", ToInteger(node.identity.id)}, {"incarnation", ToInteger(node.identity.incarnation)}});
+  }
+  boost::json::array renditions;
+  for (const auto& rendition : rendition_host_.ListRenditions()) {
+    renditions.push_back({{"call_id", rendition.call_id},
+                          {"key", rendition.key.ToString()},
+                          {"epoch", ToInteger(rendition.epoch)}});
+  }
+  boost::json::array calls;
+  for (const auto& [call_id, call] : edge_.GetCalls()) {
+    calls.push_back({{"call_id", call_id},
+                     {"participant_count", call.CountMembers()},
+                     {"sender_count", call.CountSenders()}});
+  }
+  const std::vector<CallId> controlled_calls = controller_service_.ListCalls();
+  const auto& counters = environment_.counters.GetValues();
+  const NodeRecord& self = membership_.GetSelf();
+  return {{"node_id", ToInteger(self.identity.id)},
+          {"incarnation", ToInteger(self.identity.incarnation)},
+          {"zone", self.zone},
+          {"has_lease", membership_.HasLease()},
+          {"slots_total", self.encoder_slots},
+          {"slots_used", rendition_host_.GetUsedSlotCount()},
+          {"participant_count", edge_.CountParticipants()},
+          {"encoder_cpu_us", environment_.worker_pool.GetBurnedCpuTime().count()},
+          {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
+          {"live_nodes", std::move(live_nodes)},
+          {"renditions", std::move(renditions)},
+          {"controlled_calls", boost::json::array(controlled_calls.begin(), controlled_calls.end())},
+          {"calls", std::move(calls)},
+          {"counters", boost::json::object(counters.begin(), counters.end())}};
+}
+
+}  // namespace ronde

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <optional>
+
+#include "api/http_router.h"
+#include "cluster/membership_agent.h"
+#include "controller/controller_service.h"
+#include "edge/edge_service.h"
+#include "encoding/rendition_host.h"
+#include "node/node.h"
+
+namespace ronde {
+
+// The roles of a registered node. They start together, and end together when the incarnation is revoked.
+class NodeIncarnation {
+ public:
+  // The arguments must outlive this object.
+  NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys, const NodeEnvironment& environment,
+                  Messenger& messenger, Membership& membership);
+
+  const HttpRouter& GetHttpRouter() const { return http_router_; }
+  EdgeService& GetEdge() { return edge_; }
+
+ private:
+  boost::json::value DescribeNode() const;
+
+  const NodeEnvironment& environment_;
+  Membership& membership_;
+  StreamRouter stream_router_;
+  RecordingService recording_service_;
+  RenditionHost rendition_host_;
+  ControllerService controller_service_;
+  EdgeService edge_;
+  HttpRouter http_router_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(signalling DEPENDS ronde_call Boost::json)

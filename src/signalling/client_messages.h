@@ -1,0 +1,70 @@
+#pragma once
+
+// The messages that a client sends; see docs/protocol.md.
+
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "policy/view_selection.h"
+
+namespace ronde {
+
+inline constexpr int kSignallingVersion = 1;
+inline constexpr size_t kMaxSignallingMessageSize = 256 << 10;
+inline constexpr size_t kMaxVideoSlots = 25;
+inline constexpr size_t kMaxAudioSlots = 3;
+
+using SourcePositions = std::map<SourceId, FramePosition>;
+
+struct SourceDeclaration {
+  SourceKind kind = SourceKind::kCamera;
+  std::string mid;
+  bool is_enabled = true;
+  // Parallel, smallest layer first. Empty for a microphone.
+  std::vector<std::string> rids;
+  std::vector<VideoFormat> formats;
+};
+
+struct ResumeRequest {
+  std::string token;
+  uint32_t generation = 0;
+  SourcePositions positions;
+};
+
+struct JoinMessage {
+  std::string token;  // Empty if `resume` is set.
+  std::optional<ResumeRequest> resume;
+  std::string sdp;
+  std::vector<SourceDeclaration> sources;
+  View view;
+};
+
+struct ViewMessage {
+  View view;
+};
+
+struct SourceMessage {
+  SourceKind kind = SourceKind::kCamera;
+  bool is_enabled = true;
+};
+
+struct PositionsMessage {
+  SourcePositions positions;
+};
+
+struct RosterMessage {
+  uint32_t offset = 0;
+};
+
+struct PingMessage {};
+struct LeaveMessage {};
+
+using ClientMessage = std::variant<JoinMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
+                                   PingMessage, LeaveMessage>;
+
+// Fails with kInvalidArgument and a message that names the field.
+Result<ClientMessage> ParseClientMessage(std::string_view text);
+
+}  // namespace ronde

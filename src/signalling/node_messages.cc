@@ -1,0 +1,121 @@
+#include "signalling/node_messages.h"
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+std::string FormatMessage(std::string_view type, json::object fields) {
+  fields["type"] = type;
+  return json::serialize(fields);
+}
+
+template <typename Range, typename Function>
+json::array ConvertToArray(const Range& range, Function convert) {
+  json::array array;
+  for (const auto& element : range) array.emplace_back(convert(element));
+  return array;
+}
+
+json::object ConvertResumeInfo(const ResumeInfo& resume) {
+  return {{"resume_token", resume.token},
+          {"standbys", ConvertToArray(resume.standbys, std::mem_fn(&SocketAddress::ToString))}};
+}
+
+json::object ConvertSlot(const SlotAssignment& slot) {
+  const DeliveryDecision& decision = *slot.decision;
+  json::object fields = {{"mid", slot.mid},
+                         {"source", decision.request.source.ToString()},
+                         {"is_main", decision.request.is_main},
+                         {"requested_height", decision.request.height},
+                         {"mode", GetName(decision.mode)},
+                         {"reason", GetName(decision.reason)},
+                         {"height", decision.option ? decision.option->height : 0},
+                         {"frame_rate", decision.option ? decision.option->frame_rate : 0}};
+  if (decision.option && decision.option->source != decision.request.source) {
+    fields["substitute"] = decision.option->source.ToString();
+  }
+  return fields;
+}
+
+}  // namespace
+
+std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
+                         const ResumeInfo& resume) {
+  json::object fields = ConvertResumeInfo(resume);
+  fields["participant_id"] = ToInteger(participant_id);
+  fields["node_id"] = ToInteger(node_id);
+  fields["sdp"] = sdp;
+  return FormatMessage("joined", std::move(fields));
+}
+
+std::string FormatResumeToken(const ResumeInfo& resume) {
+  return FormatMessage("resume_token", ConvertResumeInfo(resume));
+}
+
+std::string FormatCall(const CallState& state) {
+  json::array sources;
+  for (const Participant& publisher : state.publishers) {
+    for (const VideoSource& source : publisher.sources) {
+      sources.push_back(
+          {{"source", source.id.ToString()}, {"identity", publisher.identity}, {"name", publisher.name}});
+    }
+  }
+  json::value active_speaker;
+  if (state.active_speaker) active_speaker = ToInteger(*state.active_speaker);
+  return FormatMessage("call", {{"participant_count", state.participant_count},
+                                {"active_speaker", active_speaker},
+                                {"recording", state.recording_id.has_value()},
+                                {"sources", std::move(sources)}});
+}
+
+std::string FormatRoster(uint32_t offset, const RosterPage& page) {
+  const auto convert = [](const Participant& participant) {
+    return json::object{{"participant_id", ToInteger(participant.id)},
+                        {"identity", participant.identity},
+                        {"name", participant.name}};
+  };
+  return FormatMessage("roster", {{"offset", offset},
+                                  {"participant_count", page.participant_count},
+                                  {"participants", ConvertToArray(page.participants, convert)}});
+}
+
+std::string FormatSlots(std::span<const SlotAssignment> slots) {
+  return FormatMessage("slots", {{"slots", ConvertToArray(slots, ConvertSlot)}});
+}
+
+std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
+                             uint32_t rtp_timestamp) {
+  return FormatMessage("slot_timing",
+                       {{"mid", mid},
+                        {"source", source.ToString()},
+                        {"generation", position.generation},
+                        {"rtp_timestamp", rtp_timestamp},
+                        {"capture_time_us", position.capture_time.time_since_epoch().count()}});
+}
+
+std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers) {
+  return FormatMessage("layers",
+                       {{"kind", GetName(kind)},
+                        {"active", ConvertToArray(active_layers, [](bool is_active) { return is_active; })}});
+}
+
+std::string FormatLateTiles(std::span<const SourceId> sources) {
+  return FormatMessage("late_tiles",
+                       {{"sources", ConvertToArray(sources, std::mem_fn(&SourceId::ToString))}});
+}
+
+std::string FormatReconnect(std::string_view reason) {
+  return FormatMessage("reconnect", {{"reason", reason}});
+}
+
+std::string FormatError(const Error& error) {
+  return FormatMessage("error", {{"code", GetName(error.code)}, {"message", error.message}});
+}
+
+std::string FormatPong() { return FormatMessage("pong", {}); }
+
+}  // namespace ronde

@@ -1,0 +1,38 @@
+#pragma once
+
+// The messages that a node sends to a client, as JSON text; see docs/protocol.md.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "call/call_messages.h"
+#include "io/socket_address.h"
+
+namespace ronde {
+
+struct ResumeInfo {
+  std::string token;
+  std::vector<SocketAddress> standbys;
+};
+
+struct SlotAssignment {
+  std::string_view mid;
+  const DeliveryDecision* decision = nullptr;
+};
+
+std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
+                         const ResumeInfo& resume);
+std::string FormatResumeToken(const ResumeInfo& resume);
+std::string FormatCall(const CallState& state);
+std::string FormatRoster(uint32_t offset, const RosterPage& page);
+std::string FormatSlots(std::span<const SlotAssignment> slots);
+std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
+                             uint32_t rtp_timestamp);
+std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
+std::string FormatLateTiles(std::span<const SourceId> sources);
+std::string FormatReconnect(std::string_view reason);
+std::string FormatError(const Error& error);
+std::string FormatPong();
+
+}  // namespace ronde
