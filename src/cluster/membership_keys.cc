@@ -37,8 +37,9 @@ Revision GetRevision(Incarnation incarnation) {
 Result<uint32_t> ParseGeneration(std::string_view text) {
   const std::optional<uint32_t> generation = ParseDecimal(boost::trim_copy(std::string(text)));
   if (generation && *generation <= kMaxGeneration) return *generation;
-  return Error{ErrorCode::kDataCorrupted, fmt::format("key={} has value={:?}; expected an integer from 0 to {}",
-                                                      kGenerationKey, text, kMaxGeneration)};
+  return Error{ErrorCode::kDataCorrupted,
+               fmt::format("key={} has value={:?}; expected an integer from 0 to {}", kGenerationKey, text,
+                           kMaxGeneration)};
 }
 
 std::string GetNodeKey(NodeId node_id) { return fmt::format("{}{}", kNodePrefix, ToInteger(node_id)); }
@@ -65,8 +66,8 @@ Result<NodeRecord> DecodeNodeRecord(const MetadataEntry& entry) {
   const auto version = reader.ReadInteger<uint8_t>();
   Result<NodeRecord> node = Deserialize<NodeRecord>(reader.GetRemaining());
   if (version != kNodeRecordVersion || !node || ParseNodeKey(entry.key) != node->identity.id) {
-    return Error{ErrorCode::kDataCorrupted,
-                 fmt::format("key={:?} does not hold a node record of version={}", entry.key, kNodeRecordVersion)};
+    return Error{ErrorCode::kDataCorrupted, fmt::format("key={:?} does not hold a node record of version={}",
+                                                        entry.key, kNodeRecordVersion)};
   }
   node->identity.incarnation =
       Incarnation{CombineGenerationAndRevision(GetGeneration(node->identity.incarnation), entry.revision)};

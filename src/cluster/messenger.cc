@@ -129,7 +129,8 @@ void Messenger::StartCall(const Destination& destination, const MessageType& typ
                               fmt::format("no response within timeout_ms={}", ToMilliseconds(timeout))));
     });
   } else if (failure == ErrorCode::kInvalidArgument) {
-    FailCall(call_id, *failure, fmt::format("request size={} exceeds the message size limit of its lane", size));
+    FailCall(call_id, *failure,
+             fmt::format("request size={} exceeds the message size limit of its lane", size));
   } else {
     FailCall(call_id, ErrorCode::kUnavailable,
              failure == ErrorCode::kNotFound ? "the node is not live" : "the send queue is full");
@@ -144,7 +145,8 @@ void Messenger::FailCall(uint64_t call_id, ErrorCode code, std::string_view caus
   PendingCall& call = pending_calls_.at(call_id);
   if (call.timeout_task != TaskId{}) scheduler_.CancelTask(call.timeout_task);
   call.timeout_task = scheduler_.ScheduleTask(
-      scheduler_.GetNow(), [this, call_id, error = call.MakeError(code, cause)] { FinishCall(call_id, error); });
+      scheduler_.GetNow(),
+      [this, call_id, error = call.MakeError(code, cause)] { FinishCall(call_id, error); });
 }
 
 void Messenger::FinishCall(uint64_t call_id, const Result<ByteView>& body) {
@@ -161,7 +163,8 @@ void Messenger::FailCallsToNode(const NodeIdentity& node) {
 }
 
 Registration Messenger::AddHandler(const MessageType& type, Handler handler) {
-  const bool is_type_unique = handlers_.emplace(type.id, std::make_shared<Handler>(std::move(handler))).second;
+  const bool is_type_unique =
+      handlers_.emplace(type.id, std::make_shared<Handler>(std::move(handler))).second;
   RONDE_CHECK(is_type_unique);
   return Registration(guard_.Bind([this, type_id = type.id] { handlers_.erase(type_id); }));
 }

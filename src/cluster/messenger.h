@@ -56,8 +56,9 @@ class Messenger {
   void Call(const Destination& destination, const Request& request, TimeDelta timeout,
             ResponseCallback<Request> callback) {
     const uint64_t call_id = next_call_id_++;
-    StartCall(destination, Request::kType, call_id, Encode(Kind::kRequest, Request::kType.id, call_id, request),
-              timeout, [callback = std::move(callback)](const Result<ByteView>& body) {
+    StartCall(destination, Request::kType, call_id,
+              Encode(Kind::kRequest, Request::kType.id, call_id, request), timeout,
+              [callback = std::move(callback)](const Result<ByteView>& body) {
                 callback(body ? Decode<typename Request::Response>(*body) : body.GetError());
               });
   }
@@ -65,13 +66,13 @@ class Messenger {
   // A type has at most one handler. The handler may take the sender as a NodeIdentity.
   template <typename Message>
   Registration RegisterHandler(std::function<void(const MessageSender&, Message)> handler) {
-    return AddHandler(Message::kType, [handler = std::move(handler)](const MessageSender& sender, uint64_t,
-                                                                     ByteView body) {
-      Result<Message> message = Decode<Message>(body);
-      if (!message) return false;
-      handler(sender, *std::move(message));
-      return true;
-    });
+    return AddHandler(Message::kType,
+                      [handler = std::move(handler)](const MessageSender& sender, uint64_t, ByteView body) {
+                        Result<Message> message = Decode<Message>(body);
+                        if (!message) return false;
+                        handler(sender, *std::move(message));
+                        return true;
+                      });
   }
 
   // The handler calls the responder at most once, at any time, even after the messenger's destruction.

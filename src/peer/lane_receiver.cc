@@ -1,6 +1,7 @@
 #include "peer/lane_receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ronde {
 namespace {

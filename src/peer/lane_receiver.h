@@ -23,7 +23,8 @@ class LaneReceiver {
   explicit LaneReceiver(Lane lane) : lane_(lane) {}
 
   // Appends the messages that `record` completes. Returns false if the stream is malformed.
-  [[nodiscard]] bool HandleData(const DataRecord& record, Timestamp now, std::vector<ReceivedMessage>& output);
+  [[nodiscard]] bool HandleData(const DataRecord& record, Timestamp now,
+                                std::vector<ReceivedMessage>& output);
 
   // Writes an acknowledgement if one is due, or if it has news and `writer` holds other records.
   void WriteRecords(Timestamp now, RecordWriter& writer);

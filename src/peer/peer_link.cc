@@ -32,7 +32,8 @@ PeerLink::PeerLink(PeerContext& context, const SocketAddress& address)
 bool PeerLink::EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message) {
   last_activity_time_ = context_.scheduler.GetNow();
   flush_timer_.StartNoLaterThan(last_activity_time_);
-  if (lane != Lane::kUnreliable) return senders_[static_cast<size_t>(lane)].EnqueueMessage(std::move(message));
+  if (lane != Lane::kUnreliable)
+    return senders_[static_cast<size_t>(lane)].EnqueueMessage(std::move(message));
   if (unreliable_messages_.size() >= kMaxUnreliableQueueLength) return false;
   unreliable_messages_.push_back({std::move(message), last_activity_time_ + kUnreliableLifetime});
   return true;
@@ -102,7 +103,8 @@ void PeerLink::SendPayloads(ByteView payloads, size_t payload_size) {
   do {
     const size_t packet_count =
         std::clamp<size_t>((payloads.size() + payload_size - 1) / payload_size, 1, kMaxPacketsPerMessage);
-    const size_t message_size = std::min(payloads.size(), packet_count * payload_size) + packet_count * overhead;
+    const size_t message_size =
+        std::min(payloads.size(), packet_count * payload_size) + packet_count * overhead;
     MutableByteView output =
         context_.socket.QueueMessage(address_, message_size, std::min(message_size, kMaxPacketSize));
     while (!output.empty()) {

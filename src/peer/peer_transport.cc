@@ -14,8 +14,9 @@ PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteV
                             }),
       idle_timer_(scheduler, [this] { RemoveIdleLinks(); }) {
   RONDE_CHECK(cluster_key.size() >= AesGcm::kKeySize);
-  socket.SetReceiver(
-      [this](const SocketAddress& source, MutableByteView packet, Timestamp) { HandlePacket(source, packet); });
+  socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp) {
+    HandlePacket(source, packet);
+  });
   idle_timer_.StartPeriodic(kIdleTimeout / 4);
 }
 

@@ -50,7 +50,8 @@ std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord> ReadRecord(By
   return record;
 }
 
-RecordWriter::RecordWriter(Bytes& buffer, size_t payload_size) : buffer_(buffer), payload_size_(payload_size) {
+RecordWriter::RecordWriter(Bytes& buffer, size_t payload_size)
+    : buffer_(buffer), payload_size_(payload_size) {
   buffer_.clear();
 }
 

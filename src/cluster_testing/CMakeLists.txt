@@ -1,0 +1,1 @@
+ronde_add_module(cluster_testing DEPENDS ronde_cluster ronde_simulation)
