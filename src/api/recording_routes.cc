@@ -54,13 +54,14 @@ json::array ToJson(const std::vector<NodeId>& nodes) {
 json::object ToJson(std::monostate) { return {}; }
 
 json::object ToJson(const RecordingSummary& summary) {
-  return {{"recording_id", summary.id},
-          {"call_id", summary.call_id},
-          {"state", GetName(summary.state)},
-          {"started_at_us", ToMicroseconds(summary.start_time)},
-          {"stopped_at_us", summary.stop_time ? json::value(ToMicroseconds(*summary.stop_time)) : json::value()},
-          {"writer_node", summary.writer_node ? json::value(ToInteger(*summary.writer_node)) : json::value()},
-          {"replicas", ToJson(summary.replicas)}};
+  return {
+      {"recording_id", summary.id},
+      {"call_id", summary.call_id},
+      {"state", GetName(summary.state)},
+      {"started_at_us", ToMicroseconds(summary.start_time)},
+      {"stopped_at_us", summary.stop_time ? json::value(ToMicroseconds(*summary.stop_time)) : json::value()},
+      {"writer_node", summary.writer_node ? json::value(ToInteger(*summary.writer_node)) : json::value()},
+      {"replicas", ToJson(summary.replicas)}};
 }
 
 json::object ToJson(const RecordingPage& page) {
@@ -102,7 +103,8 @@ json::object ToJson(const VerificationReport& report) {
     intact_copy_count += copy_count;
   }
   return {{"recording_id", report.recording_id},
-          {"is_intact", report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
+          {"is_intact",
+           report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
           {"segment_count", report.intact_copy_counts.size()},
           {"intact_copies", intact_copy_count},
           {"corrupt_copies", report.corrupt_copy_count},
@@ -171,22 +173,27 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
   });
 
   const auto add_recording_route = [&](const char* method, std::string_view path_pattern, auto operation) {
-    router.AddRoute(method, path_pattern, [&service, operation](const ApiRequest& request, HttpResponder responder) {
-      (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
-    });
+    router.AddRoute(
+        method, path_pattern, [&service, operation](const ApiRequest& request, HttpResponder responder) {
+          (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
+        });
   };
   add_recording_route("GET", "/v1/recordings/{id}", &RecordingService::GetRecording);
   add_recording_route("DELETE", "/v1/recordings/{id}", &RecordingService::DeleteRecording);
   add_recording_route("POST", "/v1/recordings/{id}/stop", &RecordingService::StopRecording);
   add_recording_route("POST", "/v1/recordings/{id}/verify", &RecordingService::VerifyRecording);
 
-  router.AddRoute("GET", "/v1/recordings/{id}/segments/{index}", [&service](const ApiRequest& request, HttpResponder responder) {
-    const Result<uint64_t> index = ParseInteger<uint64_t>("index", request.path_parameters.at("index"));
-    if (!index) return responder(MakeErrorResponse(index.GetError()));
-    service.ReadSegment(request.path_parameters.at("id"), *index, [responder = std::move(responder)](const Result<Bytes>& video) {
-      responder(video ? HttpResponse{200, "video/h264", std::string(AsText(*video))} : MakeErrorResponse(video.GetError()));
-    });
-  });
+  router.AddRoute(
+      "GET", "/v1/recordings/{id}/segments/{index}",
+      [&service](const ApiRequest& request, HttpResponder responder) {
+        const Result<uint64_t> index = ParseInteger<uint64_t>("index", request.path_parameters.at("index"));
+        if (!index) return responder(MakeErrorResponse(index.GetError()));
+        service.ReadSegment(request.path_parameters.at("id"), *index,
+                            [responder = std::move(responder)](const Result<Bytes>& video) {
+                              responder(video ? HttpResponse{200, "video/h264", std::string(AsText(*video))}
+                                              : MakeErrorResponse(video.GetError()));
+                            });
+      });
 }
 
 }  // namespace ronde

@@ -45,13 +45,15 @@ void Ledger::CloseLedger(LedgerState closed_state) {
 }
 
 Ledger* RecordingRecord::FindLedger(const LedgerId& ledger_id) {
-  if (ledger_id.number >= ledgers.size() || ledgers[ledger_id.number].epoch != ledger_id.epoch) return nullptr;
+  if (ledger_id.number >= ledgers.size() || ledgers[ledger_id.number].epoch != ledger_id.epoch)
+    return nullptr;
   return &ledgers[ledger_id.number];
 }
 
 RecordingState RecordingRecord::GetState() const {
   if (!stop_time) return RecordingState::kRecording;
-  return std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped : RecordingState::kStopping;
+  return std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
+                                                         : RecordingState::kStopping;
 }
 
 std::vector<NodeId> GetNodeIds(const std::vector<NodeIdentity>& replicas) {

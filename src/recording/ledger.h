@@ -22,7 +22,7 @@ struct LedgerId {
 // A range of saved segments, and the nodes that store them. Only `nodes` can change, by repair.
 struct Fragment {
   uint32_t begin_index = 0;
-  uint32_t end_index = 0;      // Exclusive.
+  uint32_t end_index = 0;     // Exclusive.
   std::vector<NodeId> nodes;  // Sorted.
 
   bool operator==(const Fragment&) const = default;

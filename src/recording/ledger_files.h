@@ -32,7 +32,8 @@ class LedgerFiles {
 
  private:
   Task<Status> WriteDurably(std::string file_name, uint64_t offset, Bytes data);
-  Task<Result<std::vector<SegmentInfo>>> ReadIndex(LedgerId ledger_id, uint32_t begin_index, uint32_t end_index);
+  Task<Result<std::vector<SegmentInfo>>> ReadIndex(LedgerId ledger_id, uint32_t begin_index,
+                                                   uint32_t end_index);
 
   Disk& disk_;
   // In memory, so that finding corruption neither needs disk space nor destroys what is left of a copy.

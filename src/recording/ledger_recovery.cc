@@ -30,7 +30,8 @@ struct LedgerEnd {
 Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Ledger ledger) {
   Channel<std::pair<NodeId, Result<FenceLedgerResponse>>> responses;
   for (const NodeIdentity& replica : ledger.write_set) {
-    context.messenger.Call(replica.id, FenceLedgerRequest{ledger_id, replica, ledger.GetSealedCount()}, kStoreTimeout,
+    context.messenger.Call(replica.id, FenceLedgerRequest{ledger_id, replica, ledger.GetSealedCount()},
+                           kStoreTimeout,
                            [callback = responses.CreateCallback(),
                             node_id = replica.id](Result<FenceLedgerResponse> response) mutable {
                              callback(std::pair(node_id, std::move(response)));
@@ -57,13 +58,14 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
 }
 
 // Returns the three nodes that acknowledged the tail.
-Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context, LedgerId ledger_id, LedgerEnd end) {
+Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context, LedgerId ledger_id,
+                                                      LedgerEnd end) {
   const Result<Segment> tail = co_await FetchSegment(context, ledger_id, end.end_index - 1, end.tail_sources);
   if (!tail) co_return tail.GetError();
   ReplicaSelector selector(ledger_id.recording_id);
   for (int attempt = 0; attempt < kMaxTailCopyAttempts; ++attempt) {
-    const std::vector<NodeIdentity> replicas =
-        selector.SelectReplicas(context.membership.GetLiveNodes(), end.tail_sources, context.scheduler.GetNow());
+    const std::vector<NodeIdentity> replicas = selector.SelectReplicas(
+        context.membership.GetLiveNodes(), end.tail_sources, context.scheduler.GetNow());
     if (replicas.empty()) break;
     const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, *tail, replicas);
     if (failed_nodes.empty()) co_return replicas;
@@ -83,7 +85,8 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
     ledger->state = LedgerState::kRecovering;
     return Change::kWrite;
   };
-  Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(ledger_id.recording_id, mark_recovering);
+  Result<StoredRecording> stored =
+      co_await context.catalog.UpdateRecording(ledger_id.recording_id, mark_recovering);
   if (!stored) co_return stored.GetError();
   const Ledger marked_ledger = *stored->record.FindLedger(ledger_id);
   if (marked_ledger.IsClosed()) co_return kOk;
@@ -108,10 +111,11 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
   stored = co_await context.catalog.UpdateRecording(ledger_id.recording_id, seal_segments);
   if (!stored) co_return stored.GetError();
   if (!should_close) {
-    co_return Error{ErrorCode::kUnavailable,
-                    fmt::format("recovery of ledger={} of recording_id={} is incomplete: {}", ledger_id.number,
-                                ledger_id.recording_id,
-                                tail_replicas ? "too few replicas answered" : tail_replicas.GetError().message)};
+    co_return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("recovery of ledger={} of recording_id={} is incomplete: {}", ledger_id.number,
+                    ledger_id.recording_id,
+                    tail_replicas ? "too few replicas answered" : tail_replicas.GetError().message)};
   }
   context.counters.Increment("recording_recoveries");
   spdlog::info("event=recording_ledger_recovered recording_id={} ledger={}", ledger_id.recording_id,

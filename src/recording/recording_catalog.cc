@@ -152,7 +152,8 @@ Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTran
     Result<MetadataResponse> response = co_await responses.Receive();
     if (response) co_return response;
     if (scheduler_.GetNow() >= deadline) {
-      co_return Error{ErrorCode::kUnavailable, "the metadata store is unavailable: " + response.GetError().message};
+      co_return Error{ErrorCode::kUnavailable,
+                      "the metadata store is unavailable: " + response.GetError().message};
     }
     co_await SleepFor(scheduler_, kRetryDelay);
   }

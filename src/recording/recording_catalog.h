@@ -34,7 +34,8 @@ class RecordingCatalog {
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation);
   // Includes tombstones.
   Task<Result<std::vector<StoredRecording>>> ListRecordings(std::optional<CallId> call_id,
-                                                            std::optional<RecordingId> start_after, int limit);
+                                                            std::optional<RecordingId> start_after,
+                                                            int limit);
 
  private:
   Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction);

@@ -18,7 +18,8 @@ struct RecordingContext {
 
   // `request` is serialized before this returns.
   template <typename Request>
-  Task<Result<typename Request::Response>> CallNode(NodeId node_id, const Request& request, TimeDelta timeout) {
+  Task<Result<typename Request::Response>> CallNode(NodeId node_id, const Request& request,
+                                                    TimeDelta timeout) {
     Channel<Result<typename Request::Response>> responses;
     messenger.Call(node_id, request, timeout, responses.CreateCallback());
     co_return co_await responses.Receive();

@@ -21,7 +21,8 @@ constexpr TimeDelta kMaxPollInterval = 500ms;
 
 Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id) {
   return context.catalog.UpdateRecording(
-      recording_id, [recording_id, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
+      recording_id,
+      [recording_id, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
         if (record.is_deleted) return CreateNotFoundError(recording_id);
         if (record.stop_time) return Change::kNone;
         record.stop_time = now;
@@ -29,7 +30,8 @@ Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId
       });
 }
 
-Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context, StoredRecording stopping_recording) {
+Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
+                                                StoredRecording stopping_recording) {
   const Timestamp deadline = context.scheduler.GetNow() + kStopTimeout;
   RecordingRecord& record = stopping_recording.record;
   for (TimeDelta interval = kMinPollInterval; record.GetState() != RecordingState::kStopped;
@@ -49,17 +51,20 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
   const RecordingCatalog::Mutation write_tombstone = [&](RecordingRecord& record) -> Result<Change> {
     if (record.is_deleted) return Change::kNone;
     if (!record.stop_time) {
-      return Error{ErrorCode::kConflict, fmt::format("recording_id={} is active; stop it first", recording_id)};
+      return Error{ErrorCode::kConflict,
+                   fmt::format("recording_id={} is active; stop it first", recording_id)};
     }
     for (const Ledger& ledger : record.ledgers) {
-      for (const Fragment& fragment : ledger.fragments) replicas.insert(fragment.nodes.begin(), fragment.nodes.end());
+      for (const Fragment& fragment : ledger.fragments)
+        replicas.insert(fragment.nodes.begin(), fragment.nodes.end());
       for (const NodeIdentity& replica : ledger.write_set) replicas.insert(replica.id);
     }
     record.is_deleted = true;
     record.ledgers.clear();
     return Change::kWrite;
   };
-  const Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
+  const Result<StoredRecording> stored =
+      co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
   if (!stored) co_return stored.GetError();
   context.messenger.SendToMany(replicas, CheckRecordingMessage{recording_id});
   co_return kOk;
@@ -67,7 +72,8 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
 
 Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id) {
   return context.catalog.UpdateRecording(
-      std::move(recording_id), [now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
+      std::move(recording_id),
+      [now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
         // After a ledger in any other state, the timeline has a gap already or a writer is running.
         const bool has_ledger = !record.ledgers.empty();
         if (record.stop_time || (has_ledger && record.ledgers.back().state != LedgerState::kFinished)) {

@@ -8,7 +8,8 @@ namespace ronde {
 
 // Makes the stop durable. It does not wait for the writer.
 Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id);
-Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context, StoredRecording stopping_recording);
+Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
+                                                StoredRecording stopping_recording);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);
 Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id);
 

@@ -101,17 +101,19 @@ Task<Result<RecordingTimeline>> ReadTimeline(RecordingContext& context, Recordin
   co_return CreateTimeline(recording_id, *record, listings, context.scheduler.GetWallTime());
 }
 
-Task<Result<Bytes>> ReadSegmentVideo(RecordingContext& context, RecordingId recording_id, uint64_t segment_index) {
+Task<Result<Bytes>> ReadSegmentVideo(RecordingContext& context, RecordingId recording_id,
+                                     uint64_t segment_index) {
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
   if (!stored) co_return stored.GetError();
   // A sealed segment does not depend on the writer or on recovery.
   Result<RecordingRecord> record = std::move(stored->record);
-  if (FindFragment(*record, segment_index) == nullptr) record = co_await ReadExistingRecord(context, recording_id);
+  if (FindFragment(*record, segment_index) == nullptr)
+    record = co_await ReadExistingRecord(context, recording_id);
   if (!record) co_return record.GetError();
   const Fragment* fragment = FindFragment(*record, segment_index);
   if (fragment == nullptr) {
-    co_return Error{ErrorCode::kNotFound,
-                    fmt::format("recording_id={} has no saved segment with index={}", recording_id, segment_index)};
+    co_return Error{ErrorCode::kNotFound, fmt::format("recording_id={} has no saved segment with index={}",
+                                                      recording_id, segment_index)};
   }
   const LedgerId ledger_id = record->GetLedgerId(recording_id, segment_index / kMaxLedgerSegments);
   const Result<Segment> segment =

@@ -33,7 +33,8 @@ class FragmentRepair {
     std::vector<Task<Result<SegmentListing>>> requests;
     requests.reserve(nodes.size());
     for (const NodeId node_id : nodes) {
-      requests.push_back(ListSegments(context_, ledger_id_, fragment_.begin_index, fragment_.end_index, node_id));
+      requests.push_back(
+          ListSegments(context_, ledger_id_, fragment_.begin_index, fragment_.end_index, node_id));
     }
     for (size_t index = 0; index < nodes.size(); ++index) {
       Result<SegmentListing> listing = co_await requests[index];
@@ -53,9 +54,13 @@ class FragmentRepair {
   // Returns the node that holds most segments. The hash spreads equal cases over the nodes.
   std::optional<NodeId> SelectCoordinator() const {
     if (listings_.empty()) return std::nullopt;
-    return std::ranges::max_element(listings_, {}, [&](const auto& entry) {
-             return std::pair(entry.second.size(), ComputeHash(AsBytes(ledger_id_.recording_id), ToInteger(entry.first)));
-           })->first;
+    return std::ranges::max_element(
+               listings_, {},
+               [&](const auto& entry) {
+                 return std::pair(entry.second.size(),
+                                  ComputeHash(AsBytes(ledger_id_.recording_id), ToInteger(entry.first)));
+               })
+        ->first;
   }
 
   // Moves only the ranges that it has copied. A segment without a readable copy stays assigned to its
@@ -94,7 +99,8 @@ class FragmentRepair {
     Result<Segment> segment = co_await FetchSegment(context_, ledger_id_, index, sources);
     if (!segment) co_return false;
 
-    const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context_, ledger_id_, std::move(*segment), targets);
+    const std::vector<NodeIdentity> failed_nodes =
+        co_await CopySegment(context_, ledger_id_, std::move(*segment), targets);
     context_.counters.GetCounter("recording_copies_repaired") += targets.size() - failed_nodes.size();
     for (const NodeIdentity& node : failed_nodes) selector_.ReportFailure(node, context_.scheduler.GetNow());
     if (!failed_nodes.empty()) co_return Error{ErrorCode::kUnavailable, "a replica did not store its copy"};
@@ -108,7 +114,8 @@ class FragmentRepair {
       Ledger* ledger = record.FindLedger(ledger_id_);
       return ledger != nullptr && ledger->MoveFragment(range, replicas_) ? Change::kWrite : Change::kNone;
     };
-    const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(ledger_id_.recording_id, move_range);
+    const Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(ledger_id_.recording_id, move_range);
     if (!stored) co_return stored.GetError();
     co_return kOk;
   }
@@ -117,14 +124,14 @@ class FragmentRepair {
   ReplicaSelector& selector_;
   const LedgerId ledger_id_;
   const Fragment fragment_;
-  const std::vector<NodeIdentity> replicas_;    // Where the fragment should be.
+  const std::vector<NodeIdentity> replicas_;   // Where the fragment should be.
   std::map<NodeId, SegmentListing> listings_;  // Of the nodes that answered.
 };
 
 }  // namespace
 
-Task<RepairResult> RepairRecording(RecordingContext& context, RecordingId recording_id, ReplicaSelector& selector,
-                                   bool may_delegate) {
+Task<RepairResult> RepairRecording(RecordingContext& context, RecordingId recording_id,
+                                   ReplicaSelector& selector, bool may_delegate) {
   RepairResult result;
   // A node that is cut off would take every other node for failed.
   if (!context.membership.HasLease()) co_return result;

@@ -20,7 +20,7 @@ struct RepairResult {
 // Makes one attempt to recover a recording's abandoned ledgers and to restore three copies of its saved
 // segments. Concurrent attempts are safe but copy twice, so with `may_delegate` each fragment is left to the
 // one replica that holds most of it. `selector` must outlive the task.
-Task<RepairResult> RepairRecording(RecordingContext& context, RecordingId recording_id, ReplicaSelector& selector,
-                                   bool may_delegate);
+Task<RepairResult> RepairRecording(RecordingContext& context, RecordingId recording_id,
+                                   ReplicaSelector& selector, bool may_delegate);
 
 }  // namespace ronde

@@ -45,19 +45,21 @@ RecordingService::RecordingService(RecordingEnvironment environment,
 RecordingService::~RecordingService() = default;
 
 void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
-  components_->tasks.AddTask(components_->context.catalog.CreateRecording(call_id),
-                             [this, call_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
-                               if (!stored) return callback(stored.GetError());
-                               components_->on_recording_changed(call_id);
-                               callback(CreateSummary(stored->id, stored->record));
-                             });
+  components_->tasks.AddTask(
+      components_->context.catalog.CreateRecording(call_id),
+      [this, call_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+        if (!stored) return callback(stored.GetError());
+        components_->on_recording_changed(call_id);
+        callback(CreateSummary(stored->id, stored->record));
+      });
 }
 
 void RecordingService::StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
   components_->tasks.AddTask(RequestStop(components_->context, recording_id),
                              [this, callback = std::move(callback)](const Result<StoredRecording>& stored) {
                                if (!stored) return callback(stored.GetError());
-                               components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored), callback);
+                               components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored),
+                                                          callback);
                                components_->on_recording_changed(*ParseCallId(stored->id));
                              });
 }
@@ -66,7 +68,8 @@ void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback
   components_->tasks.AddTask(ronde::DeleteRecording(components_->context, recording_id), std::move(callback));
 }
 
-void RecordingService::FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback) {
+void RecordingService::FindActiveRecording(const CallId& call_id,
+                                           Callback<std::optional<RecordingId>> callback) {
   components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id), std::move(callback));
 }
 
@@ -82,18 +85,22 @@ std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId&
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
 
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
-  components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)), std::move(callback));
+  components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),
+                             std::move(callback));
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
   components_->tasks.AddTask(ReadTimeline(components_->context, recording_id), std::move(callback));
 }
 
-void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback) {
-  components_->tasks.AddTask(ReadSegmentVideo(components_->context, recording_id, segment_index), std::move(callback));
+void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,
+                                   Callback<Bytes> callback) {
+  components_->tasks.AddTask(ReadSegmentVideo(components_->context, recording_id, segment_index),
+                             std::move(callback));
 }
 
-void RecordingService::VerifyRecording(const RecordingId& recording_id, Callback<VerificationReport> callback) {
+void RecordingService::VerifyRecording(const RecordingId& recording_id,
+                                       Callback<VerificationReport> callback) {
   components_->tasks.AddTask(VerifyCopies(components_->context, recording_id), std::move(callback));
 }
 

@@ -20,7 +20,9 @@ constexpr TimeDelta kFlushTimeout = 7s;
 constexpr TimeDelta kMinRetryDelay = 50ms;
 constexpr TimeDelta kMaxRetryDelay = 1s;
 
-bool IsRetryable(const Status& status) { return !status && status.GetError().code == ErrorCode::kUnavailable; }
+bool IsRetryable(const Status& status) {
+  return !status && status.GetError().code == ErrorCode::kUnavailable;
+}
 
 }  // namespace
 
@@ -71,7 +73,8 @@ Task<Status> RecordingWriter::OpenLedger() {
     return AppendLedger(record, open_time, context_.scheduler.GetNow() >= handover_deadline);
   };
   while (true) {
-    const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
+    const Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
     if (stored) {
       if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
         config_.on_takeover();
@@ -183,7 +186,8 @@ Task<Status> RecordingWriter::ReplaceWriteSet(std::vector<NodeIdentity> write_se
     is_write_set_uncertain_ = true;
     return Change::kWrite;
   };
-  const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(config_.recording_id, replace_write_set);
+  const Result<StoredRecording> stored =
+      co_await context_.catalog.UpdateRecording(config_.recording_id, replace_write_set);
   if (!stored) co_return stored.GetError();
   write_set_ = std::move(write_set);
   is_write_set_uncertain_ = false;
@@ -202,7 +206,8 @@ Task<Status> RecordingWriter::CloseLedger() {
     return Change::kWrite;
   };
   while (true) {
-    const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(config_.recording_id, close_ledger);
+    const Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(config_.recording_id, close_ledger);
     if (stored) co_return kOk;
     if (!IsRetryable(stored.GetError())) co_return stored.GetError();
     co_await SleepFor(context_.scheduler, kMaxRetryDelay);

@@ -33,7 +33,8 @@ class RecordingWriter {
 
  private:
   Task<Status> OpenLedger();
-  Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time, bool may_fence_live_writer);
+  Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time,
+                                                bool may_fence_live_writer);
   Task<Status> SaveSegments();
   Task<Status> AppendSegment(std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);

@@ -98,8 +98,9 @@ void RepairScheduler::StartDueJobs() {
 int RepairScheduler::CountFailedNodes(const RecordingId& recording_id) const {
   const auto recording = recordings_.find(recording_id);
   if (recording == recordings_.end()) return 0;
-  return static_cast<int>(std::ranges::count_if(
-      recording->second.nodes, [&](NodeId node_id) { return context_.membership.FindNode(node_id) == nullptr; }));
+  return static_cast<int>(std::ranges::count_if(recording->second.nodes, [&](NodeId node_id) {
+    return context_.membership.FindNode(node_id) == nullptr;
+  }));
 }
 
 Task<RepairResult> RepairScheduler::CheckRecording(RecordingId recording_id, RepairJob& job) {
@@ -139,7 +140,8 @@ void RepairScheduler::FinishCheck(const RecordingId& recording_id, const RepairR
     ScheduleCheck(recording_id, *due_time - context_.scheduler.GetNow());
   }
   if (!result.is_healthy) {
-    ScheduleCheck(recording_id, kMinRetryDelay * (1 << std::min(job.failed_attempt_count, kMaxRetryDoublings)));
+    ScheduleCheck(recording_id,
+                  kMinRetryDelay * (1 << std::min(job.failed_attempt_count, kMaxRetryDoublings)));
   }
   if (!job.due_time) jobs_.erase(recording_id);
   StartDueJobs();

@@ -9,13 +9,15 @@ namespace ronde {
 Task<Result<Segment>> FetchSegment(RecordingContext& context, LedgerId ledger_id, uint32_t index,
                                    std::vector<NodeId> nodes) {
   const ReadSegmentRequest request{ledger_id, index};
-  Error error{ErrorCode::kDataCorrupted, fmt::format("no intact copy of segment={} in ledger={} of recording_id={}",
-                                                     index, ledger_id.number, ledger_id.recording_id)};
+  Error error{ErrorCode::kDataCorrupted,
+              fmt::format("no intact copy of segment={} in ledger={} of recording_id={}", index,
+                          ledger_id.number, ledger_id.recording_id)};
   for (const NodeId node_id : nodes) {
     Result<Segment> segment = co_await context.CallNode(node_id, request, kStoreTimeout);
     if (segment && segment->IsIntact()) co_return segment;
     const ErrorCode code = segment ? ErrorCode::kDataCorrupted : segment.GetError().code;
-    if (code != ErrorCode::kDataCorrupted && code != ErrorCode::kNotFound) error.code = ErrorCode::kUnavailable;
+    if (code != ErrorCode::kDataCorrupted && code != ErrorCode::kNotFound)
+      error.code = ErrorCode::kUnavailable;
     error.message += fmt::format("; node={}: {}", ToInteger(node_id), GetName(code));
   }
   co_return error;
@@ -26,7 +28,8 @@ Task<std::vector<NodeIdentity>> CopySegment(RecordingContext& context, LedgerId 
   const CopySegmentRequest request{std::move(ledger_id), std::move(segment)};
   std::vector<Task<Status>> calls;
   calls.reserve(targets.size());
-  for (const NodeIdentity& target : targets) calls.push_back(context.CallNode(target.id, request, kStoreTimeout));
+  for (const NodeIdentity& target : targets)
+    calls.push_back(context.CallNode(target.id, request, kStoreTimeout));
   std::vector<NodeIdentity> failed_targets;
   for (size_t index = 0; index < targets.size(); ++index) {
     const Status status = co_await calls[index];

@@ -20,8 +20,9 @@ Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest
   const Timestamp deadline = context.scheduler.GetNow() + kWriterTimeout;
   while (!context.membership.IsRevoked(request.writer)) {
     if (context.scheduler.GetNow() >= deadline) {
-      co_return Error{ErrorCode::kUnavailable,
-                      fmt::format("the recording's writer on node={} does not answer", ToInteger(request.writer.id))};
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("the recording's writer on node={} does not answer", ToInteger(request.writer.id))};
     }
     const Result<uint32_t> saved_count = co_await context.CallNode(request.writer.id, request, kQueryTimeout);
     if (saved_count || saved_count.GetError().code == ErrorCode::kNotFound) co_return saved_count;
@@ -43,7 +44,8 @@ Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, Recordi
     if (ledger.IsClosed()) continue;
     const LedgerId ledger_id = stored->record.GetLedgerId(recording_id, number);
     if (ledger.state == LedgerState::kOpen) {
-      const QueryWriterRequest request{ledger.writer, ledger.writer_sequence, stored->record.stop_time.has_value()};
+      const QueryWriterRequest request{ledger.writer, ledger.writer_sequence,
+                                       stored->record.stop_time.has_value()};
       const Result<uint32_t> saved_count = co_await QueryWriter(context, request);
       if (saved_count) {
         saved_counts[ledger_id] = *saved_count;

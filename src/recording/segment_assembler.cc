@@ -49,7 +49,8 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
   const bool needs_keyframe = frames_.empty() ||
                               time - frames_.front()->position.capture_time > kMaxSegmentDuration ||
                               frame_bytes_ > kMaxSegmentBytes / 2;
-  if (!needs_keyframe || (keyframe_request_time_ && time - *keyframe_request_time_ < kKeyframeRequestInterval)) {
+  if (!needs_keyframe ||
+      (keyframe_request_time_ && time - *keyframe_request_time_ < kKeyframeRequestInterval)) {
     return false;
   }
   keyframe_request_time_ = time;

@@ -23,17 +23,20 @@ SegmentStore::SegmentStore(RecordingContext& context, LedgerFiles& files, Callba
 }
 
 template <typename Request>
-void SegmentStore::AddHandler(Task<Result<typename Request::Response>> (SegmentStore::*handler)(NodeId, Request)) {
+void SegmentStore::AddHandler(Task<Result<typename Request::Response>> (SegmentStore::*handler)(NodeId,
+                                                                                                Request)) {
   handlers_.push_back(context_.messenger.RegisterRequestHandler<Request>(
-      [this, handler](const MessageSender& sender, Request request, Messenger::ResponseCallback<Request> responder) {
+      [this, handler](const MessageSender& sender, Request request,
+                      Messenger::ResponseCallback<Request> responder) {
         // The recording ID becomes part of a file name.
         if (const Result<CallId> call_id = ParseCallId(request.ledger_id.recording_id); !call_id) {
           return responder(call_id.GetError());
         }
         if (requests_.GetTaskCount() >= kMaxPendingRequests) {
           context_.counters.Increment("recording_store_overloads");
-          return responder(Error{ErrorCode::kUnavailable,
-                                 fmt::format("the segment store has {} pending requests", kMaxPendingRequests)});
+          return responder(
+              Error{ErrorCode::kUnavailable,
+                    fmt::format("the segment store has {} pending requests", kMaxPendingRequests)});
         }
         requests_.AddTask((this->*handler)(sender.id, std::move(request)), std::move(responder));
       }));
@@ -75,7 +78,8 @@ Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
   const uint32_t index = request.segment.info.index;
   const Result<Segment> local_copy = co_await files_.ReadSegment(request.ledger_id, index);
   if (local_copy) {
-    const Result<std::vector<SegmentInfo>> listed = co_await files_.ListSegments(request.ledger_id, index, index + 1);
+    const Result<std::vector<SegmentInfo>> listed =
+        co_await files_.ListSegments(request.ledger_id, index, index + 1);
     if (listed && !listed->empty()) co_return kOk;
   }
   callbacks_.on_segment_received(request.ledger_id, {});
@@ -112,7 +116,8 @@ Task<Result<Segment>> SegmentStore::HandleRead(NodeId, ReadSegmentRequest reques
 Status SegmentStore::CheckFence(const LedgerId& ledger_id) {
   const auto ledger = ledgers_.try_emplace(ledger_id).first;
   const auto successor = std::next(ledger);
-  const bool is_superseded = successor != ledgers_.end() && successor->first.recording_id == ledger_id.recording_id;
+  const bool is_superseded =
+      successor != ledgers_.end() && successor->first.recording_id == ledger_id.recording_id;
   if (!ledger->second.is_fenced && !is_superseded) return kOk;
   context_.counters.Increment("recording_stale_appends");
   return Error{ErrorCode::kStaleEpoch,

@@ -47,9 +47,18 @@ class [[nodiscard]] Task {
     if (handle_) handle_.destroy();
   }
 
-  bool await_ready() const { return handle_.done(); }
-  void await_suspend(std::coroutine_handle<> continuation) { handle_.promise().continuation = continuation; }
-  T await_resume() { return std::move(*handle_.promise().result); }
+  // A separate awaiter, since g++ 12 copies an awaiter that a function returns by reference.
+  auto operator co_await() const {
+    struct Awaiter {
+      bool await_ready() const { return handle.done(); }
+      void await_suspend(std::coroutine_handle<> continuation) {
+        handle.promise().continuation = continuation;
+      }
+      T await_resume() { return std::move(*handle.promise().result); }
+      std::coroutine_handle<Promise> handle;
+    };
+    return Awaiter{handle_};
+  }
 
  private:
   explicit Task(std::coroutine_handle<Promise> handle) : handle_(handle) {}
@@ -123,12 +132,11 @@ class TaskSet {
 
   template <typename T, typename Callback>
   void ScheduleCallback(uint64_t key, T result, Callback callback) {
-    scheduler_.ScheduleTask(
-        scheduler_.GetNow(),
-        guard_.Bind([this, key, result = std::move(result), callback = std::move(callback)]() mutable {
-          tasks_.erase(key);
-          callback(std::move(result));
-        }));
+    scheduler_.ScheduleTask(scheduler_.GetNow(), guard_.Bind([this, key, result = std::move(result),
+                                                              callback = std::move(callback)]() mutable {
+      tasks_.erase(key);
+      callback(std::move(result));
+    }));
   }
 
   Scheduler& scheduler_;

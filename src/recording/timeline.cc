@@ -29,9 +29,9 @@ class TimelineBuilder {
         if (!offset) offset = ComputeOffset(info.start_time);
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
         EndGap(info.start_time + *offset);
-        timeline_.segments.push_back({number * kMaxLedgerSegments + index, ledger.epoch, info.start_time + *offset,
-                                      info.end_time + *offset, *offset, info.frame_count, info.video_checksum,
-                                      fragment.nodes});
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index, ledger.epoch,
+                                      info.start_time + *offset, info.end_time + *offset, *offset,
+                                      info.frame_count, info.video_checksum, fragment.nodes});
         end_time_ = info.end_time + *offset;
       }
     }
@@ -85,7 +85,7 @@ class TimelineBuilder {
   }
 
   RecordingTimeline& timeline_;
-  std::optional<CaptureTime> end_time_;   // Of the last entry.
+  std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
 };
 

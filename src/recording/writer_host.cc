@@ -37,8 +37,8 @@ std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recor
                                                         std::function<void()> request_keyframe) {
   const uint64_t sequence = ++last_sequence_;
   const auto writer = std::make_shared<RecordingWriter>(
-      context_,
-      RecordingWriter::Config{recording_id, epoch, sequence, [this, recording_id] { on_takeover_(recording_id); }});
+      context_, RecordingWriter::Config{recording_id, epoch, sequence,
+                                        [this, recording_id] { on_takeover_(recording_id); }});
   writers_.emplace(sequence, writer);
   tasks_.AddTask(writer->WriteLedger(), [this, sequence](const Status& status) {
     if (!status && status.GetError().code == ErrorCode::kStaleEpoch) {
