@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "ice/ice_credentials.h"
 #include "webrtc/dtls_context.h"
-#include "webrtc/ice_credentials.h"
 #include "webrtc/peer_connection.h"
 
 namespace ronde {

@@ -5,17 +5,9 @@
 #include <memory>
 #include <string>
 
-#include "base/bytes.h"
+#include "sdp/certificate_fingerprint.h"
 
 namespace ronde {
-
-// The digest of a certificate, as in the SDP attribute "fingerprint" (RFC 8122, section 5).
-struct CertificateFingerprint {
-  std::string algorithm;  // Lower case, for example "sha-256".
-  Bytes digest;
-
-  bool operator==(const CertificateFingerprint&) const = default;
-};
 
 // A self-signed ECDSA P-256 certificate and the DTLS 1.2 settings, for either role. Construction generates
 // a key, so all connections of a thread share one context.

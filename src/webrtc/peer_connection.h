@@ -43,7 +43,8 @@ struct PeerConnectionOptions {
 };
 
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
-// `WebRtcServer::AcceptOffer` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no callback.
+// `WebRtcServer::AcceptOffer` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no
+// callback.
 class PeerConnection {
  public:
   static constexpr TimeDelta kConnectTimeout = 15s;

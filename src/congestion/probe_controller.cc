@@ -1,0 +1,120 @@
+#include "congestion/probe_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ronde {
+namespace {
+
+// Bounds the time to notice a recovery. At 2 s, detection costs about 11 kbps on a slow link.
+constexpr TimeDelta kProbeInterval = 2s;
+constexpr TimeDelta kFirstProbeTimeout = 500ms;
+// A connection whose first probes get no feedback probes only on demand afterwards.
+constexpr uint32_t kMaxUnconditionalProbeCount = 3;
+
+// Each probe has the bytes that the estimated link carries in this time, within these sizes. The duration is
+// the delay that it adds to audio, and must be long against noise. The first probe leaves room for a phone's
+// keyframe in a 12 kB queue.
+constexpr TimeDelta kDetectionDuration = 20ms;
+constexpr int64_t kMinDetectionSize = 2'700;
+constexpr TimeDelta kMeasurementDuration = 120ms;
+constexpr int64_t kMinMeasurementSize = 5'250;
+constexpr int64_t kMaxProbeSize = 60'000;
+
+// The packet size divides kLinkBurstSize where possible, so that no measurable bytes are skipped.
+constexpr int64_t kSmallPacketSize = 300;
+constexpr int64_t kMediumPacketSize = 750;
+constexpr int64_t kLargePacketSize = 1'200;
+
+// Ratios of the dispersion rate to the estimate. A strong result starts a measurement, as do several weak
+// ones in a row.
+constexpr double kStrongRatio = 1.35;
+constexpr double kWeakRatio = 1.12;
+constexpr int kRequiredWeakDetectionCount = 4;
+constexpr int kMaxIgnoredDetectionCount = 7;
+
+}  // namespace
+
+std::optional<Timestamp> ProbeController::GetNextDeadline(bool needs_more) const {
+  const bool is_unconditional = !has_result_ && last_probe_id_ < kMaxUnconditionalProbeCount;
+  return needs_more || is_unconditional ? std::optional(next_probe_time_) : std::nullopt;
+}
+
+std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate, bool needs_more) {
+  if (GetNextDeadline(needs_more).value_or(Timestamp::max()) > now) return std::nullopt;
+  const bool is_starting = !has_result_ && last_probe_id_ < kMaxUnconditionalProbeCount;
+  const Kind kind = is_starting ? Kind::kMeasurement : next_kind_;
+  const int64_t size = std::min(kind == Kind::kMeasurement
+                                    ? std::max(kMinMeasurementSize, estimate.GetBytesIn(kMeasurementDuration))
+                                    : std::max(kMinDetectionSize, estimate.GetBytesIn(kDetectionDuration)),
+                                kMaxProbeSize);
+  const int64_t packet_size = size < kMinMeasurementSize       ? kSmallPacketSize
+                              : size < 2 * kMinMeasurementSize ? kMediumPacketSize
+                                                               : kLargePacketSize;
+  const auto packet_count = static_cast<int>(size / packet_size);
+
+  outstanding_ = {
+      .kind = kind, .send_time = now, .estimate = estimate, .unreported_packet_count = packet_count};
+  next_kind_ = Kind::kDetection;
+  next_probe_time_ = now + (is_starting ? kFirstProbeTimeout * (1 << last_probe_id_) : kProbeInterval);
+  return Probe{
+      .id = ++last_probe_id_, .packet_count = packet_count, .packet_size = static_cast<size_t>(packet_size)};
+}
+
+bool ProbeController::IsMeasurement(uint32_t probe_id) const {
+  return outstanding_ && probe_id == last_probe_id_ && outstanding_->kind == Kind::kMeasurement;
+}
+
+bool ProbeController::AddResult(uint32_t probe_id, Timestamp send_time) {
+  if (!outstanding_) return false;
+  if (probe_id == last_probe_id_) return --outstanding_->unreported_packet_count == 0;
+  return send_time > outstanding_->send_time;
+}
+
+void ProbeController::CompleteProbe(std::optional<DataRate> dispersion_rate, DataRate estimate,
+                                    Timestamp now) {
+  const OutstandingProbe probe = *std::exchange(outstanding_, std::nullopt);
+  if (!dispersion_rate) return;
+  const bool is_first_result = !std::exchange(has_result_, true);
+  const bool needs_measurement =
+      probe.kind == Kind::kDetection
+          ? CompleteDetection(*dispersion_rate, estimate)
+          : CompleteMeasurement(*dispersion_rate, estimate, is_first_result ? DataRate() : probe.estimate);
+  next_kind_ = needs_measurement ? Kind::kMeasurement : Kind::kDetection;
+  next_probe_time_ = needs_measurement ? now : std::max(next_probe_time_, probe.send_time + kProbeInterval);
+}
+
+void ProbeController::PostponeProbes(Timestamp earliest_time) {
+  outstanding_.reset();
+  has_result_ = true;
+  next_kind_ = Kind::kDetection;
+  next_probe_time_ = earliest_time;
+}
+
+bool ProbeController::CompleteDetection(DataRate dispersion_rate, DataRate estimate) {
+  if (dispersion_rate < estimate * kWeakRatio) {
+    weak_detection_count_ = 0;
+    failed_measurement_count_ = 0;
+    detections_to_ignore_ = 0;
+    return false;
+  }
+  if (detections_to_ignore_ > 0) {
+    --detections_to_ignore_;
+    return false;
+  }
+  return dispersion_rate >= estimate * kStrongRatio || ++weak_detection_count_ >= kRequiredWeakDetectionCount;
+}
+
+// Noise limits what a short train proves, so measurements continue, each longer, while they make progress.
+bool ProbeController::CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
+                                          DataRate previous_estimate) {
+  weak_detection_count_ = 0;
+  if (estimate >= previous_estimate * 1.05) {
+    failed_measurement_count_ = 0;
+    return dispersion_rate >= estimate * kWeakRatio;
+  }
+  detections_to_ignore_ = std::min(2 * failed_measurement_count_++, kMaxIgnoredDetectionCount);
+  return false;
+}
+
+}  // namespace ronde

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "congestion/packet_train.h"
+
+namespace ronde {
+
+// A train of padding packets, to be sent at once.
+struct Probe {
+  uint32_t id = 0;  // Nonzero.
+  int packet_count = 0;
+  size_t packet_size = 0;  // In IP bytes.
+};
+
+// Decides when to probe and how much, with one probe outstanding at a time.
+//
+// A detection probe is cheap enough to repeat on a full link, but too short to be trusted: it only shows
+// whether the link seems faster than the estimate. A measurement probe then raises the estimate. The first
+// probe of a connection is a measurement.
+class ProbeController {
+ public:
+  // Absent while no probe is needed. `needs_more` means that the desired rate exceeds the estimate.
+  std::optional<Timestamp> GetNextDeadline(bool needs_more) const;
+  std::optional<Probe> PollProbe(Timestamp now, DataRate estimate, bool needs_more);
+
+  bool IsMeasurement(uint32_t probe_id) const;
+  // Returns true if the packet is the last one of the outstanding probe, or was sent after it.
+  bool AddResult(uint32_t probe_id, Timestamp send_time);
+  // `dispersion_rate` is absent if too little of the probe arrived. `estimate` includes the probe's result.
+  void CompleteProbe(std::optional<DataRate> dispersion_rate, DataRate estimate, Timestamp now);
+
+  void PostponeProbes(Timestamp earliest_time);
+
+ private:
+  enum class Kind : uint8_t { kDetection, kMeasurement };
+  struct OutstandingProbe {
+    Kind kind = Kind::kDetection;
+    Timestamp send_time;
+    DataRate estimate;
+    int unreported_packet_count = 0;
+  };
+
+  bool CompleteDetection(DataRate dispersion_rate, DataRate estimate);
+  bool CompleteMeasurement(DataRate dispersion_rate, DataRate estimate, DataRate previous_estimate);
+
+  uint32_t last_probe_id_ = 0;
+  std::optional<OutstandingProbe> outstanding_;
+  Kind next_kind_ = Kind::kMeasurement;
+  Timestamp next_probe_time_;
+  bool has_result_ = false;
+  int weak_detection_count_ = 0;
+  int failed_measurement_count_ = 0;
+  int detections_to_ignore_ = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <bitset>
+#include <optional>
+#include <vector>
+
+#include "base/counters.h"
+#include "srtp/srtp_cipher.h"
+
+namespace ronde {
+
+// Authenticates and decrypts SRTP and SRTCP packets in place (RFC 7714), with replay protection.
+class SrtpReceiver {
+ public:
+  // Older packets are dropped.
+  static constexpr uint64_t kReplayWindowSize = 1024;
+  // Of SSRCs, for RTP and for RTCP. Packets of further SSRCs are dropped.
+  static constexpr size_t kMaxStreamCount = 512;
+
+  SrtpReceiver(const SrtpMasterKey& master_key, Counters& counters);
+
+  // Both return the plaintext packet, which is a prefix of `packet`, or count the cause and return nothing.
+  std::optional<ByteView> DecryptRtpPacket(MutableByteView packet);
+  std::optional<ByteView> DecryptRtcpPacket(MutableByteView packet);
+
+ private:
+  // RFC 3711, section 3.3.2.
+  class ReplayWindow {
+   public:
+    uint64_t GetHighestIndex() const { return highest_index_; }
+    bool IsReplay(uint64_t index) const;
+    void AddIndex(uint64_t index);
+
+   private:
+    uint64_t highest_index_ = 0;
+    std::bitset<kReplayWindowSize> received_;  // By index modulo the size.
+  };
+
+  struct Protocol {
+    ReplayWindow* FindWindow(uint32_t ssrc);
+
+    SrtpCipher cipher;
+    // Parallel, so that a search reads few cache lines. Only an authentic packet adds an entry.
+    std::vector<uint32_t> ssrcs;
+    std::vector<ReplayWindow> windows;
+  };
+
+  // `window` is null for an unknown `ssrc`.
+  bool Decrypt(Protocol& protocol, ReplayWindow* window, uint32_t ssrc, uint64_t index,
+               ByteView associated_data, MutableByteView ciphertext_and_tag);
+
+  Protocol rtp_;
+  Protocol rtcp_;
+  uint64_t& malformed_packet_count_;
+  uint64_t& replayed_packet_count_;
+  uint64_t& authentication_failure_count_;
+  uint64_t& stream_limit_drop_count_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/counters.h"
+#include "io/datagram_socket.h"
+#include "rtp/packet_sink.h"
+#include "srtp/srtp_cipher.h"
+
+namespace ronde {
+
+// Encrypts RTP and RTCP packets into a socket's send buffer (RFC 7714).
+class SrtpSender {
+ public:
+  SrtpSender(const SrtpMasterKey& master_key, DatagramSocket& socket, Counters& counters);
+
+  // Queues each run of equal-sized packets, with at most one shorter packet after it, as one GSO message.
+  // Drops and counts a packet whose sequence number does not advance: it would reuse an AES-GCM nonce.
+  void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
+  void SendRtcpPacket(const SocketAddress& destination, ByteView packet);
+
+ private:
+  struct Stream {
+    uint32_t ssrc = 0;
+    uint64_t last_index = 0;
+  };
+  struct Segment {
+    const OutgoingPacket* packet;
+    AesGcm::Nonce nonce;
+  };
+
+  std::optional<AesGcm::Nonce> ReserveNonce(ByteView rtp_header);
+  void QueueSegments(const SocketAddress& destination, std::span<const Segment> segments,
+                     size_t message_size);
+
+  SrtpCipher rtp_cipher_;
+  SrtpCipher rtcp_cipher_;
+  DatagramSocket& socket_;
+  uint64_t& refused_packet_count_;
+  std::vector<Stream> streams_;
+  uint32_t next_rtcp_index_ = 0;
+};
+
+}  // namespace ronde

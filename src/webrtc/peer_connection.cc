@@ -1,0 +1,284 @@
+#include "webrtc/peer_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "congestion/bandwidth_estimator.h"
+#include "ice/datagram_kind.h"
+#include "ice/ice_agent.h"
+#include "io/timer.h"
+#include "srtp/srtp_receiver.h"
+#include "srtp/srtp_sender.h"
+#include "webrtc/negotiation.h"
+
+namespace ronde {
+
+class PeerConnection::Implementation : private PacketSink {
+ public:
+  Implementation(Environment environment, NegotiatedSession session, std::unique_ptr<IceAgent> ice_agent,
+                 const PeerConnectionOptions& options, PeerConnectionCallbacks callbacks)
+      : environment_(environment),
+        callbacks_(std::move(callbacks)),
+        dropped_datagram_count_(environment.counters.GetCounter("webrtc_dropped_datagrams")),
+        ice_agent_(std::move(ice_agent)),
+        dtls_(environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
+              [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); }),
+        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options), TakeSessionCallbacks(),
+                     *this, environment.counters),
+        last_receive_time_(GetNow()),
+        expiry_time_(GetNow() + kConnectTimeout),
+        timer_(environment.scheduler, [this] { HandleTimeout(); }) {
+    if (options.estimates_bandwidth) estimator_ = std::make_unique<BandwidthEstimator>();
+    ScheduleTimer();
+  }
+
+  RtpSession& GetRtpSession() { return rtp_session_; }
+  BandwidthEstimator& GetEstimator() {
+    RONDE_CHECK(estimator_ != nullptr);
+    return *estimator_;
+  }
+  Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
+  Timestamp GetLastReceiveTime() const { return last_receive_time_; }
+  bool IsConnected() const { return state_ == State::kConnected; }
+
+  void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
+    const DatagramKind kind = ClassifyDatagram(datagram);
+    if (IsConnected() && (kind == DatagramKind::kRtp || kind == DatagramKind::kRtcp)) {
+      ReceiveSrtp(kind, datagram, arrival_time);
+    } else if (state_ != State::kClosed && kind == DatagramKind::kStun) {
+      ReceiveStun(source, datagram, arrival_time);
+    } else if (state_ != State::kClosed && kind == DatagramKind::kDtls && ice_agent_->GetSelectedAddress()) {
+      ReceiveDtls(datagram);
+    } else {
+      ++dropped_datagram_count_;
+    }
+  }
+
+  // The part of `ScheduleTimer` that sending or receiving media can affect.
+  void ScheduleMediaTimer() {
+    if (!IsConnected()) return;
+    if (const auto deadline = rtp_session_.GetNextDeadline()) timer_.StartNoLaterThan(*deadline);
+  }
+
+  void ScheduleTimer() {
+    if (state_ == State::kClosed) return;
+    Timestamp deadline = std::min({expiry_time_, ice_agent_->GetNextDeadline(), dtls_.GetNextDeadline()});
+    if (IsConnected()) {
+      deadline = std::min(deadline, rtp_session_.GetNextDeadline().value_or(deadline));
+      if (estimator_) deadline = std::min(deadline, estimator_->GetNextDeadline().value_or(deadline));
+    }
+    timer_.StartNoLaterThan(std::max(deadline, GetNow()));
+  }
+
+ private:
+  enum class State : uint8_t { kConnecting, kConnected, kClosed };
+
+  RtpSessionOptions MakeSessionOptions(const PeerConnectionOptions& options) const {
+    Scheduler& scheduler = environment_.scheduler;
+    const size_t ip_header_size = environment_.socket.GetLocalAddress().IsIpv4() ? 20 : 40;
+    constexpr size_t kUdpHeaderSize = 8;
+    return {.random_seed = scheduler.GenerateRandom(),
+            .get_wall_time = [&scheduler] { return scheduler.GetWallTime(); },
+            .transport_overhead = ip_header_size + kUdpHeaderSize + AesGcm::kTagSize,
+            .feedback_interval = options.feedback_interval,
+            .pacing_rate = options.pacing_rate};
+  }
+
+  RtpSessionCallbacks TakeSessionCallbacks() {
+    return {.on_frame = std::move(callbacks_.on_frame),
+            .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
+            .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
+            .on_packet_results = [this](std::span<const PacketResult> results) { UpdateEstimate(results); },
+            .on_frame_sent = std::move(callbacks_.on_frame_sent)};
+  }
+
+  const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
+
+  void SendRtpPackets(std::span<const OutgoingPacket> packets) override {
+    srtp_sender_->SendRtpPackets(GetRemoteAddress(), packets);
+  }
+
+  void SendRtcpPacket(ByteView packet) override { srtp_sender_->SendRtcpPacket(GetRemoteAddress(), packet); }
+
+  void ReceiveSrtp(DatagramKind kind, MutableByteView datagram, Timestamp arrival_time) {
+    const bool is_rtp = kind == DatagramKind::kRtp;
+    const std::optional<ByteView> packet =
+        is_rtp ? srtp_receiver_->DecryptRtpPacket(datagram) : srtp_receiver_->DecryptRtcpPacket(datagram);
+    if (!packet) return;
+    last_receive_time_ = arrival_time;
+    if (is_rtp) {
+      rtp_session_.ReceiveRtpPacket(*packet, arrival_time);
+    } else {
+      rtp_session_.ReceiveRtcpPacket(*packet, arrival_time);
+    }
+    ScheduleMediaTimer();
+  }
+
+  void ReceiveStun(const SocketAddress& source, ByteView datagram, Timestamp arrival_time) {
+    const Timestamp now = GetNow();
+    const std::optional<StunMessage> message = StunMessage::Parse(datagram);
+    if (!message || !ice_agent_->HandleMessage(*message, source, now)) {
+      environment_.counters.Increment("webrtc_rejected_stun_messages");
+      return;
+    }
+    last_receive_time_ = arrival_time;
+    if (IsConnected()) expiry_time_ = now + kConsentTimeout;
+    if (const Status status = dtls_.StartHandshake(now); !status) Close(status.GetError());
+    ScheduleTimer();
+  }
+
+  void ReceiveDtls(ByteView datagram) {
+    const Result<std::optional<SrtpKeys>> keys = dtls_.HandleDatagram(datagram, GetNow());
+    if (!keys) {
+      Close(keys.GetError());
+    } else if (keys->has_value()) {
+      CompleteConnection(**keys);
+    } else {
+      ScheduleTimer();
+    }
+  }
+
+  void CompleteConnection(const SrtpKeys& keys) {
+    srtp_sender_.emplace(keys.send, environment_.socket, environment_.counters);
+    srtp_receiver_.emplace(keys.receive, environment_.counters);
+    state_ = State::kConnected;
+    last_receive_time_ = GetNow();
+    expiry_time_ = GetNow() + kConsentTimeout;
+    ScheduleTimer();
+    // The callback may destroy this object.
+    if (const auto on_connected = std::move(callbacks_.on_connected)) on_connected();
+  }
+
+  void UpdateEstimate(std::span<const PacketResult> results) {
+    if (!estimator_) return;
+    const DataRate previous_estimate = estimator_->GetEstimate();
+    estimator_->HandlePacketResults(results, GetNow());
+    ScheduleTimer();
+    if (estimator_->GetEstimate() != previous_estimate && callbacks_.on_estimate_changed) {
+      callbacks_.on_estimate_changed(estimator_->GetEstimate());
+    }
+  }
+
+  // Defers `on_closed` to the timer, so that the owner never destroys a socket that is delivering input.
+  void Close(Error cause) {
+    state_ = State::kClosed;
+    close_cause_ = std::move(cause);
+    environment_.counters.Increment("webrtc_failed_connections");
+    timer_.StartAt(GetNow());
+  }
+
+  Error DescribeExpiry() const {
+    if (IsConnected()) {
+      return {ErrorCode::kTimeout,
+              fmt::format("ICE consent expired: no STUN check for {} s", ToSeconds(kConsentTimeout))};
+    }
+    return {ErrorCode::kTimeout,
+            fmt::format("{} did not complete in {} s", ice_agent_->GetSelectedAddress() ? "DTLS" : "ICE",
+                        ToSeconds(kConnectTimeout))};
+  }
+
+  void HandleTimeout() {
+    if (state_ == State::kClosed) {
+      // The callback may destroy this object.
+      if (const auto on_closed = std::move(callbacks_.on_closed)) on_closed(Error(close_cause_));
+      return;
+    }
+    const Timestamp now = GetNow();
+    if (now >= expiry_time_) {
+      Close(DescribeExpiry());
+      return;
+    }
+    ice_agent_->HandleTimeout(now);
+    dtls_.HandleTimeout(now);
+    if (IsConnected()) {
+      if (const auto probe = estimator_ ? estimator_->PollProbe(now) : std::nullopt) {
+        rtp_session_.SendPadding(probe->packet_count, probe->packet_size, probe->id, now);
+      }
+      if (rtp_session_.GetNextDeadline().value_or(Timestamp::max()) <= now) rtp_session_.HandleTimeout(now);
+    }
+    ScheduleTimer();
+  }
+
+  Environment environment_;
+  PeerConnectionCallbacks callbacks_;
+  uint64_t& dropped_datagram_count_;
+  State state_ = State::kConnecting;
+  Error close_cause_;
+  std::unique_ptr<IceAgent> ice_agent_;
+  DtlsTransport dtls_;
+  std::optional<SrtpSender> srtp_sender_;
+  std::optional<SrtpReceiver> srtp_receiver_;
+  RtpSession rtp_session_;
+  std::unique_ptr<BandwidthEstimator> estimator_;
+  Timestamp last_receive_time_;
+  Timestamp expiry_time_;  // Of the connection attempt, and then of the peer's consent.
+  Timer timer_;
+};
+
+PeerConnection::PeerConnection(Environment environment, NegotiatedSession session,
+                               std::unique_ptr<IceAgent> ice_agent, const PeerConnectionOptions& options,
+                               PeerConnectionCallbacks callbacks)
+    : implementation_(std::make_unique<Implementation>(environment, std::move(session), std::move(ice_agent),
+                                                       options, std::move(callbacks))) {}
+
+PeerConnection::~PeerConnection() = default;
+
+const RtpParameters& PeerConnection::GetParameters() const {
+  return implementation_->GetRtpSession().GetParameters();
+}
+
+std::optional<int> PeerConnection::FindTrack(std::string_view mid) const {
+  const std::vector<TrackParameters>& tracks = GetParameters().tracks;
+  const auto track = std::ranges::find(tracks, mid, &TrackParameters::mid);
+  return track == tracks.end() ? std::nullopt : std::optional<int>(track - tracks.begin());
+}
+
+Status PeerConnection::SetLayerOrder(int track_index, std::span<const std::string> rids) {
+  return implementation_->GetRtpSession().SetLayerOrder(track_index, rids);
+}
+
+bool PeerConnection::IsConnected() const { return implementation_->IsConnected(); }
+
+Timestamp PeerConnection::GetLastReceiveTime() const { return implementation_->GetLastReceiveTime(); }
+
+std::optional<TimeDelta> PeerConnection::GetRoundTripTime() const {
+  return implementation_->GetRtpSession().GetRoundTripTime();
+}
+
+bool PeerConnection::SendFrame(int track_index, int layer_index, const FramePointer& frame,
+                               uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
+  const bool was_sent =
+      IsConnected() && implementation_->GetRtpSession().SendFrame(
+                           track_index, layer_index, frame, rtp_timestamp, csrc, implementation_->GetNow());
+  implementation_->ScheduleMediaTimer();
+  return was_sent;
+}
+
+bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {
+  const bool was_sent =
+      IsConnected() && implementation_->GetRtpSession().RequestKeyframe(track_index, layer_index);
+  implementation_->ScheduleMediaTimer();
+  return was_sent;
+}
+
+void PeerConnection::SetPacingRate(DataRate rate) {
+  implementation_->GetRtpSession().SetPacingRate(rate);
+  implementation_->ScheduleMediaTimer();
+}
+
+DataRate PeerConnection::GetBandwidthEstimate() const {
+  return implementation_->GetEstimator().GetEstimate();
+}
+
+void PeerConnection::SetDesiredRate(DataRate rate) {
+  implementation_->GetEstimator().SetDesiredRate(rate);
+  implementation_->ScheduleTimer();
+}
+
+void PeerConnection::ReceiveDatagram(const SocketAddress& source, MutableByteView datagram,
+                                     Timestamp arrival_time) {
+  implementation_->ReceiveDatagram(source, datagram, arrival_time);
+}
+
+}  // namespace ronde
