@@ -1,1 +1,1 @@
-ronde_add_module(relay DEPENDS ronde_io ronde_media)
+ronde_add_module(relay DEPENDS ronde_io ronde_media ronde_cluster)
