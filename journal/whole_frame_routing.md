@@ -35,5 +35,7 @@ takes 75 ms, of which packet forwarding could have overlapped most with the upli
   of the same picture was forwarded, and strict order forbids it. Discarding it and asking again never converges, because it happens
   every time. The ingress therefore marks frames while a keyframe is requested or partly received, and a switching subscriber holds the
   current layer's newest frame until it knows whether the keyframe replaces it.
+  The first version held one frame only. A test with a target layer that lags by 100 ms showed that it then never switched: every
+  keyframe was behind. The switcher now measures the pending stream's lag and holds that much more.
 - **Audio** is one stream per call and node, holding that node's three loudest speakers. One stream per microphone would make a
   2,000-person call 2,000 subscriptions per node; selecting at the controller would lose each speaker's first syllable.

@@ -1,1 +1,1 @@
-ronde_add_module(controller DEPENDS ronde_call ronde_recording)
+ronde_add_module(controller DEPENDS ronde_call ronde_recording TEST_DEPENDS ronde_cluster_testing)

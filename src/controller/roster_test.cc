@@ -16,7 +16,8 @@ constexpr NodeIdentity kSecondEdge{NodeId{1}, Incarnation{2}};
 constexpr Timestamp kNow(1h);
 
 Participant CreateParticipant(uint64_t id, NodeIdentity edge_node, uint32_t generation = 1) {
-  return {ParticipantId{id}, generation, edge_node, std::to_string(id), "", WallTime(id * 1s), true, {CreateBrowserCamera(id)}};
+  return {ParticipantId{id},        generation, edge_node, std::to_string(id), "", WallTime(id * 1s), true,
+          {CreateBrowserCamera(id)}};
 }
 
 std::vector<uint64_t> ListPublisherIds(const Roster& roster) {
@@ -32,7 +33,8 @@ TEST(RosterTest, ResumedParticipantSupersedesReportOfOldEdge) {
   Roster roster;
   const std::vector old_report = {CreateParticipant(1, kFirstEdge)};
   roster.ApplyReport(kFirstEdge, old_report, kNow);
-  EXPECT_THAT(roster.ApplyReport(kSecondEdge, std::vector{CreateParticipant(1, kSecondEdge, 2)}, kNow), IsEmpty());
+  EXPECT_THAT(roster.ApplyReport(kSecondEdge, std::vector{CreateParticipant(1, kSecondEdge, 2)}, kNow),
+              IsEmpty());
   EXPECT_THAT(roster.ApplyReport(kFirstEdge, old_report, kNow), ElementsAre(Pair(ParticipantId{1}, 1)));
   roster.RemoveEdge(kFirstEdge, kNow);
   EXPECT_EQ(roster.GetParticipantCount(), 1);
@@ -55,7 +57,8 @@ TEST(RosterTest, ListsRejoinedIdentityOnce) {
 
 TEST(RosterTest, SuccessorKeepsSpeakerOrderAndTrustsReportsOverAdoptedState) {
   Roster predecessor;
-  predecessor.ApplyReport(kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
+  predecessor.ApplyReport(
+      kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
   predecessor.ApplyReport(kSecondEdge, std::vector{CreateParticipant(3, kSecondEdge)}, kNow);
   predecessor.SetActiveSpeaker(ParticipantId{3});
   predecessor.SetActiveSpeaker(ParticipantId{2});

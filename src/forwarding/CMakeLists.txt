@@ -1,1 +1,1 @@
-ronde_add_module(forwarding DEPENDS ronde_relay ronde_media ronde_io)
+ronde_add_module(forwarding DEPENDS ronde_relay ronde_media ronde_io TEST_DEPENDS ronde_cluster_testing)

@@ -8,7 +8,9 @@ namespace {
 class AudioSelectorTest : public testing::Test {
  protected:
   std::optional<AudioAssignment> SendPacket(uint64_t speaker, uint8_t audio_level, TimeDelta time) {
-    const Frame packet{.participant_id = ParticipantId{speaker}, .position = {1, CaptureTime(time)}, .audio_level = audio_level};
+    const Frame packet{.participant_id = ParticipantId{speaker},
+                       .position = {1, CaptureTime(time)},
+                       .audio_level = audio_level};
     return selector_.AssignPacket(packet, Timestamp(1h + time));
   }
 

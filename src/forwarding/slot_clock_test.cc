@@ -14,7 +14,8 @@ TEST(SlotClockTest, FollowsCaptureTimeWithoutAccumulatingError) {
   const uint32_t first_timestamp = clock.AdvanceClock(kFirstSource, {1, {}}, kStartTime).rtp_timestamp;
   for (int index = 1; index <= 3000; ++index) {
     const TimeDelta time = TimeDelta(1s) * index / 30;
-    const SlotClock::Tick tick = clock.AdvanceClock(kFirstSource, {1, CaptureTime(time)}, kStartTime + time + 7ms * (index % 3));
+    const SlotClock::Tick tick =
+        clock.AdvanceClock(kFirstSource, {1, CaptureTime(time)}, kStartTime + time + 7ms * (index % 3));
     ASSERT_EQ(tick.rtp_timestamp, first_timestamp + 3000 * index);
     ASSERT_FALSE(tick.has_new_offset);
   }
@@ -22,9 +23,11 @@ TEST(SlotClockTest, FollowsCaptureTimeWithoutAccumulatingError) {
 
 TEST(SlotClockTest, StepsByElapsedTimeWhenSourceGenerationOrTimelineChanges) {
   SlotClock clock;
-  uint32_t expected_timestamp = clock.AdvanceClock(kFirstSource, {1, CaptureTime(50s)}, kStartTime).rtp_timestamp;
+  uint32_t expected_timestamp =
+      clock.AdvanceClock(kFirstSource, {1, CaptureTime(50s)}, kStartTime).rtp_timestamp;
   Timestamp now = kStartTime;
-  for (const FramePosition position : {FramePosition{1, CaptureTime(9s)}, {2, CaptureTime(1s)}, {2, CaptureTime(600s)}}) {
+  for (const FramePosition position :
+       {FramePosition{1, CaptureTime(9s)}, {2, CaptureTime(1s)}, {2, CaptureTime(600s)}}) {
     now += 100ms;
     expected_timestamp += 9000;
     const SlotClock::Tick tick = clock.AdvanceClock(kSecondSource, position, now);

@@ -1,5 +1,7 @@
 #include "forwarding/stream_switcher.h"
 
+#include <algorithm>
+
 namespace ronde {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr TimeDelta kSamePictureMargin = 4ms;
 // The longest wait for a keyframe that has partly arrived. A longer one is a visible freeze.
 constexpr TimeDelta kMaxHoldTime = 250ms;
+// A stream that lags further behind the current one is not switched to.
+constexpr TimeDelta kMaxLag = 1s;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
   return layer_index && (layer_mask >> *layer_index & 1) != 0;
@@ -43,6 +47,7 @@ void StreamSwitcher::SetTarget(const StreamTarget& target) {
     input->subscription->UpdateLocation(target.location);
   } else {
     has_missed_keyframe_ = false;
+    pending_lag_ = {};
     input = Input{target, router_.Subscribe(target.location, {[this, stream_id](const FramePointer& frame) {
                                               HandleFrame(stream_id, frame);
                                             }})};
@@ -85,31 +90,35 @@ void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) 
 // A sender emits a picture's small layer first, so the keyframe of a larger layer arrives after the
 // current layer's frame of the same picture, and would be out of order. While such a keyframe is
 // expected, the newest frame waits for the next one, or for the keyframe once that has partly arrived.
+// If the pending stream lags by whole pictures, that many more frames wait.
 void StreamSwitcher::HandleCurrentFrame(const FramePointer& frame) {
+  newest_position_ = frame->position;
   if (!pending_) return DeliverFrame(frame);
   const std::optional<int> layer_index = pending_->target.layer_index;
   const bool is_keyframe_incoming = HasLayer(frame->incoming_keyframe_layers, layer_index);
-  if (!is_keyframe_incoming) ReleaseHeldFrames();
-  if (is_keyframe_incoming || has_missed_keyframe_ || !layer_index ||
-      HasLayer(frame->requested_keyframe_layers, layer_index)) {
-    held_frames_.push_back(frame);
-    if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(kMaxHoldTime);
-  } else {
-    DeliverFrame(frame);
+  if (!is_keyframe_incoming && !has_missed_keyframe_ && layer_index &&
+      !HasLayer(frame->requested_keyframe_layers, layer_index)) {
+    ReleaseHeldFrames();
+    return DeliverFrame(frame);
   }
+  if (!is_keyframe_incoming) ReleaseHeldFrames(AddMargin(frame->position, -pending_lag_));
+  held_frames_.push_back(frame);
+  if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(kMaxHoldTime + pending_lag_);
 }
 
 void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
+  if (current_ && frame->position.generation == newest_position_.generation) {
+    pending_lag_ =
+        std::clamp(newest_position_.capture_time - frame->position.capture_time, pending_lag_, kMaxLag);
+  }
   if (!frame->is_keyframe) return;
   if (!IsAfterLastPosition(frame->position, kSamePictureMargin)) {
     has_missed_keyframe_ = true;
     pending_->subscription->RequestKeyframe();
     return;
   }
-  std::erase_if(held_frames_, [&](const FramePointer& held_frame) {
-    return AddMargin(held_frame->position, kSamePictureMargin) >= frame->position;
-  });
-  ReleaseHeldFrames();
+  ReleaseHeldFrames(frame->position);
+  held_frames_.clear();
   current_ = std::exchange(pending_, std::nullopt);
   DeliverFrame(frame);
 }
@@ -126,9 +135,13 @@ void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
   on_frame_(frame);
 }
 
-void StreamSwitcher::ReleaseHeldFrames() {
+void StreamSwitcher::ReleaseHeldFrames(std::optional<FramePosition> end_position) {
   hold_timer_.Stop();
-  for (; !held_frames_.empty(); held_frames_.pop_front()) DeliverFrame(held_frames_.front());
+  for (; !held_frames_.empty(); held_frames_.pop_front()) {
+    if (end_position && AddMargin(held_frames_.front()->position, kSamePictureMargin) >= *end_position)
+      return;
+    DeliverFrame(held_frames_.front());
+  }
 }
 
 }  // namespace ronde

@@ -49,7 +49,8 @@ class StreamSwitcher {
   void HandleCurrentFrame(const FramePointer& frame);
   void HandlePendingFrame(const FramePointer& frame);
   void DeliverFrame(const FramePointer& frame);
-  void ReleaseHeldFrames();
+  // Delivers the held frames of the pictures before `end_position`, or all.
+  void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
   bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
 
   StreamRouter& router_;
@@ -61,6 +62,9 @@ class StreamSwitcher {
   std::deque<FramePointer> held_frames_;
   // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
   bool has_missed_keyframe_ = false;
+  // Of the current stream, held frames included, and how far the pending stream was seen behind it.
+  FramePosition newest_position_;
+  TimeDelta pending_lag_{};
   Timer hold_timer_;
 };
 

@@ -6,7 +6,8 @@
 namespace ronde {
 namespace {
 
-constexpr std::string_view kJoin = R"({"type": "join", "version": 1, "token": "t", "sdp": "v=0", "unknown": [1],
+constexpr std::string_view kJoin =
+    R"({"type": "join", "version": 1, "token": "t", "sdp": "v=0", "unknown": [1],
   "sources": [{"kind": "camera", "mid": "1", "layers": [
     {"rid": "q", "width": 320, "height": 180, "frame_rate": 29.97, "temporal_layers": 3, "bitrate_kbps": 150}]}],
   "view": {"layout": "manual", "subscriptions": [{"source": "17:screen", "height": 360}]}})";
@@ -15,9 +16,10 @@ TEST(ClientMessagesTest, ParsesJoinWithUnknownFieldsAndFractionalFrameRate) {
   const Result<ClientMessage> message = ParseClientMessage(kJoin);
   ASSERT_TRUE(message) << message.GetError().message;
   const auto& join = std::get<JoinMessage>(*message);
-  EXPECT_THAT(join.sources.at(0).formats, testing::ElementsAre(VideoFormat{320, 180, 30, 3, DataRate::FromKbps(150)}));
-  EXPECT_THAT(join.view.subscriptions,
-              testing::ElementsAre(SubscriptionRequest{{ParticipantId{17}, SourceKind::kScreen}, 360, 30, true}));
+  EXPECT_THAT(join.sources.at(0).formats,
+              testing::ElementsAre(VideoFormat{320, 180, 30, 3, DataRate::FromKbps(150)}));
+  EXPECT_THAT(join.view.subscriptions, testing::ElementsAre(SubscriptionRequest{
+                                           {ParticipantId{17}, SourceKind::kScreen}, 360, 30, true}));
 }
 
 TEST(ClientMessagesTest, ErrorNamesCause) {
