@@ -47,13 +47,14 @@ Status SyncPath(const Path& path, Shard& shard) {
 
 Result<Bytes> ReadRange(const Path& path, uint64_t offset, size_t size) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat attributes {};
-  if (!file.IsValid() || fstat(file.GetValue(), &attributes) != 0) return MakeSystemError("read", path.native());
+  struct stat attributes{};
+  if (!file.IsValid() || fstat(file.GetValue(), &attributes) != 0)
+    return MakeSystemError("read", path.native());
   const auto file_size = static_cast<uint64_t>(attributes.st_size);
   Bytes data(std::min(size, file_size - std::min(offset, file_size)));
   for (size_t position = 0; position < data.size();) {
-    const ssize_t read_size =
-        pread(file.GetValue(), &data[position], data.size() - position, static_cast<off_t>(offset + position));
+    const ssize_t read_size = pread(file.GetValue(), &data[position], data.size() - position,
+                                    static_cast<off_t>(offset + position));
     if (read_size < 0) return MakeSystemError("read", path.native());
     if (read_size == 0) data.resize(position);
     position += read_size;
@@ -121,7 +122,8 @@ class DirectoryDisk final : public Disk {
 
  private:
   template <typename T, typename Operation>
-  void RunFileOperation(const std::string& name, std::function<void(Result<T>)> callback, Operation operation) {
+  void RunFileOperation(const std::string& name, std::function<void(Result<T>)> callback,
+                        Operation operation) {
     callback = guard_.Bind(std::move(callback));
     if (name.empty() || name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
       return PostResult<T>(std::move(callback),
@@ -136,8 +138,9 @@ class DirectoryDisk final : public Disk {
 
   template <typename T>
   void PostResult(std::function<void(Result<T>)> callback, Result<T> result) {
-    loop_.PostTask(
-        [callback = std::move(callback), result = std::move(result)]() mutable { callback(std::move(result)); });
+    loop_.PostTask([callback = std::move(callback), result = std::move(result)]() mutable {
+      callback(std::move(result));
+    });
   }
 
   EventLoop& loop_;

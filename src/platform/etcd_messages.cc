@@ -122,7 +122,8 @@ Result<std::vector<MetadataChanges>> ParseWatchResponse(std::string_view line) t
   std::vector<MetadataChanges> changes;
   for (const json::value& event : GetArray(result, "events")) {
     MetadataEntry entry = ParseEntry(event.at("kv"));
-    if (changes.empty() || changes.back().revision != entry.revision) changes.push_back({.revision = entry.revision});
+    if (changes.empty() || changes.back().revision != entry.revision)
+      changes.push_back({.revision = entry.revision});
     if (GetField(event, "type") == "DELETE") {
       changes.back().deleted_keys.push_back(std::move(entry.key));
     } else {
@@ -134,7 +135,9 @@ Result<std::vector<MetadataChanges>> ParseWatchResponse(std::string_view line) t
   return MakeResponseError(line);
 }
 
-HttpRequest MakeStatusRequest() { return {.method = "POST", .target = "/v3/maintenance/status", .body = "{}"}; }
+HttpRequest MakeStatusRequest() {
+  return {.method = "POST", .target = "/v3/maintenance/status", .body = "{}"};
+}
 
 bool IsLeaderStatus(const HttpResponse& response) try {
   const json::value body = json::parse(response.body);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "io/timer.h"
 #include "platform/etcd_messages.h"
 
@@ -66,7 +68,8 @@ class EtcdStore::Watch {
     incomplete_line_ += data;
     if (data.find('\n') == std::string_view::npos) return;
     const std::string lines = std::exchange(incomplete_line_, {});
-    const auto deliver_changes = guard_.Bind([this](const MetadataChanges& changes) { DeliverChanges(changes); });
+    const auto deliver_changes =
+        guard_.Bind([this](const MetadataChanges& changes) { DeliverChanges(changes); });
     incomplete_line_ = lines.substr(lines.rfind('\n') + 1);
     std::vector<MetadataChanges> all_changes;
     for (size_t start = 0, end = 0; (end = lines.find('\n', start)) != std::string::npos; start = end + 1) {
@@ -85,7 +88,8 @@ class EtcdStore::Watch {
   }
 
   void ProbeMember() {
-    store_.http_client_.SendRequest(store_.member_addresses_[member_index_], {"GET", "/version"}, kProbeTimeout,
+    store_.http_client_.SendRequest(store_.member_addresses_[member_index_], {"GET", "/version"},
+                                    kProbeTimeout,
                                     guard_.Bind([this](const Result<HttpResponse>& response, bool) {
                                       if (!response) Restart(response.GetError().message);
                                     }));
@@ -121,14 +125,15 @@ EtcdStore::EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresse
       http_client_(loop, {{"Grpc-Metadata-Hasleader", "true"}}) {}
 
 void EtcdStore::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
-  StartAttempt(std::make_shared<PendingTransaction>(PendingTransaction{
-      .request = MakeTransactionRequest(transaction),
-      .is_read_only = transaction.writes.empty(),
-      .deadline = loop_.GetNow() + kTransactionTimeout,
-      .callback = std::move(callback)}));
+  StartAttempt(std::make_shared<PendingTransaction>(
+      PendingTransaction{.request = MakeTransactionRequest(transaction),
+                         .is_read_only = transaction.writes.empty(),
+                         .deadline = loop_.GetNow() + kTransactionTimeout,
+                         .callback = std::move(callback)}));
 }
 
-Registration EtcdStore::WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) {
+Registration EtcdStore::WatchPrefix(std::string prefix,
+                                    std::function<void(const MetadataChanges&)> callback) {
   return Registration([watch = std::make_shared<Watch>(*this, std::move(prefix), std::move(callback))] {});
 }
 
@@ -145,11 +150,13 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingTransaction>& transact
   http_client_.SendRequest(
       member_addresses_[member_index], transaction->request,
       std::max(transaction->deadline - loop_.GetNow(), kRetryDelay),
-      [this, transaction, member_index, slow_response_task](const Result<HttpResponse>& response, bool was_sent) {
+      [this, transaction, member_index, slow_response_task](const Result<HttpResponse>& response,
+                                                            bool was_sent) {
         loop_.CancelTask(slow_response_task);
         --transaction->running_attempt_count;
         if (!transaction->callback) return;
-        Result<MetadataResponse> result = response ? ParseTransactionResponse(*response) : response.GetError();
+        Result<MetadataResponse> result =
+            response ? ParseTransactionResponse(*response) : response.GetError();
         if (!result) {
           AvoidMember(member_index);
           if (transaction->running_attempt_count > 0) return;

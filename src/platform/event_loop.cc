@@ -130,14 +130,15 @@ int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadli
   }
   const TimeDelta timeout = should_block ? wake_deadline - now_ : 0us;
   const timespec native_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
-  const int event_count =
-      epoll_pwait2(epoll_.GetValue(), events.data(), static_cast<int>(events.size()), &native_timeout, nullptr);
+  const int event_count = epoll_pwait2(epoll_.GetValue(), events.data(), static_cast<int>(events.size()),
+                                       &native_timeout, nullptr);
   RONDE_CHECK(event_count >= 0 || errno == EINTR);
   UpdateNow();
   iteration_start_time_ = now_;
   is_busy_ = now_ - wait_start_time < poll_interval_;
   // SIGCONT interrupts the wait, and input has probably arrived during the pause.
-  if (event_count < 0) return epoll_wait(epoll_.GetValue(), events.data(), static_cast<int>(events.size()), 0);
+  if (event_count < 0)
+    return epoll_wait(epoll_.GetValue(), events.data(), static_cast<int>(events.size()), 0);
   return event_count;
 }
 

@@ -3,9 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/inotify.h>
 
-#include "config/toml_reader.h"
 #include "io/timer.h"
-#include "platform/files.h"
+#include "platform/toml_file.h"
 
 namespace ronde {
 namespace {
@@ -21,8 +20,8 @@ class PartitionedSocket final : public DatagramSocket {
   SocketAddress GetLocalAddress() const override { return socket_->GetLocalAddress(); }
 
   void SetReceiver(Receiver receiver) override {
-    socket_->SetReceiver([this, receiver = std::move(receiver)](const SocketAddress& source,
-                                                                MutableByteView datagram, Timestamp arrival_time) {
+    socket_->SetReceiver([this, receiver = std::move(receiver)](
+                             const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
       if (receiver && !settings_.drop_incoming) receiver(source, datagram, arrival_time);
     });
   }
@@ -57,7 +56,8 @@ class PartitionedStore final : public MetadataStore {
     });
   }
 
-  Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override {
+  Registration WatchPrefix(std::string prefix,
+                           std::function<void(const MetadataChanges&)> callback) override {
     return Registration([watch = std::make_shared<Watch>(*this, std::move(prefix), std::move(callback))] {});
   }
 
@@ -65,13 +65,15 @@ class PartitionedStore final : public MetadataStore {
   // Ends at the first change that the partition drops, and starts again once the partition has healed.
   struct Watch {
     Watch(PartitionedStore& owner, std::string prefix, std::function<void(const MetadataChanges&)> callback)
-        : reconnect_timer(owner.scheduler_, [this, &owner, prefix = std::move(prefix), callback = std::move(callback)] {
-            registration = owner.store_->WatchPrefix(prefix, [this, &owner, callback](const MetadataChanges& changes) {
-              if (!owner.IsPartitioned()) return callback(changes);
-              registration = {};
-              reconnect_timer.StartAfter(kReconnectInterval);
-            });
-          }) {
+        : reconnect_timer(owner.scheduler_,
+                          [this, &owner, prefix = std::move(prefix), callback = std::move(callback)] {
+                            registration = owner.store_->WatchPrefix(
+                                prefix, [this, &owner, callback](const MetadataChanges& changes) {
+                                  if (!owner.IsPartitioned()) return callback(changes);
+                                  registration = {};
+                                  reconnect_timer.StartAfter(kReconnectInterval);
+                                });
+                          }) {
       reconnect_timer.StartAfter(0us);
     }
 
@@ -144,16 +146,15 @@ Result<std::unique_ptr<FaultInjector>> FaultInjector::Start(EventLoop& loop,
   injector->watch_ = loop.WatchReadable(descriptor, [descriptor, injector = injector.get()] {
     std::array<char, 4096> events;
     if (read(descriptor, events.data(), events.size()) <= 0) return;
-    if (const Status status = injector->LoadSettings(); !status) spdlog::error("{}", status.GetError().message);
+    if (const Status status = injector->LoadSettings(); !status)
+      spdlog::error("{}", status.GetError().message);
   });
   return injector;
 }
 
 Status FaultInjector::LoadSettings() {
   constexpr int64_t kMaxOffset = TimeDelta(std::chrono::years(100)).count();
-  const Result<std::string> text = ReadWholeFile(fault_file_);
-  if (!text) return text.GetError();
-  Result<TomlReader> reader = TomlReader::ParseDocument(*text, fault_file_);
+  Result<TomlReader> reader = LoadTomlFile(fault_file_);
   if (!reader) return reader.GetError();
   const FaultSettings settings{
       .drop_outgoing = reader->ReadBoolean("drop_outgoing", false),
@@ -164,7 +165,8 @@ Status FaultInjector::LoadSettings() {
   settings_ = settings;
   loop_.SetWallClockOffset(settings.clock_offset);
   spdlog::info("fault injection drop_outgoing={} drop_incoming={} disk_full={} clock_offset_us={}",
-               settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full, settings.clock_offset.count());
+               settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full,
+               settings.clock_offset.count());
   return kOk;
 }
 

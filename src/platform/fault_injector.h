@@ -22,10 +22,11 @@ struct FaultSettings {
 std::string FormatFaultSettings(const FaultSettings& settings);
 
 // Applies the faults in a file to a node's I/O, and reads the file again whenever it is replaced by a
-// rename. It exists only in a node that was started with --fault-file, and outlives the wrappers.
+// rename. It exists only in a node whose configuration sets `fault_file`, and outlives the wrappers.
 class FaultInjector {
  public:
-  static Result<std::unique_ptr<FaultInjector>> Start(EventLoop& loop, const std::filesystem::path& fault_file);
+  static Result<std::unique_ptr<FaultInjector>> Start(EventLoop& loop,
+                                                      const std::filesystem::path& fault_file);
 
   std::unique_ptr<DatagramSocket> WrapPeerSocket(std::unique_ptr<DatagramSocket> socket) const;
   std::unique_ptr<MetadataStore> WrapMetadataStore(std::unique_ptr<MetadataStore> store) const;

@@ -12,7 +12,8 @@ Error MakeSystemError(std::string_view operation, std::string_view subject) {
   ErrorCode code = ErrorCode::kUnavailable;
   if (number == ENOENT) code = ErrorCode::kNotFound;
   if (number == ENOSPC || number == EDQUOT) code = ErrorCode::kResourceExhausted;
-  return Error{code, fmt::format("cannot {} {}: {}", operation, subject, std::generic_category().message(number))};
+  return Error{code,
+               fmt::format("cannot {} {}: {}", operation, subject, std::generic_category().message(number))};
 }
 
 }  // namespace ronde

@@ -96,7 +96,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       return WriteRequest();
     }
     stream_.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
-      if (!error) self->stream_.socket().set_option(tcp::no_delay(true), error);  // NOLINT(bugprone-unused-return-value)
+      if (!error)
+        self->stream_.socket().set_option(tcp::no_delay(true),
+                                          error);  // NOLINT(bugprone-unused-return-value)
       error ? self->Finish(error) : self->WriteRequest();
     });
   }
@@ -112,12 +114,14 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void ReadResponse() {
-    http::async_read_some(stream_, buffer_, parser_, [self = shared_from_this()](beast::error_code error, size_t) {
-      if (std::string& body = self->parser_.get().body(); self->on_data_ && !body.empty()) {
-        self->loop_.PostTask([on_data = self->on_data_, data = std::exchange(body, {})] { on_data(data); });
-      }
-      error || self->parser_.is_done() ? self->Finish(error) : self->ReadResponse();
-    });
+    http::async_read_some(
+        stream_, buffer_, parser_, [self = shared_from_this()](beast::error_code error, size_t) {
+          if (std::string& body = self->parser_.get().body(); self->on_data_ && !body.empty()) {
+            self->loop_.PostTask(
+                [on_data = self->on_data_, data = std::exchange(body, {})] { on_data(data); });
+          }
+          error || self->parser_.is_done() ? self->Finish(error) : self->ReadResponse();
+        });
   }
 
   void Finish(beast::error_code error) {
@@ -131,9 +135,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
                              .content_type = response[http::field::content_type],
                              .body = std::move(response.body())};
     // The callback moves to the loop's thread, so that its captures are destroyed there.
-    loop_.PostTask([callback = std::move(callback_), result = std::move(result), was_sent = was_sent_]() mutable {
-      callback(std::move(result), was_sent);
-    });
+    loop_.PostTask([callback = std::move(callback_), result = std::move(result),
+                    was_sent = was_sent_]() mutable { callback(std::move(result), was_sent); });
   }
 
   EventLoop& loop_;
@@ -155,8 +158,8 @@ HttpClient::~HttpClient() = default;
 
 void HttpClient::SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
                              Callback callback) {
-  auto exchange =
-      std::make_shared<Exchange>(*this, server, std::move(request), guard_.Bind(std::move(callback)), nullptr);
+  auto exchange = std::make_shared<Exchange>(*this, server, std::move(request),
+                                             guard_.Bind(std::move(callback)), nullptr);
   asio::post(loop_.GetNetworkThread().GetContext(),
              [exchange = std::move(exchange), timeout] { exchange->Start(timeout); });
 }
@@ -188,7 +191,8 @@ Registration HttpClient::StreamResponse(const SocketAddress& server, HttpRequest
       });
   asio::io_context& context = loop_.GetNetworkThread().GetContext();
   asio::post(context, [exchange] { exchange->Start(std::nullopt); });
-  return Registration([&context, exchange, data_callback] { asio::post(context, [exchange] { exchange->Cancel(); }); });
+  return Registration(
+      [&context, exchange, data_callback] { asio::post(context, [exchange] { exchange->Cancel(); }); });
 }
 
 }  // namespace ronde

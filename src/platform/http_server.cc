@@ -42,9 +42,10 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_->header_limit(HttpServer::kMaxHeaderSize);
     parser_->body_limit(HttpServer::kMaxBodySize);
     stream_.expires_after(kTransferTimeout);
-    http::async_read(stream_, buffer_, *parser_, [self = shared_from_this()](beast::error_code error, size_t) {
-      error ? self->HandleReadError(error) : self->DispatchRequest();
-    });
+    http::async_read(stream_, buffer_, *parser_,
+                     [self = shared_from_this()](beast::error_code error, size_t) {
+                       error ? self->HandleReadError(error) : self->DispatchRequest();
+                     });
   }
 
  private:
@@ -68,28 +69,32 @@ class Session : public std::enable_shared_from_this<Session> {
   void DispatchRequest() {
     http::request<http::string_body> request = parser_->release();
     if (beast::websocket::is_upgrade(request)) {
-      return AcceptWebSocket(
-          loop_, std::move(stream_), request,
-          [invoke_service = invoke_service_,
-           target = std::string(request.target())](Result<std::unique_ptr<WebSocket>> web_socket) {
-            if (!web_socket) return;
-            invoke_service([&](HttpService& service) { service.AcceptWebSocket(target, std::move(*web_socket)); });
-          });
+      return AcceptWebSocket(loop_, std::move(stream_), request,
+                             [invoke_service = invoke_service_, target = std::string(request.target())](
+                                 Result<std::unique_ptr<WebSocket>> web_socket) {
+                               if (!web_socket) return;
+                               invoke_service([&](HttpService& service) {
+                                 service.AcceptWebSocket(target, std::move(*web_socket));
+                               });
+                             });
     }
     const bool is_head = request.method() == http::verb::head;
     HttpResponder responder = [session = std::make_shared<std::shared_ptr<Session>>(shared_from_this()),
                                executor = stream_.get_executor(), keep_alive = request.keep_alive(),
                                is_head](HttpResponse response) {
       if (!*session) return;
-      asio::post(executor, [self = std::move(*session), response = std::move(response), keep_alive,
-                            is_head]() mutable { self->WriteResponse(std::move(response), keep_alive, is_head); });
+      asio::post(executor,
+                 [self = std::move(*session), response = std::move(response), keep_alive, is_head]() mutable {
+                   self->WriteResponse(std::move(response), keep_alive, is_head);
+                 });
     };
     loop_.PostTask([invoke_service = invoke_service_, responder = std::move(responder),
                     converted = HttpRequest{.method = is_head ? "GET" : request.method_string(),
                                             .target = request.target(),
                                             .authorization = request[http::field::authorization],
                                             .body = std::move(request.body())}]() mutable {
-      invoke_service([&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
+      invoke_service(
+          [&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
     });
   }
 
@@ -104,20 +109,23 @@ class Session : public std::enable_shared_from_this<Session> {
     message->content_length(response.body.size());
     if (!omit_body) message->body() = std::move(response.body);
     stream_.expires_after(kTransferTimeout);
-    http::async_write(stream_, *message, [self = shared_from_this(), message](beast::error_code error, size_t) {
-      if (error) return;
-      if (message->keep_alive()) return self->ReadRequest();
-      self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);  // NOLINT(bugprone-unused-return-value)
-      self->stream_.expires_after(kDiscardTimeout);
-      self->DiscardInput();
-    });
+    http::async_write(stream_, *message,
+                      [self = shared_from_this(), message](beast::error_code error, size_t) {
+                        if (error) return;
+                        if (message->keep_alive()) return self->ReadRequest();
+                        self->stream_.socket().shutdown(tcp::socket::shutdown_send,
+                                                        error);  // NOLINT(bugprone-unused-return-value)
+                        self->stream_.expires_after(kDiscardTimeout);
+                        self->DiscardInput();
+                      });
   }
 
   // Closing with unread input would reset the connection and could lose the response (RFC 9112, section 9.6).
   void DiscardInput() {
-    stream_.async_read_some(buffer_.prepare(16384), [self = shared_from_this()](beast::error_code error, size_t) {
-      if (!error) self->DiscardInput();
-    });
+    stream_.async_read_some(buffer_.prepare(16384),
+                            [self = shared_from_this()](beast::error_code error, size_t) {
+                              if (!error) self->DiscardInput();
+                            });
   }
 
   EventLoop& loop_;

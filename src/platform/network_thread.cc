@@ -23,8 +23,9 @@ boost::asio::ip::tcp::endpoint ToTcpEndpoint(const SocketAddress& address) {
 Error MakeNetworkError(std::string_view operation, const SocketAddress& server,
                        const boost::system::error_code& error) {
   const bool is_timeout = error == boost::beast::error::timeout;
-  return Error{is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-               fmt::format("{} {}: {}", operation, server.ToString(), is_timeout ? "timeout" : error.message())};
+  return Error{
+      is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+      fmt::format("{} {}: {}", operation, server.ToString(), is_timeout ? "timeout" : error.message())};
 }
 
 }  // namespace ronde

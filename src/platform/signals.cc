@@ -21,10 +21,11 @@ void NotifySignalEvent(int) { eventfd_write(GetSignalEvent(), 1); }
 }  // namespace
 
 Registration WatchTerminationSignals(EventLoop& loop, std::function<void()> callback) {
-  auto watch = std::make_shared<Registration>(loop.WatchReadable(GetSignalEvent(), [callback = std::move(callback)] {
-    eventfd_t signal_count = 0;
-    if (eventfd_read(GetSignalEvent(), &signal_count) == 0) callback();
-  }));
+  auto watch =
+      std::make_shared<Registration>(loop.WatchReadable(GetSignalEvent(), [callback = std::move(callback)] {
+        eventfd_t signal_count = 0;
+        if (eventfd_read(GetSignalEvent(), &signal_count) == 0) callback();
+      }));
   for (const int number : kTerminationSignals) {
     const bool was_ignored = std::signal(number, NotifySignalEvent) == SIG_IGN;
     if (was_ignored && number == SIGHUP) std::signal(number, SIG_IGN);  // Started by nohup.

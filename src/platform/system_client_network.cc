@@ -13,7 +13,8 @@ class SystemClientNetwork final : public ClientNetwork {
       : loop_(loop), counters_(counters), local_address_(local_address), http_client_(loop) {}
 
   Result<std::unique_ptr<DatagramSocket>> CreateDatagramSocket() override {
-    return CreateUdpSocket(loop_, counters_, local_address_, {.is_polled = true, .kernel_buffer_size = 4 << 20});
+    return CreateUdpSocket(loop_, counters_, local_address_,
+                           {.is_polled = true, .kernel_buffer_size = 4 << 20});
   }
 
   void ConnectWebSocket(const SocketAddress& server, std::string target, TimeDelta timeout,
@@ -23,9 +24,10 @@ class SystemClientNetwork final : public ClientNetwork {
 
   void SendHttpRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
                        std::function<void(Result<HttpResponse>)> callback) override {
-    http_client_.SendRequest(
-        server, std::move(request), timeout,
-        [callback = std::move(callback)](Result<HttpResponse> response, bool) { callback(std::move(response)); });
+    http_client_.SendRequest(server, std::move(request), timeout,
+                             [callback = std::move(callback)](Result<HttpResponse> response, bool) {
+                               callback(std::move(response));
+                             });
   }
 
  private:

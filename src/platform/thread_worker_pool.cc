@@ -32,10 +32,11 @@ ThreadWorkerPool::ThreadWorkerPool(EventLoop& loop, int thread_count)
     : loop_(loop), threads_(thread_count, "ronde-worker", kNiceness) {}
 
 void ThreadWorkerPool::SubmitWork(WorkItem item) {
-  auto complete = guard_.Bind([this, on_complete = std::move(item.on_complete)](std::chrono::nanoseconds burned_time) {
-    burned_cpu_time_ += burned_time;
-    if (on_complete) on_complete();
-  });
+  auto complete =
+      guard_.Bind([this, on_complete = std::move(item.on_complete)](std::chrono::nanoseconds burned_time) {
+        burned_cpu_time_ += burned_time;
+        if (on_complete) on_complete();
+      });
   threads_.PostTask([this, work = std::move(item.work), cpu_burn = item.cpu_burn,
                      complete = std::move(complete)]() mutable {
     if (work && !is_stopping_) work();

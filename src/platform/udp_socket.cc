@@ -107,7 +107,8 @@ class UdpSocket final : public DatagramSocket {
     }
     const size_t offset = std::exchange(queued_size_, queued_size_ + size);
     if (send_buffer_.size() < queued_size_) send_buffer_.resize(queued_size_);
-    queue_.push_back({ToNativeAddress(destination, local_address_.generic.sa_family), offset, size, segment_size});
+    queue_.push_back(
+        {ToNativeAddress(destination, local_address_.generic.sa_family), offset, size, segment_size});
     return MutableByteView(send_buffer_).subspan(offset, size);
   }
 
@@ -167,7 +168,8 @@ class UdpSocket final : public DatagramSocket {
     ReceiveBatch& batch = GetReceiveBatch(enable_gro_);
     for (int batch_index = 0; batch_index < kMaxBatchesPerIteration; ++batch_index) {
       batch.ResetHeaders();
-      batch.used_count = std::max(0, recvmmsg(socket_.GetValue(), batch.headers.data(), kBatchSize, 0, nullptr));
+      batch.used_count =
+          std::max(0, recvmmsg(socket_.GetValue(), batch.headers.data(), kBatchSize, 0, nullptr));
       loop_.UpdateNow();
       const WallTime wall_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
       for (size_t index = 0; index < batch.used_count; ++index) {

@@ -32,15 +32,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Accept(const beast::http::request<beast::http::string_body>& request) {
-    stream_.async_accept(request, beast::bind_front_handler(&Connection::FinishHandshake, shared_from_this()));
+    stream_.async_accept(request,
+                         beast::bind_front_handler(&Connection::FinishHandshake, shared_from_this()));
   }
 
   void Connect(const SocketAddress& server, std::string target, TimeDelta timeout) {
     server_ = server;
     stream_.next_layer().expires_after(timeout);
     stream_.next_layer().async_connect(
-        ToTcpEndpoint(server), [self = shared_from_this(), target = std::move(target)](beast::error_code error) {
-          if (!error) self->stream_.next_layer().socket().set_option(boost::asio::ip::tcp::no_delay(true), error);
+        ToTcpEndpoint(server),
+        [self = shared_from_this(), target = std::move(target)](beast::error_code error) {
+          if (!error)
+            self->stream_.next_layer().socket().set_option(boost::asio::ip::tcp::no_delay(true), error);
           if (error) return self->FinishHandshake(error);
           self->stream_.async_handshake(self->server_.ToString(), target,
                                         beast::bind_front_handler(&Connection::FinishHandshake, self));
@@ -70,11 +73,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (error || (self->incoming_size_ += size + kMessageOverhead) > kMaxQueuedSize) {
         return self->EndConnection();
       }
-      self->loop_.PostTask([self, message = std::string(static_cast<char*>(self->buffer_.data().data()), size)] {
-        self->incoming_size_ -= message.size() + kMessageOverhead;
-        const std::shared_ptr<WebSocket::Callbacks> callbacks = self->callbacks_;
-        if (callbacks && callbacks->on_message) callbacks->on_message(message);
-      });
+      self->loop_.PostTask(
+          [self, message = std::string(static_cast<char*>(self->buffer_.data().data()), size)] {
+            self->incoming_size_ -= message.size() + kMessageOverhead;
+            const std::shared_ptr<WebSocket::Callbacks> callbacks = self->callbacks_;
+            if (callbacks && callbacks->on_message) callbacks->on_message(message);
+          });
       self->buffer_.clear();
       self->ReadNextMessage();
     });
@@ -84,7 +88,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (has_ended_) return;
     if (outgoing_messages_.empty()) {
       if (is_closing_) {
-        stream_.async_close(beast::websocket::close_code::normal, [self = shared_from_this()](beast::error_code) {});
+        stream_.async_close(beast::websocket::close_code::normal,
+                            [self = shared_from_this()](beast::error_code) {});
       }
       return;
     }
@@ -149,10 +154,9 @@ class Connection::Handle final : public WebSocket {
 
 void Connection::FinishHandshake(beast::error_code error) {
   if (error) {
-    return loop_.PostTask([on_open = std::move(on_open_),
-                           failure = MakeNetworkError("WebSocket handshake with", server_, error)] {
-      on_open(failure);
-    });
+    return loop_.PostTask(
+        [on_open = std::move(on_open_),
+         failure = MakeNetworkError("WebSocket handshake with", server_, error)] { on_open(failure); });
   }
   stream_.next_layer().expires_never();
   stream_.set_option(beast::websocket::stream_base::timeout{kCloseTimeout, kIdleTimeout, true});
@@ -165,7 +169,8 @@ void Connection::FinishHandshake(beast::error_code error) {
 }  // namespace
 
 void AcceptWebSocket(EventLoop& loop, beast::tcp_stream stream,
-                     const beast::http::request<beast::http::string_body>& request, WebSocketCallback callback) {
+                     const beast::http::request<beast::http::string_body>& request,
+                     WebSocketCallback callback) {
   std::make_shared<Connection>(loop, std::move(stream), std::move(callback))->Accept(request);
 }
 

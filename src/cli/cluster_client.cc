@@ -1,0 +1,87 @@
+#include "cli/cluster_client.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "cli/command.h"
+#include "launcher/cluster_layout.h"
+#include "launcher/process_config.h"
+#include "platform/http_client.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+Result<json::value> ParseApiResponse(const HttpResponse& response, const SocketAddress& server) {
+  json::error_code error;
+  json::value body = json::parse(response.body, error);
+  if (!error && response.status / 100 == 2) return {std::move(body)};
+  const json::value* message = body.find_pointer("/error/message", error);
+  return Error{ErrorCode::kUnavailable,
+               message && message->is_string()
+                   ? std::string(message->get_string())
+                   : fmt::format("{} sent HTTP status {} with a body that is not Ronde's", server.ToString(),
+                                 response.status)};
+}
+
+Error AddClusterHint(const Error& error, std::string_view option) {
+  return {error.code,
+          fmt::format("{}. Run `ronde up` first, or pass --data-directory or {}.", error.message, option)};
+}
+
+}  // namespace
+
+void ClusterClient::AddOptions(CLI::App& subcommand) {
+  subcommand
+      .add_option("--data-directory", data_directory_, "Data directory of the cluster that `ronde up` runs")
+      ->capture_default_str();
+  subcommand.add_option("--server", server_, "HTTP address of a node of another cluster")
+      ->type_name("IP:PORT");
+  subcommand.add_option("--key-file", key_file_, "Key file of another cluster");
+}
+
+Result<ClusterKeys> ClusterClient::LoadKeys() const {
+  if (!key_file_.empty()) return LoadClusterKeys(key_file_);
+  Result<ClusterKeys> keys = LoadClusterKeys(std::filesystem::path(data_directory_) / kKeyFileName);
+  if (!keys && keys.GetError().code == ErrorCode::kNotFound)
+    return AddClusterHint(keys.GetError(), "--key-file");
+  return keys;
+}
+
+Result<std::vector<SocketAddress>> ClusterClient::LoadServerAddresses() const {
+  if (!server_.empty()) {
+    const Result<SocketAddress> address = SocketAddress::Parse(server_);
+    if (!address) return Error{ErrorCode::kInvalidArgument, "--server: " + address.GetError().message};
+    return std::vector{*address};
+  }
+  Result<ClusterLayout> layout = LoadClusterLayout(data_directory_);
+  if (!layout) return AddClusterHint(layout.GetError(), "--server");
+  return std::move(layout->http_addresses);
+}
+
+Result<json::value> ClusterClient::SendApiRequest(const std::string& method, const std::string& target,
+                                                  const json::value& body, TimeDelta timeout) const {
+  const Result<ClusterKeys> keys = LoadKeys();
+  if (!keys) return keys.GetError();
+  const Result<std::vector<SocketAddress>> servers = LoadServerAddresses();
+  if (!servers) return servers.GetError();
+  const HttpRequest request{method, target, "Bearer " + keys->api_key,
+                            body.is_null() ? "" : json::serialize(body)};
+  EventLoop loop;
+  HttpClient client(loop);
+  std::string last_problem;
+  for (const SocketAddress& server : *servers) {
+    bool was_sent = false;
+    const Result<HttpResponse> response = client.SendRequestAndWait(server, request, timeout, &was_sent);
+    if (response) return ParseApiResponse(*response, server);
+    if (was_sent) return response.GetError();
+    last_problem = response.GetError().message;
+  }
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("no node accepted a connection. Is the cluster running? {}", last_problem)};
+}
+
+}  // namespace ronde

@@ -1,0 +1,41 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "cluster/monitor.h"
+#include "launcher/process_config.h"
+#include "platform/etcd_store.h"
+#include "platform/signals.h"
+#include "platform/udp_socket.h"
+
+namespace ronde {
+namespace {
+
+Result<int> RunMonitor(const std::filesystem::path& config_path) {
+  const Result<MonitorProcessConfig> config = LoadMonitorProcessConfig(config_path);
+  if (!config) return config.GetError();
+  const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
+  if (!keys) return keys.GetError();
+  EventLoop loop;
+  Counters counters;
+  const auto socket = CreateUdpSocket(loop, counters, config->address, {.enable_gro = true});
+  if (!socket) return socket.GetError();
+  EtcdStore metadata_store(loop, config->cluster.etcd_addresses);
+  Messenger messenger(loop, **socket, keys->cluster_key, counters);
+  const Monitor monitor({config->address, config->cluster.monitor_addresses}, loop, messenger, metadata_store,
+                        counters);
+  const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });
+  spdlog::info("monitor started address={}", config->address.ToString());
+  loop.Run();
+  return 0;
+}
+
+}  // namespace
+
+void AddMonitorCommand(CLI::App& app) {
+  CLI::App& monitor = *app.add_subcommand("monitor", "Run the failure detector of one control host");
+  const auto config_path = std::make_shared<std::string>();
+  monitor.add_option("config", *config_path, "Configuration file (docs/configuration.md)")->required();
+  SetCommandHandler(monitor, [config_path] { return RunMonitor(*config_path); });
+}
+
+}  // namespace ronde

@@ -1,0 +1,88 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cli/command.h"
+#include "io/timer.h"
+#include "launcher/process_config.h"
+#include "node/node.h"
+#include "platform/directory_disk.h"
+#include "platform/etcd_store.h"
+#include "platform/fault_injector.h"
+#include "platform/http_server.h"
+#include "platform/signals.h"
+#include "platform/thread_worker_pool.h"
+#include "platform/udp_socket.h"
+
+namespace ronde {
+namespace {
+
+// A node that cannot reach etcd within this time exits anyway, and the monitors revoke it.
+constexpr TimeDelta kLeaveTimeout = 2s;
+
+SocketAddress GetBindAddress(const NodeProcessConfig& config, const SocketAddress& advertised_address) {
+  return {config.bind_ip.value_or(advertised_address).ip, advertised_address.port};
+}
+
+int GetEncoderThreadCount(int encoder_slots) {
+  return std::max(1, std::min(encoder_slots, static_cast<int>(std::thread::hardware_concurrency())));
+}
+
+Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, Node& node) {
+  const auto http_server = HttpServer::Start(loop, GetBindAddress(config, config.node.http_address), node);
+  if (!http_server) return http_server.GetError();
+  Timer leave_timer(loop, [&] { loop.Stop(); });
+  const Registration signal_watch = WatchTerminationSignals(loop, [&] {
+    if (leave_timer.IsRunning()) return;
+    spdlog::info("node is leaving the cluster after a termination signal");
+    leave_timer.StartAfter(kLeaveTimeout);
+    node.LeaveCluster([&] { loop.Stop(); });
+  });
+  spdlog::info("node started node_id={} http_address={} media_address={}", ToInteger(config.node.node_id),
+               config.node.http_address.ToString(), config.node.media_address.ToString());
+  loop.Run();
+  return 0;
+}
+
+Result<int> RunNode(const std::filesystem::path& config_path) {
+  const Result<NodeProcessConfig> config = LoadNodeProcessConfig(config_path);
+  if (!config) return config.GetError();
+  const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
+  if (!keys) return keys.GetError();
+
+  EventLoop loop;
+  Counters counters;
+  const auto fault_injector = config->fault_file.empty() ? std::unique_ptr<FaultInjector>()
+                                                         : FaultInjector::Start(loop, config->fault_file);
+  if (!fault_injector) return fault_injector.GetError();
+  auto disk = OpenDirectoryDisk(loop, config->data_directory);
+  if (!disk) return disk.GetError();
+  const auto media_socket = CreateUdpSocket(
+      loop, counters, GetBindAddress(*config, config->node.media_address), {.enable_gro = true});
+  if (!media_socket) return media_socket.GetError();
+  auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
+  if (!peer_socket) return peer_socket.GetError();
+  std::unique_ptr<MetadataStore> metadata_store =
+      std::make_unique<EtcdStore>(loop, config->cluster.etcd_addresses);
+  if (const FaultInjector* injector = fault_injector->get()) {
+    *peer_socket = injector->WrapPeerSocket(*std::move(peer_socket));
+    *disk = injector->WrapDisk(*std::move(disk));
+    metadata_store = injector->WrapMetadataStore(std::move(metadata_store));
+  }
+  ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
+
+  Node node(config->node, *keys,
+            {loop, **media_socket, **peer_socket, *metadata_store, **disk, worker_pool, counters, {}});
+  return ServeUntilSignal(loop, *config, node);
+}
+
+}  // namespace
+
+void AddNodeCommand(CLI::App& app) {
+  CLI::App& node = *app.add_subcommand("node", "Run one media node");
+  const auto config_path = std::make_shared<std::string>();
+  node.add_option("config", *config_path, "Configuration file (docs/configuration.md)")->required();
+  SetCommandHandler(node, [config_path] { return RunNode(*config_path); });
+}
+
+}  // namespace ronde

@@ -1,0 +1,55 @@
+#include <fmt/format.h>
+
+#include "auth/tokens.h"
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+#include "cli/join_url.h"
+
+namespace ronde {
+namespace {
+
+struct TokenOptions {
+  ClusterClient client;
+  JoinClaims claims;
+  int lifetime_s = 3600;
+  bool print_url = false;
+};
+
+Result<int> PrintToken(const TokenOptions& options) {
+  JoinClaims claims = options.claims;
+  claims.expiry_time =
+      std::chrono::floor<TimeDelta>(std::chrono::system_clock::now()) + options.lifetime_s * 1s;
+  if (const Status status = ValidateJoinClaims(claims); !status) return status.GetError();
+  const Result<ClusterKeys> keys = options.client.LoadKeys();
+  if (!keys) return keys.GetError();
+  std::string output = CreateJoinToken(claims, keys->token_key);
+  if (options.print_url) {
+    const Result<std::vector<SocketAddress>> servers = options.client.LoadServerAddresses();
+    if (!servers) return servers.GetError();
+    output = FormatJoinUrl(servers->at(std::hash<std::string>()(claims.identity) % servers->size()), output);
+  }
+  fmt::print("{}\n", output);
+  return 0;
+}
+
+}  // namespace
+
+void AddTokenCommand(CLI::App& app) {
+  CLI::App& create = *app.add_subcommand("token", "Create join tokens")
+                          ->require_subcommand(1)
+                          ->add_subcommand("create", "Print a token with which one participant joins a call");
+  const auto options = std::make_shared<TokenOptions>();
+  create.add_option("--call", options->claims.call_id, "Call ID")->required();
+  create.add_option("--identity", options->claims.identity, "Identity of the participant")->required();
+  create.add_option("--name", options->claims.name, "Display name");
+  create.add_option("--layout", options->claims.layout, "Layout of the call's composite: grid or speaker")
+      ->capture_default_str();
+  create.add_option("--lifetime", options->lifetime_s, "Seconds until the token expires")
+      ->check(CLI::Range(1, INT32_MAX))
+      ->capture_default_str();
+  create.add_flag("--url", options->print_url, "Print the URL of the meeting page with the token");
+  options->client.AddOptions(create);
+  SetCommandHandler(create, [options] { return PrintToken(*options); });
+}
+
+}  // namespace ronde

@@ -1,0 +1,77 @@
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "auth/tokens.h"
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+#include "cli/join_url.h"
+#include "io/timer.h"
+#include "launcher/cluster_layout.h"
+#include "launcher/local_cluster.h"
+#include "platform/signals.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kDemoCallId = "demo";
+constexpr TimeDelta kDemoTokenLifetime = 24h;
+constexpr TimeDelta kExitPollInterval = 500ms;
+
+void PrintJoinUrls(const LocalCluster& cluster, WallTime now) {
+  const std::vector<SocketAddress>& addresses = cluster.GetHttpAddresses();
+  fmt::print("Ready. Open one URL per browser tab to join the call \"{}\":\n", kDemoCallId);
+  for (const size_t index : {0, 1}) {
+    const JoinClaims claims{.call_id = CallId(kDemoCallId),
+                            .identity = fmt::format("guest-{}", index + 1),
+                            .expiry_time = now + kDemoTokenLifetime};
+    const std::string token = CreateJoinToken(claims, cluster.GetKeys().token_key);
+    fmt::print("\n  {}\n", FormatJoinUrl(addresses[index % addresses.size()], token));
+  }
+  fmt::print("\nMore participants: ronde token create --url --call {} --identity NAME\n", kDemoCallId);
+  fmt::print("Press Ctrl-C to stop.\n");
+  std::fflush(stdout);
+}
+
+Result<int> RunCluster(LocalClusterOptions options, bool has_node_count) {
+  if (const Result<ClusterLayout> layout = LoadClusterLayout(options.data_directory);
+      layout && !has_node_count) {
+    options.node_count = std::max(1, static_cast<int>(layout->http_addresses.size()));
+  }
+  fmt::print("Starting {} nodes and {} control hosts. Data and logs are in {}\n", options.node_count,
+             LocalCluster::kControlHostCount, options.data_directory.native());
+  std::fflush(stdout);
+  Result<std::unique_ptr<LocalCluster>> cluster = LocalCluster::Start(options);
+  if (!cluster) return cluster.GetError();
+  EventLoop loop;
+  const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });
+  // A process that exits stays down, so that a user can kill a node and watch the failover.
+  Timer exit_timer(loop, [&] {
+    for (const std::string& description : (*cluster)->PollUnexpectedExits()) spdlog::error("{}", description);
+  });
+  exit_timer.StartPeriodic(kExitPollInterval);
+  PrintJoinUrls(**cluster, loop.GetWallTime());
+  loop.Run();
+  cluster->reset();
+  fmt::print("Stopped.\n");
+  return 0;
+}
+
+}  // namespace
+
+void AddUpCommand(CLI::App& app) {
+  CLI::App& up = *app.add_subcommand("up", "Run a local cluster on loopback until Ctrl-C");
+  const auto options = std::make_shared<LocalClusterOptions>();
+  options->data_directory = kDefaultDataDirectory;
+  up.option_defaults()->always_capture_default();
+  up.add_option("--data-directory", options->data_directory, "Directory for keys, recordings and logs");
+  const CLI::Option* node_count =
+      up.add_option("--nodes", options->node_count, "Number of media nodes; a later start keeps it")
+          ->check(CLI::Range(1, 200));
+  up.add_option("--encoder-slots", options->encoder_slots, "Encoder slots per node")
+      ->check(CLI::Range(0, 10'000));
+  up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
+      ->check(CLI::Range(1024, 65535));
+  SetCommandHandler(up, [options, node_count] { return RunCluster(*options, node_count->count() > 0); });
+}
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(launcher DEPENDS ronde_platform)

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "launcher/cluster_layout.h"
+#include "launcher/local_cluster.h"
+
+// The command lines and configuration files of a local cluster's processes. A configuration file lies
+// directly in the cluster's data directory.
+namespace ronde {
+
+// Relative to the cluster's data directory.
+std::string GetNodeDiskPath(int node_index);
+std::string GetNodeFaultFilePath(int node_index);
+
+std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLayout& layout, int node_index);
+std::string FormatMonitorConfig(const ClusterLayout& layout, int host_index);
+
+std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_directory,
+                                         const ClusterLayout& layout, int host_index);
+
+}  // namespace ronde

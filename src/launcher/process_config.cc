@@ -1,0 +1,99 @@
+#include "launcher/process_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "platform/files.h"
+#include "platform/toml_file.h"
+
+namespace ronde {
+namespace {
+
+using Path = std::filesystem::path;
+
+SocketAddress ParseAddress(TomlReader& reader, std::string_view key, const std::string& text) {
+  const Result<SocketAddress> address = SocketAddress::Parse(text);
+  if (!address) {
+    reader.ReportError(key, address.GetError().message);
+    return {};
+  }
+  if (address->port == 0 || address->ip == SocketAddress().ip ||
+      address->ip == SocketAddress::FromIpv4(0, 0).ip) {
+    reader.ReportError(
+        key, fmt::format("others cannot connect to {:?}: give a specific IP address and port", text));
+  }
+  return *address;
+}
+
+SocketAddress ReadAddress(TomlReader& reader, std::string_view key) {
+  const std::string text = reader.ReadString(key);
+  return reader.HasKey(key) ? ParseAddress(reader, key, text) : SocketAddress();
+}
+
+std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key) {
+  std::vector<SocketAddress> addresses;
+  for (const std::string& text : reader.ReadStrings(key)) {
+    const SocketAddress address = ParseAddress(reader, key, text);
+    // A repeated monitor would count twice towards a majority.
+    if (std::ranges::count(addresses, address) > 0)
+      reader.ReportError(key, fmt::format("{:?} is repeated", text));
+    addresses.push_back(address);
+  }
+  if (!reader.HasKey(key)) {
+    reader.ReadString(key);  // Records the key as missing.
+  } else if (addresses.empty()) {
+    reader.ReportError(key, "expected at least one address");
+  }
+  return addresses;
+}
+
+ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
+  return {directory / reader.ReadString("key_file"), ReadAddresses(reader, "etcd_addresses"),
+          ReadAddresses(reader, "monitor_addresses")};
+}
+
+}  // namespace
+
+Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
+  Result<TomlReader> reader = LoadTomlFile(path);
+  if (!reader) return reader.GetError();
+  NodeProcessConfig config{.cluster = ReadClusterAccess(*reader, path.parent_path()),
+                           .data_directory = path.parent_path() / reader->ReadString("data_directory")};
+  NodeConfig& node = config.node;
+  node.node_id = static_cast<NodeId>(reader->ReadInteger("node_id", 0, INT32_MAX));
+  node.zone = reader->ReadString("zone");
+  node.http_address = ReadAddress(*reader, "http_address");
+  node.media_address = ReadAddress(*reader, "media_address");
+  node.peer_address = ReadAddress(*reader, "peer_address");
+  node.monitor_addresses = config.cluster.monitor_addresses;
+  node.encoder_slots = static_cast<int>(reader->ReadInteger("encoder_slots", 0, 10'000, node.encoder_slots));
+  node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
+  if (reader->HasKey("bind_ip")) {
+    const Result<SocketAddress> bind_ip = SocketAddress::FromIp(reader->ReadString("bind_ip"), 0);
+    if (bind_ip) config.bind_ip = *bind_ip;
+    if (!bind_ip) reader->ReportError("bind_ip", bind_ip.GetError().message);
+  }
+  if (reader->HasKey("fault_file")) config.fault_file = path.parent_path() / reader->ReadString("fault_file");
+  if (const Status status = reader->Finish(); !status) return status.GetError();
+  return config;
+}
+
+Result<MonitorProcessConfig> LoadMonitorProcessConfig(const Path& path) {
+  Result<TomlReader> reader = LoadTomlFile(path);
+  if (!reader) return reader.GetError();
+  MonitorProcessConfig config{ReadAddress(*reader, "address"),
+                              ReadClusterAccess(*reader, path.parent_path())};
+  if (reader->Finish() && std::ranges::count(config.cluster.monitor_addresses, config.address) == 0) {
+    reader->ReportError("address", fmt::format("{} is not in monitor_addresses", config.address.ToString()));
+  }
+  if (const Status status = reader->Finish(); !status) return status.GetError();
+  return config;
+}
+
+Result<ClusterKeys> LoadClusterKeys(const Path& key_file) {
+  const Result<std::string> text = ReadWholeFile(key_file);
+  return text ? ParseClusterKeys(*text, key_file) : text.GetError();
+}
+
+}  // namespace ronde

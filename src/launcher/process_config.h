@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "auth/cluster_keys.h"
+#include "node/node_config.h"
+
+// The configuration files of `ronde node` and `ronde monitor` (docs/configuration.md). Loading resolves
+// relative paths against the directory of the file.
+namespace ronde {
+
+// What every process needs to find and trust the cluster.
+struct ClusterAccess {
+  std::filesystem::path key_file;
+  std::vector<SocketAddress> etcd_addresses;
+  std::vector<SocketAddress> monitor_addresses;
+};
+
+struct NodeProcessConfig {
+  NodeConfig node;
+  ClusterAccess cluster;
+  std::filesystem::path data_directory;
+  // The IP address that the HTTP and media sockets bind, if it is not the advertised one. Its port is unused.
+  std::optional<SocketAddress> bind_ip;
+  std::filesystem::path fault_file;  // Empty disables fault injection.
+};
+
+struct MonitorProcessConfig {
+  SocketAddress address;
+  ClusterAccess cluster;
+};
+
+Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);
+Result<MonitorProcessConfig> LoadMonitorProcessConfig(const std::filesystem::path& path);
+Result<ClusterKeys> LoadClusterKeys(const std::filesystem::path& key_file);
+
+}  // namespace ronde
