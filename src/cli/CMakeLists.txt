@@ -5,3 +5,12 @@ if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt)
   target_link_libraries(ronde PRIVATE ronde_cli)
   target_compile_definitions(ronde PRIVATE RONDE_VERSION="${PROJECT_VERSION}")
 endif()
+
+find_program(ESBUILD esbuild REQUIRED)
+set(web_directory ${PROJECT_SOURCE_DIR}/web)
+file(GLOB page_sources CONFIGURE_DEPENDS ${web_directory}/src/*.ts)
+add_custom_command(OUTPUT page.js DEPENDS ${page_sources}
+  COMMAND ${ESBUILD} ${web_directory}/src/page.ts --bundle --format=esm --log-level=warning --outfile=page.js)
+set_source_files_properties(web_files.cc PROPERTIES
+  COMPILE_OPTIONS "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR}"
+  OBJECT_DEPENDS "${web_directory}/index.html;${web_directory}/page.css;${CMAKE_CURRENT_BINARY_DIR}/page.js")

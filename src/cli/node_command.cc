@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/web_files.h"
 #include "io/timer.h"
 #include "launcher/process_config.h"
 #include "node/node.h"
@@ -71,8 +72,9 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
-  Node node(config->node, *keys,
-            {loop, **media_socket, **peer_socket, *metadata_store, **disk, worker_pool, counters, {}});
+  Node node(
+      config->node, *keys,
+      {loop, **media_socket, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles()});
   return ServeUntilSignal(loop, *config, node);
 }
 

@@ -1,0 +1,119 @@
+import { convertToEncodings, type LocalSource } from "./local_source";
+import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol";
+
+const AUDIO_SLOT_COUNT = 3;
+const VIDEO_SLOT_COUNT = 9;
+const VIDEO_CLOCK_RATE = 90_000;
+// Older timings describe frames that have left the jitter buffer.
+const MAX_TIMINGS_PER_SLOT = 4;
+
+/** One RTCPeerConnection to one node: the local sources and a fixed set of receive slots. */
+export class MediaConnection {
+  private readonly peerConnection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  private readonly transceivers = new Map<SourceKind, RTCRtpTransceiver>();
+  private readonly slots: RTCRtpTransceiver[] = [];
+  private readonly timingsByMid = new Map<string, SlotTiming[]>();
+  private pendingUpdate = Promise.resolve();
+
+  constructor(
+    private readonly sources: LocalSource[],
+    onFailed: () => void,
+  ) {
+    for (const { kind, layers, track } of sources) {
+      const init: RTCRtpTransceiverInit = {
+        direction: "sendonly",
+        sendEncodings: convertToEncodings(layers),
+      };
+      const mediaKind = kind === "microphone" ? "audio" : "video";
+      this.transceivers.set(kind, this.peerConnection.addTransceiver(track ?? mediaKind, init));
+    }
+    for (let index = 0; index < AUDIO_SLOT_COUNT + VIDEO_SLOT_COUNT; ++index) {
+      const mediaKind = index < AUDIO_SLOT_COUNT ? "audio" : "video";
+      this.slots.push(this.peerConnection.addTransceiver(mediaKind, { direction: "recvonly" }));
+    }
+    this.peerConnection.onconnectionstatechange = () => {
+      if (this.peerConnection.connectionState === "failed") onFailed();
+    };
+  }
+
+  /** The node is ICE-lite, so the offer needs no candidates. */
+  async createOffer(): Promise<string> {
+    const offer = await this.peerConnection.createOffer();
+    await this.peerConnection.setLocalDescription(offer);
+    return offer.sdp ?? "";
+  }
+
+  /** Valid after `createOffer`. */
+  describeSources(): SourceDeclaration[] {
+    return this.sources.map(({ kind, layers, track }) => ({
+      kind,
+      layers,
+      mid: this.transceivers.get(kind)?.mid ?? "",
+      enabled: track !== null,
+    }));
+  }
+
+  acceptAnswer(sdp: string): Promise<void> {
+    return this.queueUpdate(() => this.peerConnection.setRemoteDescription({ type: "answer", sdp }));
+  }
+
+  async replaceTrack(kind: SourceKind, track: MediaStreamTrack | null): Promise<void> {
+    await this.transceivers.get(kind)?.sender.replaceTrack(track);
+  }
+
+  setActiveLayers(kind: SourceKind, activeLayers: boolean[]): Promise<void> {
+    return this.queueUpdate(async () => {
+      const sender = this.transceivers.get(kind)?.sender;
+      if (!sender || this.peerConnection.connectionState === "closed") return;
+      const parameters = sender.getParameters();
+      parameters.encodings.forEach((encoding, index) => (encoding.active = activeLayers[index] ?? false));
+      await sender.setParameters(parameters);
+    });
+  }
+
+  getAudioTracks(): MediaStreamTrack[] {
+    return this.slots.slice(0, AUDIO_SLOT_COUNT).map((slot) => slot.receiver.track);
+  }
+
+  getSlotTrack(mid: string): MediaStreamTrack | undefined {
+    return this.slots.find((slot) => slot.mid === mid)?.receiver.track;
+  }
+
+  addSlotTiming(timing: SlotTiming): void {
+    const timings = [timing, ...(this.timingsByMid.get(timing.mid) ?? [])];
+    this.timingsByMid.set(timing.mid, timings.slice(0, MAX_TIMINGS_PER_SLOT));
+  }
+
+  /** Returns a value that changes whenever a slot delivers media. */
+  getReceiveProgress(): string {
+    return this.slots.map((slot) => slot.receiver.getSynchronizationSources()[0]?.rtpTimestamp).join();
+  }
+
+  /** Returns the last frame that each video slot delivered. */
+  getPositions(): Position[] {
+    return this.slots.flatMap((slot) => {
+      const rtpTimestamp = slot.receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+      if (rtpTimestamp === undefined) return [];
+      for (const timing of this.timingsByMid.get(slot.mid ?? "") ?? []) {
+        const tickCount = (rtpTimestamp - timing.rtp_timestamp) | 0;
+        if (tickCount < 0) continue;
+        // The extra tick covers the rounding of the RTP timestamp, so the node never repeats this frame.
+        const elapsedUs = Math.ceil(((tickCount + 1) * 1e6) / VIDEO_CLOCK_RATE);
+        const { source, generation } = timing;
+        return [{ source, generation, capture_time_us: timing.capture_time_us + elapsedUs }];
+      }
+      return [];
+    });
+  }
+
+  close(): void {
+    this.peerConnection.close();
+  }
+
+  // `setParameters` fails if it overlaps with another change of the connection.
+  private queueUpdate(update: () => Promise<void>): Promise<void> {
+    const result = this.pendingUpdate.then(update);
+    this.pendingUpdate = result.catch(() => {});
+    return result;
+  }
+}

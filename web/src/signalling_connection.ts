@@ -1,0 +1,57 @@
+import { type ClientMessage, type Joined, type NodeMessage, SignallingError } from "./protocol";
+
+/** One WebSocket to one node. */
+export class SignallingConnection {
+  private constructor(private readonly socket: WebSocket) {}
+
+  /** Connects to all `urls` at once and keeps the first that completes its handshake. */
+  static async connect(urls: string[], timeoutMs: number): Promise<SignallingConnection> {
+    const sockets = urls.map((url) => new WebSocket(url));
+    const handshakes = sockets.map(
+      (socket) =>
+        new Promise<WebSocket>((resolve, reject) => {
+          socket.onopen = () => resolve(socket);
+          socket.onclose = reject;
+          setTimeout(reject, timeoutMs);
+        }),
+    );
+    const firstSocket = await Promise.any(handshakes).catch(() => undefined);
+    for (const socket of sockets) if (socket !== firstSocket) socket.close();
+    if (!firstSocket) throw new SignallingError("unavailable", `cannot connect to ${urls.join(" or ")}`);
+    return new SignallingConnection(firstSocket);
+  }
+
+  /** Sends `message` and returns the node's answer. Closes the connection on failure. */
+  join(message: ClientMessage, timeoutMs: number): Promise<Joined> {
+    return new Promise<Joined>((resolve, reject) => {
+      const rejectAsUnavailable = (problem: string) =>
+        reject(new SignallingError("unavailable", `${this.socket.url} ${problem}`));
+      setTimeout(rejectAsUnavailable, timeoutMs, `did not answer within ${timeoutMs} ms`);
+      this.setHandlers(
+        (answer) => {
+          if (answer.type === "joined") resolve(answer);
+          if (answer.type === "error") reject(new SignallingError(answer.code, answer.message));
+        },
+        () => rejectAsUnavailable("closed the connection"),
+      );
+      this.send(message);
+    }).catch((error: unknown) => {
+      this.close();
+      throw error;
+    });
+  }
+
+  setHandlers(onMessage: (message: NodeMessage) => void, onClose: () => void): void {
+    this.socket.onmessage = (event: MessageEvent<string>) => onMessage(JSON.parse(event.data) as NodeMessage);
+    this.socket.onclose = onClose;
+  }
+
+  send(message: ClientMessage): void {
+    if (this.socket.readyState === WebSocket.OPEN) this.socket.send(JSON.stringify(message));
+  }
+
+  close(): void {
+    this.socket.onmessage = this.socket.onclose = null;
+    this.socket.close();
+  }
+}
