@@ -139,6 +139,10 @@ Result<TomlReader> TomlReader::ParseDocument(std::string_view text, std::string 
   return TomlReader(std::move(document), root);
 }
 
+std::string TomlReader::GetLocation() const {
+  return fmt::format("{}:{}", document_->file_name, table_->line_number);
+}
+
 bool TomlReader::HasKey(std::string_view key) const { return table_->values.contains(key); }
 bool TomlReader::IsTable(std::string_view key) const { return table_->values[key].is_table(); }
 bool TomlReader::IsArray(std::string_view key) const { return table_->values[key].is_array(); }

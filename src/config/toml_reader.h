@@ -44,6 +44,9 @@ class TomlReader {
   TomlReader ReadTable(std::string_view key);
   std::vector<TomlReader> ReadTables(std::string_view key);
 
+  // Returns "FILE:LINE" of this table.
+  std::string GetLocation() const;
+
   // Records an error at `key`, or at this table if the key is absent.
   void ReportError(std::string_view key, std::string_view problem);
 
