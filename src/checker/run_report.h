@@ -14,8 +14,11 @@ struct RunReport {
   bool passes_quality_gate = false;
 };
 
-// Checks `history` against each promise and computes the figures.
-RunReport CreateRunReport(const RunHistory& history);
+inline constexpr size_t kDefaultSummaryCaseCount = 5;
+
+// Checks `history` against each promise and computes the figures. Each list of findings in the summary has at
+// most `case_count` entries, and never more than 100.
+RunReport CreateRunReport(const RunHistory& history, size_t case_count = kDefaultSummaryCaseCount);
 
 // Returns `report.figures` as indented JSON text, for --report.
 std::string FormatReportJson(const RunReport& report);

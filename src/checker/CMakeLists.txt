@@ -1,0 +1,1 @@
+ronde_add_module(checker DEPENDS ronde_history Boost::json)

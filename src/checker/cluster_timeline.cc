@@ -1,0 +1,133 @@
+#include "checker/cluster_timeline.h"
+
+#include <algorithm>
+#include <set>
+
+namespace ronde {
+namespace {
+
+// Nodes are sampled at least once per second; an older sample is from a node that stopped answering.
+constexpr TimeDelta kMaxSampleAge = 2s;
+
+// The failover reserve is at most two nodes' slots, and phone renditions stop up to one node's slots earlier.
+constexpr int kLargeClusterNodeCount = 12;
+constexpr int kReservedNodesInSmallCluster = 2;
+constexpr int kReservedNodesInLargeCluster = 3;
+
+bool IsInEffect(const NodeEventRecord& event, RunTime start, RunTime end) {
+  return event.apply_time <= end && start < event.undo_time.value_or(RunTime::max());
+}
+
+bool RemovesHosts(EventAction action) {
+  return action == EventAction::kKillNode || action == EventAction::kPauseNode ||
+         action == EventAction::kPartitionNode || action == EventAction::kDrainNode ||
+         action == EventAction::kKillMetadata;
+}
+
+template <typename Id>
+std::set<Id> CollectIds(const std::vector<const NodeEventRecord*>& events,
+                        std::vector<Id> NodeEventRecord::* ids) {
+  std::set<Id> result;
+  for (const NodeEventRecord* event : events) result.insert((event->*ids).begin(), (event->*ids).end());
+  return result;
+}
+
+}  // namespace
+
+ClusterTimeline::ClusterTimeline(const RunHistory& history) : history_(history) {
+  for (const NodeEventRecord& event : history.node_events) {
+    const EventAction action = history.plan.events.at(event.event_index).definition.action;
+    transitions_.push_back({event.apply_time, action});
+    if (event.undo_time) transitions_.push_back({*event.undo_time, action});
+  }
+  std::ranges::stable_sort(transitions_, {}, &Transition::time);
+
+  std::map<NodeId, const NodeSampleRecord*> latest_samples;
+  auto sample = history.node_samples.begin();
+  for (RunTime time{}; time <= history.plan.workload.duration; time += kSlotUsageStep) {
+    for (; sample != history.node_samples.end() && sample->time <= time; ++sample) {
+      latest_samples[sample->node.id] = &*sample;
+    }
+    slot_usages_[time] = SumSlotUsage(time, latest_samples);
+  }
+}
+
+std::optional<ClusterTimeline::Transition> ClusterTimeline::FindLatestTransition(RunTime time) const {
+  const auto next = std::ranges::upper_bound(transitions_, time, {}, &Transition::time);
+  return next == transitions_.begin() ? std::nullopt : std::optional(*std::prev(next));
+}
+
+bool ClusterTimeline::HasFault(RunTime start, RunTime end) const {
+  return std::ranges::any_of(history_.node_events,
+                             [&](const NodeEventRecord& event) { return IsInEffect(event, start, end); });
+}
+
+bool ClusterTimeline::HasFault(NodeId node_id, RunTime start, RunTime end) const {
+  return std::ranges::any_of(history_.node_events, [&](const NodeEventRecord& event) {
+    return IsInEffect(event, start, end) && std::ranges::count(event.node_ids, node_id) > 0;
+  });
+}
+
+std::vector<const NodeEventRecord*> ClusterTimeline::FindRemovals(RunTime time) const {
+  std::vector<const NodeEventRecord*> events;
+  for (const NodeEventRecord& event : history_.node_events) {
+    if (IsInEffect(event, time, time) &&
+        RemovesHosts(history_.plan.events[event.event_index].definition.action)) {
+      events.push_back(&event);
+    }
+  }
+  return events;
+}
+
+int ClusterTimeline::CountAbsentNodes(RunTime time) const {
+  return CollectIds(FindRemovals(time), &NodeEventRecord::node_ids).size();
+}
+
+bool ClusterTimeline::IsOutage(RunTime time) const {
+  const int control_host_count =
+      CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size();
+  return 2 * control_host_count > kWorkloadControlHostCount ||
+         2 * CountAbsentNodes(time) > history_.plan.workload.cluster.node_count;
+}
+
+std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {
+  bool is_outage = IsOutage(start);
+  std::optional<RunTime> outage_end;
+  for (const Transition& transition : transitions_) {
+    if (transition.time <= start) continue;
+    if (!is_outage && transition.time > end) break;
+    if (std::exchange(is_outage, IsOutage(transition.time))) outage_end = transition.time;
+  }
+  return is_outage ? history_.plan.workload.duration : outage_end;
+}
+
+ClusterTimeline::SlotUsage ClusterTimeline::SumSlotUsage(
+    RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const {
+  const std::set<NodeId> absent_nodes = CollectIds(FindRemovals(time), &NodeEventRecord::node_ids);
+  SlotUsage usage;
+  for (const auto& [node_id, sample] : latest_samples) {
+    if (time - sample->time > kMaxSampleAge || absent_nodes.contains(node_id)) continue;
+    usage.used_count += sample->slots_used;
+    usage.total_count += sample->slots_total;
+  }
+  return usage;
+}
+
+ClusterTimeline::SlotUsage ClusterTimeline::GetSlotUsage(RunTime time) const {
+  return std::prev(slot_usages_.upper_bound(std::max(time, RunTime{})))->second;
+}
+
+bool ClusterTimeline::IsBudgetExhausted(RunTime start, RunTime end) const {
+  const WorkloadCluster& cluster = history_.plan.workload.cluster;
+  const int reserved_count =
+      cluster.encoder_slots * (cluster.node_count < kLargeClusterNodeCount ? kReservedNodesInSmallCluster
+                                                                           : kReservedNodesInLargeCluster);
+  for (RunTime time = start; time <= end; time += kSlotUsageStep) {
+    const SlotUsage usage = GetSlotUsage(time);
+    const bool has_samples = usage.total_count > 0 || cluster.encoder_slots == 0;
+    if (has_samples && usage.total_count - usage.used_count <= reserved_count) return true;
+  }
+  return false;
+}
+
+}  // namespace ronde

@@ -1,0 +1,33 @@
+#pragma once
+
+// The checks of the promises, one source file each. docs/workloads.md lists the facts that they count.
+
+#include "checker/findings.h"
+#include "checker/viewer_record.h"
+
+namespace ronde {
+
+// Also measures the recording figures. `recording` is null if the history has none for a recorded call.
+void CheckRecording(const CallRecord& call, const RecordingHistory* recording, RunFindings& findings);
+
+void CheckSingleWriter(const ViewerRecord& viewer, PromiseFindings& findings);
+void CheckSingleWriter(const RecordingHistory& recording, PromiseFindings& findings);
+
+void CheckOrder(const ViewerRecord& viewer, PromiseFindings& findings);
+
+// Also measures resume_ms.
+void CheckResume(const ViewerRecord& viewer, RunFindings& findings);
+
+void CheckCompositeDeadline(const CallRecord& call, PromiseFindings& findings);
+
+void CheckBudget(const RunHistory& history, PromiseFindings& findings);
+void CheckBudget(const CallRecord& call, PromiseFindings& findings);
+void CheckBudget(const ViewerRecord& viewer, PromiseFindings& findings);
+
+void CheckSharedEncode(const RunHistory& history, PromiseFindings& findings);
+void CheckSharedEncode(const ViewerRecord& viewer, PromiseFindings& findings);
+
+void CheckChecksums(const ViewerRecord& viewer, PromiseFindings& findings);
+void CheckChecksums(const RecordingHistory& recording, PromiseFindings& findings);
+
+}  // namespace ronde

@@ -1,0 +1,134 @@
+#include "checker/report_figures.h"
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+#include <boost/json/value_from.hpp>
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kReportVersion = 1;
+
+json::value ToJson(std::optional<double> number) { return number ? json::value(*number) : json::value(); }
+json::value ToJson(const ShareCounter& counter) { return ToJson(counter.GetShare()); }
+
+json::object ToJson(const DurationHistogram& histogram) {
+  return {{"p50", ToMilliseconds(histogram.GetPercentile(0.5))},
+          {"p99", ToMilliseconds(histogram.GetPercentile(0.99))},
+          {"p999", ToMilliseconds(histogram.GetPercentile(0.999))},
+          {"max", ToMilliseconds(histogram.GetMax())},
+          {"count", histogram.GetCount()}};
+}
+
+void AddServedFigures(const Workload& workload, const RunFindings& findings, json::object& figures) {
+  json::object by_kind;
+  for (const ClientKind kind : kClientKinds) {
+    const ShareCounter& counter = findings.served_by_kind[ToInteger(kind)];
+    if (counter.total > 0) by_kind[GetName(kind)] = ToJson(counter);
+  }
+  json::object by_group;
+  for (size_t index = 0; index < workload.groups.size(); ++index) {
+    by_group[workload.groups[index].name] = ToJson(findings.served_by_group[index]);
+  }
+  json::object by_cause;
+  for (const auto& [cause, unserved] : findings.unserved_by_cause) by_cause[cause] = unserved.second_count;
+
+  figures["served_share"] = ToJson(findings.served);
+  figures["served_share_by_kind"] = std::move(by_kind);
+  figures["served_share_by_group"] = std::move(by_group);
+  figures["demanded_seconds"] = findings.served.total;
+  figures["unserved_seconds_by_cause"] = std::move(by_cause);
+  figures["audio_served_share"] = ToJson(findings.audio_served);
+  figures["frozen_tile_share"] = ToJson(findings.frozen_tiles);
+}
+
+void AddResourceFigures(const RunAnalysis& analysis, json::object& figures) {
+  const ResourceFigures& resources = analysis.resources;
+  std::optional<double> other_cores;
+  if (resources.total_cores && resources.encoder_cores)
+    other_cores = *resources.total_cores - *resources.encoder_cores;
+  const auto divide_by_cores = [](double value, std::optional<double> cores) {
+    return cores > 0 ? json::value(value / *cores) : json::value();
+  };
+  const double participant_count = analysis.population.mean_participant_count;
+
+  figures["cpu"] = json::object{{"total_cores", ToJson(resources.total_cores)},
+                                {"encoder_cores", ToJson(resources.encoder_cores)},
+                                {"other_cores", ToJson(other_cores)}};
+  figures["participants_per_core"] = divide_by_cores(participant_count, resources.total_cores);
+  figures["participants_per_other_core"] = divide_by_cores(participant_count, other_cores);
+  figures["forwarded_packets_per_core_s"] =
+      divide_by_cores(resources.received_packets_per_second, other_cores);
+  figures["memory"].emplace_object()["max_node_mib"] = ToJson(resources.max_node_mib);
+  figures["backbone_mbps"] = ToJson(resources.backbone_mbps);
+}
+
+json::array CreateTimeline(const RunFindings& findings) {
+  json::array timeline;
+  for (const SecondFindings& second : findings.timeline) {
+    timeline.push_back(json::object{{"time_s", timeline.size()},
+                                    {"participants", second.participant_count},
+                                    {"served_share", ToJson(second.served)},
+                                    {"slots_used", second.slots_used},
+                                    {"keyframe_requests", second.keyframe_request_count}});
+  }
+  return timeline;
+}
+
+}  // namespace
+
+json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& analysis,
+                                 const std::vector<std::string>& gate_failures) {
+  const Workload& workload = history.plan.workload;
+  const RunFindings& findings = analysis.findings;
+  json::object figures{{"report_version", kReportVersion},
+                       {"workload", workload.name},
+                       {"seed", workload.seed},
+                       {"mode", history.mode == RunMode::kBench ? "bench" : "simulate"},
+                       {"nodes", workload.cluster.node_count},
+                       {"calls", analysis.population.peak_call_count},
+                       {"participants", analysis.population.peak_participant_count},
+                       {"burn_ns_per_pixel", workload.cluster.burn_ns_per_pixel},
+                       {"quality_gate", gate_failures.empty()}};
+  figures["quality_gate_failures"] = json::value_from(gate_failures);
+  figures["run_errors"] = json::value_from(analysis.run_errors);
+  AddServedFigures(workload, findings, figures);
+  for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
+  figures["false_failovers"] = findings.false_failover_count;
+  figures["keyframe_requests"] =
+      json::object{{"total", findings.keyframe_request_count},
+                   {"max_per_sender_per_s", findings.max_keyframe_requests_per_second}};
+  figures["encoder"] = json::object{{"slots_total", analysis.slots.total_count},
+                                    {"slots_peak", analysis.slots.peak_count},
+                                    {"slots_mean", analysis.slots.mean_count},
+                                    {"slots_minimum_mean", analysis.slots.minimum_mean_count},
+                                    {"slots_naive_peak", analysis.slots.naive_peak_count},
+                                    {"refused", findings.refused_count},
+                                    {"downgraded", findings.downgraded_count}};
+  figures["recording"] = json::object{{"segments_saved", findings.saved_segment_count},
+                                      {"segments_lost", findings.lost_segment_count},
+                                      {"gaps", findings.gap_count},
+                                      {"gap_ms", ToMilliseconds(findings.gap_duration)},
+                                      {"saved_share", ToJson(findings.saved_microseconds)}};
+  AddResourceFigures(analysis, figures);
+
+  json::object checked;
+  json::object violations;
+  for (const auto& [key, promise] : kPromiseKeys) {
+    checked[key] = (findings.*promise).checked_count;
+    violations[key] = (findings.*promise).violation_count;
+  }
+  figures["checked"] = std::move(checked);
+  figures["violations"] = std::move(violations);
+  figures["load_generator_saturated"] = history.is_load_generator_saturated;
+  if (history.mode == RunMode::kSimulate) {
+    figures["media_sampled_share"] = ToJson(ShareCounter{
+        std::ranges::count_if(history.clients, &ClientHistory::has_media), std::ssize(history.clients)});
+  }
+  figures["timeline"] = CreateTimeline(findings);
+  return figures;
+}
+
+}  // namespace ronde

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "checker/run_analysis.h"
+
+namespace ronde {
+
+// Returns the JSON report of docs/workloads.md.
+boost::json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& analysis,
+                                        const std::vector<std::string>& gate_failures);
+
+}  // namespace ronde

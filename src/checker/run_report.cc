@@ -1,0 +1,49 @@
+#include "checker/run_report.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+#include "checker/report_figures.h"
+#include "checker/report_summary.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+// Boost.JSON writes every floating-point number with an exponent, and without indentation.
+std::string FormatJson(const json::value& value, bool is_root) {
+  if (value.is_double()) return fmt::format("{:.9g}", value.get_double());
+  std::vector<std::string> entries;
+  if (const json::object* object = value.if_object()) {
+    for (const json::key_value_pair& field : *object) {
+      entries.push_back(
+          fmt::format("{}: {}", json::serialize(field.key()), FormatJson(field.value(), false)));
+    }
+    return is_root ? fmt::format("{{\n  {}\n}}\n", fmt::join(entries, ",\n  "))
+                   : fmt::format("{{{}}}", fmt::join(entries, ", "));
+  }
+  if (!value.is_array() || value.get_array().empty()) return json::serialize(value);
+  for (const json::value& element : value.get_array()) entries.push_back(FormatJson(element, false));
+  return fmt::format("[\n    {}\n  ]", fmt::join(entries, ",\n    "));
+}
+
+}  // namespace
+
+RunReport CreateRunReport(const RunHistory& history, size_t case_count) {
+  const RunAnalysis analysis = AnalyzeRun(history);
+  const std::vector<std::string> gate_failures = ListGateFailures(history, analysis);
+  RunReport report{.figures = CreateReportFigures(history, analysis, gate_failures),
+                   .is_successful = analysis.run_errors.empty() && analysis.CountViolations() == 0,
+                   .passes_quality_gate = gate_failures.empty()};
+  report.summary = FormatSummary(report.figures, analysis.findings, case_count) +
+                   fmt::format("Result: {}, {} violation(s)\n", report.is_successful ? "OK" : "FAILED",
+                               analysis.CountViolations());
+  return report;
+}
+
+std::string FormatReportJson(const RunReport& report) { return FormatJson(report.figures, true); }
+
+}  // namespace ronde
