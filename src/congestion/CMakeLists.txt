@@ -1,1 +1,1 @@
-ronde_add_module(congestion DEPENDS ronde_base)
+ronde_add_module(congestion DEPENDS ronde_base TEST_DEPENDS ronde_policy)

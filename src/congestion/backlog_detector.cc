@@ -26,7 +26,7 @@ constexpr double kFullQueueLossShare = 0.2;
 }  // namespace
 
 void BacklogDetector::AddPacket(const DeliveredPacket& packet) {
-  const int loss_count = std::exchange(pending_loss_count_, 0);
+  const Losses losses = std::exchange(pending_losses_, {});
   if (packet.queueing_delay < kMinQueueingDelay) {
     backlog_.clear();
     return;
@@ -34,7 +34,12 @@ void BacklogDetector::AddPacket(const DeliveredPacket& packet) {
   if (!backlog_.empty() && packet.send_time > backlog_.back().packet.GetDepartureTime()) backlog_.clear();
   if (backlog_.size() == kMaxPacketCount)
     backlog_.erase(backlog_.begin(), backlog_.begin() + kMaxPacketCount / 2);
-  backlog_.push_back({packet, loss_count});
+  backlog_.push_back({packet, losses});
+}
+
+void BacklogDetector::AddLoss(int64_t ip_size) {
+  ++pending_losses_.packet_count;
+  pending_losses_.byte_count += ip_size;
 }
 
 std::optional<DataRate> BacklogDetector::MeasureCapacity() const {
@@ -50,16 +55,26 @@ std::optional<DataRate> BacklogDetector::MeasureCapacity() const {
   return std::nullopt;
 }
 
-// Least squares, with x in bytes, and with the departure time y and the delay d in seconds.
 std::optional<DataRate> BacklogDetector::FitCapacity(std::span<const Entry> entries) {
+  const std::optional<Fit> fit = FitLine(entries, LossLocation::kQueue);
+  if (!fit) return std::nullopt;
+  const std::optional<Fit> other_fit = FitLine(entries, LossLocation::kAfterLink);
+  return other_fit && other_fit->residual_seconds < fit->residual_seconds ? other_fit->capacity
+                                                                          : fit->capacity;
+}
+
+// Least squares, with x in bytes, and with the departure time y and the delay d in seconds.
+std::optional<BacklogDetector::Fit> BacklogDetector::FitLine(std::span<const Entry> entries,
+                                                             LossLocation loss_location) {
   const DeliveredPacket& first = entries.front().packet;
   double x = 0, y = 0, loss_count = 0;
   double sum_x = 0, sum_y = 0, sum_d = 0, sum_xx = 0, sum_xy = 0, sum_yy = 0, sum_dd = 0;
-  for (const auto& [packet, preceding_loss_count] : entries) {
+  for (const auto& [packet, preceding_losses] : entries) {
     x += static_cast<double>(packet.ip_size);
+    if (loss_location == LossLocation::kAfterLink) x += static_cast<double>(preceding_losses.byte_count);
     y = ToSeconds(packet.GetDepartureTime() - first.GetDepartureTime());
     const double d = ToSeconds(packet.queueing_delay - first.queueing_delay);
-    loss_count += preceding_loss_count;
+    loss_count += preceding_losses.packet_count;
     sum_x += x;
     sum_y += y;
     sum_d += d;
@@ -81,7 +96,7 @@ std::optional<DataRate> BacklogDetector::FitCapacity(std::span<const Entry> entr
   const bool is_queue_full = loss_count >= kFullQueueLossShare * (count + loss_count);
   if (residual > kMaxResidualPerInterval * y || !(does_line_explain_delay || is_queue_full))
     return std::nullopt;
-  return DataRate::FromBitsPerSecond(static_cast<int64_t>(8 / seconds_per_byte));
+  return Fit{DataRate::FromBitsPerSecond(static_cast<int64_t>(8 / seconds_per_byte)), residual};
 }
 
 }  // namespace ronde

@@ -17,7 +17,7 @@ class BacklogDetector {
  public:
   // Packets must be added in sending order.
   void AddPacket(const DeliveredPacket& packet);
-  void AddLoss() { ++pending_loss_count_; }
+  void AddLoss(int64_t ip_size);
   // Discards the backlog, for when the fate of some packets is unknown.
   void Reset() { backlog_.clear(); }
 
@@ -25,15 +25,26 @@ class BacklogDetector {
   std::optional<DataRate> MeasureCapacity() const;
 
  private:
+  struct Losses {
+    int packet_count = 0;
+    int64_t byte_count = 0;
+  };
   struct Entry {
     DeliveredPacket packet;
-    int preceding_loss_count = 0;
+    Losses preceding_losses;
+  };
+  // A packet that the queue dropped took no time on the link. One that was lost later did.
+  enum class LossLocation : uint8_t { kQueue, kAfterLink };
+  struct Fit {
+    DataRate capacity;
+    double residual_seconds = 0;
   };
 
   static std::optional<DataRate> FitCapacity(std::span<const Entry> entries);
+  static std::optional<Fit> FitLine(std::span<const Entry> entries, LossLocation loss_location);
 
   std::vector<Entry> backlog_;  // Consecutive packets, each of which waited for the previous one.
-  int pending_loss_count_ = 0;
+  Losses pending_losses_;
 };
 
 }  // namespace ronde

@@ -9,8 +9,6 @@ namespace {
 // The share of a measured capacity that the estimate offers. The rest absorbs the measurement's error, drains
 // the queue and carries what feedback does not cover: RTCP, STUN and signalling.
 constexpr double kUsableShare = 0.95;
-// Smaller increases are ignored, so that the estimate does not creep to the maximum of the noise.
-constexpr double kMinIncreaseRatio = 1.05;
 
 // The bytes of a train, after the link's burst, that are needed to raise the estimate and to judge a probe.
 constexpr int64_t kMinMeasuredSize = 2'400;
@@ -84,12 +82,12 @@ void BandwidthEstimator::AddResult(const PacketResult& result, Timestamp now) {
     train_probe_id_ = std::max(train_probe_id_, result.probe_id);
     backlog_detector_.AddPacket(packet);
   } else {
-    backlog_detector_.AddLoss();
+    backlog_detector_.AddLoss(result.ip_size);
   }
 
   if (probe_controller_.AddResult(result.probe_id, result.send_time)) {
     if (train_probe_id_ != 0) EvaluateTrain(now);
-    probe_controller_.CompleteProbe(std::exchange(probe_dispersion_rate_, std::nullopt), estimate_, now);
+    probe_controller_.CompleteProbe(std::exchange(probe_result_, std::nullopt), estimate_, now);
   }
 }
 
@@ -99,7 +97,9 @@ void BandwidthEstimator::AddResult(const PacketResult& result, Timestamp now) {
 // without a burst.
 void BandwidthEstimator::EvaluateTrain(Timestamp now) {
   const uint32_t probe_id = std::exchange(train_probe_id_, 0);
-  if (probe_id != 0) probe_dispersion_rate_ = train_.MeasureDispersionRate(kMinDetectedSize);
+  if (const auto rate = probe_id != 0 ? train_.MeasureDispersionRate(kMinDetectedSize) : std::nullopt) {
+    probe_result_ = {.dispersion_rate = *rate, .initial_delay = train_.GetInitialDelay()};
+  }
   if (const std::optional<DataRate> dispersion_rate = train_.MeasureDispersionRate(kMinMeasuredSize)) {
     const int64_t free_byte_count = probe_controller_.IsMeasurement(probe_id) ? 0 : kLinkBurstSize;
     RaiseEstimate(std::min(*dispersion_rate, train_.MeasureTransferRate(free_byte_count)), now);

@@ -55,7 +55,7 @@ class BandwidthEstimator {
 
   PacketTrain train_;
   uint32_t train_probe_id_ = 0;
-  std::optional<DataRate> probe_dispersion_rate_;
+  std::optional<ProbeResult> probe_result_;
   ProbeController probe_controller_;
   BacklogDetector backlog_detector_;
   LossDetector loss_detector_;

@@ -1,6 +1,7 @@
 #include "congestion/loss_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace ronde {
@@ -8,13 +9,17 @@ namespace {
 
 constexpr TimeDelta kMinIntervalDuration = 500ms;
 constexpr int64_t kMinPacketCount = 40;
-// Retransmission repairs less loss than this, and a few percent of random loss never reaches it twice in a
-// row.
-constexpr double kMinLossShare = 0.15;
+// Retransmission repairs less loss than this.
+constexpr double kMinLossShare = 0.12;
+// Standard deviations by which an interval must exceed the tolerated share. Few packets prove little.
+constexpr double kRequiredDeviationCount = 2;
+// After a decrease, the sender needs this long to switch layers, with a keyframe that may be lost too.
+constexpr TimeDelta kSettlingTime = 700ms;
 
 }  // namespace
 
 void LossDetector::AddResult(const PacketResult& result) {
+  if (result.send_time < settled_time_) return;
   if (interval_.packet_count++ == 0) interval_.first_send_time = result.send_time;
   interval_.last_send_time = result.send_time;
   interval_.sent_byte_count += result.ip_size;
@@ -33,14 +38,16 @@ LossDetector::Verdict LossDetector::Evaluate(Timestamp now) {
   }
   const Interval interval = std::exchange(interval_, {});
   interval_start_time_ = now;
-  return JudgeLoss(
-      static_cast<double>(interval.lost_packet_count) / static_cast<double>(interval.packet_count),
-      DataRate::FromBytes(interval.sent_byte_count, duration),
-      DataRate::FromBytes(interval.delivered_byte_count, duration));
+  const Verdict verdict = JudgeInterval(interval);
+  if (verdict.kind == Verdict::Kind::kCongestion) settled_time_ = now + kSettlingTime;
+  return verdict;
 }
 
-LossDetector::Verdict LossDetector::JudgeLoss(double loss_share, DataRate send_rate,
-                                              DataRate delivered_rate) {
+LossDetector::Verdict LossDetector::JudgeInterval(const Interval& interval) {
+  const TimeDelta duration = interval.last_send_time - interval.first_send_time;
+  const DataRate send_rate = DataRate::FromBytes(interval.sent_byte_count, duration);
+  const auto packet_count = static_cast<double>(interval.packet_count);
+  const double loss_share = static_cast<double>(interval.lost_packet_count) / packet_count;
   if (congestion_ && send_rate <= congestion_->send_rate * (1 - congestion_->loss_share / 2)) {
     const Congestion congestion = *std::exchange(congestion_, std::nullopt);
     // A link that carries only the rate that was delivered before would now lose this share.
@@ -53,7 +60,8 @@ LossDetector::Verdict LossDetector::JudgeLoss(double loss_share, DataRate send_r
       return {Verdict::Kind::kRandomLoss, congestion.send_rate};
     }
   }
-  if (loss_share < kMinLossShare + random_loss_share_) {
+  const double tolerated_share = kMinLossShare + random_loss_share_;
+  if (loss_share < tolerated_share + kRequiredDeviationCount * std::sqrt(tolerated_share / packet_count)) {
     if (loss_share < random_loss_share_ / 4) random_loss_share_ /= 2;
     lossy_interval_count_ = 0;
     congestion_.reset();
@@ -62,7 +70,7 @@ LossDetector::Verdict LossDetector::JudgeLoss(double loss_share, DataRate send_r
   // A brief outage makes one interval lossy, or two that are only partly affected.
   if (++lossy_interval_count_ < 2) return {};
   if (!congestion_) congestion_ = Congestion{send_rate, loss_share};
-  return {Verdict::Kind::kCongestion, delivered_rate};
+  return {Verdict::Kind::kCongestion, DataRate::FromBytes(interval.delivered_byte_count, duration)};
 }
 
 }  // namespace ronde

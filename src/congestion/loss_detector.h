@@ -38,10 +38,11 @@ class LossDetector {
     double loss_share = 0;
   };
 
-  Verdict JudgeLoss(double loss_share, DataRate send_rate, DataRate delivered_rate);
+  Verdict JudgeInterval(const Interval& interval);
 
   Interval interval_;
   Timestamp interval_start_time_;
+  Timestamp settled_time_;  // Packets that were sent earlier are ignored.
   int lossy_interval_count_ = 0;
   std::optional<Congestion> congestion_;  // The first verdict of the current run of lossy intervals.
   double random_loss_share_ = 0;

@@ -15,7 +15,8 @@ class PacketTrain {
   bool IsContinuedBy(const DeliveredPacket& packet) const;
   void Clear();
 
-  int64_t GetByteCount() const { return byte_count_; }
+  // The train is not empty.
+  TimeDelta GetInitialDelay() const { return packets_.front().queueing_delay; }
 
   // Returns the rate at which the packets after the first kLinkBurstSize bytes arrived, if they have at least
   // `min_byte_count` bytes. This is the link's capacity, unless noise compressed or stretched the train.

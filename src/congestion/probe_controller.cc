@@ -9,6 +9,8 @@ namespace {
 // Bounds the time to notice a recovery. At 2 s, detection costs about 11 kbps on a slow link.
 constexpr TimeDelta kProbeInterval = 2s;
 constexpr TimeDelta kFirstProbeTimeout = 500ms;
+// An increase makes the sender switch layers. A probe right behind the keyframes could overflow the queue.
+constexpr TimeDelta kKeyframeDrainTime = 500ms;
 // A connection whose first probes get no feedback probes only on demand afterwards.
 constexpr uint32_t kMaxUnconditionalProbeCount = 3;
 
@@ -17,7 +19,10 @@ constexpr uint32_t kMaxUnconditionalProbeCount = 3;
 // keyframe in a 12 kB queue.
 constexpr TimeDelta kDetectionDuration = 20ms;
 constexpr int64_t kMinDetectionSize = 2'700;
-constexpr TimeDelta kMeasurementDuration = 120ms;
+constexpr TimeDelta kMinMeasurementDuration = 120ms;
+constexpr TimeDelta kMaxMeasurementDuration = 600ms;
+// A measurement lasts this many times the delay that earlier probes met on the path.
+constexpr int kDurationPerNoise = 3;
 constexpr int64_t kMinMeasurementSize = 5'250;
 constexpr int64_t kMaxProbeSize = 60'000;
 
@@ -28,6 +33,7 @@ constexpr int64_t kLargePacketSize = 1'200;
 
 // Ratios of the dispersion rate to the estimate. A strong result starts a measurement, as do several weak
 // ones in a row.
+constexpr double kRetryRatio = 4;
 constexpr double kStrongRatio = 1.35;
 constexpr double kWeakRatio = 1.12;
 constexpr int kRequiredWeakDetectionCount = 4;
@@ -44,8 +50,10 @@ std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate
   if (GetNextDeadline(needs_more).value_or(Timestamp::max()) > now) return std::nullopt;
   const bool is_starting = !has_result_ && last_probe_id_ < kMaxUnconditionalProbeCount;
   const Kind kind = is_starting ? Kind::kMeasurement : next_kind_;
+  const TimeDelta measurement_duration =
+      std::clamp(kDurationPerNoise * noise_, kMinMeasurementDuration, kMaxMeasurementDuration);
   const int64_t size = std::min(kind == Kind::kMeasurement
-                                    ? std::max(kMinMeasurementSize, estimate.GetBytesIn(kMeasurementDuration))
+                                    ? std::max(kMinMeasurementSize, estimate.GetBytesIn(measurement_duration))
                                     : std::max(kMinDetectionSize, estimate.GetBytesIn(kDetectionDuration)),
                                 kMaxProbeSize);
   const int64_t packet_size = size < kMinMeasurementSize       ? kSmallPacketSize
@@ -71,17 +79,18 @@ bool ProbeController::AddResult(uint32_t probe_id, Timestamp send_time) {
   return send_time > outstanding_->send_time;
 }
 
-void ProbeController::CompleteProbe(std::optional<DataRate> dispersion_rate, DataRate estimate,
+void ProbeController::CompleteProbe(const std::optional<ProbeResult>& result, DataRate estimate,
                                     Timestamp now) {
   const OutstandingProbe probe = *std::exchange(outstanding_, std::nullopt);
-  if (!dispersion_rate) return;
-  const bool is_first_result = !std::exchange(has_result_, true);
-  const bool needs_measurement =
-      probe.kind == Kind::kDetection
-          ? CompleteDetection(*dispersion_rate, estimate)
-          : CompleteMeasurement(*dispersion_rate, estimate, is_first_result ? DataRate() : probe.estimate);
-  next_kind_ = needs_measurement ? Kind::kMeasurement : Kind::kDetection;
-  next_probe_time_ = needs_measurement ? now : std::max(next_probe_time_, probe.send_time + kProbeInterval);
+  if (!result) return;
+  noise_ = std::max(result->initial_delay, noise_ / 2);
+  has_result_ = true;
+  const std::optional<TimeDelta> measurement_delay =
+      probe.kind == Kind::kDetection ? CompleteDetection(result->dispersion_rate, estimate)
+                                     : CompleteMeasurement(result->dispersion_rate, estimate, probe.estimate);
+  next_kind_ = measurement_delay ? Kind::kMeasurement : Kind::kDetection;
+  next_probe_time_ = measurement_delay ? now + *measurement_delay
+                                       : std::max(next_probe_time_, probe.send_time + kProbeInterval);
 }
 
 void ProbeController::PostponeProbes(Timestamp earliest_time) {
@@ -91,30 +100,34 @@ void ProbeController::PostponeProbes(Timestamp earliest_time) {
   next_probe_time_ = earliest_time;
 }
 
-bool ProbeController::CompleteDetection(DataRate dispersion_rate, DataRate estimate) {
+std::optional<TimeDelta> ProbeController::CompleteDetection(DataRate dispersion_rate, DataRate estimate) {
   if (dispersion_rate < estimate * kWeakRatio) {
     weak_detection_count_ = 0;
     failed_measurement_count_ = 0;
     detections_to_ignore_ = 0;
-    return false;
-  }
-  if (detections_to_ignore_ > 0) {
+  } else if (detections_to_ignore_ > 0) {
     --detections_to_ignore_;
-    return false;
+  } else if (dispersion_rate >= estimate * kStrongRatio ||
+             ++weak_detection_count_ >= kRequiredWeakDetectionCount) {
+    return TimeDelta::zero();
   }
-  return dispersion_rate >= estimate * kStrongRatio || ++weak_detection_count_ >= kRequiredWeakDetectionCount;
+  return std::nullopt;
 }
 
 // Noise limits what a short train proves, so measurements continue, each longer, while they make progress.
-bool ProbeController::CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
-                                          DataRate previous_estimate) {
+std::optional<TimeDelta> ProbeController::CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
+                                                              DataRate previous_estimate) {
   weak_detection_count_ = 0;
-  if (estimate >= previous_estimate * 1.05) {
+  if (estimate >= previous_estimate * kMinIncreaseRatio) {
     failed_measurement_count_ = 0;
-    return dispersion_rate >= estimate * kWeakRatio;
+    if (dispersion_rate >= estimate * kWeakRatio) return TimeDelta::zero();
+    // The train was sized for a much slower link, so even little noise could have stretched it.
+    return estimate >= previous_estimate * 2 ? std::optional(kKeyframeDrainTime) : std::nullopt;
   }
-  detections_to_ignore_ = std::min(2 * failed_measurement_count_++, kMaxIgnoredDetectionCount);
-  return false;
+  // One stall or lost packet can void a measurement of a fast link.
+  if (++failed_measurement_count_ == 1 && dispersion_rate >= estimate * kRetryRatio) return TimeDelta::zero();
+  detections_to_ignore_ = std::min(2 * (failed_measurement_count_ - 1), kMaxIgnoredDetectionCount);
+  return std::nullopt;
 }
 
 }  // namespace ronde

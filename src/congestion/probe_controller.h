@@ -6,11 +6,19 @@
 
 namespace ronde {
 
+// Smaller increases of the estimate are ignored, so that it does not creep to the maximum of the noise.
+inline constexpr double kMinIncreaseRatio = 1.05;
+
 // A train of padding packets, to be sent at once.
 struct Probe {
   uint32_t id = 0;  // Nonzero.
   int packet_count = 0;
   size_t packet_size = 0;  // In IP bytes.
+};
+
+struct ProbeResult {
+  DataRate dispersion_rate;
+  TimeDelta initial_delay{};  // The queueing delay of the first packet, which the probe did not cause.
 };
 
 // Decides when to probe and how much, with one probe outstanding at a time.
@@ -27,8 +35,8 @@ class ProbeController {
   bool IsMeasurement(uint32_t probe_id) const;
   // Returns true if the packet is the last one of the outstanding probe, or was sent after it.
   bool AddResult(uint32_t probe_id, Timestamp send_time);
-  // `dispersion_rate` is absent if too little of the probe arrived. `estimate` includes the probe's result.
-  void CompleteProbe(std::optional<DataRate> dispersion_rate, DataRate estimate, Timestamp now);
+  // `result` is absent if too little of the probe arrived. `estimate` includes the probe's result.
+  void CompleteProbe(const std::optional<ProbeResult>& result, DataRate estimate, Timestamp now);
 
   void PostponeProbes(Timestamp earliest_time);
 
@@ -41,13 +49,16 @@ class ProbeController {
     int unreported_packet_count = 0;
   };
 
-  bool CompleteDetection(DataRate dispersion_rate, DataRate estimate);
-  bool CompleteMeasurement(DataRate dispersion_rate, DataRate estimate, DataRate previous_estimate);
+  // Both return the delay until the next measurement, if one is needed.
+  std::optional<TimeDelta> CompleteDetection(DataRate dispersion_rate, DataRate estimate);
+  std::optional<TimeDelta> CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
+                                               DataRate previous_estimate);
 
   uint32_t last_probe_id_ = 0;
   std::optional<OutstandingProbe> outstanding_;
   Kind next_kind_ = Kind::kMeasurement;
   Timestamp next_probe_time_;
+  TimeDelta noise_{};  // A decaying maximum of the initial delays.
   bool has_result_ = false;
   int weak_detection_count_ = 0;
   int failed_measurement_count_ = 0;

@@ -1,45 +1,55 @@
 #pragma once
 
-#include "crypto/aes_gcm.h"
+#include <memory>
+
+#include "rtp/packet_sink.h"
 #include "srtp/srtp_keys.h"
 
 namespace ronde {
 
-inline constexpr size_t kRtpFixedHeaderSize = 12;
-inline constexpr size_t kRtpSequenceNumberOffset = 2;
-inline constexpr size_t kRtpSsrcOffset = 8;
+inline constexpr size_t kSrtpFixedHeaderSize = 12;
+inline constexpr size_t kSrtpSequenceNumberOffset = 2;
+inline constexpr size_t kSrtpSsrcOffset = 8;
 
-// SRTCP packet (RFC 7714, section 9.2). The header and the index are the associated data.
+// SRTCP packet. AES-GCM puts the tag before the index, and AES-CM after it.
 //   0        4      8
 //   | header | SSRC | ciphertext | tag | E flag, 31-bit index |
-inline constexpr size_t kRtcpSsrcOffset = 4;
+inline constexpr size_t kSrtcpSsrcOffset = 4;
 inline constexpr size_t kSrtcpHeaderSize = 8;
 inline constexpr size_t kSrtcpIndexSize = 4;
 inline constexpr uint32_t kSrtcpEncryptedFlag = 1U << 31;
 
-// The session key and salt of one direction, for either RTP or RTCP (RFC 3711, section 4.3).
-class SrtpCipher {
- public:
-  enum class Protocol : uint8_t { kRtp, kRtcp };
-
-  SrtpCipher(const SrtpMasterKey& master_key, Protocol protocol);
-
-  // `index` is the 48-bit SRTP packet index or the SRTCP index (RFC 7714, sections 8.1 and 9.1).
-  AesGcm::Nonce ComputeNonce(uint32_t ssrc, uint64_t index) const {
-    AesGcm::Nonce nonce{};
-    StoreBigEndian<uint32_t>(nonce.data(), salt_high_ ^ (ssrc >> 16));
-    StoreBigEndian<uint64_t>(nonce.data() + 4, salt_low_ ^ (uint64_t{ssrc} << 48) ^ index);
-    return nonce;
-  }
-  const AesGcm& GetAesGcm() const { return aes_gcm_; }
-
- private:
-  AesGcm aes_gcm_;
-  uint32_t salt_high_ = 0;
-  uint64_t salt_low_ = 0;
+// Selects the key stream of one packet. It must never be used for two packets under one key.
+struct SrtpPacketId {
+  uint32_t ssrc = 0;
+  uint64_t index = 0;  // The rollover counter and the sequence number, or the SRTCP index.
 };
 
-// `packet` is a complete SRTCP packet.
-std::array<uint8_t, kSrtcpHeaderSize + kSrtcpIndexSize> GetSrtcpAssociatedData(ByteView packet);
+// The packet transforms of one profile, with the session keys of one direction. The caller has validated all
+// sizes. After a failed decryption the content of the packet is undefined.
+class SrtpCipher {
+ public:
+  static std::unique_ptr<SrtpCipher> Create(const SrtpMasterKey& master_key);
+
+  virtual ~SrtpCipher() = default;
+
+  size_t GetTagSize() const { return tag_size_; }
+
+  // `output` has room for exactly the packet and the tag.
+  virtual void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) = 0;
+  virtual bool DecryptRtp(SrtpPacketId id, size_t header_size, MutableByteView packet) = 0;
+
+  // `packet` is the plaintext, followed by room for exactly the tag and the index.
+  virtual void EncryptRtcp(SrtpPacketId id, MutableByteView packet) = 0;
+  virtual bool DecryptRtcp(SrtpPacketId id, MutableByteView packet) = 0;
+  // Returns the E flag and the index.
+  virtual uint32_t ReadRtcpIndexField(ByteView packet) const = 0;
+
+ protected:
+  explicit SrtpCipher(size_t tag_size) : tag_size_(tag_size) {}
+
+ private:
+  size_t tag_size_;
+};
 
 }  // namespace ronde

@@ -7,16 +7,16 @@ namespace {
 
 // Returns the size of the header with its CSRCs and extension (RFC 3550, section 5.1), if `packet` has room
 // for that and a tag.
-std::optional<size_t> ParseRtpHeaderSize(ByteView packet) {
+std::optional<size_t> ParseRtpHeaderSize(ByteView packet, size_t tag_size) {
   ByteReader reader(packet);
   const auto first_byte = reader.ReadInteger<uint8_t>();
   const size_t csrc_count = first_byte & 0x0F;
-  reader.ReadBytes(kRtpFixedHeaderSize - 1 + 4 * csrc_count);
+  reader.ReadBytes(kSrtpFixedHeaderSize - 1 + 4 * csrc_count);
   if (const bool has_extension = (first_byte & 0x10) != 0; has_extension) {
     reader.ReadInteger<uint16_t>();
     reader.ReadBytes(size_t{4} * reader.ReadInteger<uint16_t>());
   }
-  if (reader.GetRemaining().size() < AesGcm::kTagSize) return std::nullopt;
+  if (reader.GetRemaining().size() < tag_size) return std::nullopt;
   return packet.size() - reader.GetRemaining().size();
 }
 
@@ -43,71 +43,72 @@ void SrtpReceiver::ReplayWindow::AddIndex(uint64_t index) {
   received_[index % kReplayWindowSize] = true;
 }
 
-SrtpReceiver::ReplayWindow* SrtpReceiver::Protocol::FindWindow(uint32_t ssrc) {
+SrtpReceiver::ReplayWindow* SrtpReceiver::StreamTable::FindWindow(uint32_t ssrc) {
   const auto position = std::ranges::find(ssrcs, ssrc);
   return position == ssrcs.end() ? nullptr : &windows[position - ssrcs.begin()];
 }
 
 SrtpReceiver::SrtpReceiver(const SrtpMasterKey& master_key, Counters& counters)
-    : rtp_{.cipher = SrtpCipher(master_key, SrtpCipher::Protocol::kRtp)},
-      rtcp_{.cipher = SrtpCipher(master_key, SrtpCipher::Protocol::kRtcp)},
+    : cipher_(SrtpCipher::Create(master_key)),
       malformed_packet_count_(counters.GetCounter("srtp_malformed_packets")),
       replayed_packet_count_(counters.GetCounter("srtp_replayed_packets")),
       authentication_failure_count_(counters.GetCounter("srtp_authentication_failures")),
       stream_limit_drop_count_(counters.GetCounter("srtp_stream_limit_drops")) {}
 
 std::optional<ByteView> SrtpReceiver::DecryptRtpPacket(MutableByteView packet) {
-  const std::optional<size_t> header_size = ParseRtpHeaderSize(packet);
+  const std::optional<size_t> header_size = ParseRtpHeaderSize(packet, cipher_->GetTagSize());
   if (!header_size) {
     ++malformed_packet_count_;
     return std::nullopt;
   }
-  const auto ssrc = LoadBigEndian<uint32_t>(&packet[kRtpSsrcOffset]);
-  ReplayWindow* const window = rtp_.FindWindow(ssrc);
-  const uint64_t index = EstimateIndex(window != nullptr ? window->GetHighestIndex() : 0,
-                                       LoadBigEndian<uint16_t>(&packet[kRtpSequenceNumberOffset]));
-  if (!Decrypt(rtp_, window, ssrc, index, packet.first(*header_size), packet.subspan(*header_size))) {
+  const auto ssrc = LoadBigEndian<uint32_t>(&packet[kSrtpSsrcOffset]);
+  ReplayWindow* const window = rtp_streams_.FindWindow(ssrc);
+  const SrtpPacketId id{ssrc, EstimateIndex(window != nullptr ? window->GetHighestIndex() : 0,
+                                            LoadBigEndian<uint16_t>(&packet[kSrtpSequenceNumberOffset]))};
+  if (!AcceptPacket(rtp_streams_, window, id,
+                    [&] { return cipher_->DecryptRtp(id, *header_size, packet); })) {
     return std::nullopt;
   }
-  return packet.first(packet.size() - AesGcm::kTagSize);
+  return packet.first(packet.size() - cipher_->GetTagSize());
 }
 
 std::optional<ByteView> SrtpReceiver::DecryptRtcpPacket(MutableByteView packet) {
-  if (packet.size() < kSrtcpHeaderSize + AesGcm::kTagSize + kSrtcpIndexSize) {
+  const size_t trailer_size = cipher_->GetTagSize() + kSrtcpIndexSize;
+  // WebRTC requires encrypted SRTCP.
+  if (packet.size() < kSrtcpHeaderSize + trailer_size ||
+      (cipher_->ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) == 0) {
     ++malformed_packet_count_;
     return std::nullopt;
   }
-  // WebRTC requires encrypted SRTCP. A packet without the E flag fails authentication here.
-  const uint32_t index = LoadBigEndian<uint32_t>(packet.last(kSrtcpIndexSize).data()) & ~kSrtcpEncryptedFlag;
-  const auto ssrc = LoadBigEndian<uint32_t>(&packet[kRtcpSsrcOffset]);
-  const MutableByteView without_index = packet.first(packet.size() - kSrtcpIndexSize);
-  if (!Decrypt(rtcp_, rtcp_.FindWindow(ssrc), ssrc, index, GetSrtcpAssociatedData(packet),
-               without_index.subspan(kSrtcpHeaderSize))) {
+  const SrtpPacketId id{LoadBigEndian<uint32_t>(&packet[kSrtcpSsrcOffset]),
+                        cipher_->ReadRtcpIndexField(packet) & ~kSrtcpEncryptedFlag};
+  if (!AcceptPacket(rtcp_streams_, rtcp_streams_.FindWindow(id.ssrc), id,
+                    [&] { return cipher_->DecryptRtcp(id, packet); })) {
     return std::nullopt;
   }
-  return without_index.first(without_index.size() - AesGcm::kTagSize);
+  return packet.first(packet.size() - trailer_size);
 }
 
-bool SrtpReceiver::Decrypt(Protocol& protocol, ReplayWindow* window, uint32_t ssrc, uint64_t index,
-                           ByteView associated_data, MutableByteView ciphertext_and_tag) {
-  if (window == nullptr && protocol.ssrcs.size() == kMaxStreamCount) {
+template <typename Function>
+bool SrtpReceiver::AcceptPacket(StreamTable& streams, ReplayWindow* window, SrtpPacketId id,
+                                Function decrypt) {
+  if (window == nullptr && streams.ssrcs.size() == kMaxStreamCount) {
     ++stream_limit_drop_count_;
     return false;
   }
-  if (window != nullptr && window->IsReplay(index)) {
+  if (window != nullptr && window->IsReplay(id.index)) {
     ++replayed_packet_count_;
     return false;
   }
-  if (!protocol.cipher.GetAesGcm().DecryptInPlace(protocol.cipher.ComputeNonce(ssrc, index), associated_data,
-                                                  ciphertext_and_tag)) {
+  if (!decrypt()) {
     ++authentication_failure_count_;
     return false;
   }
   if (window == nullptr) {
-    protocol.ssrcs.push_back(ssrc);
-    window = &protocol.windows.emplace_back();
+    streams.ssrcs.push_back(id.ssrc);
+    window = &streams.windows.emplace_back();
   }
-  window->AddIndex(index);
+  window->AddIndex(id.index);
   return true;
 }
 

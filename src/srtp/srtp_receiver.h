@@ -9,7 +9,7 @@
 
 namespace ronde {
 
-// Authenticates and decrypts SRTP and SRTCP packets in place (RFC 7714), with replay protection.
+// Authenticates and decrypts SRTP and SRTCP packets in place, with replay protection.
 class SrtpReceiver {
  public:
   // Older packets are dropped.
@@ -36,21 +36,22 @@ class SrtpReceiver {
     std::bitset<kReplayWindowSize> received_;  // By index modulo the size.
   };
 
-  struct Protocol {
+  struct StreamTable {
     ReplayWindow* FindWindow(uint32_t ssrc);
 
-    SrtpCipher cipher;
     // Parallel, so that a search reads few cache lines. Only an authentic packet adds an entry.
     std::vector<uint32_t> ssrcs;
     std::vector<ReplayWindow> windows;
   };
 
-  // `window` is null for an unknown `ssrc`.
-  bool Decrypt(Protocol& protocol, ReplayWindow* window, uint32_t ssrc, uint64_t index,
-               ByteView associated_data, MutableByteView ciphertext_and_tag);
+  // Calls `decrypt` unless the packet is a replay, and records the index if it returns true. `window` is null
+  // for an unknown SSRC.
+  template <typename Function>
+  bool AcceptPacket(StreamTable& streams, ReplayWindow* window, SrtpPacketId id, Function decrypt);
 
-  Protocol rtp_;
-  Protocol rtcp_;
+  std::unique_ptr<SrtpCipher> cipher_;
+  StreamTable rtp_streams_;
+  StreamTable rtcp_streams_;
   uint64_t& malformed_packet_count_;
   uint64_t& replayed_packet_count_;
   uint64_t& authentication_failure_count_;

@@ -11,13 +11,13 @@
 
 namespace ronde {
 
-// Encrypts RTP and RTCP packets into a socket's send buffer (RFC 7714).
+// Encrypts RTP and RTCP packets into a socket's send buffer.
 class SrtpSender {
  public:
   SrtpSender(const SrtpMasterKey& master_key, DatagramSocket& socket, Counters& counters);
 
   // Queues each run of equal-sized packets, with at most one shorter packet after it, as one GSO message.
-  // Drops and counts a packet whose sequence number does not advance: it would reuse an AES-GCM nonce.
+  // Drops and counts a packet whose sequence number does not advance: it would reuse a key stream.
   void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
   void SendRtcpPacket(const SocketAddress& destination, ByteView packet);
 
@@ -28,15 +28,14 @@ class SrtpSender {
   };
   struct Segment {
     const OutgoingPacket* packet;
-    AesGcm::Nonce nonce;
+    SrtpPacketId id;
   };
 
-  std::optional<AesGcm::Nonce> ReserveNonce(ByteView rtp_header);
+  std::optional<SrtpPacketId> ReservePacketId(ByteView rtp_header);
   void QueueSegments(const SocketAddress& destination, std::span<const Segment> segments,
                      size_t message_size);
 
-  SrtpCipher rtp_cipher_;
-  SrtpCipher rtcp_cipher_;
+  std::unique_ptr<SrtpCipher> cipher_;
   DatagramSocket& socket_;
   uint64_t& refused_packet_count_;
   std::vector<Stream> streams_;

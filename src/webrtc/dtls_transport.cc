@@ -115,19 +115,24 @@ Error DtlsTransport::Fail(std::string message) {
 }
 
 Result<std::optional<SrtpKeys>> DtlsTransport::ExportKeys() {
-  if (SSL_get_selected_srtp_profile(ssl_.get()) == nullptr) {
-    return Fail("the peer does not support SRTP_AEAD_AES_128_GCM");
+  const SRTP_PROTECTION_PROFILE* const selected_profile = SSL_get_selected_srtp_profile(ssl_.get());
+  if (selected_profile == nullptr) {
+    return Fail("the peer supports neither SRTP_AEAD_AES_128_GCM nor SRTP_AES128_CM_HMAC_SHA1_80");
   }
+  const SrtpProfile profile = selected_profile->id == SRTP_AEAD_AES_128_GCM ? SrtpProfile::kAeadAes128Gcm
+                                                                            : SrtpProfile::kAes128CmHmacSha1;
   // RFC 5764, section 4.2: client key, server key, client salt, server salt.
   constexpr std::string_view kLabel = "EXTRACTOR-dtls_srtp";
-  SrtpMasterKey client;
-  SrtpMasterKey server;
-  std::array<uint8_t, 2 * (sizeof(client.key) + sizeof(client.salt))> material{};
+  SrtpMasterKey client{.profile = profile};
+  SrtpMasterKey server{.profile = profile};
+  const size_t salt_size = GetSrtpSaltSize(profile);
+  Bytes material(2 * (client.key.size() + salt_size));
   RONDE_CHECK(SSL_export_keying_material(ssl_.get(), material.data(), material.size(), kLabel.data(),
                                          kLabel.size(), nullptr, 0, 0) == 1);
   ByteReader reader(material);
   for (const MutableByteView field :
-       std::initializer_list<MutableByteView>{client.key, server.key, client.salt, server.salt}) {
+       std::initializer_list<MutableByteView>{client.key, server.key, std::span(client.salt).first(salt_size),
+                                              std::span(server.salt).first(salt_size)}) {
     std::ranges::copy(reader.ReadBytes(field.size()), field.begin());
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "congestion/bandwidth_estimator.h"
+#include "crypto/aes_gcm.h"
 #include "ice/datagram_kind.h"
 #include "ice/ice_agent.h"
 #include "io/timer.h"
