@@ -9,12 +9,11 @@
 #include "encoding/ownership_sweeper.h"
 #include "encoding/rendition_environment.h"
 #include "encoding/rendition_messages.h"
-#include "encoding/slot_pool.h"
 #include "io/timer.h"
 
 namespace ronde {
 
-struct RenditionStatus {
+struct HostedRendition {
   CallId call_id;
   RenditionKey key;
   Epoch epoch{};
@@ -32,24 +31,29 @@ class RenditionHost {
   ~RenditionHost();
 
   // The running renditions, sorted by call and key.
-  std::vector<RenditionStatus> ListRenditions() const;
+  std::vector<HostedRendition> ListRenditions() const;
   // Includes the slots of renditions that are still starting.
-  int GetUsedSlotCount() const { return slot_pool_.GetUsedCount(); }
+  int GetUsedSlotCount() const { return static_cast<int>(renditions_.size()); }
 
  private:
   struct Rendition;
   using Responder = Messenger::ResponseCallback<StartRenditionRequest>;
 
   void HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request, Responder responder);
-  void AdmitRendition(const NodeIdentity& sender, StartRenditionRequest request, Responder responder);
-  void CompleteStart(const RenditionId& id, const OwnershipRegistry::Outcome& outcome);
+  Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
+  Status CheckSender(const NodeIdentity& sender) const;
+  // Reserves a slot and starts to acquire the ownership, or returns the refusal.
+  std::optional<StartOutcome> AdmitRendition(const RenditionId& id);
+  void CompleteStart(const RenditionId& id, const Result<Ownership>& ownership);
+  // Frees the slot, and answers the requests that wait for the start with `response`.
+  void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);
   void StopRendition(const RenditionId& id, std::string_view reason);
   void StopIdleRenditions();
 
   const RenditionEnvironment environment_;
-  SlotPool slot_pool_;
   OwnershipRegistry ownership_registry_;
   OwnershipSweeper ownership_sweeper_;
+  // Each entry holds one slot.
   std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
   Timer idle_timer_;
   Registration start_handler_;

@@ -1,0 +1,106 @@
+#include "encoding/compositor.h"
+
+#include <algorithm>
+
+#include "encoding/source_input.h"
+
+namespace ronde {
+namespace {
+
+// Keeps two pictures apart on the 90 kHz RTP clock, also when the second follows a late one at once.
+constexpr TimeDelta kMinCaptureInterval = 1ms;
+// Removed tiles are kept for their transit times.
+constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
+
+TimeDelta GetFrameInterval(const VideoFormat& format) { return TimeDelta(1s) / format.frame_rate; }
+
+}  // namespace
+
+Compositor::Tile::Tile(Compositor& compositor, SourceId source)
+    : state(source),
+      switcher(compositor.environment_.scheduler, compositor.environment_.router, std::nullopt,
+               [this, &compositor](const FramePointer& frame) { compositor.HandleFrame(state, *frame); }) {}
+
+Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput& output)
+    : environment_(environment),
+      output_(output),
+      format_(output.GetKey().GetFormat()),
+      clock_offset_(environment.scheduler.GetWallTime().time_since_epoch() -
+                    environment.scheduler.GetNow().time_since_epoch()),
+      frame_timer_(environment.scheduler, [this] {
+        if (std::exchange(is_picture_due_, true))
+          environment_.counters.Increment("encoding_pictures_skipped");
+        ComposeDuePicture();
+      }) {
+  output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
+                       .on_position_reported = [this](FramePosition position) { AdvanceClock(position); }});
+  frame_timer_.StartPeriodic(GetFrameInterval(format_));
+}
+
+void Compositor::SetSources(CompositeLayout layout, std::span<const VideoSource> sources) {
+  const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
+  for (const VideoSource& source : sources) {
+    Tile& tile = tiles_.try_emplace(source.id, *this, source.id).first->second;
+    const int height = ComputeTileHeight(layout, visible_tiles_.size(), sources.size(), format_.height);
+    const StreamTarget target = SelectInputLayer(source, height, format_.frame_rate);
+    tile.switcher.SetTarget(target);
+    tile.frame_interval = GetFrameInterval(source.layers[*target.layer_index].format);
+    tile.removal_time.reset();
+    visible_tiles_.push_back(&tile);
+  }
+  for (Tile* tile : previous_tiles) {
+    if (std::ranges::count(visible_tiles_, tile) > 0) continue;
+    tile->switcher.Stop();
+    tile->state.ClearFrames();
+    tile->removal_time = environment_.scheduler.GetNow();
+  }
+  EraseRemovedTiles();
+}
+
+void Compositor::EraseRemovedTiles() {
+  const Timestamp expiry_time = environment_.scheduler.GetNow() - TileState::kTransitWindow;
+  const auto get_removal_time = [](const auto& entry) {
+    return entry.second.removal_time.value_or(Timestamp::max());
+  };
+  while (!tiles_.empty()) {
+    const auto oldest = std::ranges::min_element(tiles_, {}, get_removal_time);
+    if (tiles_.size() <= kMaxTileCount && get_removal_time(*oldest) >= expiry_time) return;
+    tiles_.erase(oldest);
+  }
+}
+
+void Compositor::HandleFrame(TileState& state, const Frame& frame) {
+  const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
+  if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
+  last_input_time_ = environment_.scheduler.GetNow();
+  state.AddFrame(frame.position, *capture_time, last_input_time_);
+}
+
+// A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
+// moment.
+void Compositor::ComposeDuePicture() {
+  if (!is_picture_due_ || !output_.IsReady()) return;
+  is_picture_due_ = false;
+  const Timestamp now = environment_.scheduler.GetNow();
+  last_capture_time_ = std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval);
+  Picture picture{.position = {.capture_time = last_capture_time_},
+                  .stamp = {.capture_time = last_capture_time_.time_since_epoch()}};
+  for (Tile* tile : visible_tiles_) {
+    if (const std::optional<TileStamp> stamp = tile->state.SelectFrame(tile->frame_interval, now)) {
+      picture.stamp.tiles.push_back(*stamp);
+    }
+  }
+  output_.EncodePicture(std::move(picture));
+}
+
+// The previous writer's wall clock may have been ahead of this node's.
+void Compositor::AdvanceClock(FramePosition reported_position) {
+  const CaptureTime min_time = reported_position.capture_time + GetFrameInterval(format_);
+  const TimeDelta step = min_time - GetCaptureTime(environment_.scheduler.GetNow());
+  if (step <= TimeDelta::zero()) return;
+  clock_offset_ += step;
+  output_.RequestKeyframe();
+  environment_.counters.Increment("encoding_timeline_steps");
+}
+
+}  // namespace ronde

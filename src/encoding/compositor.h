@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "encoding/picture_producer.h"
+#include "encoding/rendition_output.h"
+#include "encoding/tile_state.h"
+#include "forwarding/stream_switcher.h"
+
+namespace ronde {
+
+// Produces a composite on its own clock, from the newest decodable frame of each tile. It never waits for
+// one.
+class Compositor : public PictureProducer {
+ public:
+  // `environment` and `output` outlive this object.
+  Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
+
+  void SetSources(CompositeLayout layout, std::span<const VideoSource> sources) override;
+  Timestamp GetLastInputTime() const override { return last_input_time_; }
+
+ private:
+  struct Tile {
+    Tile(Compositor& compositor, SourceId source);
+
+    TileState state;
+    StreamSwitcher switcher;
+    TimeDelta frame_interval{};
+    // Set while the tile is not in the composite.
+    std::optional<Timestamp> removal_time;
+  };
+
+  void HandleFrame(TileState& state, const Frame& frame);
+  void EraseRemovedTiles();
+  void ComposeDuePicture();
+  CaptureTime GetCaptureTime(Timestamp now) const {
+    return CaptureTime(now.time_since_epoch() + clock_offset_);
+  }
+  void AdvanceClock(FramePosition reported_position);
+
+  const RenditionEnvironment& environment_;
+  RenditionOutput& output_;
+  const VideoFormat format_;
+  std::map<SourceId, Tile> tiles_;
+  std::vector<Tile*> visible_tiles_;
+  Timestamp last_input_time_;
+  // From the monotonic clock to the composite's timeline. It never decreases.
+  TimeDelta clock_offset_;
+  CaptureTime last_capture_time_;
+  bool is_picture_due_ = false;
+  Timer frame_timer_;
+};
+
+}  // namespace ronde

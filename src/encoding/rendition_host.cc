@@ -1,0 +1,185 @@
+#include "encoding/rendition_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "encoding/compositor.h"
+#include "encoding/request_validation.h"
+#include "encoding/transcoder.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kIdleCheckInterval = 1s;
+// A controller has one request in flight, and a call has more than one controller only for a moment.
+constexpr size_t kMaxWaitingRequests = 16;
+
+}  // namespace
+
+struct RenditionHost::Rendition {
+  void ApplyRequest() {
+    producer->SetSources(request.layout, request.tiles);
+    output->SetRecording(request.recording_id);
+  }
+  StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }
+
+  // The newest request.
+  StartRenditionRequest request;
+  NodeIdentity requester;
+  Timestamp last_use_time;
+
+  // Until the ownership is acquired.
+  Registration acquisition;
+  std::vector<Responder> responders;
+
+  // From then on.
+  std::unique_ptr<RenditionOutput> output;
+  std::unique_ptr<PictureProducer> producer;
+};
+
+RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messenger,
+                             MetadataStore& metadata_store)
+    : environment_(std::move(environment)),
+      ownership_registry_(environment_.scheduler, metadata_store, environment_.membership,
+                          [this](const RenditionId& id) { return renditions_.contains(id); }),
+      ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
+                         environment_.counters),
+      idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
+      start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
+          std::bind_front(&RenditionHost::HandleStartRequest, this))),
+      stop_handler_(messenger.RegisterRequestHandler<StopRenditionRequest>(
+          [this](const NodeIdentity& sender, const StopRenditionRequest& request, const auto& responder) {
+            responder(HandleStopRequest(sender, request));
+          })) {
+  idle_timer_.StartPeriodic(kIdleCheckInterval);
+}
+
+RenditionHost::~RenditionHost() = default;
+
+std::vector<HostedRendition> RenditionHost::ListRenditions() const {
+  std::vector<HostedRendition> renditions;
+  for (const auto& [id, rendition] : renditions_) {
+    if (const RenditionOutput* output = rendition->output.get()) {
+      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId()});
+    }
+  }
+  return renditions;
+}
+
+void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request,
+                                       Responder responder) {
+  if (const Status status = ValidateStartRequest(request); !status) return responder(status.GetError());
+  if (const Status status = CheckSender(sender); !status) return responder(status.GetError());
+  const RenditionId id{request.call_id, request.key};
+  if (!renditions_.contains(id)) {
+    if (const std::optional<StartOutcome> refusal = AdmitRendition(id)) {
+      return responder(StartRenditionResponse{.outcome = *refusal});
+    }
+  }
+  Rendition& rendition = *renditions_.at(id);
+  rendition.last_use_time = environment_.scheduler.GetNow();
+  if (sender != rendition.requester || request.version >= rendition.request.version) {
+    rendition.requester = sender;
+    rendition.request = std::move(request);
+  }
+  if (rendition.output) {
+    rendition.ApplyRequest();
+    responder(rendition.GetResponse());
+  } else if (rendition.responders.size() < kMaxWaitingRequests) {
+    rendition.responders.push_back(std::move(responder));
+  } else {
+    responder(Error{ErrorCode::kResourceExhausted,
+                    fmt::format("call_id={} key={} is starting and has request_count={} waiting", id.call_id,
+                                id.key.ToString(), kMaxWaitingRequests)});
+  }
+}
+
+Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request) {
+  if (Status status = ValidateRenditionId(request.call_id, request.key); !status) return status;
+  if (Status status = CheckSender(sender); !status) return status;
+  const RenditionId id{request.call_id, request.key};
+  if (renditions_.contains(id)) StopRendition(id, "requested");
+  return kOk;
+}
+
+// A controller that resumes after a pause must not undo the work of its successor.
+Status RenditionHost::CheckSender(const NodeIdentity& sender) const {
+  if (!environment_.membership.IsRevoked(sender)) return kOk;
+  return Error{ErrorCode::kStaleEpoch, fmt::format("requester node_id={} incarnation={} is revoked",
+                                                   ToInteger(sender.id), ToInteger(sender.incarnation))};
+}
+
+std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id) {
+  Membership& membership = environment_.membership;
+  if (!membership.HasLease() || !membership.IsControlPlaneReachable()) {
+    return StartOutcome::kControlPlaneUnavailable;
+  }
+  if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots) {
+    environment_.counters.Increment("encoding_starts_without_slot");
+    // A write that timed out may have made this node the owner, which would keep other nodes from starting.
+    ownership_registry_.ReleaseOwnership(id);
+    return StartOutcome::kNoSlot;
+  }
+  auto rendition = std::make_unique<Rendition>();
+  rendition->acquisition =
+      ownership_registry_.AcquireOwnership(id, std::bind_front(&RenditionHost::CompleteStart, this, id));
+  renditions_.emplace(id, std::move(rendition));
+  membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  return std::nullopt;
+}
+
+void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>& ownership) {
+  if (!ownership) {
+    spdlog::warn("rendition not started call_id={} key={}: {}", id.call_id, id.key.ToString(),
+                 ownership.GetError().message);
+    RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kControlPlaneUnavailable});
+    return ownership_registry_.ReleaseOwnership(id);
+  }
+  if (ownership->owner != environment_.membership.GetSelf().identity) {
+    const StreamLocation location{id.key.GetStreamId(id.call_id), ownership->owner, ownership->epoch};
+    return RemoveRendition(id, StartRenditionResponse{StartOutcome::kOwnedElsewhere, location});
+  }
+  Rendition& rendition = *renditions_.at(id);
+  rendition.output = std::make_unique<RenditionOutput>(environment_, id.call_id, id.key, ownership->epoch);
+  if (id.key.IsComposite()) {
+    rendition.producer = std::make_unique<Compositor>(environment_, *rendition.output);
+  } else {
+    rendition.producer = std::make_unique<Transcoder>(environment_, *rendition.output);
+  }
+  rendition.ApplyRequest();
+  environment_.counters.Increment(rendition.request.admission_class == AdmissionClass::kFailover
+                                      ? "encoding_failover_starts"
+                                      : "encoding_new_starts");
+  for (const Responder& responder : std::exchange(rendition.responders, {}))
+    responder(rendition.GetResponse());
+}
+
+void RenditionHost::RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response) {
+  const auto entry = renditions_.extract(id);
+  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  for (const Responder& responder : entry.mapped()->responders) responder(response);
+}
+
+void RenditionHost::StopRendition(const RenditionId& id, std::string_view reason) {
+  const std::string description =
+      fmt::format("rendition stopped call_id={} key={} reason={}", id.call_id, id.key.ToString(), reason);
+  spdlog::info("{}", description);
+  RemoveRendition(id, Error{ErrorCode::kConflict, description});
+  ownership_registry_.ReleaseOwnership(id);
+}
+
+void RenditionHost::StopIdleRenditions() {
+  const Timestamp now = environment_.scheduler.GetNow();
+  std::vector<RenditionId> idle_ids;
+  for (const auto& [id, rendition] : renditions_) {
+    if (!rendition->output) continue;
+    Timestamp& last_use_time = rendition->last_use_time;
+    if (rendition->output->HasSubscribers()) last_use_time = now;
+    if (rendition->output->GetRecordingId()) {
+      last_use_time = std::max(last_use_time, rendition->producer->GetLastInputTime());
+    }
+    if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
+  }
+  for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
+}
+
+}  // namespace ronde

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "forwarding/stream_switcher.h"
+#include "media/rendition.h"
+
+namespace ronde {
+
+// Returns the height in pixels of a tile in a composite of `output_height`.
+int ComputeTileHeight(CompositeLayout layout, size_t tile_index, size_t tile_count, int output_height);
+
+// Selects the cheapest available layer of `source` that fills `height` at `frame_rate`, or else the largest.
+StreamTarget SelectInputLayer(const VideoSource& source, int height, int frame_rate);
+
+// Returns the capture time that the sender stamped on `frame`, or that of its position if it has no stamp.
+// Returns nothing if the stamp's checksum does not match.
+std::optional<TimeDelta> ReadSourceCaptureTime(const Frame& frame);
+
+}  // namespace ronde

@@ -1,0 +1,47 @@
+#include "encoding/synthetic_encoder.h"
+
+#include "base/lifetime.h"
+#include "bitstream/synthetic_video_stream.h"
+
+namespace ronde {
+namespace {
+
+class SyntheticEncoder : public VideoEncoder {
+ public:
+  SyntheticEncoder(WorkerPool& worker_pool, const RenditionKey& key, double burn_ns_per_pixel, uint64_t seed)
+      : worker_pool_(worker_pool),
+        cpu_burn_(FromSeconds(burn_ns_per_pixel * key.GetFormat().width * key.GetFormat().height / 1e9)),
+        stream_(std::make_shared<SyntheticVideoStream>(key.codec, key.GetFormat(), seed)) {}
+
+  void EncodePicture(const Picture& picture, bool force_keyframe,
+                     std::function<void(FramePointer)> on_frame) override {
+    const auto frame = std::make_shared<Frame>();
+    worker_pool_.SubmitWork(
+        {.work =
+             [stream = stream_, frame, picture, force_keyframe] {
+               *frame = stream->GenerateFrame(picture.stamp, force_keyframe);
+               frame->position = picture.position;
+             },
+         .cpu_burn = cpu_burn_,
+         .on_complete = guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(frame); })});
+  }
+
+ private:
+  WorkerPool& worker_pool_;
+  const TimeDelta cpu_burn_;
+  // Used only by the one work item in flight, which may outlive the encoder.
+  const std::shared_ptr<SyntheticVideoStream> stream_;
+  CallbackGuard guard_;
+};
+
+}  // namespace
+
+VideoEncoderFactory CreateSyntheticEncoderFactory(Scheduler& scheduler, WorkerPool& worker_pool,
+                                                  double burn_ns_per_pixel) {
+  return [&scheduler, &worker_pool, burn_ns_per_pixel](const RenditionKey& key) {
+    return std::make_unique<SyntheticEncoder>(worker_pool, key, burn_ns_per_pixel,
+                                              scheduler.GenerateRandom());
+  };
+}
+
+}  // namespace ronde
