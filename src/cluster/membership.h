@@ -45,7 +45,8 @@ class Membership {
   // The setters change one field each, since different components own them.
   virtual void SetLocalSlotsUsed(int slots_used) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
-  // Exact for the local node, at most about 300 ms old for others, and zero for an unknown node.
+  // Exact for the local node and zero for an unknown one. For others it is about 200 ms old, and the
+  // participant count is within an eighth.
   virtual NodeLoad GetLoad(NodeId node_id) const = 0;
 
   // The registration may outlive this object.

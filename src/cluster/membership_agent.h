@@ -1,11 +1,14 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/membership.h"
 #include "cluster/messenger.h"
+#include "cluster/monitor_client.h"
+#include "cluster/node_directory.h"
+#include "cluster/outage_lease.h"
 
 namespace ronde {
 
@@ -20,7 +23,7 @@ class MembershipAgent : public Membership {
 
   // Each is called at most once, from a task of its own, and may destroy the agent and the messenger.
   struct Callbacks {
-    // The Membership interface is usable from here on. The lease follows a round trip later.
+    // The Membership interface is usable from here on. The lease follows a few round trips later.
     std::function<void()> on_registered;
     // The lease is lost for good. Create a new messenger and agent to join again.
     std::function<void()> on_revoked;
@@ -42,6 +45,40 @@ class MembershipAgent : public Membership {
   void SetLocalSlotsUsed(int slots_used) override;
   void SetLocalParticipantCount(int participant_count) override;
   NodeLoad GetLoad(NodeId node_id) const override;
+
+ private:
+  enum class State { kRegistering, kAwaitingView, kRegistered, kLeaving, kRevoked };
+
+  // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
+  // one.
+  void Register(uint32_t generation, Revision generation_key_revision, Revision node_key_revision);
+  void HandleRegistrationResponse(uint32_t generation, const Result<MetadataResponse>& response);
+  void HandleDirectoryUpdate();
+  void StartLease();
+  void HandleRevocation();
+  void UpdateLeaseState();
+  void StopLease(State next_state);
+  Timestamp GetMonitorLeaseExpiryTime() const;
+  Timestamp GetLeaseExpiryTime() const;
+
+  Config config_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  MetadataStore& metadata_store_;
+  Counters& counters_;
+  const Callbacks callbacks_;
+  State state_ = State::kRegistering;
+  NodeDirectory directory_;
+  Registration messenger_attachment_;
+  // Both are set once the node is registered. The second is reset when the lease is lost for good.
+  std::optional<MonitorClient> monitor_client_;
+  std::optional<OutageLease> outage_lease_;
+  bool notified_has_lease_ = false;
+  Timer registration_timer_;
+  Timer registered_timer_;
+  Timer revoked_timer_;
+  Timer lease_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

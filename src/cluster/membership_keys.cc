@@ -51,7 +51,7 @@ std::optional<NodeId> ParseNodeKey(std::string_view key) {
 }
 
 std::string GetMonitorKey(const SocketAddress& address) {
-  return fmt::format("{}monitors/{}", kMembershipPrefix, address.ToString());
+  return std::string(kMonitorPrefix) + address.ToString();
 }
 
 std::string EncodeNodeRecord(NodeRecord node, uint32_t generation) {

@@ -2,8 +2,10 @@
 
 #include <vector>
 
+#include "cluster/failure_detector.h"
 #include "cluster/messenger.h"
-#include "io/metadata_store.h"
+#include "cluster/node_directory.h"
+#include "io/timer.h"
 
 namespace ronde {
 
@@ -18,7 +20,47 @@ class Monitor {
 
   Monitor(Config config, Scheduler& scheduler, Messenger& messenger, MetadataStore& metadata_store,
           Counters& counters);
-  ~Monitor();
+
+ private:
+  struct ReceivedVotes {
+    RevocationVotes votes;
+    Timestamp expiry_time;
+  };
+
+  // Whether the view is past this process's first write of its key, which voids an earlier process's votes.
+  bool IsRegistered() const;
+  Revision GetKeyRevision() const;
+  void HandleDirectoryUpdate();
+  void HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat);
+  HeartbeatOutcome DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat);
+  void HandleVotes(const MessageSender& sender, RevocationVotes votes);
+  void RunDetector();
+  void WriteKey();
+  void PublishVotes();
+  void RevokeSuspects();
+  void RevokeNodes(const std::vector<SocketAddress>& voters, std::span<const NodeIdentity> nodes);
+
+  const Config config_;
+  const std::string key_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  MetadataStore& metadata_store_;
+  Counters& counters_;
+  FailureDetector detector_;
+  LoadTable load_table_;
+  NodeDirectory directory_;
+  uint32_t generation_ = 0;
+  std::optional<Revision> registration_revision_;
+  Timestamp next_key_write_time_;
+  RevocationVotes published_votes_;
+  Timestamp next_publication_time_;
+  // By monitor, this one included.
+  std::map<SocketAddress, ReceivedVotes> received_votes_;
+  std::map<NodeIdentity, Timestamp> revocation_retry_times_;
+  Registration heartbeat_handler_;
+  Registration votes_handler_;
+  Timer detector_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -1,0 +1,172 @@
+#include "cluster/membership_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership_keys.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRegistrationRetryInterval = 200ms;
+
+Revision GetKeyRevision(const std::vector<MetadataEntry>& read) {
+  return read.empty() ? 0 : read[0].revision;
+}
+
+}  // namespace
+
+MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger& messenger,
+                                 MetadataStore& metadata_store, Counters& counters, Callbacks callbacks)
+    : config_(std::move(config)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      metadata_store_(metadata_store),
+      counters_(counters),
+      callbacks_(std::move(callbacks)),
+      directory_(metadata_store, {.on_node_added =
+                                      [this](const NodeRecord& node) {
+                                        if (outage_lease_) outage_lease_->HandleViewChange();
+                                        NotifyNodeAdded(node);
+                                      },
+                                  .on_node_revoked =
+                                      [this](const NodeIdentity& node) {
+                                        if (outage_lease_) outage_lease_->HandleViewChange();
+                                        NotifyNodeRevoked(node);
+                                      },
+                                  .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      registration_timer_(scheduler, [this] { Register(0, 0, 0); }),
+      registered_timer_(scheduler, callbacks_.on_registered),
+      revoked_timer_(scheduler, callbacks_.on_revoked),
+      lease_timer_(scheduler, [this] { UpdateLeaseState(); }) {
+  config_.self.identity.incarnation = {};
+  Register(0, 0, 0);
+}
+
+MembershipAgent::~MembershipAgent() = default;
+
+void MembershipAgent::Register(uint32_t generation, Revision generation_key_revision,
+                               Revision node_key_revision) {
+  const std::string generation_key(kGenerationKey);
+  const std::string node_key = GetNodeKey(config_.self.identity.id);
+  metadata_store_.ExecuteTransaction(
+      {.conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
+       .writes = {{node_key, EncodeNodeRecord(config_.self, generation)}},
+       .reads = {{generation_key}, {node_key}}},
+      guard_.Bind(std::bind_front(&MembershipAgent::HandleRegistrationResponse, this, generation)));
+}
+
+void MembershipAgent::HandleRegistrationResponse(uint32_t generation,
+                                                 const Result<MetadataResponse>& response) {
+  if (state_ != State::kRegistering) return;
+  if (response && response->conditions_held) {
+    config_.self.identity.incarnation =
+        Incarnation{CombineGenerationAndRevision(generation, response->revision)};
+    state_ = State::kAwaitingView;
+    return HandleDirectoryUpdate();
+  }
+  Result<uint32_t> current_generation = response ? Result<uint32_t>(0) : response.GetError();
+  if (response && !response->reads[0].empty())
+    current_generation = ParseGeneration(response->reads[0][0].value);
+  if (current_generation) {
+    return Register(*current_generation, GetKeyRevision(response->reads[0]),
+                    GetKeyRevision(response->reads[1]));
+  }
+  counters_.Increment("membership_registration_failures");
+  spdlog::warn("registration of node_id={} failed and is retried: {}", ToInteger(config_.self.identity.id),
+               current_generation.GetError().message);
+  registration_timer_.StartAfter(kRegistrationRetryInterval);
+}
+
+void MembershipAgent::HandleDirectoryUpdate() {
+  if (state_ == State::kRegistering) return;
+  if (directory_.IsRevoked(config_.self.identity)) return HandleRevocation();
+  if (state_ == State::kAwaitingView && directory_.IsLive(config_.self.identity)) StartLease();
+}
+
+void MembershipAgent::StartLease() {
+  state_ = State::kRegistered;
+  directory_.PinNode(config_.self.identity);
+  messenger_attachment_ = messenger_.AttachMembership(*this);
+  monitor_client_.emplace(config_.self.identity, config_.monitor_addresses, scheduler_, messenger_,
+                          MonitorClient::Callbacks{.on_renewed =
+                                                       [this] {
+                                                         outage_lease_->HandleRenewal();
+                                                         UpdateLeaseState();
+                                                       },
+                                                   .on_revoked = [this] { HandleRevocation(); }});
+  outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
+  registered_timer_.StartAfter(0us);
+}
+
+void MembershipAgent::Deregister() {
+  if (state_ >= State::kLeaving) return;
+  if (state_ == State::kRegistering) return HandleRevocation();
+  StopLease(State::kLeaving);
+  // After an error, the monitors revoke the node for its silence.
+  metadata_store_.ExecuteTransaction(
+      {.conditions = {MakeRegisteredCondition(config_.self.identity)},
+       .writes = {{GetNodeKey(config_.self.identity.id)}}},
+      guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
+}
+
+void MembershipAgent::HandleRevocation() {
+  if (state_ == State::kRevoked) return;
+  if (state_ == State::kRegistered) counters_.Increment("membership_self_revocations");
+  StopLease(State::kRevoked);
+  revoked_timer_.StartAfter(0us);
+}
+
+void MembershipAgent::StopLease(State next_state) {
+  state_ = next_state;
+  registration_timer_.Stop();
+  if (monitor_client_) monitor_client_->StopHeartbeats();
+  outage_lease_.reset();
+  UpdateLeaseState();
+}
+
+Timestamp MembershipAgent::GetMonitorLeaseExpiryTime() const {
+  if (state_ != State::kRegistered || !monitor_client_->GetRenewalTime()) return Timestamp::min();
+  return *monitor_client_->GetRenewalTime() + kLeaseDuration;
+}
+
+Timestamp MembershipAgent::GetLeaseExpiryTime() const {
+  return std::max(GetMonitorLeaseExpiryTime(),
+                  outage_lease_ ? outage_lease_->GetExpiryTime() : Timestamp::min());
+}
+
+void MembershipAgent::UpdateLeaseState() {
+  const bool has_lease = HasLease();
+  if (has_lease) lease_timer_.StartNoLaterThan(GetLeaseExpiryTime());
+  if (std::exchange(notified_has_lease_, has_lease) == has_lease) return;
+  if (!has_lease && state_ == State::kRegistered) {
+    counters_.Increment("membership_lease_losses");
+    spdlog::warn("the lease of node_id={} expired", ToInteger(config_.self.identity.id));
+  }
+  NotifyLeaseChanged(has_lease);
+}
+
+const NodeRecord& MembershipAgent::GetSelf() const { return config_.self; }
+
+const std::vector<NodeRecord>& MembershipAgent::GetLiveNodes() const { return directory_.GetNodes(); }
+
+bool MembershipAgent::IsRevoked(const NodeIdentity& node) const { return directory_.IsRevoked(node); }
+
+bool MembershipAgent::HasLease() const { return scheduler_.GetNow() < GetLeaseExpiryTime(); }
+
+bool MembershipAgent::IsControlPlaneReachable() const {
+  return scheduler_.GetNow() < GetMonitorLeaseExpiryTime();
+}
+
+void MembershipAgent::SetLocalSlotsUsed(int slots_used) {
+  monitor_client_->GetLocalLoad().slots_used = slots_used;
+}
+
+void MembershipAgent::SetLocalParticipantCount(int participant_count) {
+  monitor_client_->GetLocalLoad().participant_count = participant_count;
+}
+
+NodeLoad MembershipAgent::GetLoad(NodeId node_id) const {
+  return FindNode(node_id) ? monitor_client_->GetLoad(node_id) : NodeLoad{};
+}
+
+}  // namespace ronde

@@ -1,0 +1,169 @@
+#include "cluster/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership_keys.h"
+
+namespace ronde {
+namespace {
+
+// Adds half of itself to the mean detection time.
+constexpr TimeDelta kDetectorInterval = 25ms;
+// Shorter than the store's timeout, since a request to a failed etcd leader is not answered.
+constexpr TimeDelta kWriteRetryInterval = 200ms;
+constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
+// With the voters' conditions, this stays below the store's limit of 128.
+constexpr size_t kMaxRevocationBatchSize = 100;
+constexpr std::string_view kMonitorRecordVersion = "1";
+
+}  // namespace
+
+Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, MetadataStore& metadata_store,
+                 Counters& counters)
+    : config_(std::move(config)),
+      key_(GetMonitorKey(config_.address)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      metadata_store_(metadata_store),
+      counters_(counters),
+      load_table_(scheduler.GenerateRandom()),
+      directory_(metadata_store, {.on_node_added =
+                                      [this](const NodeRecord& node) {
+                                        detector_.AddNode(node.identity, scheduler_.GetNow());
+                                      },
+                                  .on_node_revoked =
+                                      [this](const NodeIdentity& node) {
+                                        detector_.RemoveNode(node);
+                                        load_table_.RemoveNode(node.id);
+                                        revocation_retry_times_.erase(node);
+                                      },
+                                  .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      heartbeat_handler_(
+          messenger.RegisterHandler<Heartbeat>(std::bind_front(&Monitor::HandleHeartbeat, this))),
+      votes_handler_(
+          messenger.RegisterHandler<RevocationVotes>(std::bind_front(&Monitor::HandleVotes, this))),
+      detector_timer_(scheduler, [this] { RunDetector(); }) {
+  RONDE_CHECK(std::ranges::count(config_.monitor_addresses, config_.address) == 1);
+  WriteKey();
+  detector_timer_.StartPeriodic(kDetectorInterval);
+}
+
+Revision Monitor::GetKeyRevision() const { return directory_.GetMonitorKeyRevision(key_); }
+
+bool Monitor::IsRegistered() const {
+  return registration_revision_ && GetKeyRevision() >= *registration_revision_;
+}
+
+void Monitor::HandleDirectoryUpdate() {
+  // Revisions of different generations are not comparable.
+  if (std::exchange(generation_, directory_.GetClusterGeneration()) == directory_.GetClusterGeneration())
+    return;
+  registration_revision_.reset();
+  guard_.CancelCallbacks();
+  WriteKey();
+}
+
+void Monitor::HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat) {
+  HeartbeatReply reply{sender, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(sender, heartbeat)};
+  if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(sender.id, heartbeat.load);
+  if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
+  messenger_.Send(sender.address, reply);
+}
+
+HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat) {
+  if (!IsRegistered()) return HeartbeatOutcome::kWithheld;
+  if (detector_.HandleHeartbeat(node, heartbeat, GetKeyRevision(), scheduler_.GetNow())) {
+    return HeartbeatOutcome::kGranted;
+  }
+  return directory_.IsRevoked(node) ? HeartbeatOutcome::kRevoked : HeartbeatOutcome::kWithheld;
+}
+
+void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
+  if (std::ranges::count(config_.monitor_addresses, sender.address) == 0) {
+    return counters_.Increment("monitor_votes_from_unknown_addresses");
+  }
+  received_votes_[sender.address] = {std::move(votes), scheduler_.GetNow() + kVoteLifetime};
+  RevokeSuspects();
+}
+
+void Monitor::RunDetector() {
+  const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
+  if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
+  if (!IsRegistered()) return;
+  PublishVotes();
+  RevokeSuspects();
+}
+
+void Monitor::WriteKey() {
+  next_key_write_time_ = scheduler_.GetNow() + kWriteRetryInterval;
+  counters_.Increment("monitor_key_writes");
+  metadata_store_.ExecuteTransaction({.writes = {{key_, std::string(kMonitorRecordVersion)}}},
+                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       if (!registration_revision_)
+                                         registration_revision_ = response->revision;
+                                     }));
+}
+
+void Monitor::PublishVotes() {
+  const Timestamp now = scheduler_.GetNow();
+  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now)};
+  const bool is_repeat_due = !votes.suspects.empty() && now >= next_publication_time_;
+  if (votes.suspects == published_votes_.suspects && !is_repeat_due) return;
+  published_votes_ = std::move(votes);
+  next_publication_time_ = now + kHeartbeatInterval;
+  messenger_.SendToMany(config_.monitor_addresses, published_votes_);
+}
+
+void Monitor::RevokeSuspects() {
+  const Timestamp now = scheduler_.GetNow();
+  std::erase_if(received_votes_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::map<std::vector<SocketAddress>, std::vector<NodeIdentity>> nodes_by_voters;
+  for (const NodeIdentity& node : published_votes_.suspects) {
+    if (!directory_.IsLive(node) || revocation_retry_times_[node] > now) continue;
+    std::vector<SocketAddress> voters;
+    for (const auto& [address, received] : received_votes_) {
+      if (std::ranges::binary_search(received.votes.suspects, node)) voters.push_back(address);
+    }
+    const size_t majority_count = config_.monitor_addresses.size() / 2 + 1;
+    if (voters.size() < majority_count) continue;
+    voters.resize(majority_count);
+    nodes_by_voters[voters].push_back(node);
+    revocation_retry_times_[node] = now + kWriteRetryInterval;
+  }
+  for (const auto& [voters, nodes] : nodes_by_voters) {
+    for (size_t offset = 0; offset < nodes.size(); offset += kMaxRevocationBatchSize) {
+      RevokeNodes(voters,
+                  std::span(nodes).subspan(offset, std::min(kMaxRevocationBatchSize, nodes.size() - offset)));
+    }
+  }
+}
+
+void Monitor::RevokeNodes(const std::vector<SocketAddress>& voters, std::span<const NodeIdentity> nodes) {
+  MetadataTransaction transaction;
+  // However late the transaction is applied, no voter has granted one of the nodes since its vote.
+  for (const SocketAddress& voter : voters) {
+    transaction.conditions.push_back({GetMonitorKey(voter), received_votes_.at(voter).votes.key_revision});
+  }
+  for (const NodeIdentity& node : nodes) {
+    transaction.conditions.push_back(MakeRegisteredCondition(node));
+    transaction.writes.push_back({GetNodeKey(node.id)});
+  }
+  metadata_store_.ExecuteTransaction(std::move(transaction),
+                                     guard_.Bind([this, nodes = std::vector(nodes.begin(), nodes.end())](
+                                                     const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       for (const NodeIdentity& node : nodes) {
+                                         if (response->conditions_held) {
+                                           counters_.Increment("monitor_revocations");
+                                           spdlog::warn("revoked node_id={} incarnation={} for silence",
+                                                        ToInteger(node.id), ToInteger(node.incarnation));
+                                         } else {
+                                           // Another monitor may have revoked only a part of the batch.
+                                           revocation_retry_times_.erase(node);
+                                         }
+                                       }
+                                     }));
+}
+
+}  // namespace ronde

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/monitor_client.h"
+
+namespace ronde {
+
+inline constexpr size_t kPeerSampleSize = 10;
+
+// Returns up to kPeerSampleSize of `nodes`, starting with `self`, which must be one of them. Each zone is
+// represented in proportion to its size, and each node is in equally many samples.
+std::vector<NodeIdentity> SelectPeerSample(std::span<const NodeRecord> nodes, NodeId self);
+
+// The control-plane exception: a node keeps its lease without the monitors while a majority of its peer
+// sample reports that it has lost them too, and not much later. See docs/membership.md.
+class OutageLease {
+ public:
+  // `on_extended` must not destroy this object.
+  OutageLease(const Membership& membership, MonitorClient& monitor_client, Scheduler& scheduler,
+              Messenger& messenger, std::function<void()> on_extended);
+
+  Timestamp GetExpiryTime() const { return expiry_time_; }
+  void HandleRenewal();
+  void HandleViewChange() { sample_.clear(); }
+
+ private:
+  struct AcceptedReport {
+    Timestamp peer_renewal_time;
+    Timestamp probe_send_time;
+  };
+
+  void SendProbes();
+  void HandleProbe(const MessageSender& sender, const OutageProbe& probe);
+  void HandleReport(const MessageSender& sender, const OutageReport& report);
+  void UpdateExpiryTime();
+
+  const Membership& membership_;
+  MonitorClient& monitor_client_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  const std::function<void()> on_extended_;
+  const Timestamp start_time_;
+  // Empty until the first probe after a change of the view.
+  std::vector<NodeIdentity> sample_;
+  std::map<NodeIdentity, AcceptedReport> reports_;
+  Timestamp expiry_time_ = Timestamp::min();
+  Registration probe_handler_;
+  Registration report_handler_;
+  Timer probe_timer_;
+};
+
+}  // namespace ronde
