@@ -1,5 +1,7 @@
 #include "recording/timeline.h"
 
+#include "recording/segment_assembler.h"
+
 namespace ronde {
 namespace {
 
@@ -64,6 +66,13 @@ class TimelineBuilder {
     if (gap_reason_) EndGap(std::max(end_time, *end_time_ + kMinGapDuration));
   }
 
+  // Marks the time from the last entry to the stop, or the whole recording if it has no entry.
+  void MarkMissingEnd(CaptureTime start_time, CaptureTime stop_time) {
+    if (!end_time_ || stop_time - *end_time_ > SegmentAssembler::kMaxFrameInterval) {
+      BeginGap(GapReason::kNoVideo, start_time);
+    }
+  }
+
  private:
   // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
   TimeDelta ComputeOffset(CaptureTime start_time) const {
@@ -111,6 +120,9 @@ RecordingTimeline CreateTimeline(const RecordingId& recording_id, const Recordin
   TimelineBuilder builder(timeline);
   for (size_t number = 0; number < record.ledgers.size(); ++number) {
     builder.AppendLedger(number, record.ledgers[number], listings.at(number));
+  }
+  if (record.GetState() == RecordingState::kStopped) {
+    builder.MarkMissingEnd(ToCaptureTime(record.start_time), ToCaptureTime(*record.stop_time));
   }
   builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
   return timeline;
