@@ -56,6 +56,14 @@ RecordingState RecordingRecord::GetState() const {
                                                          : RecordingState::kStopping;
 }
 
+void RecordingRecord::UpdateStorageNodes() {
+  for (const Ledger& ledger : ledgers) {
+    for (const Fragment& fragment : ledger.fragments)
+      storage_nodes.insert(fragment.nodes.begin(), fragment.nodes.end());
+    for (const NodeIdentity& replica : ledger.write_set) storage_nodes.insert(replica.id);
+  }
+}
+
 std::vector<NodeId> GetNodeIds(const std::vector<NodeIdentity>& replicas) {
   std::vector<NodeId> node_ids;
   node_ids.reserve(replicas.size());

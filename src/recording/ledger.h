@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "recording/recording_types.h"
@@ -70,8 +71,11 @@ struct Ledger {
 struct RecordingRecord {
   WallTime start_time;
   std::optional<WallTime> stop_time;
-  bool is_deleted = false;
+  // Set in a tombstone, which has no ledgers.
+  std::optional<WallTime> deletion_time;
   std::vector<Ledger> ledgers;
+  // Every node that a ledger has ever named as a replica, and that may therefore hold files.
+  std::set<NodeId> storage_nodes;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
     return {recording_id, ledgers.at(number).epoch, number};
@@ -79,8 +83,9 @@ struct RecordingRecord {
   // Returns null if the record does not contain `ledger_id`.
   Ledger* FindLedger(const LedgerId& ledger_id);
   RecordingState GetState() const;
+  void UpdateStorageNodes();
 
-  RONDE_SERIALIZE(start_time, stop_time, is_deleted, ledgers)
+  RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -81,6 +81,15 @@ struct QueryWriterRequest {
   RONDE_SERIALIZE(writer, writer_sequence, should_finish)
 };
 
+// The response is true if the node's disk has files of the recording.
+struct QueryFilesRequest {
+  static constexpr MessageType kType{"recording.query_files", Lane::kControl};
+  using Response = bool;
+
+  RecordingId recording_id;
+  RONDE_SERIALIZE(recording_id)
+};
+
 // Asks a replica to compare a recording's copies with its metadata.
 struct CheckRecordingMessage {
   static constexpr MessageType kType{"recording.check_recording", Lane::kControl};

@@ -96,6 +96,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     const Result<Change> change = mutation(stored->record);
     if (!change) co_return change.GetError();
     if (*change == Change::kNone) co_return stored;
+    stored->record.UpdateStorageNodes();
 
     const CallId call_id = *ParseCallId(recording_id);
     const std::string record_key = GetRecordKey(call_id, recording_id);
@@ -112,6 +113,17 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
   }
   co_return Error{ErrorCode::kUnavailable, fmt::format("update of recording_id={} failed after {} conflicts",
                                                        recording_id, kMaxConflictCount)};
+}
+
+Task<Status> RecordingCatalog::RemoveTombstone(StoredRecording tombstone) {
+  RONDE_CHECK(tombstone.record.deletion_time.has_value());
+  const std::string record_key = GetRecordKey(*ParseCallId(tombstone.id), tombstone.id);
+  MetadataTransaction transaction;
+  transaction.conditions = {{record_key, tombstone.revision}};
+  transaction.writes = {{.key = record_key}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  co_return kOk;
 }
 
 Task<Result<std::vector<StoredRecording>>> RecordingCatalog::ListRecordings(

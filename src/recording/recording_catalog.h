@@ -32,6 +32,7 @@ class RecordingCatalog {
   Task<Result<StoredRecording>> ReadRecording(RecordingId recording_id);
   // Applies `mutation` by compare-and-swap. Setting `stop_time` also ends the recording's being active.
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation);
+  Task<Status> RemoveTombstone(StoredRecording tombstone);
   // Includes tombstones.
   Task<Result<std::vector<StoredRecording>>> ListRecordings(std::optional<CallId> call_id,
                                                             std::optional<RecordingId> start_after,

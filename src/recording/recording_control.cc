@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "recording/messages.h"
 #include "recording/saved_record.h"
 #include "recording/timeline.h"
@@ -23,7 +21,7 @@ Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId
   return context.catalog.UpdateRecording(
       recording_id,
       [recording_id, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
-        if (record.is_deleted) return CreateNotFoundError(recording_id);
+        if (record.deletion_time) return CreateNotFoundError(recording_id);
         if (record.stop_time) return Change::kNone;
         record.stop_time = now;
         return Change::kWrite;
@@ -47,26 +45,20 @@ Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
 // The tombstone tells replicas that were down to delete their files. A missing key does not: it can also
 // mean that the metadata store was restored from a backup.
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id) {
-  std::set<NodeId> replicas;
   const RecordingCatalog::Mutation write_tombstone = [&](RecordingRecord& record) -> Result<Change> {
-    if (record.is_deleted) return Change::kNone;
+    if (record.deletion_time) return Change::kNone;
     if (!record.stop_time) {
       return Error{ErrorCode::kConflict,
                    fmt::format("recording_id={} is active; stop it first", recording_id)};
     }
-    for (const Ledger& ledger : record.ledgers) {
-      for (const Fragment& fragment : ledger.fragments)
-        replicas.insert(fragment.nodes.begin(), fragment.nodes.end());
-      for (const NodeIdentity& replica : ledger.write_set) replicas.insert(replica.id);
-    }
-    record.is_deleted = true;
+    record.deletion_time = context.scheduler.GetWallTime();
     record.ledgers.clear();
     return Change::kWrite;
   };
   const Result<StoredRecording> stored =
       co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
   if (!stored) co_return stored.GetError();
-  context.messenger.SendToMany(replicas, CheckRecordingMessage{recording_id});
+  context.messenger.SendToMany(stored->record.storage_nodes, CheckRecordingMessage{recording_id});
   co_return kOk;
 }
 

@@ -214,6 +214,17 @@ TEST_F(RecordingFaultTest, RepairsStoppedRecordingAfterEachLoss) {
   StopAndCheckRecording();
 }
 
+TEST_F(RecordingFaultTest, RepairsCopyOnReplicaThatJoinedDuringLastSegment) {
+  cluster.GetDisk(replicas[0]).SetFull(true);
+  const std::vector<NodeId> last_replicas = StopAndCheckRecording().segments.back().replicas;
+  world.RunFor(10s);
+  for (const NodeId node_id : last_replicas) {
+    if (std::ranges::count(replicas, ToInteger(node_id)) == 0) RestartWithDisk(ToInteger(node_id), {});
+  }
+  world.RunFor(1ms);
+  ExpectRepairWithin(10s);
+}
+
 TEST_F(RecordingFaultTest, RefillsEmptyDisk) {
   StopAndCheckRecording();
   RestartWithDisk(replicas[0], {});
@@ -259,6 +270,35 @@ TEST_F(RecordingFaultTest, DeletionReachesReplicaThatWasDown) {
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
     EXPECT_THAT(cluster.GetDisk(index).TakeSnapshot(), IsEmpty()) << "node index=" << index;
   }
+}
+
+TEST_F(RecordingFaultTest, KeepsTombstoneUntilEveryFormerReplicaHasDeletedItsFiles) {
+  const auto count_records = [&] {
+    return world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).size();
+  };
+  StopAndCheckRecording();
+  cluster.KillNode(replicas[0]);
+  world.RunFor(10s);
+  ASSERT_TRUE(cluster.CallService<std::monostate>(reader, &RecordingService::DeleteRecording, id));
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    cluster.GetNode(index).host.StepWallClock(8 * 24h);
+  }
+  world.RunFor(60s);
+  EXPECT_EQ(count_records(), 1);
+  cluster.RestartNode(replicas[0]);
+  ASSERT_TRUE(world.RunUntil([&] { return count_records() == 0; }, 60s));
+  EXPECT_THAT(cluster.GetDisk(replicas[0]).TakeSnapshot(), IsEmpty());
+}
+
+TEST_F(RecordingFaultTest, KeepsFilesWhenMetadataKeyIsMissing) {
+  StopAndCheckRecording();
+  const SimulatedDisk::Snapshot expected_files = cluster.GetDisk(replicas[0]).TakeSnapshot();
+  SimulatedMetadataService& metadata = world.GetMetadataService();
+  const std::string record_key = metadata.ReadRange({.key = "recordings/", .is_prefix = true}).at(0).key;
+  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{record_key}}}));
+  cluster.RestartNode(replicas[0]);
+  world.RunFor(130s);
+  EXPECT_EQ(cluster.GetDisk(replicas[0]).TakeSnapshot(), expected_files);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr int kMaxPageSize = 1000;
 
 Task<Result<RecordingRecord>> ReadExistingRecord(RecordingContext& context, RecordingId recording_id) {
   Result<RecordingRecord> record = co_await ReadSavedRecord(context, recording_id);
-  if (record && record->is_deleted) co_return CreateNotFoundError(recording_id);
+  if (record && record->deletion_time) co_return CreateNotFoundError(recording_id);
   co_return record;
 }
 
@@ -81,7 +81,7 @@ Task<Result<RecordingPage>> ListRecordings(RecordingContext& context, RecordingQ
   if (!recordings) co_return recordings.GetError();
   RecordingPage page;
   for (const StoredRecording& stored : *recordings) {
-    if (!stored.record.is_deleted) page.recordings.push_back(CreateSummary(stored.id, stored.record));
+    if (!stored.record.deletion_time) page.recordings.push_back(CreateSummary(stored.id, stored.record));
   }
   if (std::ssize(*recordings) == query.limit) page.next_start_after = recordings->back().id;
   co_return page;

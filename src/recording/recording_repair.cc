@@ -117,6 +117,8 @@ class FragmentRepair {
     const Result<StoredRecording> stored =
         co_await context_.catalog.UpdateRecording(ledger_id_.recording_id, move_range);
     if (!stored) co_return stored.GetError();
+    // The replicas that kept their copies must learn which nodes to watch.
+    context_.messenger.SendToMany(GetNodeIds(replicas_), CheckRecordingMessage{ledger_id_.recording_id});
     co_return kOk;
   }
 
@@ -140,7 +142,7 @@ Task<RepairResult> RepairRecording(RecordingContext& context, RecordingId record
     result.is_healthy = record.GetError().code == ErrorCode::kNotFound;
     co_return result;
   }
-  result.is_deleted = record->is_deleted;
+  result.is_deleted = record->deletion_time.has_value();
   result.is_healthy = record->GetState() != RecordingState::kStopping;
 
   for (uint32_t number = 0; number < record->ledgers.size(); ++number) {

@@ -7,6 +7,9 @@
 
 namespace ronde {
 
+// From a node's failure to the repair of its copies. It lets the failover of live calls go first.
+inline constexpr TimeDelta kRepairDelay = 1500ms;
+
 struct RepairResult {
   // True if nothing had to be done: every saved segment has three copies and no ledger awaits recovery.
   bool is_healthy = false;

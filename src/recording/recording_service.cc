@@ -6,6 +6,7 @@
 #include "recording/scrubber.h"
 #include "recording/segment_store.h"
 #include "recording/timeline.h"
+#include "recording/tombstone_sweeper.h"
 #include "recording/writer_host.h"
 
 namespace ronde {
@@ -20,8 +21,9 @@ struct RecordingService::Components {
         store(context, files,
               {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
                .on_corruption_found = CreateCheckCallback()}),
-        writer_host(context, CreateCheckCallback()),
+        writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler)),
         tasks(environment.scheduler) {
+    tasks.AddTask(SweepTombstones(context));
     tasks.AddTask(ScrubSegments(context, files, store, CreateCheckCallback()));
   }
 

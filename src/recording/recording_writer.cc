@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "recording/recording_repair.h"
 #include "recording/replica_client.h"
 
 namespace ronde {
@@ -77,7 +78,7 @@ Task<Status> RecordingWriter::OpenLedger() {
         co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
     if (stored) {
       if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
-        config_.on_takeover();
+        config_.schedule_check(0s);
       }
       co_return kOk;
     }
@@ -191,6 +192,9 @@ Task<Status> RecordingWriter::ReplaceWriteSet(std::vector<NodeIdentity> write_se
   if (!stored) co_return stored.GetError();
   write_set_ = std::move(write_set);
   is_write_set_uncertain_ = false;
+  // A store watches the nodes that its appends name, so those that stay must receive the new write set too.
+  acknowledging_nodes_.clear();
+  if (saved_count_ > 0) config_.schedule_check(kRepairDelay);
   context_.counters.Increment("recording_write_set_changes");
   co_return kOk;
 }

@@ -16,8 +16,8 @@ class RecordingWriter {
     RecordingId recording_id;
     Epoch epoch{};
     uint64_t sequence = 0;  // See `Ledger::writer_sequence`.
-    // Called once the ledger is open, if earlier ledgers need recovery.
-    std::function<void()> on_takeover;
+    // Has the recording checked for abandoned ledgers and missing copies, within the given delay.
+    std::function<void(TimeDelta)> schedule_check;
   };
 
   RecordingWriter(RecordingContext& context, Config config);

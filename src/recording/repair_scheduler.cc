@@ -9,8 +9,6 @@ namespace {
 
 // Each check copies one segment at a time, so this bounds the disk and network load of repair.
 constexpr size_t kMaxRunningJobs = 4;
-// Lets the failover of live calls go first, and writers replace their replicas.
-constexpr TimeDelta kNodeChangeDelay = 1500ms;
 // Lets the other nodes of a restarting cluster register before they are taken for lost.
 constexpr TimeDelta kStartDelay = 3s;
 constexpr TimeDelta kMinRetryDelay = 250ms;
@@ -30,6 +28,12 @@ RepairScheduler::RepairScheduler(RecordingContext& context, LedgerFiles& files)
       check_handler_(context.messenger.RegisterHandler<CheckRecordingMessage>(
           [this](const MessageSender&, const CheckRecordingMessage& message) {
             if (ParseCallId(message.recording_id)) ScheduleCheck(message.recording_id, kMinRetryDelay);
+          })),
+      query_handler_(context.messenger.RegisterRequestHandler<QueryFilesRequest>(
+          [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
+            if (!has_listed_disk_)
+              return responder(Error{ErrorCode::kUnavailable, "the disk is not listed yet"});
+            responder(recordings_.contains(request.recording_id));
           })),
       tasks_(context.scheduler) {
   tasks_.AddTask(LoadLedgers());
@@ -62,6 +66,7 @@ Task<Status> RepairScheduler::LoadLedgers() {
     const Result<std::map<LedgerId, uint32_t>> ledgers = co_await files_.ListLedgers();
     if (ledgers) {
       for (const auto& ledger : *ledgers) AddLedger(ledger.first, {});
+      has_listed_disk_ = true;
       co_return kOk;
     }
     context_.counters.Increment("recording_disk_list_errors");
@@ -71,10 +76,10 @@ Task<Status> RepairScheduler::LoadLedgers() {
 
 void RepairScheduler::HandleNodeChange(NodeId node_id) {
   for (const auto& [recording_id, recording] : recordings_) {
-    if (recording.nodes.contains(node_id)) ScheduleCheck(recording_id, kNodeChangeDelay);
+    if (recording.nodes.contains(node_id)) ScheduleCheck(recording_id, kRepairDelay);
   }
   // A job in progress may be waiting for a node, or may have relied on this one without knowing it yet.
-  for (const auto& job : jobs_) ScheduleCheck(job.first, kNodeChangeDelay);
+  for (const auto& job : jobs_) ScheduleCheck(job.first, kRepairDelay);
 }
 
 void RepairScheduler::StartDueJobs() {

@@ -53,9 +53,12 @@ class RepairScheduler {
   std::set<std::pair<int, RecordingId>, std::greater<>> ready_jobs_;
   size_t running_job_count_ = 0;
 
+  bool has_listed_disk_ = false;
+
   Timer timer_;
   Registration membership_observer_;
   Registration check_handler_;
+  Registration query_handler_;
   TaskSet tasks_;
 };
 

@@ -74,6 +74,7 @@ Task<Status> SegmentStore::HandleAppend(NodeId sender, AppendSegmentRequest requ
 }
 
 Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
+  callbacks_.on_segment_received(request.ledger_id, {});
   // An intact, durable copy needs no write, so a store with a full disk can still confirm it.
   const uint32_t index = request.segment.info.index;
   const Result<Segment> local_copy = co_await files_.ReadSegment(request.ledger_id, index);
@@ -82,7 +83,6 @@ Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
         co_await files_.ListSegments(request.ledger_id, index, index + 1);
     if (listed && !listed->empty()) co_return kOk;
   }
-  callbacks_.on_segment_received(request.ledger_id, {});
   co_return co_await WriteSegment(request.ledger_id, std::move(request.segment));
 }
 

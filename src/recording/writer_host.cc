@@ -24,9 +24,9 @@ class WriterSink : public RecordingSink {
 
 }  // namespace
 
-WriterHost::WriterHost(RecordingContext& context, std::function<void(const RecordingId&)> on_takeover)
+WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check)
     : context_(context),
-      on_takeover_(std::move(on_takeover)),
+      schedule_check_(std::move(schedule_check)),
       query_handler_(context.messenger.RegisterRequestHandler<QueryWriterRequest>(
           [this](const MessageSender&, const QueryWriterRequest& request, const auto& responder) {
             responder(QueryWriter(request));
@@ -37,8 +37,8 @@ std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recor
                                                         std::function<void()> request_keyframe) {
   const uint64_t sequence = ++last_sequence_;
   const auto writer = std::make_shared<RecordingWriter>(
-      context_, RecordingWriter::Config{recording_id, epoch, sequence,
-                                        [this, recording_id] { on_takeover_(recording_id); }});
+      context_,
+      RecordingWriter::Config{recording_id, epoch, sequence, std::bind_front(schedule_check_, recording_id)});
   writers_.emplace(sequence, writer);
   tasks_.AddTask(writer->WriteLedger(), [this, sequence](const Status& status) {
     if (!status && status.GetError().code == ErrorCode::kStaleEpoch) {

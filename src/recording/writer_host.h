@@ -13,7 +13,9 @@ namespace ronde {
 // answers other nodes' queries about them.
 class WriterHost {
  public:
-  WriterHost(RecordingContext& context, std::function<void(const RecordingId&)> on_takeover);
+  using CheckScheduler = std::function<void(const RecordingId&, TimeDelta delay)>;
+
+  WriterHost(RecordingContext& context, CheckScheduler schedule_check);
 
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
@@ -23,7 +25,7 @@ class WriterHost {
   Result<uint32_t> QueryWriter(const QueryWriterRequest& request);
 
   RecordingContext& context_;
-  const std::function<void(const RecordingId&)> on_takeover_;
+  const CheckScheduler schedule_check_;
   uint64_t last_sequence_ = 0;
   std::map<uint64_t, std::shared_ptr<RecordingWriter>> writers_;  // By sequence.
   Registration query_handler_;
