@@ -49,13 +49,13 @@ Status ChildProcess::Start() {
     return MakeSystemError("start", fmt::format("setpriv {} with log {}", arguments_[0], log_path_.native()));
   }
   process_id_ = process_id;
-  is_exit_expected_ = false;
+  termination_signal_ = 0;
   return kOk;
 }
 
 void ChildProcess::SendSignal(int signal_number) {
   if (!IsRunning()) return;
-  is_exit_expected_ |= signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT;
+  if (signal_number == SIGKILL || signal_number == SIGTERM) termination_signal_ = signal_number;
   kill(process_id_, signal_number);
 }
 
@@ -104,7 +104,9 @@ void ChildProcess::CollectExit(int wait_options) {
   if (process_id_ == 0 || wait4(process_id_, &status, wait_options, &usage) == 0) return;
   process_id_ = 0;
   exited_cpu_time_ += ToTimeDelta(usage.ru_utime) + ToTimeDelta(usage.ru_stime);
-  if (is_exit_expected_) return;
+  const bool is_requested = WIFSIGNALED(status) ? WTERMSIG(status) == termination_signal_
+                                                : termination_signal_ != 0 && WEXITSTATUS(status) == 0;
+  if (is_requested) return;
   const std::string cause = WIFSIGNALED(status) ? fmt::format("signal SIG{}", sigabbrev_np(WTERMSIG(status)))
                                                 : fmt::format("exit code {}", WEXITSTATUS(status));
   unexpected_exit_ = fmt::format("{} ended with {}. End of {}:\n{}", log_path_.stem().native(), cause,

@@ -26,7 +26,8 @@ class ChildProcess {
 
   // Kills the previous process if it still runs.
   Status Start();
-  // Does nothing after the exit. An exit that follows SIGKILL, SIGTERM or SIGINT is expected.
+  // Does nothing after the exit. After SIGKILL or SIGTERM, death by that signal and exit code 0 are
+  // expected; a crash during the shutdown is not.
   void SendSignal(int signal_number);
   void KillAndWait();
   bool IsRunning();
@@ -47,7 +48,7 @@ class ChildProcess {
   const std::vector<std::string> arguments_;
   const std::filesystem::path log_path_;
   pid_t process_id_ = 0;  // Zero unless there is a process to wait for.
-  bool is_exit_expected_ = false;
+  int termination_signal_ = 0;
   std::optional<std::string> unexpected_exit_;
   TimeDelta exited_cpu_time_{};
 };

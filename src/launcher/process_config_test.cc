@@ -1,0 +1,82 @@
+#include "launcher/process_config.h"
+
+#include <gmock/gmock.h>
+
+#include "launcher/process_commands.h"
+#include "platform/files.h"
+
+namespace ronde {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+constexpr std::string_view kNodeConfig = R"(node_id = 7
+zone = "a"
+key_file = "keys.toml"
+data_directory = "/var/lib/ronde"
+http_address = "127.0.0.1:1"
+media_address = "127.0.0.1:2"
+peer_address = "[::1]:3"
+etcd_addresses = ["127.0.0.1:4"]
+monitor_addresses = ["127.0.0.1:5"]
+)";
+
+class ProcessConfigTest : public ::testing::Test {
+ protected:
+  std::filesystem::path WriteConfig(std::string_view text) {
+    const std::filesystem::path path = directory.GetPath() / "process.toml";
+    RONDE_CHECK(WriteWholeFile(path, text).IsOk());
+    return path;
+  }
+
+  std::string GetErrorAfterReplacing(std::string_view original, std::string_view replacement) {
+    std::string text(kNodeConfig);
+    text.replace(text.find(original), original.size(), replacement);
+    return LoadNodeProcessConfig(WriteConfig(text)).GetError().message;
+  }
+
+  const TemporaryDirectory directory;
+};
+
+TEST_F(ProcessConfigTest, ResolvesPathsAndDisablesFaultInjectionByDefault) {
+  const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(kNodeConfig));
+  EXPECT_EQ(config.node.node_id, NodeId{7});
+  EXPECT_EQ(config.node.encoder_slots, 24);
+  EXPECT_EQ(config.cluster.key_file, directory.GetPath() / "keys.toml");
+  EXPECT_EQ(config.data_directory, "/var/lib/ronde");
+  EXPECT_TRUE(config.fault_file.empty());
+}
+
+TEST_F(ProcessConfigTest, NamesLineAndKeyOfInvalidValue) {
+  EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "127.0.0.1"), HasSubstr("process.toml:6: media_address"));
+  EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "0.0.0.0:2"), HasSubstr("process.toml:6: media_address"));
+  EXPECT_THAT(GetErrorAfterReplacing("etcd_addresses", "etcd_address"), HasSubstr(":8: etcd_address:"));
+  EXPECT_THAT(GetErrorAfterReplacing(R"(["127.0.0.1:4"])", "[]"), HasSubstr(":8: etcd_addresses"));
+  EXPECT_THAT(GetErrorAfterReplacing(R"(etcd_addresses = ["127.0.0.1:4"])", ""), HasSubstr("etcd_addresses"));
+  EXPECT_THAT(GetErrorAfterReplacing(":5\"", R"(:5", "127.0.0.1:5")"),
+              AllOf(HasSubstr(":9: monitor_addresses"), HasSubstr("repeated")));
+}
+
+TEST_F(ProcessConfigTest, MonitorMustListItself) {
+  const auto config = LoadMonitorProcessConfig(WriteConfig(R"(address = "127.0.0.1:6"
+key_file = "keys.toml"
+etcd_addresses = ["127.0.0.1:4"]
+monitor_addresses = ["127.0.0.1:5"])"));
+  EXPECT_THAT(config.GetError().message, HasSubstr("127.0.0.1:6 is not in monitor_addresses"));
+}
+
+TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
+  PortReservations reservations;
+  const ClusterLayout layout = *PrepareClusterLayout(directory.GetPath(), 3, 5, 20000, reservations);
+  const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(FormatNodeConfig({}, layout, 4)));
+  EXPECT_EQ(config.node.zone, "zone-1");
+  EXPECT_EQ(config.node.media_address, layout.media_addresses[4]);
+  EXPECT_EQ(config.node.monitor_addresses, layout.monitor_addresses);
+  EXPECT_TRUE(config.fault_file.empty());
+  EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig(layout, 2)))->address,
+            layout.monitor_addresses[2]);
+}
+
+}  // namespace
+}  // namespace ronde

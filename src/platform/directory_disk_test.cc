@@ -1,0 +1,70 @@
+#include "platform/directory_disk.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "platform/fault_injector.h"
+#include "platform/files.h"
+
+namespace ronde {
+namespace {
+
+class DirectoryDiskTest : public ::testing::Test {
+ protected:
+  // Calls a method of the disk and returns the argument of its callback.
+  template <typename T = std::monostate, typename Method, typename... Arguments>
+  Result<T> CallAndWait(Method method, Arguments... arguments) {
+    std::optional<Result<T>> result;
+    std::invoke(method, disk, arguments..., [&](Result<T> value) { result = std::move(value); });
+    RONDE_CHECK(loop.RunUntil([&] { return result.has_value(); }, 60s));
+    return *std::move(result);
+  }
+
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "nested/disk";
+  EventLoop loop;
+  std::unique_ptr<Disk> disk = *OpenDirectoryDisk(loop, path);
+};
+
+TEST_F(DirectoryDiskTest, KeepsWritesInOrderAndAcrossReopening) {
+  for (uint8_t index = 0; index < 3; ++index)
+    disk->WriteFile("a", index, Bytes(2, index), [](const Status&) {});
+  ASSERT_TRUE(CallAndWait(&Disk::SyncFile, "a"));
+  disk.reset();
+  disk = *OpenDirectoryDisk(loop, path);
+  EXPECT_EQ(*CallAndWait<Bytes>(&Disk::ReadFile, "a", 1, 100), (Bytes{1, 2, 2}));
+  EXPECT_EQ(*CallAndWait<Bytes>(&Disk::ReadFile, "a", 50, 100), Bytes());
+}
+
+TEST_F(DirectoryDiskTest, ListReflectsEarlierOperations) {
+  for (const char* name : {"c", "b", "a"}) disk->WriteFile(name, 0, Bytes(7), [](const Status&) {});
+  disk->RemoveFile("b", [](const Status&) {});
+  const std::vector<FileInfo> files = *CallAndWait<std::vector<FileInfo>>(&Disk::ListFiles);
+  ASSERT_EQ(files.size(), 2);
+  EXPECT_EQ(files[0].name + files[1].name, "ac");
+  EXPECT_EQ(files[0].size, 7);
+}
+
+TEST_F(DirectoryDiskTest, ReportsMissingFileAndInvalidName) {
+  EXPECT_EQ(CallAndWait<Bytes>(&Disk::ReadFile, "absent", 0, 1).GetError().code, ErrorCode::kNotFound);
+  EXPECT_EQ(CallAndWait(&Disk::WriteFile, "../outside", 0, Bytes(1)).GetError().code,
+            ErrorCode::kInvalidArgument);
+}
+
+TEST_F(DirectoryDiskTest, RefusesSecondUserOfDirectory) {
+  EXPECT_EQ(OpenDirectoryDisk(loop, path).GetError().code, ErrorCode::kConflict);
+}
+
+TEST_F(DirectoryDiskTest, InjectedFullDiskRefusesWritesAndServesReads) {
+  ASSERT_TRUE(CallAndWait(&Disk::WriteFile, "a", 0, Bytes{1}));
+  const std::filesystem::path fault_file = directory.GetPath() / "faults.toml";
+  ASSERT_TRUE(WriteWholeFile(fault_file, FormatFaultSettings({.is_disk_full = true})));
+  const auto injector = *FaultInjector::Start(loop, fault_file);
+  disk = injector->WrapDisk(std::move(disk));
+  EXPECT_EQ(CallAndWait(&Disk::WriteFile, "a", 0, Bytes{2}).GetError().code, ErrorCode::kResourceExhausted);
+  EXPECT_EQ(*CallAndWait<Bytes>(&Disk::ReadFile, "a", 0, 1), Bytes{1});
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,84 @@
+#include "platform/event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <thread>
+
+#include "io/timer.h"
+#include "platform/signals.h"
+#include "platform/thread_worker_pool.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kTimeout = 20s;
+
+TEST(EventLoopTest, RunsTasksInDeadlineOrderAndNeverEarly) {
+  EventLoop loop;
+  const Timestamp start_time = loop.GetNow();
+  std::vector<TimeDelta> delays;
+  for (const TimeDelta delay : {30ms, 10ms, 20ms}) {
+    loop.ScheduleTask(start_time + delay, [&, delay] {
+      EXPECT_GE(ReadMonotonicClock(), start_time + delay);
+      delays.push_back(delay);
+    });
+  }
+  loop.CancelTask(loop.ScheduleTask(start_time, [] { FAIL() << "a cancelled task ran"; }));
+  ASSERT_TRUE(loop.RunUntil([&] { return delays.size() == 3; }, kTimeout));
+  EXPECT_THAT(delays, ::testing::ElementsAre(10ms, 20ms, 30ms));
+}
+
+TEST(EventLoopTest, RunsPostedTasksOfEachThreadInOrder) {
+  constexpr int kTaskCount = 2000;
+  EventLoop loop;
+  std::array<int, 3> run_counts{};
+  std::vector<std::jthread> threads;
+  threads.reserve(run_counts.size());
+  for (int& run_count : run_counts) {
+    threads.emplace_back([&] {
+      for (int index = 0; index < kTaskCount; ++index)
+        loop.PostTask([&, index] { EXPECT_EQ(run_count++, index); });
+    });
+  }
+  EXPECT_TRUE(
+      loop.RunUntil([&] { return run_counts == std::array{kTaskCount, kTaskCount, kTaskCount}; }, kTimeout));
+}
+
+TEST(EventLoopTest, TaskThatReschedulesItselfDoesNotStarvePostedTasks) {
+  EventLoop loop;
+  bool has_run = false;
+  bool has_posted = false;
+  Timer timer(loop, [&] {
+    if (!std::exchange(has_posted, true)) loop.PostTask([&] { has_run = true; });
+    timer.StartAfter(0us);
+  });
+  timer.StartAfter(0us);
+  EXPECT_TRUE(loop.RunUntil([&] { return has_run; }, kTimeout));
+}
+
+TEST(EventLoopTest, DeliversTerminationSignalAsCallback) {
+  EventLoop loop;
+  bool was_called = false;
+  const Registration watch = WatchTerminationSignals(loop, [&] { was_called = true; });
+  std::raise(SIGTERM);
+  EXPECT_TRUE(loop.RunUntil([&] { return was_called; }, kTimeout));
+}
+
+TEST(ThreadWorkerPoolTest, BurnsCpuTimeOnWorkerAndCompletesOnLoopThread) {
+  EventLoop loop;
+  ThreadWorkerPool pool(loop, 2);
+  const std::thread::id loop_thread = std::this_thread::get_id();
+  const std::clock_t start_cpu_time = std::clock();
+  int completed_count = 0;
+  for (int index = 0; index < 4; ++index) {
+    pool.SubmitWork({[=] { EXPECT_NE(std::this_thread::get_id(), loop_thread); }, 5ms,
+                     [&] { completed_count += std::this_thread::get_id() == loop_thread; }});
+  }
+  ASSERT_TRUE(loop.RunUntil([&] { return completed_count == 4; }, kTimeout));
+  EXPECT_GE(pool.GetBurnedCpuTime(), 20ms);
+  EXPECT_GE(std::clock() - start_cpu_time, CLOCKS_PER_SEC / 50);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster } from "./cluster.js";
+import { Participant } from "./participant.js";
+import { waitUntilPasses } from "./wait.js";
+
+const RED_TILE = { caption: "guest-1", color: "red", height: 720 };
+const BLUE_TILE = { caption: "guest-2", color: "blue", height: 720 };
+
+async function startCall(testContext) {
+  const cluster = await Cluster.start(testContext);
+  const red = await Participant.join(testContext, cluster, cluster.joinUrls[0], "red");
+  const blue = await Participant.join(testContext, cluster, cluster.joinUrls[1], "blue");
+  assert.notEqual(await red.waitForNodeId(), await blue.waitForNodeId());
+  await Promise.all([red.waitForMedia(), blue.waitForMedia()]);
+  return { cluster, red, blue };
+}
+
+test("browsers on different nodes see and hear each other, and switch simulcast layers", async (context) => {
+  const { red, blue } = await startCall(context);
+  await Promise.all([red.waitForTiles([BLUE_TILE]), blue.waitForTiles([RED_TILE])]);
+
+  await blue.page.getByLabel("Layout").selectOption("main");
+  await blue.waitForTiles([{ ...RED_TILE, height: 180 }]);
+  await red.waitForActiveLayers(["q"]);
+  await blue.waitForMedia();
+
+  await blue.page.getByLabel("Layout").selectOption("grid");
+  await blue.waitForTiles([RED_TILE]);
+  await blue.waitForMedia();
+});
+
+test("tiles follow participants who join, turn their camera off and leave", async (context) => {
+  const { cluster, red, blue } = await startCall(context);
+  const name = "<b>Third</b>";
+  const url = cluster.runCommand("token", "create", "--url", "--call=demo", "--identity=3", `--name=${name}`);
+  const green = await Participant.join(context, cluster, url, "green");
+  const greenTile = { caption: name, color: "green", height: 360 };
+  await red.waitForTiles([greenTile, { ...BLUE_TILE, height: 360 }]);
+
+  await blue.page.getByLabel("Camera").uncheck();
+  await red.waitForTiles([{ ...greenTile, height: 720 }]);
+  await green.page.getByRole("button", { name: "Leave" }).click();
+  await red.waitForTiles([]);
+  await blue.page.getByLabel("Camera").click();
+  await red.waitForTiles([BLUE_TILE]);
+});
+
+for (const signal of ["SIGKILL", "SIGSTOP"]) {
+  test(`a browser moves to a standby after its node gets ${signal}`, async (context) => {
+    const { cluster, red, blue } = await startCall(context);
+    const nodeId = await blue.waitForNodeId();
+    cluster.signalNode(nodeId, signal);
+    await blue.waitForNodeId(nodeId);
+    await Promise.all([red.waitForMedia(), blue.waitForMedia()]);
+    await Promise.all([red.waitForTiles([BLUE_TILE]), blue.waitForTiles([RED_TILE])]);
+  });
+}
+
+test("the page shows why a token is refused", async (context) => {
+  const cluster = await Cluster.start(context);
+  const { page } = await Participant.join(context, cluster, cluster.joinUrls[0].slice(0, -4), "red");
+  await waitUntilPasses(async () => assert.match(await page.getByRole("alert").textContent(), /signature/));
+});

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+
+const RONDE = process.env.RONDE ?? fileURLToPath(new URL("../../build/release/bin/ronde", import.meta.url));
+
+/** `ronde up` in a temporary working directory. */
+export class Cluster {
+  directory = mkdtempSync(join(tmpdir(), "ronde-browser-"));
+  joinUrls = [];
+  #process;
+
+  static async start(testContext) {
+    const cluster = new Cluster();
+    testContext.after(async () => {
+      await cluster.interrupt();
+      rmSync(cluster.directory, { recursive: true });
+    });
+    await cluster.runUp();
+    return cluster;
+  }
+
+  async runUp() {
+    this.#process = spawn(RONDE, ["up"], { cwd: this.directory, stdio: ["ignore", "pipe", "inherit"] });
+    let output = "";
+    await new Promise((resolve, reject) => {
+      this.#process.stdout.on("data", (data) => (output += data).includes("Ctrl-C") && resolve());
+      this.#process.on("error", reject);
+      this.#process.on("exit", (code) => reject(new Error(`ronde up ended with exit code ${code}`)));
+    });
+    this.joinUrls = output.match(/http:\S+/g);
+  }
+
+  /** Sends what Ctrl-C sends, and returns the exit code. */
+  async interrupt() {
+    if (this.#process.kill("SIGINT")) await once(this.#process, "exit");
+    return this.#process.exitCode;
+  }
+
+  runCommand(...commandArguments) {
+    return execFileSync(RONDE, commandArguments, { cwd: this.directory, encoding: "utf8" }).trim();
+  }
+
+  async fetchApi(path) {
+    const keys = readFileSync(join(this.directory, "ronde-data/keys.toml"), "utf8");
+    const headers = { Authorization: `Bearer ${keys.match(/^api_key = "(.*)"/m)[1]}` };
+    const response = await fetch(new URL(path, this.joinUrls[0]), { headers });
+    assert.equal(response.status, 200, path);
+    return response;
+  }
+
+  listProcessIds() {
+    return execFileSync("pgrep", ["--parent", `${this.#process.pid}`], { encoding: "utf8" })
+      .trim()
+      .split("\n")
+      .map(Number);
+  }
+
+  signalNode(nodeId, signal) {
+    const isNode = (processId) =>
+      readFileSync(`/proc/${processId}/cmdline`, "utf8").includes(`/node-${nodeId}.toml`);
+    process.kill(this.listProcessIds().find(isNode), signal);
+  }
+}

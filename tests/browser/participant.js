@@ -1,0 +1,126 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+
+import { waitUntilPasses } from "./wait.js";
+
+const CHROMIUM = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+const CHROMA_BY_COLOR = { red: [90, 240], green: [54, 34], blue: [240, 110] };
+
+/** Writes a 720p camera feed: a moving texture, so that frames span several packets, in one colour. */
+function writeCameraFile(path, color) {
+  const [width, height, frameCount] = [1280, 720, 10];
+  const chromaPlanes = CHROMA_BY_COLOR[color].map((value) => Buffer.alloc((width * height) / 4, value));
+  const parts = [Buffer.from(`YUV4MPEG2 W${width} H${height} F15:1 Ip A1:1 C420jpeg\n`)];
+  for (let frameIndex = 0; frameIndex < frameCount; ++frameIndex) {
+    const lumaPlane = Buffer.alloc(width * height).map(
+      (_, index) => 70 + ((((index % width) + 7 * frameIndex) ^ Math.floor(index / width)) & 63),
+    );
+    parts.push(Buffer.from("FRAME\n"), lumaPlane, ...chromaPlanes);
+  }
+  writeFileSync(path, Buffer.concat(parts));
+}
+
+// Runs in the page before its scripts.
+function exposePeerConnection() {
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    setRemoteDescription(description) {
+      window.peerConnection = this;
+      return super.setRemoteDescription(description);
+    }
+  };
+}
+
+// Runs in the page.
+function describeTiles() {
+  return [...document.querySelectorAll("#tiles figure")].map((tile) => {
+    const video = tile.querySelector("video");
+    const context = new OffscreenCanvas(1, 1).getContext("2d");
+    context.drawImage(video, 0, 0, 1, 1);
+    const channels = context.getImageData(0, 0, 1, 1).data.slice(0, 3);
+    const color = ["red", "green", "blue"][channels.findIndex((value) => value > 140)];
+    return { caption: tile.textContent, color, height: video.videoHeight };
+  });
+}
+
+/** A headless Chromium instance on the meeting page, with a one-colour camera and a beeping microphone. */
+export class Participant {
+  constructor(page) {
+    this.page = page;
+  }
+
+  static async join(testContext, cluster, url, color) {
+    const cameraFile = join(cluster.directory, `${color}.y4m`);
+    writeCameraFile(cameraFile, color);
+    const browser = await chromium.launch({
+      executablePath: CHROMIUM,
+      args: [
+        "--disable-gpu",
+        "--disable-quic",
+        "--use-fake-ui-for-media-stream",
+        "--use-fake-device-for-media-stream",
+        `--use-file-for-fake-video-capture=${cameraFile}`,
+        // A test machine may have no other network interface.
+        "--allow-loopback-in-peer-connection",
+      ],
+    });
+    testContext.after(() => browser.close());
+    const page = await browser.newPage();
+    page.on("pageerror", (error) => assert.fail(error));
+    page.on("console", (message) => testContext.diagnostic(`${color}: ${message.text()}`));
+    await page.addInitScript(exposePeerConnection);
+    await page.goto(url);
+    await page.getByRole("button", { name: "Join the call" }).click();
+    return new Participant(page);
+  }
+
+  async getStats(type, kind) {
+    const stats = await this.page.evaluate(async () => [...(await peerConnection.getStats()).values()]);
+    return stats.filter((entry) => entry.type === type && entry.kind === kind);
+  }
+
+  waitForNodeId(excludedNodeId) {
+    return waitUntilPasses(async () => {
+      const header = await this.page.locator("#status, #error").allTextContents();
+      assert.match(header.join(" "), /^Connected to node \d+ $/);
+      const nodeId = Number(header[0].match(/\d+/)[0]);
+      assert.notEqual(nodeId, excludedNodeId);
+      return nodeId;
+    });
+  }
+
+  /** `expectedTiles` is sorted by caption. */
+  async waitForTiles(expectedTiles) {
+    await waitUntilPasses(async () => {
+      const tiles = await this.page.evaluate(describeTiles);
+      tiles.sort((first, second) => first.caption.localeCompare(second.caption));
+      assert.deepEqual(tiles, expectedTiles);
+    });
+  }
+
+  /** Waits until more video has been decoded and more sound has been played. */
+  async waitForMedia() {
+    await this.#waitForIncrease("video", "framesDecoded", 30);
+    await this.#waitForIncrease("audio", "totalAudioEnergy", 0.01);
+  }
+
+  waitForActiveLayers(expectedRids) {
+    return waitUntilPasses(async () => {
+      const layers = await this.getStats("outbound-rtp", "video");
+      const activeLayers = layers.filter((layer) => layer.rid && layer.active && layer.framesSent > 0);
+      assert.deepEqual(activeLayers.map((layer) => layer.rid).sort(), expectedRids);
+    });
+  }
+
+  async #waitForIncrease(kind, field, minIncrease) {
+    const getTotal = async () =>
+      (await this.getStats("inbound-rtp", kind)).reduce((sum, entry) => sum + (entry[field] ?? 0), 0);
+    const initialTotal = await getTotal();
+    await waitUntilPasses(async () => {
+      const increase = (await getTotal()) - initialTotal;
+      assert.ok(increase >= minIncrease, `${field} increased by ${increase}, expected ${minIncrease}`);
+    });
+  }
+}
