@@ -89,7 +89,7 @@ enum class EventTarget : uint8_t {
 };
 
 enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
-enum class RestartDisk : uint8_t { kKept, kEmpty, kOld };
+enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
 inline constexpr std::array<std::string_view, 13> kEventActionNames = {
@@ -131,7 +131,7 @@ struct WorkloadEvent {
 
   // Parameters of node actions.
   EventTarget target = EventTarget::kRandom;
-  RestartDisk disk = RestartDisk::kKept;
+  EventDisk disk = EventDisk::kKept;
   bool is_one_way = false;
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,

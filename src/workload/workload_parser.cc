@@ -206,7 +206,7 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.requests_per_second = table.ReadNumber("per_second", 0.001, 10'000);
       break;
     case EventAction::kKillNode:
-      event.disk = static_cast<RestartDisk>(table.ReadChoice("disk", {"kept", "empty", "old"}, 0));
+      event.disk = static_cast<EventDisk>(table.ReadChoice("disk", {"kept", "empty", "old"}, 0));
       break;
     case EventAction::kPartitionNode:
       event.is_one_way = table.ReadBoolean("one_way", false);

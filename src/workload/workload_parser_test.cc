@@ -65,7 +65,7 @@ TEST(WorkloadParserTest, ReadsValuesAndDefaults) {
   EXPECT_EQ(workload.events[0].downlink_rate, DataRate::FromKbps(140));
   EXPECT_EQ(workload.events[0].location, "w.toml:19");
   EXPECT_EQ(workload.events[1].target, EventTarget::kEncoder);
-  EXPECT_EQ(workload.events[1].disk, RestartDisk::kOld);
+  EXPECT_EQ(workload.events[1].disk, EventDisk::kOld);
   EXPECT_EQ(workload.events[1].duration, std::nullopt);
 }
 

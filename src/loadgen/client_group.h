@@ -1,0 +1,41 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <span>
+
+#include "history/run_history.h"
+#include "loadgen/synthetic_client.h"
+
+namespace ronde {
+
+// The clients of one thread or simulated host. Each exists from its join until shortly after its leave.
+class ClientGroup {
+ public:
+  // All clients are destroyed this long after the end of the run.
+  static constexpr TimeDelta kLeaveDuration = 200ms;
+
+  // Runs the clients whose index modulo `group_count` is `group_index`, and writes only their elements of
+  // `history.clients`. The references must outlive this object.
+  ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters& counters, Timestamp start_time,
+              const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index, size_t group_count);
+
+ private:
+  struct Member {
+    ClientIndex client_index = 0;
+    std::unique_ptr<SyntheticClient> client;
+    bool has_left = false;
+    std::optional<Timer> timer;
+  };
+
+  // Joins, leaves or destroys the client, whichever is next.
+  void AdvanceMember(Member& member);
+
+  RunHistory& history_;
+  const RunClock clock_;
+  const DtlsContext dtls_context_;
+  const ClientEnvironment environment_;
+  std::list<Member> members_;
+};
+
+}  // namespace ronde

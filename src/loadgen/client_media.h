@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <list>
+#include <optional>
+
+#include "loadgen/audio_sender.h"
+#include "loadgen/client_environment.h"
+#include "loadgen/video_sender.h"
+#include "webrtc/client_offer.h"
+
+namespace ronde {
+
+// The tracks of one client and the senders behind them. They are the same on each of its connections.
+class ClientMedia {
+ public:
+  ClientMedia(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history);
+
+  const std::vector<OfferedTrack>& GetTracks() const { return tracks_; }
+  // The `sources` of a `join` message.
+  const boost::json::array& GetSourceDeclarations() const { return source_declarations_; }
+
+  void StartSending(PeerConnection& connection, ParticipantId participant_id);
+  void StopSending();
+  void SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers);
+  void HandleKeyframeRequest(int track_index, int layer_index);
+  void ObserveSentDatagram(ByteView datagram);
+
+ private:
+  void AddMicrophone(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history);
+  void AddVideoSource(const ClientEnvironment& environment, ClientHistory& history,
+                      VideoSender::Config config);
+
+  std::vector<OfferedTrack> tracks_;
+  boost::json::array source_declarations_;
+  std::optional<AudioSender> audio_sender_;
+  std::list<VideoSender> video_senders_;
+};
+
+}  // namespace ronde

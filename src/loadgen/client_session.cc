@@ -1,0 +1,226 @@
+#include "loadgen/client_session.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <stdexcept>
+
+#include "loadgen/frame_recorder.h"
+#include "loadgen/json_fields.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+// From the failover rules of docs/protocol.md.
+constexpr TimeDelta kJoinTimeout = 1s;
+constexpr TimeDelta kSilenceBeforePing = 300ms;
+constexpr TimeDelta kPongTimeout = 500ms;
+
+constexpr double kPacingShare = 0.8;
+
+// Throws, for `ReadJson`, if the field's text did not parse.
+template <typename Parsed>
+auto RequireValue(const Parsed& parsed, std::string_view key) {
+  if (!parsed) throw std::invalid_argument(fmt::format("field {:?} is invalid", key));
+  return *parsed;
+}
+
+SourceId GetSource(const json::value& object) {
+  return RequireValue(SourceId::Parse(GetString(object, "source")), "source");
+}
+
+}  // namespace
+
+json::array FormatPositions(const PositionTracker& positions) {
+  json::array entries;
+  for (const auto& [source, position] : positions.GetPositions()) {
+    entries.push_back({{"source", source.ToString()},
+                       {"generation", position.generation},
+                       {"capture_time_us", position.capture_time.time_since_epoch().count()}});
+  }
+  return entries;
+}
+
+ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket,
+                             json::object credentials, Callbacks callbacks)
+    : client_(client),
+      callbacks_(std::move(callbacks)),
+      connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
+      offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
+      web_socket_(std::move(web_socket)),
+      liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
+      failure_timer_(client.environment.scheduler,
+                     [this] { std::function(callbacks_.on_failed)(std::string(*error_code_)); }) {
+  web_socket_->SetCallbacks({
+      .on_message =
+          [this](std::string_view text) {
+            const Status status =
+                ReadJson(text, [this](const json::value& message) { HandleMessage(message); });
+            if (!status) Fail(status.GetError().message);
+          },
+      .on_close = [this] { Fail("websocket closed"); },
+  });
+  json::object join = std::move(credentials);
+  join["type"] = "join";
+  join["version"] = 1;
+  join["sdp"] = offer_.GetSdp();
+  join["sources"] = client_.media.GetSourceDeclarations();
+  web_socket_->SendMessage(json::serialize(join));
+  liveness_timer_.StartAfter(kJoinTimeout);
+}
+
+ClientSession::~ClientSession() { CloseMedia(); }
+
+void ClientSession::CloseMedia() {
+  if (connection_) client_.media.StopSending();
+  connection_.reset();
+  socket_.reset();
+  if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
+}
+
+void ClientSession::Leave() {
+  error_code_.emplace();
+  liveness_timer_.Stop();
+  failure_timer_.Stop();
+  if (GetRecord().end_reason.empty()) GetRecord().end_reason = "left";
+  CloseMedia();
+  web_socket_->SetCallbacks({.on_message = [](std::string_view) {}, .on_close = [] {}});
+  web_socket_->SendMessage(R"({"type":"leave"})");
+}
+
+void ClientSession::SendPositions() {
+  web_socket_->SendMessage(json::serialize(
+      json::object{{"type", "positions"}, {"positions", FormatPositions(client_.positions)}}));
+}
+
+void ClientSession::RequestKeyframes() {
+  const std::vector<OfferedTrack>& tracks = client_.media.GetTracks();
+  for (int track_index = 0; connection_ && track_index < std::ssize(tracks); ++track_index) {
+    const OfferedTrack& track = tracks[track_index];
+    if (track.kind == MediaKind::kVideo && track.direction == TrackDirection::kReceive) {
+      connection_->RequestKeyframe(track_index, 0);
+    }
+  }
+}
+
+DataRate ClientSession::GetPacingRate() const {
+  return client_.link.uplink.GetConditions().rate * kPacingShare;
+}
+
+void ClientSession::UpdatePacingRate() {
+  if (connection_) connection_->SetPacingRate(GetPacingRate());
+}
+
+void ClientSession::HandleMessage(const json::value& message) {
+  const std::string type = GetString(message, "type");
+  if (type == "error") {
+    const std::string code = GetString(message, "code");
+    Fail(fmt::format("error {}: {}", code, GetString(message, "message")), code);
+  } else if (type == "reconnect") {
+    Fail("reconnect: " + GetString(message, "reason"));
+  } else if (!connection_) {
+    if (type == "joined" && !error_code_) HandleJoined(message);
+  } else if (type == "resume_token") {
+    HandleResumeToken(message);
+  } else if (type == "slots") {
+    HandleSlots(message);
+  } else if (type == "slot_timing") {
+    client_.positions.AddTiming(GetSource(message),
+                                RequireValue(connection_->FindTrack(GetString(message, "mid")), "mid"),
+                                GetInteger<uint32_t>(message, "rtp_timestamp"),
+                                {GetInteger<uint32_t>(message, "generation"),
+                                 CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
+  } else if (type == "layers") {
+    client_.media.SetActiveLayers(RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
+                                  json::value_to<std::vector<bool>>(message.at("active")));
+  } else if (type == "pong") {
+    last_pong_time_ = client_.environment.scheduler.GetNow();
+    if (!error_code_) CheckLiveness();
+  }
+}
+
+void ClientSession::HandleJoined(const json::value& message) {
+  const ClientEnvironment& environment = client_.environment;
+  Result<std::unique_ptr<DatagramSocket>> socket = environment.network.CreateDatagramSocket();
+  if (!socket) return Fail(socket.GetError().message);
+  socket_ = std::make_unique<EmulatedSocket>(environment.scheduler, client_.link, std::move(*socket));
+  socket_->SetSendObserver([this](ByteView datagram) { client_.media.ObserveSentDatagram(datagram); });
+
+  GetRecord().node_id = NodeId{GetInteger<uint32_t>(message, "node_id")};
+  GetRecord().participant_id = ParticipantId{GetInteger<uint64_t>(message, "participant_id")};
+  HandleResumeToken(message);
+  Result<std::unique_ptr<PeerConnection>> connection = offer_.AcceptAnswer(
+      GetString(message, "sdp"), *socket_, environment.counters, {.pacing_rate = GetPacingRate()},
+      {.on_connected =
+           [this] {
+             GetRecord().connected_time = client_.environment.clock.GetNow();
+             client_.media.StartSending(*connection_, GetRecord().participant_id);
+           },
+       .on_closed = [this](const Error& cause) { Fail(cause.message); },
+       .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
+       .on_keyframe_needed = [this](
+                                 int track_index,
+                                 int layer_index) { connection_->RequestKeyframe(track_index, layer_index); },
+       .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
+  if (!connection) return Fail(connection.GetError().message);
+  connection_ = std::move(*connection);
+  GetRecord().joined_time = environment.clock.GetNow();
+  client_.positions.ResetTimings();
+  CheckLiveness();
+  callbacks_.on_joined();
+}
+
+void ClientSession::HandleResumeToken(const json::value& message) {
+  std::vector<SocketAddress> standbys;
+  for (const json::value& standby : GetArray(message, "standbys")) {
+    standbys.push_back(RequireValue(SocketAddress::Parse(standby.as_string()), "standbys"));
+  }
+  callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
+}
+
+void ClientSession::HandleSlots(const json::value& message) {
+  SlotsMessageRecord record{client_.environment.clock.GetNow()};
+  for (const json::value& slot : GetArray(message, "slots")) {
+    record.slots.push_back(
+        {GetSource(slot), slot.at("is_main").as_bool(), GetString(slot, "mode"), GetString(slot, "reason")});
+  }
+  client_.history.slots_messages.push_back(std::move(record));
+}
+
+void ClientSession::HandleFrame(const ReceivedFrame& received) {
+  const RunClock& clock = client_.environment.clock;
+  const Timestamp exit_time =
+      socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);
+  const FrameDelivery delivery{clock.ToRunTime(exit_time), clock.ToRunTime(socket_->GetLastArrivalTime()),
+                               connection_index_};
+  if (const std::optional<SourceId> source = RecordReceivedFrame(received, delivery, client_.history)) {
+    client_.positions.AddFrame(*source, received.track_index, received.rtp_timestamp);
+  }
+}
+
+void ClientSession::CheckLiveness() {
+  if (!connection_) return Fail("no answer to join");
+  const Timestamp now = client_.environment.scheduler.GetNow();
+  const Timestamp last_activity_time = std::max(connection_->GetLastReceiveTime(), last_pong_time_);
+  if (ping_time_ && last_activity_time < *ping_time_) return Fail("no answer to ping");
+  ping_time_.reset();
+  if (now < last_activity_time + kSilenceBeforePing) {
+    return liveness_timer_.StartAt(last_activity_time + kSilenceBeforePing);
+  }
+  ping_time_ = now;
+  web_socket_->SendMessage(R"({"type":"ping"})");
+  liveness_timer_.StartAfter(kPongTimeout);
+}
+
+void ClientSession::Fail(std::string reason, std::string error_code) {
+  if (error_code_) return;
+  error_code_ = std::move(error_code);
+  GetRecord().end_reason = std::move(reason);
+  liveness_timer_.Stop();
+  failure_timer_.StartAfter({});
+}
+
+}  // namespace ronde

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <functional>
+#include <memory>
+
+#include "loadgen/client_media.h"
+#include "loadgen/emulated_socket.h"
+#include "loadgen/emulated_web_socket.h"
+#include "loadgen/position_tracker.h"
+
+namespace ronde {
+
+// One client's signalling and media connection to one node, from its `join` message on. It writes the latest
+// record of `ClientHistory::connections`.
+class ClientSession {
+ public:
+  // The state that survives a reconnect. Everything in it outlives the session.
+  struct Client {
+    const ClientEnvironment& environment;
+    ClientHistory& history;
+    AccessLink& link;
+    ClientMedia& media;
+    PositionTracker& positions;
+  };
+  struct Callbacks {
+    // The node accepted the join. Must destroy the client's previous session, and not this one.
+    std::function<void()> on_joined;
+    std::function<void(std::string resume_token, const std::vector<SocketAddress>& standbys)> on_resume_token;
+    // Called at most once, from a timer; it may destroy the session. A session that has joined continues to
+    // send and receive. `error_code` is that of an `error` message, or empty.
+    std::function<void(const std::string& error_code)> on_failed;
+  };
+
+  // `credentials` has the `token` or `resume` field and the `view` of the `join` message.
+  ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, boost::json::object credentials,
+                Callbacks callbacks);
+  ~ClientSession();
+
+  void SendPositions();
+  void RequestKeyframes();
+  void UpdatePacingRate();
+  // Ends the media and sends `leave`, which needs the session for the link's delay.
+  void Leave();
+
+ private:
+  ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
+  DataRate GetPacingRate() const;
+  void HandleMessage(const boost::json::value& message);
+  void HandleJoined(const boost::json::value& message);
+  void HandleResumeToken(const boost::json::value& message);
+  void HandleSlots(const boost::json::value& message);
+  void HandleFrame(const ReceivedFrame& received);
+  void CheckLiveness();
+  void Fail(std::string reason, std::string error_code = {});
+  void CloseMedia();
+
+  const Client client_;
+  const Callbacks callbacks_;
+  const uint16_t connection_index_;
+  const ClientOffer offer_;
+  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  std::unique_ptr<EmulatedSocket> socket_;
+  std::unique_ptr<PeerConnection> connection_;
+  Timestamp last_pong_time_;
+  std::optional<Timestamp> ping_time_;
+  std::optional<std::string> error_code_;  // Set once the session has failed or left.
+  Timer liveness_timer_;
+  Timer failure_timer_;
+};
+
+// Returns the `positions` field of a resume.
+boost::json::array FormatPositions(const PositionTracker& positions);
+
+}  // namespace ronde

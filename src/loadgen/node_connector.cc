@@ -1,0 +1,65 @@
+#include "loadgen/node_connector.h"
+
+#include <algorithm>
+
+#include "loadgen/random_draw.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kHandshakeTimeout = 1s;
+// Bounds a client's memory in a cluster of hundreds of nodes.
+constexpr size_t kMaxCandidateCount = 8;
+
+}  // namespace
+
+NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
+                             const std::vector<SocketAddress>& all_nodes, Callback on_open)
+    : scheduler_(scheduler),
+      network_(network),
+      link_(link),
+      all_nodes_(all_nodes),
+      on_open_(std::move(on_open)),
+      timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
+
+void NodeConnector::StartConnecting(size_t parallel_count) {
+  parallel_count_ = parallel_count;
+  RestartAttempts();
+}
+
+void NodeConnector::RestartAttempts() {
+  attempts_.clear();
+  while (attempts_.size() < parallel_count_) StartAttempt();
+  timeout_timer_.StartAfter(kHandshakeTimeout);
+}
+
+void NodeConnector::StartAttempt() {
+  if (candidates_.empty()) {
+    std::vector<SocketAddress> nodes = all_nodes_;
+    ShuffleElements(nodes, [this] { return scheduler_.GenerateRandom(); });
+    candidates_.assign(nodes.begin(), nodes.begin() + std::min(nodes.size(), kMaxCandidateCount));
+  }
+  const auto attempt = attempts_.insert(attempts_.end(), {candidates_.front(), nullptr});
+  candidates_.pop_front();
+  attempt->web_socket = std::make_unique<EmulatedWebSocket>(
+      scheduler_, network_, link_, attempt->node, "/v1/signal",
+      EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { CompleteAttempt(attempt); },
+                                   .on_message = [](std::string_view) {},
+                                   .on_close =
+                                       [this, attempt] {
+                                         attempts_.erase(attempt);
+                                         StartAttempt();
+                                       }});
+}
+
+void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
+  Attempt winner = std::move(*attempt);
+  attempts_.erase(attempt);
+  // The nodes that were merely slower remain candidates in case the winner refuses the join.
+  for (const Attempt& loser : attempts_) candidates_.push_front(loser.node);
+  attempts_.clear();
+  timeout_timer_.Stop();
+  on_open_(std::move(winner.web_socket));
+}
+
+}  // namespace ronde

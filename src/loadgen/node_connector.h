@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "io/client_network.h"
+#include "io/timer.h"
+#include "loadgen/emulated_web_socket.h"
+
+namespace ronde {
+
+// Finds a node that completes a WebSocket handshake. It tries the standbys first and then all nodes in random
+// order, as a load balancer would, and never gives up.
+class NodeConnector {
+ public:
+  using Callback = std::function<void(std::unique_ptr<EmulatedWebSocket>)>;
+
+  // The references must outlive this object. `all_nodes` must not be empty.
+  NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
+                const std::vector<SocketAddress>& all_nodes, Callback on_open);
+
+  // Replaces the nodes to try first.
+  void SetStandbys(const std::vector<SocketAddress>& standbys) {
+    candidates_.assign(standbys.begin(), standbys.end());
+  }
+
+  // Opens `parallel_count` connections at once and passes the first that completes to `on_open`.
+  void StartConnecting(size_t parallel_count);
+
+ private:
+  struct Attempt {
+    SocketAddress node;
+    std::unique_ptr<EmulatedWebSocket> web_socket;
+  };
+
+  void RestartAttempts();
+  void StartAttempt();
+  void CompleteAttempt(std::list<Attempt>::iterator attempt);
+
+  Scheduler& scheduler_;
+  ClientNetwork& network_;
+  const AccessLink& link_;
+  const std::vector<SocketAddress>& all_nodes_;
+  Callback on_open_;
+  std::deque<SocketAddress> candidates_;
+  std::list<Attempt> attempts_;
+  size_t parallel_count_ = 1;
+  Timer timeout_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "loadgen/node_event_runner.h"
+#include "loadgen/recording_client.h"
+
+namespace ronde {
+
+// Sums over the nodes that answer.
+struct RunProgress {
+  RunTime time{};
+  int node_count = 0;
+  int participant_count = 0;
+  uint32_t slots_used = 0;
+};
+using ProgressCallback = std::function<void(const RunProgress&)>;
+
+// Everything in a run except its clients: node actions, recordings, and samples of the nodes. It writes all
+// of the history except `clients` and `is_load_generator_saturated`.
+class RunCoordinator {
+ public:
+  // The references must outlive this object. `on_progress`, if set, is called every 5 s.
+  RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time, ClusterDriver& driver,
+                 RunHistory& history, ProgressCallback on_progress);
+
+  // True once the clients have left and the recordings were read back. Every step has a deadline.
+  bool IsFinished() const;
+
+ private:
+  void SampleProcesses();
+  RunProgress GetProgress() const;
+  std::vector<int> GetRecordingReplicas(uint32_t call_index) const;
+
+  ClusterDriver& driver_;
+  RunHistory& history_;
+  const RunClock clock_;
+  NodeSampler sampler_;
+  ApiClient api_client_;
+  std::map<uint32_t, RecordingClient> recordings_by_call_;
+  NodeEventRunner event_runner_;
+  const ProgressCallback on_progress_;
+  Timer process_timer_;
+  Timer progress_timer_;
+};
+
+}  // namespace ronde

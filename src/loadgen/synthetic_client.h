@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "loadgen/client_scheduler.h"
+#include "loadgen/client_session.h"
+#include "loadgen/node_connector.h"
+
+namespace ronde {
+
+// One participant of a run. It joins on a random node when it is constructed, applies its client actions, and
+// fails over as docs/protocol.md describes.
+class SyntheticClient {
+ public:
+  // `events` are the client actions that select this client. `history` must outlive this object.
+  SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
+                  std::vector<const WorkloadEvent*> events, ClientHistory& history);
+
+  // Ends the client's activity. Its `leave` message takes the uplink's delay, so destroy it later.
+  void Leave();
+
+ private:
+  void ApplyEvents();
+  void StartConnecting(size_t parallel_count);
+  void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
+  std::string CreateToken() const;
+  void HandleJoined();
+  void HandleFailure(const std::string& error_code);
+
+  ClientScheduler scheduler_;
+  const ClientEnvironment environment_;
+  const ClientIndex client_index_;
+  const PlannedClient& planned_client_;
+  const std::vector<const WorkloadEvent*> events_;
+  ClientHistory& history_;
+  AccessLink link_;
+  ClientMedia media_;
+  PositionTracker positions_;
+  std::optional<NodeConnector> connector_;  // Absent after `Leave`.
+  std::string resume_token_;
+  uint32_t generation_ = 0;
+  std::unique_ptr<ClientSession> session_;
+  std::unique_ptr<ClientSession> joining_session_;
+  Timer event_timer_;
+  Timer keyframe_request_timer_;
+  Timer retry_timer_;
+};
+
+}  // namespace ronde
