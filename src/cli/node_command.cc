@@ -66,8 +66,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   std::unique_ptr<MetadataStore> metadata_store =
       std::make_unique<EtcdStore>(loop, config->cluster.etcd_addresses);
   if (const FaultInjector* injector = fault_injector->get()) {
-    *peer_socket = injector->WrapPeerSocket(*std::move(peer_socket));
-    *disk = injector->WrapDisk(*std::move(disk));
+    *peer_socket = injector->WrapPeerSocket(std::move(*peer_socket));
+    *disk = injector->WrapDisk(std::move(*disk));
     metadata_store = injector->WrapMetadataStore(std::move(metadata_store));
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));

@@ -14,7 +14,7 @@ class DirectoryDiskTest : public ::testing::Test {
  protected:
   // Calls a method of the disk and returns the argument of its callback.
   template <typename T = std::monostate, typename Method, typename... Arguments>
-  Result<T> CallAndWait(Method method, Arguments... arguments) {
+  Result<T> CallAndWait(Method method, const Arguments&... arguments) {
     std::optional<Result<T>> result;
     std::invoke(method, disk, arguments..., [&](Result<T> value) { result = std::move(value); });
     RONDE_CHECK(loop.RunUntil([&] { return result.has_value(); }, 60s));

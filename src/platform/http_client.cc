@@ -96,9 +96,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
       return WriteRequest();
     }
     stream_.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
-      if (!error)
-        self->stream_.socket().set_option(tcp::no_delay(true),
-                                          error);  // NOLINT(bugprone-unused-return-value)
+      if (!error) self->stream_.socket().set_option(tcp::no_delay(true), error);
       error ? self->Finish(error) : self->WriteRequest();
     });
   }

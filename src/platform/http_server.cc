@@ -113,8 +113,7 @@ class Session : public std::enable_shared_from_this<Session> {
                       [self = shared_from_this(), message](beast::error_code error, size_t) {
                         if (error) return;
                         if (message->keep_alive()) return self->ReadRequest();
-                        self->stream_.socket().shutdown(tcp::socket::shutdown_send,
-                                                        error);  // NOLINT(bugprone-unused-return-value)
+                        self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
                         self->stream_.expires_after(kDiscardTimeout);
                         self->DiscardInput();
                       });

@@ -70,7 +70,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void ReadNextMessage() {
     stream_.async_read(buffer_, [self = shared_from_this()](beast::error_code error, size_t size) {
-      if (error || (self->incoming_size_ += size + kMessageOverhead) > kMaxQueuedSize) {
+      self->incoming_size_ += size + kMessageOverhead;
+      if (error || self->incoming_size_ > kMaxQueuedSize) {
         return self->EndConnection();
       }
       self->loop_.PostTask(
