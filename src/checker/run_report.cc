@@ -13,6 +13,8 @@ namespace {
 
 namespace json = boost::json;
 
+static_assert(kMaxSummaryCaseCount <= WorstCases::kCapacity);
+
 // Boost.JSON writes every floating-point number with an exponent, and without indentation.
 std::string FormatJson(const json::value& value, bool is_root) {
   if (value.is_double()) return fmt::format("{:.9g}", value.get_double());

@@ -15,9 +15,10 @@ struct RunReport {
 };
 
 inline constexpr size_t kDefaultSummaryCaseCount = 5;
+inline constexpr size_t kMaxSummaryCaseCount = 100;
 
 // Checks `history` against each promise and computes the figures. Each list of findings in the summary has at
-// most `case_count` entries, and never more than 100.
+// most `case_count` entries, and never more than `kMaxSummaryCaseCount`.
 RunReport CreateRunReport(const RunHistory& history, size_t case_count = kDefaultSummaryCaseCount);
 
 // Returns `report.figures` as indented JSON text, for --report.

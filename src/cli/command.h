@@ -18,5 +18,6 @@ void AddMonitorCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
+void AddCheckCommand(CLI::App& app);
 
 }  // namespace ronde

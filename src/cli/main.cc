@@ -33,6 +33,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddNodeCommand(app);
   AddMonitorCommand(app);
   AddTokenCommand(app);
+  AddCheckCommand(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -12,7 +12,8 @@ enum class ClientKind : uint8_t { kBrowser, kPhone, kRoom };
 inline constexpr std::array<ClientKind, 3> kClientKinds = {ClientKind::kBrowser, ClientKind::kPhone,
                                                            ClientKind::kRoom};
 
-inline constexpr std::array<std::string_view, kClientKinds.size()> kClientKindNames = {"browser", "phone", "room"};
+inline constexpr std::array<std::string_view, kClientKinds.size()> kClientKindNames = {"browser", "phone",
+                                                                                       "room"};
 
 inline std::string_view GetName(ClientKind kind) { return kClientKindNames.at(ToInteger(kind)); }
 

@@ -19,8 +19,8 @@ namespace {
 constexpr size_t kMaxClientCount = 2'000'000;
 constexpr size_t kMaxSpeakerTurnCount = 20'000'000;
 
-// A turn is this long at least, or half of the mean if that is shorter. The same time is added to the turn of a
-// client that is still connecting.
+// A turn is this long at least, or half of the mean if that is shorter. The same time is added to the turn of
+// a client that is still connecting.
 constexpr TimeDelta kMinSpeakerTurn = 1s;
 
 // Each call and event has its own generator, so that --load and an added event leave the others unchanged.
@@ -29,9 +29,15 @@ class PlanRandom {
  public:
   PlanRandom(uint64_t seed, std::string_view label) : engine_(ComputeHash(AsBytes(label), seed)) {}
 
-  bool DrawBernoulli(double probability) { return boost::random::uniform_01<double>()(engine_) < probability; }
-  size_t DrawIndex(size_t size) { return boost::random::uniform_int_distribution<size_t>(0, size - 1)(engine_); }
-  int DrawWeighted(const boost::random::discrete_distribution<>& distribution) { return distribution(engine_); }
+  bool DrawBernoulli(double probability) {
+    return boost::random::uniform_01<double>()(engine_) < probability;
+  }
+  size_t DrawIndex(size_t size) {
+    return boost::random::uniform_int_distribution<size_t>(0, size - 1)(engine_);
+  }
+  int DrawWeighted(const boost::random::discrete_distribution<>& distribution) {
+    return distribution(engine_);
+  }
   TimeDelta DrawUniform(TimeDeltaRange range) {
     return range.min + TimeDelta(DrawIndex((range.max - range.min).count() + 1));
   }
@@ -61,14 +67,15 @@ MemberCounts DrawMemberCounts(const CallGroup& group, const boost::random::discr
 }
 
 // Returns the call's members before churn, without times.
-std::vector<PlannedClient> DrawMembers(const CallGroup& group, const MemberCounts& counts, PlanRandom& random) {
+std::vector<PlannedClient> DrawMembers(const CallGroup& group, const MemberCounts& counts,
+                                       PlanRandom& random) {
   std::vector<PlannedClient> members;
   std::vector<size_t> screen_candidates;
   for (const ClientKind kind : kClientKinds) {
     for (int index = 0; index < counts[ToInteger(kind)]; ++index) {
       PlannedClient member{.kind = kind};
-      member.has_camera =
-          group.senders ? index < (*group.senders)[ToInteger(kind)] : random.DrawBernoulli(group.camera_share);
+      member.has_camera = group.senders ? index < (*group.senders)[ToInteger(kind)]
+                                        : random.DrawBernoulli(group.camera_share);
       member.is_muted = group.senders && !member.has_camera;
       if (kind == ClientKind::kBrowser && !member.is_muted) screen_candidates.push_back(members.size());
       members.push_back(member);
@@ -156,8 +163,10 @@ Status AppendCalls(uint32_t group_index, size_t& speaker_turn_count, RunPlan& pl
     call.is_recorded = random.DrawBernoulli(group.recorded_share);
     call.start_time = random.DrawUniform(group.start);
     call.end_time = workload.duration;
-    if (group.length) call.end_time = std::min(call.end_time, call.start_time + random.DrawUniform(*group.length));
-    const std::vector<PlannedClient> members = DrawMembers(group, DrawMemberCounts(group, sizes, random), random);
+    if (group.length)
+      call.end_time = std::min(call.end_time, call.start_time + random.DrawUniform(*group.length));
+    const std::vector<PlannedClient> members =
+        DrawMembers(group, DrawMemberCounts(group, sizes, random), random);
     AppendClients(members, random, plan);
     member_count += members.size();
     if (std::max(member_count, plan.clients.size()) > kMaxClientCount) {
@@ -192,11 +201,12 @@ Result<std::vector<ClientIndex>> SelectClients(const RunPlan& plan, const Worklo
   const auto share_count = static_cast<int>(std::ceil(event.share * candidates.size() * (1 - 1e-12)));
   const size_t count = event.count.value_or(share_count);
   if (candidates.empty() || count > candidates.size()) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("{}: event {} needs {} client(s), but {} match its calls, kind and senders_only at "
-                             "at_s={}",
-                             event.location, GetName(event.action), std::max<size_t>(count, 1), candidates.size(),
-                             ToSeconds(event.time))};
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("{}: event {} needs {} client(s), but {} match its calls, kind and senders_only at "
+                    "at_s={}",
+                    event.location, GetName(event.action), std::max<size_t>(count, 1), candidates.size(),
+                    ToSeconds(event.time))};
   }
   for (size_t index = 0; index < count; ++index) {
     std::swap(candidates[index], candidates[index + random.DrawIndex(candidates.size() - index)]);

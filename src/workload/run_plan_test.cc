@@ -39,7 +39,8 @@ recorded_share = 0.25)");
   EXPECT_EQ(size_shares.size(), 3);
   EXPECT_NEAR(size_shares[2], 36.0 / 61, 0.03);
   EXPECT_NEAR(size_shares[4], 9.0 / 61, 0.03);
-  EXPECT_NEAR(GetShare(plan, [](const auto& client) { return client.kind == ClientKind::kPhone; }), 0.2, 0.02);
+  EXPECT_NEAR(GetShare(plan, [](const auto& client) { return client.kind == ClientKind::kPhone; }), 0.2,
+              0.02);
   EXPECT_NEAR(GetShare(plan, &PlannedClient::has_camera), 0.7, 0.02);
   EXPECT_NEAR(std::ranges::count_if(plan.calls, &PlannedCall::is_recorded), 1000, 100);
 }
@@ -65,10 +66,13 @@ screen_share = 1.0)");
 }
 
 TEST(RunPlanTest, ChurnKeepsTheCallSizeAndAPresentSpeaker) {
-  const RunPlan plan = *PlanRun("[[calls]]\ncount = 100\nsize = 10\nchurn_per_minute = 0.5\njoin_spread_s = 0");
+  const RunPlan plan =
+      *PlanRun("[[calls]]\ncount = 100\nsize = 10\nchurn_per_minute = 0.5\njoin_spread_s = 0");
   EXPECT_NEAR(plan.clients.size(), 2000, 100);
   for (const RunTime time : {0s, 60s, 119s}) {
-    const auto is_present = [&](const auto& client) { return client.join_time <= time && time < client.leave_time; };
+    const auto is_present = [&](const auto& client) {
+      return client.join_time <= time && time < client.leave_time;
+    };
     EXPECT_EQ(std::ranges::count_if(plan.clients, is_present), 1000);
   }
   for (const PlannedCall& call : plan.calls) {
@@ -112,8 +116,8 @@ TEST(RunPlanTest, AnyGroupNameGivesValidCallIds) {
 TEST(RunPlanTest, ExpandsEveryShippedWorkload) {
   for (const auto& entry : std::filesystem::directory_iterator(RONDE_SOURCE_DIRECTORY "/workloads")) {
     std::ifstream file(entry.path());
-    const Result<Workload> workload =
-        ParseWorkload(std::string(std::istreambuf_iterator<char>(file), {}), entry.path().string(), {.load = 0.1});
+    const Result<Workload> workload = ParseWorkload(std::string(std::istreambuf_iterator<char>(file), {}),
+                                                    entry.path().string(), {.load = 0.1});
     ASSERT_TRUE(workload) << workload.GetError().message;
     const Result<RunPlan> plan = CreateRunPlan(*workload);
     ASSERT_TRUE(plan) << plan.GetError().message;

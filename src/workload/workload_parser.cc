@@ -85,7 +85,8 @@ void ReadSizeAndMix(TomlReader& table, CallGroup& group) {
   }
   if (!table.HasKey("mix")) return;
   TomlReader mix = table.ReadTable("mix");
-  for (const ClientKind kind : kClientKinds) group.mix[ToInteger(kind)] = mix.ReadNumber(GetName(kind), 0, 1, 0);
+  for (const ClientKind kind : kClientKinds)
+    group.mix[ToInteger(kind)] = mix.ReadNumber(GetName(kind), 0, 1, 0);
   const double sum = std::reduce(group.mix.begin(), group.mix.end());
   if (std::abs(sum - 1) > kMixSumTolerance) {
     table.ReportError("mix", fmt::format("the shares of browser, phone and room add up to {:g}, not 1", sum));
@@ -278,7 +279,8 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
   workload.warmup = ReadSeconds(*root, "warmup_s", 0, 0);
   RequireBeforeEnd(*root, "warmup_s", workload.warmup, workload);
   workload.cluster = ReadCluster(root->ReadTable("cluster"));
-  for (TomlReader& table : root->ReadTables("calls")) workload.groups.push_back(ReadCallGroup(table, workload));
+  for (TomlReader& table : root->ReadTables("calls"))
+    workload.groups.push_back(ReadCallGroup(table, workload));
   for (TomlReader& table : root->ReadTables("events")) workload.events.push_back(ReadEvent(table, workload));
   if (Status status = root->Finish(); !status) return status.GetError();
   if (Status status = ApplyOverrides(overrides, workload); !status) return status.GetError();

@@ -78,25 +78,25 @@ TEST(WorkloadParserTest, ErrorNamesFileLineAndKey) {
   struct Case {
     std::string_view from, to, expected_location, expected_key;
   };
-  for (const Case& test_case : std::initializer_list<Case>{
-           {"duration_s", "duration", "w.toml:3:", "duration"},
-           {"warmup_s = 20", "warmup_s = 120", "w.toml:4:", "warmup_s"},
-           {"nodes = 6", "nodes = 0", "w.toml:6:", "nodes"},
-           {"nodes = 6", "node = 6", "w.toml:6:", "node"},
-           {"max = 50", "max = 1", "w.toml:10:", "max"},
-           {"browser = 0.8", "browser = 0.5", "w.toml:11:", "mix"},
-           {"[0, 10.5]", "[10, 0]", "w.toml:13:", "start_s"},
-           {"name = \"hall\"", "name = \"team\"", "w.toml:15:", "name"},
-           {"browser = 3", "browser = 5", "w.toml:17:", "senders"},
-           {"encoder_node = 5", "encoder_node = 6", "w.toml:18:", "encoder_node"},
-           {"encoder_node = 5", "size = 4", "w.toml:18:", "size"},
-           {"at_s = 40", "at_s = 500", "w.toml:20:", "at_s"},
-           {"limit_link", "limit", "w.toml:22:", "action"},
-           {"calls = \"team\"", "calls = \"teams\"", "w.toml:23:", "calls"},
-           {"share = 0.3", "share = nan", "w.toml:25:", "share"},
-           {"downlink_kbps = 140", "", "w.toml:22:", "downlink_kbps"},
-           {"calls = \"hall\"", "", "w.toml:31:", "target"},
-           {"disk = \"old\"", "one_way = true", "w.toml:32:", "one_way"}}) {
+  for (const Case& test_case :
+       std::initializer_list<Case>{{"duration_s", "duration", "w.toml:3:", "duration"},
+                                   {"warmup_s = 20", "warmup_s = 120", "w.toml:4:", "warmup_s"},
+                                   {"nodes = 6", "nodes = 0", "w.toml:6:", "nodes"},
+                                   {"nodes = 6", "node = 6", "w.toml:6:", "node"},
+                                   {"max = 50", "max = 1", "w.toml:10:", "max"},
+                                   {"browser = 0.8", "browser = 0.5", "w.toml:11:", "mix"},
+                                   {"[0, 10.5]", "[10, 0]", "w.toml:13:", "start_s"},
+                                   {"name = \"hall\"", "name = \"team\"", "w.toml:15:", "name"},
+                                   {"browser = 3", "browser = 5", "w.toml:17:", "senders"},
+                                   {"encoder_node = 5", "encoder_node = 6", "w.toml:18:", "encoder_node"},
+                                   {"encoder_node = 5", "size = 4", "w.toml:18:", "size"},
+                                   {"at_s = 40", "at_s = 500", "w.toml:20:", "at_s"},
+                                   {"limit_link", "limit", "w.toml:22:", "action"},
+                                   {"calls = \"team\"", "calls = \"teams\"", "w.toml:23:", "calls"},
+                                   {"share = 0.3", "share = nan", "w.toml:25:", "share"},
+                                   {"downlink_kbps = 140", "", "w.toml:22:", "downlink_kbps"},
+                                   {"calls = \"hall\"", "", "w.toml:31:", "target"},
+                                   {"disk = \"old\"", "one_way = true", "w.toml:32:", "one_way"}}) {
     const Result<Workload> workload = ParseWorkload(EditExample(test_case.from, test_case.to), "w.toml");
     ASSERT_FALSE(workload) << test_case.to;
     EXPECT_THAT(workload.GetError().message, HasSubstr(test_case.expected_location));
@@ -129,7 +129,7 @@ TEST(WorkloadParserTest, EditedFileGivesAPlanOrAnErrorWithTheFileName) {
                  *rc::gen::element<std::string>("", "0", "-1", "9", ".5", "\n", "\"", "\xff", "=", "[", "#"));
     const Result<Workload> workload = ParseWorkload(text, "w.toml");
     const Result<RunPlan> plan = workload ? CreateRunPlan(*workload) : workload.GetError();
-    RC_ASSERT(plan.IsOk() || plan.GetError().message.starts_with("w.toml:"));
+    if (!plan) RC_ASSERT(plan.GetError().message.starts_with("w.toml:"));
   }));
 }
 

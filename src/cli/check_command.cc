@@ -1,0 +1,51 @@
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "checker/run_report.h"
+#include "cli/command.h"
+#include "history/history_file.h"
+#include "platform/files.h"
+
+namespace ronde {
+namespace {
+
+struct CheckOptions {
+  std::filesystem::path history_directory;
+  std::filesystem::path report_path;
+  size_t case_count = kDefaultSummaryCaseCount;
+};
+
+Result<int> CheckHistory(const CheckOptions& options) {
+  const std::filesystem::path path = options.history_directory / kHistoryFileName;
+  std::ifstream input(path, std::ios::binary);
+  if (!input)
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("cannot open {}: {}", path.string(), std::strerror(errno))};
+  const Result<RunHistory> history = ReadHistory(input);
+  if (!history) {
+    return Error{history.GetError().code, fmt::format("{}: {}", path.string(), history.GetError().message)};
+  }
+  const RunReport report = CreateRunReport(*history, options.case_count);
+  fmt::print("{}", report.summary);
+  if (!options.report_path.empty()) {
+    if (const Status status = WriteWholeFile(options.report_path, FormatReportJson(report)); !status)
+      return status.GetError();
+  }
+  return report.is_successful ? 0 : 1;
+}
+
+}  // namespace
+
+void AddCheckCommand(CLI::App& app) {
+  CLI::App& check = *app.add_subcommand("check", "Check a saved history against the promises");
+  const auto options = std::make_shared<CheckOptions>();
+  check.add_option("directory", options->history_directory, "Directory that --history wrote")->required();
+  check.add_option("--report", options->report_path, "Write the JSON report to this file");
+  check.add_option("--cases", options->case_count, "Cases to list for each kind of finding")
+      ->check(CLI::Range(size_t{0}, kMaxSummaryCaseCount))
+      ->capture_default_str();
+  SetCommandHandler(check, [options] { return CheckHistory(*options); });
+}
+
+}  // namespace ronde
