@@ -1,4 +1,4 @@
-ronde_add_module(cli DEPENDS ronde_checker ronde_launcher ronde_node)
+ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_launcher ronde_node)
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt)
   add_executable(ronde main.cc)

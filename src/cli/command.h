@@ -19,5 +19,6 @@ void AddTokenCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);
+void AddSimulateCommand(CLI::App& app);
 
 }  // namespace ronde

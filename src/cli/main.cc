@@ -34,6 +34,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddMonitorCommand(app);
   AddTokenCommand(app);
   AddCheckCommand(app);
+  AddBenchCommand(app);
+  AddSimulateCommand(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

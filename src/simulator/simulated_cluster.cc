@@ -1,0 +1,236 @@
+#include "simulator/simulated_cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+constexpr uint16_t kHttpPort = 7000;
+constexpr uint16_t kMediaPort = 7001;
+constexpr uint16_t kPeerPort = 7002;
+constexpr TimeDelta kIntraZoneDelay = 250us;
+constexpr TimeDelta kInterZoneDelay = 1ms;
+// etcd draws its election timeout from 300 to 600 ms.
+constexpr TimeDelta kElectionDuration = 450ms;
+constexpr TimeDelta kReadyTimeout = 30s;
+constexpr TimeDelta kReadyPollInterval = 100ms;
+
+// Fixed, so that tokens have the same text in each run with a seed.
+ClusterKeys CreateSimulationKeys() {
+  return {.token_key = std::string(32, 't'), .api_key = std::string(32, 'a'), .cluster_key = {1}};
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config)
+    : world_(world),
+      config_(config),
+      endpoints_{.keys = CreateSimulationKeys()},
+      operator_host_(world.AddHost()),
+      election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
+  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
+    control_hosts_.push_back({world.AddHost()});
+    monitor_addresses_.push_back(control_hosts_.back().host.GetAddress(kPeerPort));
+  }
+  for (int node_index = 0; node_index < config.node_count; ++node_index) {
+    nodes_.push_back({world.AddHost()});
+    endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
+  }
+  SetZoneDelays();
+  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) StartMonitor(host_index);
+  for (int node_index = 0; node_index < config.node_count; ++node_index) StartNode(node_index);
+}
+
+void SimulatedCluster::SetZoneDelays() {
+  std::vector<std::vector<const SimulatedHost*>> zones(config_.zone_count);
+  for (size_t index = 0; index < control_hosts_.size(); ++index) {
+    zones[index % zones.size()].push_back(&control_hosts_[index].host);
+  }
+  for (size_t index = 0; index < nodes_.size(); ++index)
+    zones[index % zones.size()].push_back(&nodes_[index].host);
+  world_.GetNetwork().SetDefaultConditions({.delay = kInterZoneDelay});
+  for (const auto& hosts : zones) {
+    for (const SimulatedHost* source : hosts) {
+      for (const SimulatedHost* destination : hosts) {
+        world_.GetNetwork().SetConditions(*source, *destination, LinkConditions{.delay = kIntraZoneDelay});
+      }
+    }
+  }
+}
+
+SimulatedHost& SimulatedCluster::AddClientHost() {
+  SimulatedHost& host = world_.AddHost();
+  for (const NodeHost& node : nodes_) {
+    world_.GetNetwork().SetConditions(host, node.host, LinkConditions{.delay = {}});
+    world_.GetNetwork().SetConditions(node.host, host, LinkConditions{.delay = {}});
+  }
+  return host;
+}
+
+Status SimulatedCluster::WaitUntilReady() {
+  const Timestamp deadline = world_.GetNow() + kReadyTimeout;
+  for (;;) {
+    const auto ready_count = std::make_shared<size_t>(0);
+    for (const SocketAddress& address : endpoints_.http_addresses) {
+      operator_host_.SendHttpRequest(address, {"GET", "/readyz"}, kReadyPollInterval,
+                                     [ready_count](const Result<HttpResponse>& response) {
+                                       if (response && response->status == 200) ++*ready_count;
+                                     });
+    }
+    world_.RunFor(kReadyPollInterval);
+    if (*ready_count == nodes_.size()) return kOk;
+    if (world_.GetNow() >= deadline) {
+      return Error{ErrorCode::kTimeout, fmt::format("{} of {} simulated nodes are ready after {} s",
+                                                    *ready_count, nodes_.size(), ToSeconds(kReadyTimeout))};
+    }
+  }
+}
+
+void SimulatedCluster::StartNode(int node_index) {
+  NodeHost& node = nodes_[node_index];
+  SimulatedHost& host = node.host;
+  node.process = std::make_unique<NodeProcess>();
+  NodeProcess& process = *node.process;
+  process.media_socket = host.BindDatagramSocket(kMediaPort);
+  process.peer_socket = host.BindDatagramSocket(kPeerPort);
+  process.node.emplace(
+      NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                 .zone = fmt::format("zone-{}", node_index % config_.zone_count),
+                 .http_address = host.GetAddress(kHttpPort),
+                 .media_address = host.GetAddress(kMediaPort),
+                 .peer_address = host.GetAddress(kPeerPort),
+                 .monitor_addresses = monitor_addresses_,
+                 .encoder_slots = config_.encoder_slots,
+                 .burn_ns_per_pixel = config_.burn_ns_per_pixel},
+      endpoints_.keys,
+      NodeEnvironment{host, *process.media_socket, *process.peer_socket, host.GetMetadataStore(),
+                      host.GetDisk(), host.GetWorkerPool(), node.counters});
+  process.http_service = host.ServeHttp(kHttpPort, *process.node);
+}
+
+void SimulatedCluster::KillNode(int node_index) {
+  NodeHost& node = nodes_.at(node_index);
+  if (!node.process) return;
+  node.host.Crash();
+  node.process.reset();
+}
+
+void SimulatedCluster::DrainNode(int node_index) {
+  NodeHost& node = nodes_.at(node_index);
+  if (!node.process) return;
+  node.process->node->LeaveCluster([this, node_index, &host = node.host] {
+    host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
+  });
+}
+
+Status SimulatedCluster::RestartNode(int node_index, EventDisk disk) {
+  KillNode(node_index);
+  NodeHost& node = nodes_[node_index];
+  if (disk == EventDisk::kEmpty) node.host.GetDisk().Wipe();
+  if (disk == EventDisk::kOld) node.host.GetDisk().RestoreSnapshot(node.old_disk);
+  node.host.Restart();
+  StartNode(node_index);
+  return kOk;
+}
+
+void SimulatedCluster::SetNodePaused(int node_index, bool is_paused) {
+  is_paused ? GetNodeHost(node_index).Pause() : GetNodeHost(node_index).Resume();
+}
+
+Status SimulatedCluster::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
+  NodeHost& node = nodes_.at(node_index);
+  node.is_output_blocked = is_output_blocked;
+  node.is_input_blocked = is_input_blocked;
+  SimulatedNetwork& network = world_.GetNetwork();
+  for (const NodeHost& other : nodes_) {
+    if (&other == &node) continue;
+    network.SetBlocked(node.host, other.host, is_output_blocked || other.is_input_blocked);
+    network.SetBlocked(other.host, node.host, is_input_blocked || other.is_output_blocked);
+  }
+  for (const ControlHost& control_host : control_hosts_) {
+    network.SetBlocked(node.host, control_host.host, is_output_blocked);
+    network.SetBlocked(control_host.host, node.host, is_input_blocked);
+  }
+  world_.GetMetadataService().SetReachable(node.host, !is_output_blocked);
+  return kOk;
+}
+
+Status SimulatedCluster::SetNodeDiskFull(int node_index, bool is_full) {
+  GetNodeHost(node_index).GetDisk().SetFull(is_full);
+  return kOk;
+}
+
+Status SimulatedCluster::SetNodeClockOffset(int node_index, TimeDelta offset) {
+  NodeHost& node = nodes_.at(node_index);
+  node.host.StepWallClock(offset - std::exchange(node.clock_offset, offset));
+  return kOk;
+}
+
+Status SimulatedCluster::SnapshotNodeDisk(int node_index) {
+  NodeHost& node = nodes_.at(node_index);
+  node.old_disk = node.host.GetDisk().TakeSnapshot();
+  return kOk;
+}
+
+// The world's seed selects the bytes.
+Status SimulatedCluster::CorruptNodeDisk(int node_index, uint64_t) {
+  GetNodeHost(node_index).GetDisk().CorruptFiles();
+  return kOk;
+}
+
+void SimulatedCluster::StartMonitor(int host_index) {
+  ControlHost& control_host = control_hosts_[host_index];
+  SimulatedHost& host = control_host.host;
+  control_host.process = std::make_unique<MonitorProcess>();
+  MonitorProcess& process = *control_host.process;
+  process.socket = host.BindDatagramSocket(kPeerPort);
+  process.messenger.emplace(host, *process.socket, endpoints_.keys.cluster_key, control_host.counters);
+  process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_}, host,
+                          *process.messenger, host.GetMetadataStore(), control_host.counters);
+}
+
+void SimulatedCluster::KillControlHost(int host_index) {
+  ControlHost& control_host = control_hosts_.at(host_index);
+  if (!control_host.process) return;
+  control_host.host.Crash();
+  control_host.process.reset();
+  control_host.is_paused = false;
+  UpdateMetadataAvailability();
+}
+
+Status SimulatedCluster::RestartControlHost(int host_index) {
+  KillControlHost(host_index);
+  control_hosts_[host_index].host.Restart();
+  StartMonitor(host_index);
+  UpdateMetadataAvailability();
+  return kOk;
+}
+
+void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
+  ControlHost& control_host = control_hosts_.at(host_index);
+  control_host.is_paused = is_paused;
+  is_paused ? control_host.host.Pause() : control_host.host.Resume();
+  UpdateMetadataAvailability();
+}
+
+bool SimulatedCluster::HasControlQuorum() const {
+  return std::ranges::count_if(control_hosts_, &ControlHost::IsRunning) > kWorkloadControlHostCount / 2;
+}
+
+void SimulatedCluster::UpdateMetadataAvailability() {
+  if (leader_index_ && control_hosts_[*leader_index_].IsRunning() && HasControlQuorum()) return;
+  leader_index_.reset();
+  world_.GetMetadataService().SetAvailable(false);
+  if (!HasControlQuorum()) return election_timer_.Stop();
+  election_timer_.StartNoLaterThan(world_.GetNow() + kElectionDuration);
+}
+
+void SimulatedCluster::ElectMetadataLeader() {
+  const auto leader = std::ranges::find_if(control_hosts_, &ControlHost::IsRunning);
+  leader_index_ = static_cast<int>(leader - control_hosts_.begin());
+  world_.GetMetadataService().SetAvailable(true);
+}
+
+}  // namespace ronde

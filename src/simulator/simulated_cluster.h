@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "cluster/monitor.h"
+#include "io/timer.h"
+#include "loadgen/cluster_driver.h"
+#include "node/node.h"
+#include "simulation/simulated_world.h"
+
+namespace ronde {
+
+// Real `Node` and `Monitor` objects on simulated hosts, with the faults of a workload. The world's metadata
+// service stands in for etcd: it is available while a majority of the control hosts runs and has a leader.
+//
+//   SimulatedWorld world(seed);
+//   SimulatedCluster cluster(world, {.node_count = 5});
+//   ASSERT_TRUE(cluster.WaitUntilReady());
+class SimulatedCluster : public ClusterDriver {
+ public:
+  // `world` must outlive this object.
+  SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config);
+
+  // Runs the world until every node answers GET /readyz.
+  Status WaitUntilReady();
+  // Adds a host that reaches every node without delay: clients emulate their own access links.
+  SimulatedHost& AddClientHost();
+  SimulatedHost& GetNodeHost(int node_index) { return nodes_.at(node_index).host; }
+  const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
+
+  const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
+  void KillNode(int node_index) override;
+  void DrainNode(int node_index) override;
+  Status RestartNode(int node_index, EventDisk disk) override;
+  void SetNodePaused(int node_index, bool is_paused) override;
+  Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) override;
+  Status SetNodeDiskFull(int node_index, bool is_full) override;
+  Status SetNodeClockOffset(int node_index, TimeDelta offset) override;
+  Status SnapshotNodeDisk(int node_index) override;
+  Status CorruptNodeDisk(int node_index, uint64_t seed) override;
+  std::optional<int> FindMetadataLeader() override { return leader_index_; }
+  void KillControlHost(int host_index) override;
+  Status RestartControlHost(int host_index) override;
+  void SetControlHostPaused(int host_index, bool is_paused) override;
+  std::optional<ResourceSampleRecord> MeasureResources() override { return std::nullopt; }
+  std::vector<std::string> PollUnexpectedExits() override { return {}; }
+
+ private:
+  struct NodeProcess {
+    std::unique_ptr<DatagramSocket> media_socket;
+    std::unique_ptr<DatagramSocket> peer_socket;
+    std::optional<Node> node;
+    Registration http_service;
+  };
+  struct NodeHost {
+    SimulatedHost& host;
+    Counters counters;
+    std::unique_ptr<NodeProcess> process;  // Null while the node is down.
+    SimulatedDisk::Snapshot old_disk;
+    TimeDelta clock_offset{};
+    bool is_output_blocked = false;
+    bool is_input_blocked = false;
+  };
+  struct MonitorProcess {
+    std::unique_ptr<DatagramSocket> socket;
+    std::optional<Messenger> messenger;
+    std::optional<Monitor> monitor;
+  };
+  struct ControlHost {
+    SimulatedHost& host;
+    Counters counters;
+    std::unique_ptr<MonitorProcess> process;
+    bool is_paused = false;
+
+    bool IsRunning() const { return process && !is_paused; }
+  };
+
+  void SetZoneDelays();
+  void StartNode(int node_index);
+  void StartMonitor(int host_index);
+  bool HasControlQuorum() const;
+  void UpdateMetadataAvailability();
+  void ElectMetadataLeader();
+
+  SimulatedWorld& world_;
+  const WorkloadCluster config_;
+  ClusterEndpoints endpoints_;
+  std::vector<SocketAddress> monitor_addresses_;
+  std::deque<ControlHost> control_hosts_;
+  std::deque<NodeHost> nodes_;
+  SimulatedHost& operator_host_;  // Never fails.
+  std::optional<int> leader_index_ = 0;
+  Timer election_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "loadgen/run_coordinator.h"
+
+namespace ronde {
+
+// Runs `plan` on a SimulatedCluster in virtual time. The plan and its workload's seed determine the history.
+Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress = {});
+
+}  // namespace ronde
