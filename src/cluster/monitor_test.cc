@@ -1,0 +1,147 @@
+#include <gtest/gtest.h>
+
+#include "cluster/membership_test_support.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kDetectionBound = kSilenceTimeout + 50ms;
+
+TEST(MonitorTest, RevokesCrashedNodeAfterSilenceTimeout) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    MembershipTestCluster cluster(2 + seed % 6, seed);
+    const NodeIdentity identity = cluster.GetIdentity(1);
+    const auto is_revoked = [&] { return cluster.nodes[0].agent->IsRevoked(identity); };
+    cluster.CrashProcess(cluster.nodes[1]);
+    EXPECT_FALSE(cluster.RunUntil(is_revoked, kLeaseDuration));
+    EXPECT_TRUE(cluster.RunUntil(is_revoked, kDetectionBound - kLeaseDuration));
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 1);
+  }
+}
+
+TEST(MonitorTest, RevokesWholeZoneThatFailsWithTwoMonitors) {
+  MembershipTestCluster cluster(330);
+  cluster.should_check_leases = false;
+  for (size_t index = 0; index < cluster.nodes.size(); index += 3) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.CrashProcess(cluster.monitors[0]);
+  cluster.CrashProcess(cluster.monitors[3]);
+  cluster.RunFor(kDetectionBound + 50ms);
+  EXPECT_EQ(cluster.nodes[1].agent->GetLiveNodes().size(), 220);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
+TEST(MonitorTest, RevokesPausedNodeWhichRejoins) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.nodes[0].host.Pause();
+  cluster.RunFor(kDetectionBound);
+  EXPECT_FALSE(cluster.IsInStore(identity));
+  cluster.nodes[0].host.Resume();
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 200ms));
+}
+
+TEST(MonitorTest, RevokesNodeThatReceivesNoReplies) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  for (const auto& monitor : cluster.monitors) {
+    cluster.world.GetNetwork().SetBlocked(monitor.host, cluster.nodes[0].host, true);
+  }
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 1s));
+}
+
+TEST(MonitorTest, DoesNotAccumulateVotesOfSuccessiveMinorities) {
+  MembershipTestCluster cluster(5);
+  for (size_t step = 0; step < 10; ++step) {
+    for (const bool is_partitioned : {true, false}) {
+      for (const size_t index : {step % 5, (step + 2) % 5}) {
+        cluster.world.GetNetwork().SetPartitioned(cluster.monitors[index].host, cluster.nodes[0].host,
+                                                  is_partitioned);
+      }
+      cluster.RunFor(is_partitioned ? 2s : 300ms);
+    }
+  }
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
+TEST(MonitorTest, KeepsNodesThroughShortStallsAndPacketLoss) {
+  MembershipTestCluster cluster(5);
+  for (int round = 0; round < 20; ++round) {
+    SimulatedHost& host = cluster.nodes[round % 5].host;
+    host.Pause();
+    cluster.RunFor(490ms);
+    host.Resume();
+    cluster.RunFor(333ms);
+  }
+  cluster.world.GetNetwork().SetDefaultConditions({.jitter = 20ms, .loss_probability = 0.1});
+  cluster.RunFor(60s);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+}
+
+TEST(MonitorTest, KeepsNodesThroughStallOfWholeMachine) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    MembershipTestCluster cluster(5, seed);
+    RandomSource& random = cluster.world.GetRandomSource();
+    const Timestamp stall_end_time = cluster.world.GetNow() + 300ms + random.GenerateDelay(2s);
+    for (auto* processes : {&cluster.monitors, &cluster.nodes}) {
+      for (auto& process : *processes) {
+        process.host.Pause();
+        cluster.world.GetEventQueue().ScheduleTask(stall_end_time + random.GenerateDelay(500ms),
+                                                   [&process] { process.host.Resume(); });
+      }
+    }
+    cluster.RunFor(5s);
+    EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0) << "seed=" << seed;
+    EXPECT_TRUE(cluster.IsConverged());
+  }
+}
+
+TEST(MonitorTest, WithholdsLeaseWhileRevocationMayStillBeApplied) {
+  for (const bool should_restart_monitors : {false, true}) {
+    MembershipTestCluster cluster(5);
+    const NodeIdentity identity = cluster.GetIdentity(0);
+    cluster.world.GetMetadataService().SetLatency(450ms);
+    cluster.nodes[0].host.Pause();
+    cluster.RunFor(kDetectionBound);
+    cluster.nodes[0].host.Resume();
+    ASSERT_TRUE(cluster.IsInStore(identity));
+    for (size_t index = 0; should_restart_monitors && index < cluster.monitors.size(); ++index) {
+      cluster.CrashProcess(cluster.monitors[index]);
+      cluster.StartMonitor(index);
+    }
+    EXPECT_FALSE(cluster.RunUntil([&] { return cluster.HasLease(0); }, 500ms));
+    EXPECT_FALSE(cluster.IsInStore(identity));
+  }
+}
+
+TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.world.GetMetadataService().SetLatency(5s);
+  cluster.nodes[0].host.Pause();
+  cluster.RunFor(kDetectionBound);
+  cluster.world.GetMetadataService().SetLatency(1ms);
+  cluster.nodes[0].host.Resume();
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.IsInStore(identity));
+  EXPECT_TRUE(cluster.HasLease(0));
+}
+
+TEST(MonitorTest, RevokesNobodyWhileMostNodesAreSilent) {
+  MembershipTestCluster cluster(5);
+  for (const size_t index : {0, 1, 2}) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+  EXPECT_TRUE(cluster.HasLease(3));
+
+  cluster.StartNode(0);
+  cluster.RunFor(kGracePeriod);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+  cluster.RunFor(400ms);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 2);
+}
+
+}  // namespace
+}  // namespace ronde
