@@ -45,7 +45,8 @@ void AesGcm::Encrypt(const Nonce& nonce, ByteView associated_data, std::span<con
   MutableByteView remaining = output;
   for (const ByteView part : plaintext_parts) {
     RONDE_CHECK(part.size() <= remaining.size());
-    std::ranges::copy(part, remaining.begin());
+    // g++ 12 compiles std::ranges::copy between spans to a loop over single bytes.
+    std::copy(part.begin(), part.end(), remaining.begin());
     remaining = remaining.subspan(part.size());
   }
   RONDE_CHECK(remaining.size() == kTagSize);

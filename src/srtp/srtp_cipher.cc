@@ -68,7 +68,7 @@ class AesGcmCipher final : public SrtpCipher {
       : SrtpCipher(AesGcm::kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys) {}
 
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
-    std::ranges::copy(packet.header, output.begin());
+    std::copy(packet.header.begin(), packet.header.end(), output.begin());
     rtp_.aes_gcm.Encrypt(rtp_.ComputeNonce(id), packet.header,
                          std::array{packet.payload_prefix, packet.payload},
                          output.subspan(packet.header.size()));
@@ -133,7 +133,7 @@ class AesCmHmacCipher final : public SrtpCipher {
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     auto position = output.begin();
     for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload}) {
-      position = std::ranges::copy(part, position).out;
+      position = std::copy(part.begin(), part.end(), position);
     }
     rtp_.ApplyKeyStream(id, RemoveTag(output).subspan(packet.header.size()));
     std::ranges::copy(ComputeRtpTag(id, output), position);

@@ -43,7 +43,7 @@ void SrtpSender::SendRtcpPacket(const SocketAddress& destination, ByteView packe
   const uint32_t index = next_rtcp_index_++;
   const size_t size = packet.size() + cipher_->GetTagSize() + kSrtcpIndexSize;
   const MutableByteView output = socket_.QueueMessage(destination, size, size);
-  std::ranges::copy(packet, output.begin());
+  std::copy(packet.begin(), packet.end(), output.begin());
   cipher_->EncryptRtcp({LoadBigEndian<uint32_t>(&packet[kSrtcpSsrcOffset]), index}, output);
 }
 

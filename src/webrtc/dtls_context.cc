@@ -67,6 +67,8 @@ DtlsContext::DtlsContext() : ssl_context_(SSL_CTX_new(DTLS_method()), SSL_CTX_fr
   RONDE_CHECK(SSL_CTX_use_PrivateKey(context, key.get()) == 1);
   RONDE_CHECK(SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION) == 1);
   RONDE_CHECK(SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20") == 1);
+  // OpenSSL 3.0 has assembly for these two groups. Its other groups make a handshake several times as costly.
+  RONDE_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   // Unlike the other setters, this one returns 0 on success.
   RONDE_CHECK(SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80") == 0);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_QUERY_MTU | SSL_OP_NO_RENEGOTIATION);
