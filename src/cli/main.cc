@@ -36,6 +36,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddCheckCommand(app);
   AddBenchCommand(app);
   AddSimulateCommand(app);
+  AddRecordingCommand(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -60,7 +60,8 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
 // Returns the three nodes that acknowledged the tail.
 Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context, LedgerId ledger_id,
                                                       LedgerEnd end) {
-  const Result<Segment> tail = co_await FetchSegment(context, ledger_id, end.end_index - 1, end.tail_sources);
+  const ReadSegmentRequest request{.ledger_id = ledger_id, .index = end.end_index - 1, .should_fence = true};
+  const Result<Segment> tail = co_await FetchSegment(context, request, end.tail_sources);
   if (!tail) co_return tail.GetError();
   ReplicaSelector selector(ledger_id.recording_id);
   for (int attempt = 0; attempt < kMaxTailCopyAttempts; ++attempt) {

@@ -67,7 +67,9 @@ struct ReadSegmentRequest {
   LedgerId ledger_id;
   uint32_t index = 0;
   bool should_omit_data = false;
-  RONDE_SERIALIZE(ledger_id, index, should_omit_data)
+  // Set by recovery, so that a store which reports no copy cannot acknowledge the segment afterwards.
+  bool should_fence = false;
+  RONDE_SERIALIZE(ledger_id, index, should_omit_data, should_fence)
 };
 
 // To a ledger's writer, which answers with its number of saved segments. kNotFound means that it has ended.

@@ -1,3 +1,4 @@
+#include "recording/messages.h"
 #include "recording/recording_test_support.h"
 #include "recording/replica_selector.h"
 
@@ -105,6 +106,16 @@ TEST_F(RecordingFaultTest, FenceRejectsAppendThatIsStillBeingWritten) {
   GetTimeline();  // Its fence reaches only the slow replica.
   world.RunFor(2s);
   EXPECT_EQ(cluster.GetNode(replicas[0]).counters.GetCounter("recording_stale_appends"), 1);
+  EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 2);
+}
+
+TEST_F(RecordingFaultTest, StoreThatReportsNoTailToRecoveryNeverAcknowledgesIt) {
+  std::optional<Result<Segment>> response;
+  cluster.GetNode(reader).messenger->Call(
+      NodeId(replicas[0]), ReadSegmentRequest{.ledger_id = {id, Epoch{1}}, .index = 2, .should_fence = true},
+      1s, [&](Result<Segment> segment) { response = std::move(segment); });
+  world.RunFor(3s);
+  EXPECT_EQ(response.value().GetError().code, ErrorCode::kNotFound);
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 2);
 }
 

@@ -115,9 +115,9 @@ Task<Result<Bytes>> ReadSegmentVideo(RecordingContext& context, RecordingId reco
     co_return Error{ErrorCode::kNotFound, fmt::format("recording_id={} has no saved segment with index={}",
                                                       recording_id, segment_index)};
   }
-  const LedgerId ledger_id = record->GetLedgerId(recording_id, segment_index / kMaxLedgerSegments);
-  const Result<Segment> segment =
-      co_await FetchSegment(context, ledger_id, segment_index % kMaxLedgerSegments, fragment->nodes);
+  const ReadSegmentRequest request{record->GetLedgerId(recording_id, segment_index / kMaxLedgerSegments),
+                                   static_cast<uint32_t>(segment_index % kMaxLedgerSegments)};
+  const Result<Segment> segment = co_await FetchSegment(context, request, fragment->nodes);
   if (!segment) co_return segment.GetError();
   co_return ExtractVideo(segment->data);
 }

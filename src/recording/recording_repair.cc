@@ -96,7 +96,8 @@ class FragmentRepair {
     }
     std::ranges::stable_partition(
         sources, [&](NodeId node_id) { return node_id == context_.membership.GetSelf().identity.id; });
-    Result<Segment> segment = co_await FetchSegment(context_, ledger_id_, index, sources);
+    const ReadSegmentRequest request{ledger_id_, index};
+    Result<Segment> segment = co_await FetchSegment(context_, request, sources);
     if (!segment) co_return false;
 
     const std::vector<NodeIdentity> failed_nodes =

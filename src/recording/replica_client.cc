@@ -6,12 +6,11 @@
 
 namespace ronde {
 
-Task<Result<Segment>> FetchSegment(RecordingContext& context, LedgerId ledger_id, uint32_t index,
+Task<Result<Segment>> FetchSegment(RecordingContext& context, ReadSegmentRequest request,
                                    std::vector<NodeId> nodes) {
-  const ReadSegmentRequest request{ledger_id, index};
   Error error{ErrorCode::kDataCorrupted,
-              fmt::format("no intact copy of segment={} in ledger={} of recording_id={}", index,
-                          ledger_id.number, ledger_id.recording_id)};
+              fmt::format("no intact copy of segment={} in ledger={} of recording_id={}", request.index,
+                          request.ledger_id.number, request.ledger_id.recording_id)};
   for (const NodeId node_id : nodes) {
     Result<Segment> segment = co_await context.CallNode(node_id, request, kStoreTimeout);
     if (segment && segment->IsIntact()) co_return segment;

@@ -12,7 +12,7 @@ inline constexpr TimeDelta kStoreTimeout = 2s;
 
 // Tries `nodes` in order. kDataCorrupted means that every node answered and none has an intact copy;
 // kUnavailable means that a node which did not answer may have one.
-Task<Result<Segment>> FetchSegment(RecordingContext& context, LedgerId ledger_id, uint32_t index,
+Task<Result<Segment>> FetchSegment(RecordingContext& context, ReadSegmentRequest request,
                                    std::vector<NodeId> nodes);
 
 // Stores `segment` on all `targets` concurrently, and returns those that did not acknowledge it.

@@ -108,6 +108,7 @@ Task<Result<std::vector<SegmentInfo>>> SegmentStore::HandleList(NodeId, ListSegm
 }
 
 Task<Result<Segment>> SegmentStore::HandleRead(NodeId, ReadSegmentRequest request) {
+  if (request.should_fence) ledgers_[request.ledger_id].is_fenced = true;
   Result<Segment> segment = co_await ReadSegment(request.ledger_id, request.index);
   if (segment && request.should_omit_data) segment->data.clear();
   co_return segment;

@@ -1,0 +1,132 @@
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+#include "recording/recording_id.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+// Verification reads every copy of every segment before it answers.
+constexpr TimeDelta kVerifyTimeout = 1h;
+
+struct RecordingOptions {
+  ClusterClient client;
+  std::string id;  // Of a call or of a recording, depending on the subcommand.
+  bool print_json = false;
+};
+
+std::string_view GetText(const json::value& object, std::string_view key) {
+  return object.at(key).as_string();
+}
+
+Result<json::value> PostToRecording(const RecordingOptions& options, std::string_view action,
+                                    TimeDelta timeout) {
+  if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
+  return options.client.SendApiRequest("POST", fmt::format("/v1/recordings/{}/{}", options.id, action),
+                                       nullptr, timeout);
+}
+
+void PrintResponse(const RecordingOptions& options, const json::value& response, std::string_view text) {
+  fmt::print("{}\n", options.print_json ? json::serialize(response) : text);
+}
+
+Result<int> StartRecording(const RecordingOptions& options) {
+  const Result<json::value> summary =
+      options.client.SendApiRequest("POST", "/v1/recordings", json::object{{"call_id", options.id}});
+  if (!summary) return summary.GetError();
+  PrintResponse(options, *summary, GetText(*summary, "recording_id"));
+  return 0;
+}
+
+Result<int> StopRecording(const RecordingOptions& options) {
+  const Result<json::value> summary = PostToRecording(options, "stop", 60s);
+  if (!summary) return summary.GetError();
+  PrintResponse(options, *summary, fmt::format("{} {}", options.id, GetText(*summary, "state")));
+  return 0;
+}
+
+std::string FormatRecordingTable(const json::array& recordings) {
+  constexpr std::string_view kRowFormat = "{:<9}  {:<19}  {:>10}  {}";
+  std::string table = fmt::format(kRowFormat, "STATE", "STARTED (UTC)", "DURATION", "RECORDING");
+  for (const json::value& summary : recordings) {
+    const TimeDelta start_time(summary.at("started_at_us").to_number<int64_t>());
+    const json::value& stop_time = summary.at("stopped_at_us");
+    const std::string duration =
+        stop_time.is_null()
+            ? "-"
+            : fmt::format("{:.1f} s", ToSeconds(TimeDelta(stop_time.to_number<int64_t>()) - start_time));
+    table += '\n' + fmt::format(kRowFormat, GetText(summary, "state"),
+                                fmt::format("{:%F %T}", fmt::gmtime(start_time / 1s)), duration,
+                                GetText(summary, "recording_id"));
+  }
+  return table;
+}
+
+Result<int> ListRecordings(const RecordingOptions& options) {
+  if (const Status status = ValidateCallId(options.id); !status && !options.id.empty())
+    return status.GetError();
+  json::array recordings;
+  for (json::value start_after = ""; !start_after.is_null();) {
+    const Result<json::value> page = options.client.SendApiRequest(
+        "GET", fmt::format("/v1/recordings?limit=1000&call_id={}&start_after={}", options.id,
+                           start_after.as_string().c_str()));
+    if (!page) return page.GetError();
+    for (const json::value& summary : page->at("recordings").as_array()) recordings.push_back(summary);
+    start_after = page->at("next_start_after");
+  }
+  PrintResponse(options, recordings, FormatRecordingTable(recordings));
+  return 0;
+}
+
+Result<int> VerifyRecording(const RecordingOptions& options) {
+  const Result<json::value> report = PostToRecording(options, "verify", kVerifyTimeout);
+  if (!report) return report.GetError();
+  const auto get_count = [&](std::string_view key) { return report->at(key).to_number<uint64_t>(); };
+  const auto unreadable_count =
+      std::ranges::count_if(report->at("copy_counts").as_array(),
+                            [](const json::value& segment) { return segment.at("intact_copies") == 0; });
+  const bool is_intact = report->at("is_intact").as_bool();
+  PrintResponse(options, *report,
+                fmt::format("{} is {}\nsegments: {} saved, {} unreadable\ncopies: {} intact, {} corrupt, {} "
+                            "missing, {} unreachable",
+                            options.id, is_intact ? "intact" : "not intact", get_count("segment_count"),
+                            unreadable_count, get_count("intact_copies"), get_count("corrupt_copies"),
+                            get_count("missing_copies"), get_count("unreachable_copies")));
+  return is_intact ? 0 : 1;
+}
+
+}  // namespace
+
+void AddRecordingCommand(CLI::App& app) {
+  CLI::App& recording =
+      *app.add_subcommand("recording", "Start, stop, list and verify recordings")->require_subcommand(1);
+  const auto options = std::make_shared<RecordingOptions>();
+  const auto add_subcommand = [&](const char* name, const char* description,
+                                  Result<int> (*handler)(const RecordingOptions&)) {
+    CLI::App* subcommand = recording.add_subcommand(name, description);
+    subcommand->add_flag("--json", options->print_json, "Print the result as JSON");
+    options->client.AddOptions(*subcommand);
+    SetCommandHandler(*subcommand, [options, handler] { return handler(*options); });
+    return subcommand;
+  };
+  add_subcommand("start", "Record a call and print the recording ID", StartRecording)
+      ->add_option("call,--call", options->id, "Call ID")
+      ->required();
+  add_subcommand("stop", "Stop a recording and wait until it is saved", StopRecording)
+      ->add_option("recording", options->id, "Recording ID")
+      ->required();
+  add_subcommand("list", "List recordings", ListRecordings)
+      ->add_option("--call", options->id, "List only the recordings of this call");
+  add_subcommand("verify", "Read every copy; exit with 1 unless each segment has three intact copies",
+                 VerifyRecording)
+      ->add_option("recording", options->id, "Recording ID")
+      ->required();
+}
+
+}  // namespace ronde
