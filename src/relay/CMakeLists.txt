@@ -1,1 +1,1 @@
-ronde_add_module(relay DEPENDS ronde_io ronde_media ronde_cluster)
+ronde_add_module(relay DEPENDS ronde_io ronde_media ronde_cluster TEST_DEPENDS ronde_cluster_testing)

@@ -1,0 +1,41 @@
+#include "relay/keyframe_request_limiter.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+namespace ronde {
+namespace {
+
+constexpr Timestamp kStartTime{100s};
+
+TEST(KeyframeRequestLimiterTest, RepeatsRequestUntilKeyframeArrives) {
+  KeyframeRequestLimiter limiter;
+  EXPECT_FALSE(limiter.PollDueRequest(kStartTime));
+  limiter.AddRequest();
+  EXPECT_TRUE(limiter.PollDueRequest(kStartTime));
+  EXPECT_FALSE(limiter.PollDueRequest(kStartTime + 599ms));
+  EXPECT_TRUE(limiter.PollDueRequest(kStartTime + 600ms));
+  limiter.ClearRequest();
+  EXPECT_EQ(limiter.GetNextDeadline(), std::nullopt);
+}
+
+RC_GTEST_PROP(KeyframeRequestLimiterTest, DefersRequestsAndSendsAtMostTwoPerSecond, ()) {
+  KeyframeRequestLimiter limiter;
+  Timestamp now = kStartTime;
+  std::vector<Timestamp> send_times;
+  for (const int pause_ms : *rc::gen::container<std::vector<int>>(rc::gen::inRange(0, 1500))) {
+    now += pause_ms * 1ms;
+    limiter.AddRequest();
+    const Timestamp deadline = std::max(now, limiter.GetNextDeadline().value());
+    RC_ASSERT(deadline - now <= 1250ms);
+    RC_ASSERT(limiter.PollDueRequest(deadline));
+    limiter.ClearRequest();
+    send_times.push_back(now = deadline);
+  }
+  for (size_t index = 2; index < send_times.size(); ++index) {
+    RC_ASSERT(send_times[index] - send_times[index - 2] > 1200ms);
+  }
+}
+
+}  // namespace
+}  // namespace ronde
