@@ -1,0 +1,55 @@
+# Bandwidth estimation for unpaced, layered video
+
+## Problem
+
+An edge must choose layers for a link whose rate it is never told. A browser must get 720p within about a second, a phone's
+300 kbps link has room for only about 110 kbps beyond its media, and the edge sends each frame as one burst, because GSO needs
+that. An estimator that raises its rate by a few percent per round trip would need many seconds to get from 250 kbps to 2 Mbps,
+and cannot rise at all while a subscriber uses a small layer. No such estimator was built, so there is no comparison with one.
+
+## Design
+
+The estimate is a capacity, and changes only on evidence: a train of packets that arrived quickly raises it, and a queue that
+drains at a constant lower rate, or heavy loss, lowers it. `docs/transport.md` describes the parts.
+
+## Method
+
+`DownlinkSimulation` (in `src/congestion/downlink_test_support.h`) closes the loop through the real `VideoBudget`. Each scenario
+ran with seeds 0 to 99. Figures are median / worst. Each change was measured on top of the earlier ones.
+
+The first version already met the targets for clean links, dips, 2% loss and jitter that starts during a call. It failed in
+four other scenarios.
+
+| Change | Scenario | Before | After |
+|---|---|---|---|
+| 1. Ignore 700 ms after a loss verdict, and require 2 standard deviations above 12% loss instead of a fixed 15% | 1 Mbps policer with a 30 kB bucket: dropped packets in 120 s | 17,521 / 20,770 | 1,062 / 1,252 |
+| | Phone with 10% random loss for 30 s: time below full quality | 0.5 / 21.5 s | 0 / 0 |
+| 2. Fit the backlog twice, with and without the lost bytes, and take the better line | Dip to 140 kbps with 2% loss: estimate during the dip | 125 / 107 kbps | 133 / 132 kbps |
+| | The same: time to full quality after the dip | 1.7 / 16.0 s | 1.5 / 3.9 s |
+| 3. Size measurement probes by the observed noise, and measure again after the estimate doubled | 20 Mbps with 400 ms of jitter from the start: time to 720p | never (60 s) | 6.2 / 27.3 s |
+| | 20 Mbps with 30 ms of jitter: time to 4 x 360p | 0.2 / 8.2 s | 0.2 / 0.3 s |
+| 4. Wait 500 ms before that second measurement, and retry once when a fast train proved nothing | 1.4 Mbps link: dropped packets at the start | 14 / 29 | 3 / 7 |
+| | 20 Mbps with 2% loss: time to 720p | 0.09 / 2.2 s | 0.09 / 0.6 s |
+| | 20 Mbps with 30 ms of jitter: time to 4 x 360p | 0.2 / 0.3 s | 0.2 / 0.8 s |
+
+The two parts of changes 1, 3 and 4 were not measured separately.
+
+## Failures and wrong guesses
+
+- **The test for random loss was fooled by its own reaction.** Loss that persists at a lower rate counts as random. The interval
+  after a decrease still held packets sent at the old rate, and the new layer's keyframe. With the policer the estimate ended at
+  the maximum in most runs; change 1 leaves that interval out.
+- **Lost packets were assumed to take no time on the link.** That holds for a full queue, but a packet that is lost behind the
+  bottleneck has used it. One lost video packet in a 200 ms window understated a slow link by a quarter.
+- **Change 3 alone made things worse on slow links.** Its second probe landed right behind the keyframes that the first increase
+  had caused: drops on a 1.4 Mbps link rose from 3 / 4 to 14 / 29. Change 4 repairs most of that, for 0.5 s on noisy links.
+- **Noise-sized probes cost something.** A 300 kbps link with 400 ms of jitter, whose subscriber asks for 720p, now drops 10 media
+  packets a minute (median) instead of none. A phone that asks for 180p is not probed after the start.
+
+## Not solved
+
+- On a link barely above the audio rate (60 kbps), detection probes fill the queue, and audio waits 1.6 s.
+- On a slow link with 400 ms of jitter, a compressed train can raise the estimate far above the capacity. In the worst run
+  that overloaded the link for 2 s.
+- With 100 ms of jitter, a dip takes 1.2 / 1.6 s to detect, and full quality returns after 2.1 / 9.5 s.
+- Competition with TCP flows was not simulated.
