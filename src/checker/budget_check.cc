@@ -12,14 +12,11 @@ constexpr std::array<int, 4> kRungHeights = {90, 180, 360, 720};
 // Long enough that one stall, which composite_deadline reports, is not also a degraded frame rate.
 constexpr TimeDelta kFrameRateWindow = 3s;
 
-// A request that needs an encoder is served or answered within this time, a failover included.
-constexpr TimeDelta kAnswerDeadline = kStartupAllowance + kResumeDeadline;
-
 void CheckFrameRate(const CallRecord& call, Epoch epoch, const RenditionOutput& output,
                     PromiseFindings& findings) {
   const ReceivedFrameRecord* first = output.frames.begin()->second.record;
   for (const auto& [frame_number, frame] : output.frames) {
-    const TimeDelta elapsed = frame.record->capture_time - first->capture_time;
+    const TimeDelta elapsed = GetElapsedTime(*first, *frame.record);
     if (elapsed < kFrameRateWindow) continue;
     const double frame_rate = (frame_number - first->frame_number) / ToSeconds(elapsed);
     if (!call.cluster.HasFault(output.writer.id, first->exit_time, frame.record->exit_time)) {

@@ -113,6 +113,10 @@ std::string CallRecord::DescribeSource(std::optional<PlannedSource> source, RunT
                      DescribeClient(source->client_index, time));
 }
 
+TimeDelta GetElapsedTime(const ReceivedFrameRecord& earlier, const ReceivedFrameRecord& later) {
+  return std::min(later.capture_time - earlier.capture_time, later.exit_time - earlier.exit_time);
+}
+
 std::span<const TileRecord> GetTiles(const ClientHistory& client, const ReceivedFrameRecord& frame) {
   if (frame.tile_count == 0) return {};
   RONDE_CHECK(size_t{frame.first_tile_index} + frame.tile_count <= client.tiles.size());

@@ -71,6 +71,10 @@ class CallRecord {
   RenditionOutputs rendition_outputs_;
 };
 
+// Returns the time between two frames of one rendition and epoch. A step of the writer's timeline lengthens
+// the difference of their capture times, and a slow edge that of their exit times, so this takes the smaller.
+TimeDelta GetElapsedTime(const ReceivedFrameRecord& earlier, const ReceivedFrameRecord& later);
+
 std::span<const TileRecord> GetTiles(const ClientHistory& client, const ReceivedFrameRecord& frame);
 
 }  // namespace ronde

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <deque>
 
 #include "checker/promise_checks.h"
@@ -20,6 +21,7 @@ class CompositeInspector {
     const RenditionFrame* previous = std::exchange(current_, &frame);
     const bool is_consecutive = previous && previous->record->frame_number + 1 == frame.record->frame_number;
     if (is_consecutive) CheckOutputInterval(*previous);
+    CheckTileCount();
 
     const ClientHistory& viewer = call_.history.clients[frame.viewer_index];
     for (const TileRecord& tile : GetTiles(viewer, *frame.record)) {
@@ -32,7 +34,7 @@ class CompositeInspector {
   struct TileState {
     TileRecord shown;
     uint32_t frame_number = 0;
-    TimeDelta first_shown_time{};  // On the composite's timeline.
+    const ReceivedFrameRecord* first_showing = nullptr;
     // Pairs of capture time and transit time, both ascending: the front is the minimum of the window.
     std::deque<std::pair<RunTime, TimeDelta>> transit_times;
   };
@@ -56,10 +58,43 @@ class CompositeInspector {
     const bool is_exit_time_usable =
         !record.was_retransmitted && !call_.cluster.HasFault(edge_node, start, record.exit_time);
     const TimeDelta interval =
-        is_exit_time_usable ? record.exit_time - start : record.capture_time - previous.record->capture_time;
+        is_exit_time_usable ? record.exit_time - start : GetElapsedTime(*previous.record, record);
     CheckFact(interval <= kTileDeadline, [&] {
       return fmt::format("output {:.0f} ms after the previous frame", ToMilliseconds(interval));
     });
+  }
+
+  size_t GetExpectedTileCount(RunTime time) const {
+    const CallState& state = *FindCallState(call_.states, time);
+    const auto is_unimpaired = [&](ClientIndex index) {
+      return !call_.links.IsImpaired(index, LinkSide::kUplink, time - kAnswerDeadline, time) &&
+             !call_.links.IsImpaired(index, LinkSide::kDownlink, time - kAnswerDeadline, time);
+    };
+    const size_t source_count = state.cameras.size() + (state.screen ? 1 : 0);
+    const bool has_main_tile =
+        state.screen || call_.plan.GetGroup(call_.call).view == CompositeLayout::kSpeaker;
+    const size_t tile_count = std::min(source_count, has_main_tile ? 1 + kMaxThumbnails : kMaxGridCameras);
+    const size_t impaired_count = source_count - std::ranges::count_if(state.cameras, is_unimpaired) -
+                                  (state.screen && is_unimpaired(*state.screen) ? 1 : 0);
+    return tile_count - std::min(tile_count, impaired_count);
+  }
+
+  // Leaving a tile out would meet the deadline without a flag. A tile may be absent until its first frame.
+  void CheckTileCount() {
+    const ReceivedFrameRecord& record = *current_->record;
+    const size_t expected_count = GetExpectedTileCount(record.exit_time);
+    // A source that joined or left starts the wait again.
+    if (record.tile_count >= expected_count || !complete_time_ ||
+        std::exchange(expected_tile_count_, expected_count) != expected_count) {
+      complete_time_ = record.exit_time;
+    }
+    const TimeDelta duration = record.exit_time - *complete_time_;
+    CheckFact(duration <= kAnswerDeadline ||
+                  call_.cluster.FindOutageEnd(record.exit_time - kAnswerDeadline, record.exit_time),
+              [&] {
+                return fmt::format("{} of {} tiles for {:.0f} ms", record.tile_count, expected_count,
+                                   ToMilliseconds(duration));
+              });
   }
 
   void InspectTile(PlannedSource source, const TileRecord& tile, bool is_consecutive) {
@@ -68,7 +103,7 @@ class CompositeInspector {
     TileState& state = iterator->second;
     const bool is_new = is_first || tile.capture_time != state.shown.capture_time;
     const auto describe_tile = [&] { return call_.DescribeSource(source, record.exit_time); };
-    if (is_new) state.first_shown_time = record.capture_time;
+    if (is_new) state.first_showing = &record;
 
     if (tile.is_late) {
       const bool was_late =
@@ -80,7 +115,7 @@ class CompositeInspector {
       const TimeDelta max_age = kTileDeadline +
                                 GetFrameInterval(GetSourceLayers(call_.plan, source).back().frame_rate) +
                                 GetFrameInterval(kCompositeFrameRate);
-      const TimeDelta age = record.capture_time - state.first_shown_time;
+      const TimeDelta age = GetElapsedTime(*state.first_showing, record);
       CheckFact(age <= max_age, [&] {
         return fmt::format("{} has been frozen for {:.0f} ms without a flag", describe_tile(),
                            ToMilliseconds(age));
@@ -132,6 +167,8 @@ class CompositeInspector {
   const NodeId writer_node_;
   PromiseFindings& findings_;
   const RenditionFrame* current_ = nullptr;
+  size_t expected_tile_count_ = 0;
+  std::optional<RunTime> complete_time_;  // The latest time at which no tile was overdue.
   std::map<PlannedSource, TileState> tiles_;
 };
 

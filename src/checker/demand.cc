@@ -7,9 +7,6 @@
 namespace ronde {
 namespace {
 
-constexpr size_t kMaxGridCameras = 9;
-constexpr size_t kMaxThumbnails = 5;
-
 struct ViewEntry {
   std::optional<PlannedSource> source;
   int height = 0;

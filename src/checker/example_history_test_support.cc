@@ -143,8 +143,8 @@ void AddSamples(RunHistory& history, std::optional<TimeDelta> composite_outage) 
   for (RunTime time{}; time <= kDuration; time += 1s) {
     const bool has_failed = composite_outage && time > kExampleFaultTime;
     const NodeIdentity encoder = has_failed ? kSecondEncoder : kFirstEncoder;
-    std::vector<NodeIdentity> live_nodes;
-    for (uint32_t id = 0; id < 5; ++id) live_nodes.push_back({NodeId{id}, Incarnation{1}});
+    std::vector<NodeIdentity> live_nodes(history.plan.workload.cluster.node_count);
+    for (uint32_t id = 0; id < live_nodes.size(); ++id) live_nodes[id] = {NodeId{id}, Incarnation{1}};
     if (has_failed) std::erase(live_nodes, kFirstEncoder);
     for (const NodeIdentity node : live_nodes) {
       NodeSampleRecord sample{.time = time,

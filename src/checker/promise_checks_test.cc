@@ -248,6 +248,20 @@ TEST_F(PromiseCheckTest, RejectsFrozenTileUnlessItIsFlagged) {
   EXPECT_NEAR(GetFigure(CreateRunReport(history_), "/frozen_tile_share"), 23.0 / 1440, 0.001);
 }
 
+TEST_F(PromiseCheckTest, RejectsCompositeThatLeavesOutATile) {
+  for (const ClientIndex room_index : {kFirstRoom, kSecondRoom}) {
+    for (ReceivedFrameRecord* frame : SelectCompositeFrames(room_index, 8s, 20s)) --frame->tile_count;
+  }
+  ExpectViolation("composite_deadline", "2 of 3 tiles for 50");
+}
+
+TEST_F(PromiseCheckTest, AcceptsForwardStepOfTheCompositeTimeline) {
+  for (const ClientIndex room_index : {kFirstRoom, kSecondRoom}) {
+    for (ReceivedFrameRecord* frame : SelectCompositeFrames(room_index, 8s, 20s)) frame->capture_time += 60s;
+  }
+  ExpectNoViolation();
+}
+
 TEST_F(PromiseCheckTest, RejectsFlaggedTileThatMoves) {
   EditTiles(8s, 9s, [](TileRecord& tile, const TileRecord&) { tile.is_late = true; });
   ExpectViolation("composite_deadline", "is flagged but not frozen");

@@ -13,8 +13,13 @@ inline constexpr TimeDelta kStartupAllowance = 2s;
 // Media captured this shortly before a subscription ends may still be on a link, so it is not demanded.
 inline constexpr TimeDelta kInFlightAllowance = 500ms;
 inline constexpr TimeDelta kResumeDeadline = 3s;
+// A request is served or answered within this time, a failover included.
+inline constexpr TimeDelta kAnswerDeadline = kStartupAllowance + kResumeDeadline;
 inline constexpr TimeDelta kTileDeadline = 200ms;
 inline constexpr double kMinFrameShare = 0.9;
+
+inline constexpr size_t kMaxGridCameras = 9;
+inline constexpr size_t kMaxThumbnails = 5;
 
 inline constexpr int kCompositeHeight = 720;
 inline constexpr int kCompositeFrameRate = 30;
