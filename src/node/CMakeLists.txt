@@ -1,0 +1,1 @@
+ronde_add_module(node DEPENDS ronde_edge ronde_controller ronde_encoding ronde_api)
