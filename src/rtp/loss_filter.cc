@@ -1,0 +1,40 @@
+#include "rtp/loss_filter.h"
+
+#include <utility>
+
+#include "rtp/rtp_parameters.h"
+
+namespace ronde {
+namespace {
+
+// A 7-bit picture ID wraps around after 2.1 s at 60 frames/s, so it proves nothing across a longer gap.
+constexpr uint32_t kMaxGapTicks = 2 * GetRtpClockRate(MediaKind::kVideo);
+
+}  // namespace
+
+bool LossFilter::AcceptFrame(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp) {
+  if (std::exchange(has_gap_, false)) broken_layers_ |= FindLostLayers(descriptor, rtp_timestamp);
+  if (descriptor.is_keyframe) broken_layers_ = 0;
+  last_descriptor_ = descriptor;
+  last_rtp_timestamp_ = rtp_timestamp;
+
+  const uint8_t own_layer = 1 << descriptor.temporal_layer;
+  const uint8_t referenced_layers = descriptor.is_layer_sync ? 1 : 2 * own_layer - 1;
+  const bool is_decodable = (broken_layers_ & referenced_layers) == 0;
+  broken_layers_ = is_decodable ? broken_layers_ & ~own_layer : broken_layers_ | own_layer;
+  return is_decodable;
+}
+
+uint8_t LossFilter::FindLostLayers(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp) const {
+  if (rtp_timestamp - last_rtp_timestamp_ > kMaxGapTicks) return kAllLayers;
+  if (last_descriptor_.picture_id_mask != 0 &&
+      ((descriptor.picture_id - last_descriptor_.picture_id) & descriptor.picture_id_mask) == 1) {
+    return 0;
+  }
+  if (!descriptor.base_layer_index || !last_descriptor_.base_layer_index) return kAllLayers;
+  const uint8_t expected_index =
+      *last_descriptor_.base_layer_index + (descriptor.temporal_layer == 0 ? 1 : 0);
+  return *descriptor.base_layer_index == expected_index ? kAllLayers & ~1 : kAllLayers;
+}
+
+}  // namespace ronde

@@ -1,0 +1,196 @@
+#include "rtp/rtp_session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "rtp/feedback_generator.h"
+#include "rtp/rtp_receiver.h"
+#include "rtp/rtp_sender.h"
+#include "rtp/rtp_time.h"
+
+namespace ronde {
+namespace {
+
+// The first exchange of reports is early, because it gives both ends the round-trip time.
+constexpr TimeDelta kFirstReportDelay = 100ms;
+constexpr TimeDelta kReportInterval = 1s;
+
+HeaderExtensionIds MergeExtensionIds(const RtpParameters& parameters) {
+  using Ids = HeaderExtensionIds;
+  Ids merged_ids;
+  for (const TrackParameters& track : parameters.tracks) {
+    for (const auto id :
+         {&Ids::mid, &Ids::rid, &Ids::repaired_rid, &Ids::transport_sequence_number, &Ids::audio_level}) {
+      if (track.direction == TrackDirection::kReceive && merged_ids.*id == 0)
+        merged_ids.*id = track.extension_ids.*id;
+    }
+  }
+  return merged_ids;
+}
+
+uint32_t SelectRtcpSsrc(const RtpParameters& parameters, uint64_t random_seed) {
+  const auto track = std::ranges::find(parameters.tracks, TrackDirection::kSend, &TrackParameters::direction);
+  return track != parameters.tracks.end() ? *track->layers[0].ssrc : static_cast<uint32_t>(random_seed) | 1;
+}
+
+RtpParameters CheckParameters(RtpParameters parameters) {
+  for (const TrackParameters& track : parameters.tracks) {
+    RONDE_CHECK(!track.layers.empty() && track.layers.size() <= kMaxSimulcastLayers);
+    RONDE_CHECK(track.direction == TrackDirection::kReceive || track.layers[0].ssrc);
+  }
+  return parameters;
+}
+
+}  // namespace
+
+// Owns the components, and dispatches RTCP and timeouts to them.
+class RtpSession::Implementation {
+ public:
+  Implementation(RtpParameters session_parameters, RtpSessionOptions session_options,
+                 RtpSessionCallbacks session_callbacks, PacketSink& sink, Counters& registry)
+      : parameters(CheckParameters(std::move(session_parameters))),
+        options(std::move(session_options)),
+        callbacks(std::move(session_callbacks)),
+        counters(registry),
+        received_extension_ids(MergeExtensionIds(parameters)),
+        rtcp_writer(SelectRtcpSsrc(parameters, options.random_seed), parameters.cname,
+                    parameters.is_reduced_size_rtcp, sink),
+        feedback_generator(options.feedback_interval),
+        receiver(parameters, options, callbacks, round_trip, counters),
+        sender(parameters, options, callbacks, rtcp_writer, sink, counters) {}
+
+  void StartReports(Timestamp now) {
+    if (!report_deadline) report_deadline = now + kFirstReportDelay;
+  }
+
+  RtpParameters parameters;
+  RtpSessionOptions options;
+  RtpSessionCallbacks callbacks;
+  RtpCounters counters;
+  HeaderExtensionIds received_extension_ids;
+  RoundTripEstimate round_trip;
+  RtcpWriter rtcp_writer;
+  FeedbackGenerator feedback_generator;
+  RtpReceiver receiver;
+  RtpSender sender;
+  std::optional<Timestamp> report_deadline;
+  // Parser outputs, kept for their capacity.
+  RtcpMessages rtcp_messages;
+  TransportFeedback transport_feedback;
+};
+
+RtpSession::RtpSession(RtpParameters parameters, RtpSessionOptions options, RtpSessionCallbacks callbacks,
+                       PacketSink& sink, Counters& counters)
+    : implementation_(std::make_unique<Implementation>(std::move(parameters), std::move(options),
+                                                       std::move(callbacks), sink, counters)) {}
+
+RtpSession::~RtpSession() = default;
+
+const RtpParameters& RtpSession::GetParameters() const { return implementation_->parameters; }
+
+Status RtpSession::SetLayerOrder(int track_index, std::span<const std::string> rids) {
+  TrackParameters& track = implementation_->parameters.tracks.at(track_index);
+  RONDE_CHECK(track.direction == TrackDirection::kReceive);
+  std::vector<LayerParameters> layers = track.layers;
+  auto unlisted = layers.begin();
+  for (const std::string& rid : rids) {
+    const auto layer = std::ranges::find(unlisted, layers.end(), rid, &LayerParameters::rid);
+    if (layer == layers.end()) {
+      return Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("rid={:?} is listed twice or was not negotiated for mid={:?}", rid, track.mid));
+    }
+    std::rotate(unlisted++, layer, layer + 1);
+  }
+  track.layers = std::move(layers);
+  implementation_->receiver.BindSignalledSsrcs();
+  return kOk;
+}
+
+void RtpSession::ReceiveRtpPacket(ByteView packet, Timestamp arrival_time) {
+  Implementation& session = *implementation_;
+  const std::optional<RtpPacketView> view = ParseRtpPacket(packet, session.received_extension_ids);
+  if (!view) {
+    ++session.counters.malformed_packets;
+    return;
+  }
+  session.StartReports(arrival_time);
+  session.feedback_generator.RecordPacket(*view, arrival_time);
+  session.receiver.ReceivePacket(*view, arrival_time);
+}
+
+void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
+  Implementation& session = *implementation_;
+  RtcpMessages& messages = session.rtcp_messages;
+  if (!ParseRtcpPacket(packet, messages)) {
+    ++session.counters.malformed_rtcp_packets;
+    return;
+  }
+  for (const SenderReport& report : messages.sender_reports)
+    session.receiver.ReceiveSenderReport(report, arrival_time);
+  for (const ReportBlock& block : messages.report_blocks) {
+    if (const auto sample = session.sender.HandleReportBlock(block, arrival_time))
+      session.round_trip.from_reports = sample;
+  }
+  for (const ByteView body : messages.transport_feedback) {
+    if (ParseTransportFeedback(body, session.transport_feedback)) {
+      session.sender.HandleTransportFeedback(session.transport_feedback);
+    } else {
+      ++session.counters.malformed_rtcp_packets;
+    }
+  }
+  for (const Nack& nack : messages.nacks)
+    session.sender.HandleNack(nack, session.round_trip.GetValue(), arrival_time);
+  for (const KeyframeRequest& request : messages.keyframe_requests)
+    session.sender.HandleKeyframeRequest(request);
+}
+
+bool RtpSession::RequestKeyframe(int track_index, int layer_index) {
+  const std::optional<uint32_t> ssrc = implementation_->receiver.GetSsrc(track_index, layer_index);
+  if (!ssrc) return false;
+  implementation_->rtcp_writer.AddPli(*ssrc);
+  implementation_->rtcp_writer.Flush();
+  return true;
+}
+
+bool RtpSession::SendFrame(int track_index, int layer_index, const FramePointer& frame,
+                           uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now) {
+  implementation_->StartReports(now);
+  return implementation_->sender.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc, now);
+}
+
+size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now) {
+  return implementation_->sender.SendPadding(packet_count, ip_size, probe_id, now);
+}
+
+void RtpSession::SetPacingRate(DataRate rate) { implementation_->sender.SetPacingRate(rate); }
+
+std::optional<TimeDelta> RtpSession::GetRoundTripTime() const {
+  return implementation_->round_trip.from_reports;
+}
+
+std::optional<Timestamp> RtpSession::GetNextDeadline() const {
+  const Implementation& session = *implementation_;
+  return GetEarlierDeadline(
+      GetEarlierDeadline(session.report_deadline, session.feedback_generator.GetNextDeadline()),
+      GetEarlierDeadline(session.receiver.GetNextDeadline(), session.sender.GetNextDeadline()));
+}
+
+void RtpSession::HandleTimeout(Timestamp now) {
+  Implementation& session = *implementation_;
+  session.sender.SendQueuedPackets(now);
+  const bool is_report_due = session.report_deadline && now >= *session.report_deadline;
+  if (is_report_due) {
+    session.report_deadline = now + kReportInterval;
+    session.sender.WriteSenderReports(now);
+    session.rtcp_writer.AddReportBlocks(session.receiver.CreateReportBlocks(now));
+  }
+  session.receiver.HandleTimeout(now, session.rtcp_writer);
+  // Pending feedback shares the datagram of a report.
+  if (is_report_due || session.feedback_generator.GetNextDeadline().value_or(Timestamp::max()) <= now)
+    session.feedback_generator.WriteFeedback(session.rtcp_writer);
+  session.rtcp_writer.Flush();
+}
+
+}  // namespace ronde

@@ -1,0 +1,203 @@
+#include "rtp/send_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "rtp/rtp_session.h"
+#include "rtp/rtp_time.h"
+
+namespace ronde {
+namespace {
+
+// Leaves room for the original sequence number in a retransmission.
+constexpr size_t kMaxMediaPayloadSize = RtpSession::kMaxPayloadSize - 2;
+// A longer history repairs longer outages, and keeps more frames in memory.
+constexpr TimeDelta kHistoryDuration = 1500ms;
+constexpr size_t kMaxHistoryPackets = 4096;
+// Per window, retransmissions are limited to half the bytes in the history, so that NACKs from a congested or
+// faulty receiver cannot multiply the stream's rate.
+constexpr TimeDelta kRetransmissionWindow = 1s;
+constexpr size_t kMinRetransmissionBudget = 6000;
+constexpr size_t kMaxPaddingSize = 255;
+// A probe larger than `kMaxPaddingSize` carries zeros as the retransmission of a packet this far in the past,
+// which every receiver discards as obsolete.
+constexpr uint16_t kObsoleteSequenceDistance = 0x3000;
+constexpr std::array<uint8_t, RtpSession::kMaxPayloadSize> kZeros{};
+
+// SRTP infers the rollover counter from the first packets, so they must not be near the wraparound.
+constexpr uint16_t kInitialSequenceNumberMask = 0x7fff;
+
+}  // namespace
+
+SendStream::SendStream(const TrackParameters& track, int track_index, int layer_index, uint64_t random_seed,
+                       RtpCounters& counters)
+    : track_(track),
+      layer_(track.layers[layer_index]),
+      track_index_(track_index),
+      layer_index_(layer_index),
+      counters_(counters),
+      next_sequence_number_(random_seed >> 32 & kInitialSequenceNumberMask),
+      next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask) {
+  RONDE_CHECK(layer_.ssrc);
+  for (const PayloadFormat& format : track.formats)
+    packetizers_[format.codec] = CreatePacketizer(format.codec, random_seed);
+}
+
+bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp,
+                                std::optional<uint32_t> csrc, std::vector<MediaPacket>& packets) {
+  packets.clear();
+  fragments_.clear();
+  const auto packetizer = packetizers_.find(frame->codec);
+  if (packetizer == packetizers_.end() || frame->payload.empty()) return false;
+  packetizer->second->SplitFrame(*frame, kMaxMediaPayloadSize, fragments_);
+  if (fragments_.empty()) return false;
+  for (const PayloadFragment& fragment : fragments_)
+    packets.push_back({frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
+  packets.back().is_last_of_frame = true;
+  last_capture_time_ = frame->position.capture_time;
+  last_rtp_timestamp_ = rtp_timestamp;
+  return true;
+}
+
+size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
+  RtpHeader header = CreateHeader(packet, !is_ssrc_acknowledged_);
+  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  const size_t empty_ip_size = batch.GetCurrentIpSize();
+  const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
+  ++sent_packet_count_;
+  sent_payload_byte_count_ += ip_size - empty_ip_size;
+  if (track_.kind == MediaKind::kVideo) {
+    history_byte_count_ += packet.fragment.size;
+    PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
+                           !is_ssrc_acknowledged_});
+  }
+  return ip_size;
+}
+
+size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& batch, Timestamp now) {
+  const HistoryEntry* entry = FindHistoryEntry(sequence_number);
+  if (!entry) return 0;
+  const PayloadFormat& format = *FindFormat(entry->packet.frame->codec);
+  const bool is_rtx = layer_.rtx_ssrc && format.rtx_payload_type;
+  RtpHeader header = CreateHeader(entry->packet, entry->has_identifiers);
+  if (is_rtx) {
+    ConvertToRtxHeader(header, format);
+  } else {
+    // The packet reuses its SRTP nonce, which is safe only if no byte differs from the original.
+    header.transport_sequence_number = entry->transport_sequence_number;
+  }
+  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  if (is_rtx) AppendBigEndian(prefix, sequence_number);
+  ++counters_.retransmitted_packets;
+  return batch.FinishPacket(WritePayload(entry->packet, prefix), 0, now);
+}
+
+size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now) {
+  RtpHeader header{.has_padding = true, .timestamp = last_rtp_timestamp_};
+  ConvertToRtxHeader(header, *FindRtxFormat());
+  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  const size_t size = std::clamp<int64_t>(static_cast<int64_t>(ip_size - batch.GetCurrentIpSize()), 1,
+                                          RtpSession::kMaxPayloadSize);
+  size_t padding_size = size;
+  size_t zero_count = size - 1;
+  if (size > kMaxPaddingSize) {
+    AppendBigEndian<uint16_t>(prefix, next_sequence_number_ - kObsoleteSequenceDistance);
+    padding_size = 1;
+    zero_count -= 2;
+  }
+  AppendBytes(prefix, ByteView(kZeros).first(zero_count));
+  prefix.push_back(padding_size);
+  return batch.FinishPacket({}, probe_id, now);
+}
+
+bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now) {
+  HistoryEntry* entry = FindHistoryEntry(sequence_number);
+  // A request within half a round trip of the last retransmission was sent before that could arrive.
+  if (!entry || (entry->retransmission_time && now - *entry->retransmission_time < round_trip_time / 2))
+    return false;
+  if (now - retransmission_window_start_ >= kRetransmissionWindow) {
+    retransmission_window_start_ = now;
+    retransmitted_byte_count_ = 0;
+  }
+  if (retransmitted_byte_count_ >= std::max(history_byte_count_ / 2, kMinRetransmissionBudget)) {
+    ++counters_.rate_limited_retransmissions;
+    return false;
+  }
+  retransmitted_byte_count_ += entry->packet.fragment.size;
+  entry->retransmission_time = now;
+  return true;
+}
+
+bool SendStream::CanSendPadding() const { return layer_.rtx_ssrc && FindRtxFormat(); }
+
+void SendStream::PruneHistory(Timestamp now) {
+  while (!history_.empty() &&
+         (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
+    history_byte_count_ -= history_.front().packet.fragment.size;
+    history_.pop_front();
+  }
+}
+
+bool SendStream::AcceptKeyframeRequest(const KeyframeRequest& request) {
+  return track_.kind == MediaKind::kVideo &&
+         (!request.fir_sequence_number ||
+          std::exchange(last_fir_sequence_number_, request.fir_sequence_number) !=
+              request.fir_sequence_number);
+}
+
+SenderReport SendStream::CreateSenderReport(uint64_t ntp_time, CaptureTime capture_time) const {
+  const int64_t elapsed_ticks =
+      ConvertToRtpTicks(capture_time - *last_capture_time_, GetRtpClockRate(track_.kind));
+  return {GetSsrc(), ntp_time, static_cast<uint32_t>(last_rtp_timestamp_ + elapsed_ticks), sent_packet_count_,
+          sent_payload_byte_count_};
+}
+
+const PayloadFormat* SendStream::FindFormat(Codec codec) const {
+  const auto format = std::ranges::find(track_.formats, codec, &PayloadFormat::codec);
+  return format == track_.formats.end() ? nullptr : &*format;
+}
+
+const PayloadFormat* SendStream::FindRtxFormat() const {
+  if (!history_.empty()) {
+    const PayloadFormat* current_format = FindFormat(history_.back().packet.frame->codec);
+    if (current_format->rtx_payload_type) return current_format;
+  }
+  const auto format = std::ranges::find_if(
+      track_.formats, [](const PayloadFormat& candidate) { return candidate.rtx_payload_type.has_value(); });
+  return format == track_.formats.end() ? nullptr : &*format;
+}
+
+SendStream::HistoryEntry* SendStream::FindHistoryEntry(uint16_t sequence_number) {
+  if (history_.empty()) return nullptr;
+  const uint16_t index = sequence_number - history_.front().packet.sequence_number;
+  return index < history_.size() ? &history_[index] : nullptr;
+}
+
+RtpHeader SendStream::CreateHeader(const MediaPacket& packet, bool has_identifiers) const {
+  const bool is_video = track_.kind == MediaKind::kVideo;
+  return {.has_marker = is_video && packet.is_last_of_frame,
+          .payload_type = FindFormat(packet.frame->codec)->payload_type,
+          .sequence_number = packet.sequence_number,
+          .timestamp = packet.rtp_timestamp,
+          .ssrc = GetSsrc(),
+          .csrc = packet.csrc,
+          .audio_level = is_video ? std::nullopt : std::optional(packet.frame->audio_level),
+          .mid = has_identifiers ? track_.mid : std::string_view(),
+          .rid = has_identifiers ? layer_.rid : std::string_view()};
+}
+
+void SendStream::ConvertToRtxHeader(RtpHeader& header, const PayloadFormat& format) {
+  header.payload_type = *format.rtx_payload_type;
+  header.sequence_number = next_rtx_sequence_number_++;
+  header.ssrc = *layer_.rtx_ssrc;
+  header.mid = track_.mid;
+  header.rid = {};
+  header.repaired_rid = layer_.rid;
+}
+
+ByteView SendStream::WritePayload(const MediaPacket& packet, Bytes& prefix) const {
+  return packetizers_.at(packet.frame->codec)->WritePayload(*packet.frame, packet.fragment, prefix);
+}
+
+}  // namespace ronde

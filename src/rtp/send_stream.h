@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+
+#include "rtp/packet_batch.h"
+#include "rtp/payload_format.h"
+#include "rtp/ring_queue.h"
+#include "rtp/rtcp_messages.h"
+#include "rtp/rtp_counters.h"
+
+namespace ronde {
+
+// Everything needed to write one media packet, and to write it again.
+struct MediaPacket {
+  FramePointer frame;
+  PayloadFragment fragment;
+  uint32_t rtp_timestamp = 0;
+  std::optional<uint32_t> csrc;
+  uint16_t sequence_number = 0;
+  bool is_last_of_frame = false;
+};
+
+// One sent layer: its SSRC, its retransmission stream and its packet history.
+class SendStream {
+ public:
+  // `track` and `counters` must outlive the stream.
+  SendStream(const TrackParameters& track, int track_index, int layer_index, uint64_t random_seed,
+             RtpCounters& counters);
+
+  int GetTrackIndex() const { return track_index_; }
+  int GetLayerIndex() const { return layer_index_; }
+  uint32_t GetSsrc() const { return *layer_.ssrc; }
+
+  // Replaces the content of `packets`; they must all be written, in order. Returns false, with no packets, if
+  // the frame cannot be sent on this track.
+  bool PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc,
+                      std::vector<MediaPacket>& packets);
+
+  // Each of these returns the IP bytes that it added to `batch`.
+  size_t WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now);
+  size_t WriteRetransmission(uint16_t sequence_number, PacketBatch& batch, Timestamp now);
+  size_t WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now);
+
+  // Returns true if the packet is in the history and may be retransmitted now.
+  bool AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now);
+  bool CanSendPadding() const;
+  // Frames of packets in `batch` must stay alive, so call it only while the batch is empty.
+  void PruneHistory(Timestamp now);
+
+  // The peer has reported on this SSRC, so packets need no MID and RID any more.
+  void MarkSsrcAcknowledged() { is_ssrc_acknowledged_ = true; }
+  // Returns false for the repetition of a FIR.
+  bool AcceptKeyframeRequest(const KeyframeRequest& request);
+
+  bool HasPacketizedFrame() const { return last_capture_time_.has_value(); }
+  // `capture_time` is the track's capture time at `ntp_time`. Requires `HasPacketizedFrame`.
+  SenderReport CreateSenderReport(uint64_t ntp_time, CaptureTime capture_time) const;
+
+ private:
+  struct HistoryEntry {
+    MediaPacket packet;
+    Timestamp send_time;
+    std::optional<Timestamp> retransmission_time;
+    std::optional<uint16_t> transport_sequence_number;
+    bool has_identifiers = false;
+  };
+
+  const PayloadFormat* FindFormat(Codec codec) const;
+  const PayloadFormat* FindRtxFormat() const;
+  HistoryEntry* FindHistoryEntry(uint16_t sequence_number);
+  RtpHeader CreateHeader(const MediaPacket& packet, bool has_identifiers) const;
+  void ConvertToRtxHeader(RtpHeader& header, const PayloadFormat& format);
+  ByteView WritePayload(const MediaPacket& packet, Bytes& prefix) const;
+
+  const TrackParameters& track_;
+  const LayerParameters& layer_;
+  int track_index_;
+  int layer_index_;
+  RtpCounters& counters_;
+  std::map<Codec, std::unique_ptr<Packetizer>> packetizers_;
+  std::vector<PayloadFragment> fragments_;
+  uint16_t next_sequence_number_;
+  uint16_t next_rtx_sequence_number_;
+  bool is_ssrc_acknowledged_ = false;
+  std::optional<uint8_t> last_fir_sequence_number_;
+
+  RingQueue<HistoryEntry> history_;  // Consecutive sequence numbers.
+  size_t history_byte_count_ = 0;
+  Timestamp retransmission_window_start_;
+  size_t retransmitted_byte_count_ = 0;
+
+  std::optional<CaptureTime> last_capture_time_;
+  uint32_t last_rtp_timestamp_ = 0;
+  uint32_t sent_packet_count_ = 0;
+  uint32_t sent_payload_byte_count_ = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "rtp/packet_result.h"
+#include "rtp/ring_queue.h"
+#include "rtp/transport_feedback.h"
+
+namespace ronde {
+
+// Assigns transport sequence numbers, and matches transport-wide feedback with the packets that were sent.
+class SentPacketLog {
+ public:
+  uint16_t GetNextSequenceNumber() const { return first_sequence_number_ + packets_.size(); }
+  // Consumes the next sequence number.
+  void RecordPacket(Timestamp send_time, uint32_t ip_size, uint32_t probe_id);
+
+  // Returns the packets that `feedback` reports for the first time. Valid until the next call.
+  std::span<const PacketResult> ApplyFeedback(const TransportFeedback& feedback);
+
+ private:
+  struct SentPacket {
+    Timestamp send_time;
+    uint32_t ip_size;
+    uint32_t probe_id;
+  };
+
+  int64_t first_sequence_number_ = 1;  // Of `packets_[0]`.
+  RingQueue<SentPacket> packets_;
+  int64_t reference_time_ = 0;
+  std::vector<PacketResult> results_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "rtp/frame_assembler.h"
+#include "rtp/nack_generator.h"
+
+namespace ronde {
+
+// The round-trip time that loss recovery assumes.
+struct RoundTripEstimate {
+  TimeDelta GetValue() const { return from_reports.value_or(from_retransmissions); }
+
+  std::optional<TimeDelta> from_reports;
+  // For an endpoint that sends no media, and so gets no receiver reports.
+  TimeDelta from_retransmissions = 100ms;
+};
+
+// Loss recovery for one received video SSRC: retransmission first, then skipping frames, then a keyframe.
+class VideoReceiveStream {
+ public:
+  VideoReceiveStream(RoundTripEstimate& round_trip, RtpCounters& counters)
+      : round_trip_(round_trip), assembler_(counters) {}
+
+  // `packet.sequence_number` is the 16-bit value.
+  void AddPacket(VideoPacket packet, FrameAssembler::Output& output);
+
+  std::optional<Timestamp> GetNextDeadline() const { return deadline_; }
+  // Returns the sequence numbers to request.
+  std::vector<uint16_t> HandleTimeout(Timestamp now, FrameAssembler::Output& output);
+
+  // Returns true if a keyframe should be requested now; at most twice a second.
+  bool PollKeyframeNeeded(Timestamp now);
+  bool IsReceivingKeyframe() const { return assembler_.IsReceivingKeyframe(); }
+
+ private:
+  void UpdateDeadline(Timestamp now, TimeDelta gap_check_delay);
+
+  RoundTripEstimate& round_trip_;
+  FrameAssembler assembler_;
+  NackGenerator nack_generator_;
+  std::optional<int64_t> highest_sequence_number_;
+  std::optional<Timestamp> deadline_;
+  std::optional<Timestamp> last_keyframe_needed_time_;
+};
+
+}  // namespace ronde
