@@ -77,7 +77,7 @@ void EmulatedSocket::ReceiveDatagram(const SocketAddress& source, ByteView datag
   if (!delivery_time) return;
   auto buffer = std::make_shared_for_overwrite<uint8_t[]>(datagram.size());
   const MutableByteView data(buffer.get(), datagram.size());
-  std::ranges::copy(datagram, data.begin());
+  std::copy(datagram.begin(), datagram.end(), data.begin());
   InsertDatagram(incoming_, {*delivery_time, exit_time, source, std::move(buffer), data});
   ScheduleDelivery();
 }

@@ -88,7 +88,8 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
 
   if (event.action == EventAction::kKillMetadata) {
     const std::optional<int> leader_index = driver_.FindMetadataLeader();
-    std::ranges::stable_partition(host_indexes, [&](int host_index) { return host_index == leader_index; });
+    const auto leader = std::ranges::find(host_indexes, leader_index.value_or(-1));
+    if (leader != host_indexes.end()) std::iter_swap(host_indexes.begin(), leader);
     host_indexes.resize(std::min<size_t>(host_indexes.size(), *event.count));
     record.control_host_indexes.assign(host_indexes.begin(), host_indexes.end());
     return record;

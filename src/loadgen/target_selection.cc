@@ -1,6 +1,7 @@
 #include "loadgen/target_selection.h"
 
 #include <algorithm>
+#include <map>
 
 #include "media/rendition.h"
 
@@ -47,13 +48,14 @@ int ScoreNode(EventTarget target, int node_index, const TargetCandidates& candid
 }  // namespace
 
 std::vector<int> SelectTargetNodes(EventTarget target, int count, const TargetCandidates& candidates) {
-  std::vector<int> scores(candidates.statuses.size());
-  std::vector<int> selected;
+  std::multimap<int, int, std::greater<>> nodes_by_score;  // Equal scores keep their insertion order.
   for (const int node_index : candidates.node_indexes) {
-    scores[node_index] = ScoreNode(target, node_index, candidates);
-    if (scores[node_index] > 0) selected.push_back(node_index);
+    const int score = ScoreNode(target, node_index, candidates);
+    if (score > 0) nodes_by_score.emplace(score, node_index);
   }
-  std::ranges::stable_sort(selected, [&](int first, int second) { return scores[first] > scores[second]; });
+  std::vector<int> selected;
+  selected.reserve(nodes_by_score.size());
+  for (const auto& [score, node_index] : nodes_by_score) selected.push_back(node_index);
   if (target != EventTarget::kZone && std::ssize(selected) > count) selected.resize(count);
   return selected;
 }
