@@ -62,7 +62,7 @@ screen_share = 1.0)");
     turn_count += call.speaker_turns.size();
     for (const SpeakerTurn& turn : call.speaker_turns) EXPECT_FALSE(plan.clients[turn.client_index].is_muted);
   }
-  EXPECT_NEAR(turn_count, 50 * 120 / 8, 75);
+  EXPECT_NEAR(turn_count, 50 * 120 / 8.0, 75);
 }
 
 TEST(RunPlanTest, ChurnKeepsTheCallSizeAndAPresentSpeaker) {
