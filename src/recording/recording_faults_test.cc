@@ -143,6 +143,48 @@ TEST_F(RecordingFaultTest, HidesSegmentUntilThirdAcknowledgement) {
   EXPECT_EQ(GetTimeline().segments.size(), 3);
 }
 
+TEST_F(RecordingFaultTest, SavesNothingWhileOnlyTwoDisksAcceptWrites) {
+  for (const size_t index : {replicas[2], writer, reader, spare}) cluster.GetDisk(index).SetFull(true);
+  world.RunFor(10s);
+  EXPECT_EQ(GetTimeline().segments.size(), 2);
+  cluster.GetDisk(spare).SetFull(false);
+  EXPECT_THAT(StopAndCheckRecording().gaps, IsEmpty());
+}
+
+TEST_F(RecordingFaultTest, SavesNothingWhileOutcomeOfReplacementIsUnknown) {
+  SimulatedMetadataService& metadata = world.GetMetadataService();
+  const auto get_revision = [&] { return metadata.ApplyTransaction({})->revision; };
+  cluster.GetDisk(replicas[0]).SetFull(true);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.GetCounter("recording_append_failures") > 0; }, 2s));
+  // The replacement reads the record, and its write is then applied without a response.
+  ASSERT_TRUE(world.RunUntil(
+      [&, count = metadata.GetTransactionCount()] { return metadata.GetTransactionCount() > count; }, 1s));
+  metadata.SetUnknownOutcomeProbability(1);
+  cluster.GetDisk(replicas[0]).SetFull(false);
+  const Revision previous_revision = get_revision();
+  world.RunFor(20s);
+  ASSERT_GT(get_revision(), previous_revision);
+  EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 2);
+  metadata.SetUnknownOutcomeProbability(0);
+  world.RunFor(5s);
+  EXPECT_THAT(StopAndCheckRecording().gaps, IsEmpty());
+  cluster.ExpectThreeCopies(reader, id);
+}
+
+TEST_F(RecordingFaultTest, RestartedStoreRejectsAppendToItsEarlierIncarnation) {
+  const NodeIdentity replica = cluster.GetNode(replicas[0]).record.identity;
+  cluster.RestartNode(replicas[0]);
+  world.RunFor(100ms);
+  const std::array frames = {CreateTestFrame(Epoch{1}, 1, CaptureTime(), true)};
+  Status status = kOk;
+  cluster.GetNode(writer).messenger->Call(
+      replica.id, AppendSegmentRequest{{id, Epoch{1}}, {replica}, EncodeSegment(frames, CaptureTime(1s))}, 1s,
+      [&](Status response) { status = std::move(response); });
+  world.RunFor(1100ms);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.GetError().message, testing::HasSubstr("incarnation"));
+}
+
 TEST_F(RecordingFaultTest, ReplacesTwoFailedReplicasWithoutGap) {
   cluster.KillNode(replicas[0]);
   cluster.KillNode(replicas[1]);

@@ -37,6 +37,10 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   world.RunFor(120s);
   EXPECT_EQ(world.GetMetadataService().ApplyTransaction({})->revision, expected_revision);
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 60);
+  cluster.StopRecording(0, id);
+  EXPECT_EQ(
+      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(),
+      117);
 }
 
 TEST_F(RecordingServiceTest, StartReturnsActiveRecordingUntilItIsStopped) {
