@@ -116,6 +116,7 @@ TEST_P(RandomRouteFaultTest, KeepsOrderAndConvergesToOneCopyPerNode) {
 
   const auto expect_full_frame_rate = [&] {
     std::vector<size_t> initial_counts;
+    initial_counts.reserve(kNodeCount);
     for (const TestSubscriber& subscriber : cluster.subscribers)
       initial_counts.push_back(subscriber.frames.size());
     cluster.world.RunFor(1s);
