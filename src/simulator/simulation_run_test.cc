@@ -1,0 +1,135 @@
+#include "simulator/simulation_run.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "checker/run_report.h"
+#include "history/history_file.h"
+#include "workload/workload_parser.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kWorkload = R"(
+name = "test"
+duration_s = 14
+warmup_s = 4
+[cluster]
+nodes = 5
+[[calls]]
+name = "hybrid"
+members = { browser = 2, phone = 1, room = 1 }
+recorded_share = 1.0
+join_spread_s = 1
+)";
+
+RunHistory SimulateEvents(std::string_view events, uint64_t seed = 1) {
+  const Result<Workload> workload = ParseWorkload(std::string(kWorkload).append(events), "test.toml", {seed});
+  if (!workload) throw std::invalid_argument(workload.GetError().message);
+  return *RunSimulation(*CreateRunPlan(*workload));
+}
+
+std::string SerializeHistory(const RunHistory& history) {
+  std::ostringstream output;
+  EXPECT_TRUE(WriteHistory(history, output));
+  return output.str();
+}
+
+TEST(SimulationRunTest, PassesQualityGateWithoutEvents) {
+  const RunHistory history = SimulateEvents("");
+  const RunReport report = CreateRunReport(history);
+  EXPECT_TRUE(report.passes_quality_gate) << report.summary;
+  std::set<NodeId> node_ids;
+  for (const ClientHistory& client : history.clients) {
+    ASSERT_EQ(client.connections.size(), 1);
+    node_ids.insert(client.connections[0].node_id);
+    EXPECT_GT(client.received_frames.size(), 150);
+  }
+  EXPECT_GT(node_ids.size(), 1);
+  EXPECT_GE(history.recordings.at(0).segments.size(), 6);
+}
+
+TEST(SimulationRunTest, SeedDeterminesHistory) {
+  constexpr std::string_view kEvent =
+      "[[events]]\nat_s = 6\nfor_s = 3\naction = 'kill_node'\ncalls = 'hybrid'\ntarget = 'source'";
+  const std::string history = SerializeHistory(SimulateEvents(kEvent));
+  EXPECT_TRUE(history == SerializeHistory(SimulateEvents(kEvent)));
+}
+
+TEST(SimulationRunTest, ClientsDetectPausedNodeAndResumeAsSameParticipants) {
+  const RunHistory history =
+      SimulateEvents("[[events]]\nat_s = 6\naction = 'pause_node'\ntarget = 'most_participants'");
+  int resumed_count = 0;
+  for (const ClientHistory& client : history.clients) {
+    const ConnectionRecord& first = client.connections.front();
+    if (first.node_id != history.node_events.at(0).node_ids.at(0)) continue;
+    ++resumed_count;
+    EXPECT_EQ(first.end_reason, "no answer to ping");
+    EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), 6800, 100);
+    EXPECT_EQ(client.connections.back().participant_id, first.participant_id);
+    EXPECT_TRUE(client.connections.back().connected_time);
+  }
+  EXPECT_GT(resumed_count, 0);
+}
+
+TEST(SimulationRunTest, MarksFramesThatLossyUplinkRetransmits) {
+  const RunHistory history = SimulateEvents(
+      "[[events]]\nat_s = 6\naction = 'impair_link'\nkind = 'room'\ndirection = 'up'\nloss_percent = 5");
+  for (size_t index = 0; index < history.clients.size(); ++index) {
+    const std::vector<SentFrameRecord>& frames = history.clients[index].sent_frames;
+    EXPECT_EQ(std::ranges::any_of(frames, &SentFrameRecord::was_retransmitted),
+              history.plan.clients[index].kind == ClientKind::kRoom);
+    for (const SentFrameRecord& frame : frames) {
+      if (frame.capture_time < 6s) {
+        EXPECT_GT(frame.entry_time, frame.capture_time);
+      }
+    }
+  }
+}
+
+struct EventCase {
+  std::string name;
+  std::string keys;
+};
+
+class SimulatedEventTest : public testing::TestWithParam<EventCase> {};
+
+TEST_P(SimulatedEventTest, KeepsPromises) {
+  const RunReport report =
+      CreateRunReport(SimulateEvents("[[events]]\nat_s = 6\ncalls = 'hybrid'\n" + GetParam().keys));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachAction, SimulatedEventTest,
+    testing::ValuesIn(std::vector<EventCase>{
+        {"LimitLink", "for_s = 3\naction = 'limit_link'\nkind = 'phone'\ndownlink_kbps = 140"},
+        {"ImpairLink", "for_s = 3\naction = 'impair_link'\ncount = 1\njitter_ms = 400\nloss_percent = 2"},
+        {"DropLink", "for_s = 3\naction = 'drop_link'\ncount = 1"},
+        {"SkewClock", "for_s = 3\naction = 'skew_clock'\noffset_ms = -5000"},
+        {"RequestKeyframes", "for_s = 3\naction = 'request_keyframes'\nper_second = 20"},
+        {"KillEncoder", "for_s = 3\naction = 'kill_node'\ntarget = 'encoder'"},
+        {"KillReplicaWithEmptyDisk", "for_s = 3\naction = 'kill_node'\ntarget = 'replica'\ndisk = 'empty'"},
+        {"KillReplicaWithOldDisk", "for_s = 3\naction = 'kill_node'\ntarget = 'replica'\ndisk = 'old'"},
+        {"PauseEncoder", "for_s = 3\naction = 'pause_node'\ntarget = 'encoder'"},
+        {"PartitionSource", "for_s = 3\naction = 'partition_node'\ntarget = 'source'"},
+        {"PartitionEncoderOneWay",
+         "for_s = 3\naction = 'partition_node'\ntarget = 'encoder'\none_way = true"},
+        {"DrainController", "for_s = 3\naction = 'drain_node'\ntarget = 'controller'"},
+        {"FillDisk", "for_s = 3\naction = 'fill_disk'\ntarget = 'replica'"},
+        {"CorruptDisk", "action = 'corrupt_disk'\ntarget = 'replica'"},
+        {"SkewEncoderClock", "for_s = 3\naction = 'skew_node_clock'\ntarget = 'encoder'\noffset_ms = -5000"},
+    }),
+    [](const testing::TestParamInfo<EventCase>& info) { return info.param.name; });
+
+TEST(SimulationRunTest, KeepsPromisesWithoutMetadataQuorum) {
+  const RunReport report =
+      CreateRunReport(SimulateEvents("[[events]]\nat_s = 6\nfor_s = 3\naction = 'kill_metadata'\ncount = 3"));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+}
+
+}  // namespace
+}  // namespace ronde
