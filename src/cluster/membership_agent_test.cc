@@ -51,7 +51,7 @@ TEST(MembershipAgentTest, DeregistersWithoutWaitingForMonitors) {
 }
 
 TEST(MembershipAgentTest, KeepsIncarnationWhenEarlierRegistrationAttemptIsAppliedLate) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     MembershipTestCluster cluster(3, seed);
     cluster.world.GetMetadataService().SetUnknownOutcomeProbability(0.5);
     cluster.CrashProcess(cluster.nodes[0]);

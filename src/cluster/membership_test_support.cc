@@ -100,12 +100,12 @@ void MembershipTestCluster::StartNode(size_t index) {
       MembershipAgent::Callbacks{[&node] { node.is_registered = true; }, on_revoked});
 }
 
-void MembershipTestCluster::StartMonitor(size_t index) {
+void MembershipTestCluster::StartMonitorWithStore(size_t index, MetadataStore& metadata_store) {
   Process& process = monitors[index];
   StartMessenger(process);
   process.monitor =
       std::make_unique<Monitor>(Monitor::Config{monitor_addresses_[index], monitor_addresses_}, process.host,
-                                *process.messenger, process.host.GetMetadataStore(), process.counters);
+                                *process.messenger, metadata_store, process.counters);
 }
 
 void MembershipTestCluster::SetNodesIsolated(const std::set<size_t>& indices, bool is_isolated) {

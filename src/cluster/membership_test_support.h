@@ -34,7 +34,8 @@ class MembershipTestCluster {
 
   void CrashProcess(Process& process);
   void StartNode(size_t index);
-  void StartMonitor(size_t index);
+  void StartMonitor(size_t index) { StartMonitorWithStore(index, monitors[index].host.GetMetadataStore()); }
+  void StartMonitorWithStore(size_t index, MetadataStore& metadata_store);
   // Cuts the nodes from the other nodes, the monitors and the store.
   void SetNodesIsolated(const std::set<size_t>& indices, bool is_isolated);
   // Crashes or starts all monitors and the store.

@@ -116,6 +116,38 @@ TEST(MonitorTest, WithholdsLeaseWhileRevocationMayStillBeApplied) {
   }
 }
 
+// Its watches work and its transactions are never answered.
+class WatchOnlyStore : public MetadataStore {
+ public:
+  explicit WatchOnlyStore(MetadataStore& store) : store_(store) {}
+  void ExecuteTransaction(MetadataTransaction, Callback) override {}
+  Registration WatchPrefix(std::string prefix,
+                           std::function<void(const MetadataChanges&)> callback) override {
+    return store_.WatchPrefix(std::move(prefix), std::move(callback));
+  }
+
+ private:
+  MetadataStore& store_;
+};
+
+TEST(MonitorTest, GrantsNothingAfterRestartUntilEarlierVotesAreVoid) {
+  std::deque<WatchOnlyStore> stores;
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.world.GetMetadataService().SetLatency(2s);
+  cluster.nodes[0].host.Pause();
+  cluster.RunFor(kDetectionBound);
+  cluster.world.GetMetadataService().SetLatency(1ms);
+  for (size_t index = 0; index < cluster.monitors.size(); ++index) {
+    cluster.CrashProcess(cluster.monitors[index]);
+    cluster.StartMonitorWithStore(index,
+                                  stores.emplace_back(cluster.monitors[index].host.GetMetadataStore()));
+  }
+  cluster.nodes[0].host.Resume();
+  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.HasLease(0); }, 2s));
+  EXPECT_FALSE(cluster.IsInStore(identity));
+}
+
 TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
   MembershipTestCluster cluster(5);
   const NodeIdentity identity = cluster.GetIdentity(0);

@@ -101,7 +101,8 @@ void LaneSender::CopyStream(uint64_t offset, MutableByteView output) const {
       const size_t skipped_size = std::min(skip_size, part.size());
       skip_size -= skipped_size;
       part = part.subspan(skipped_size, std::min(part.size() - skipped_size, output.size()));
-      std::ranges::copy(part, output.begin());
+      // g++ 12 compiles std::ranges::copy between spans to a loop over single bytes.
+      std::copy_n(part.data(), part.size(), output.data());
       output = output.subspan(part.size());
     }
   }
