@@ -36,7 +36,7 @@ Their `slots` messages said `forward/layer_fits`, so the first option would have
   tile until its first frame, showed the hole. A tile that is absent for 5 s is now a violation.
 - It measured a composite's frame rate and a tile's age by capture time. A successor steps its timeline forward when the previous writer's clock
   was ahead, which would have looked like a stall. Exit times alone would blame the encoder for a slow edge, so it takes the smaller difference.
-- A history in which nobody joined had no demand and no violation, and so passed. It is now a run error.
+- A history in which nobody joined has no demand and no violation, and would have passed. It is now a run error.
 
 ## Cost
 
