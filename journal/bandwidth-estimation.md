@@ -31,14 +31,24 @@ four other scenarios.
 | 4. Wait 500 ms before that second measurement, and retry once when a fast train proved nothing | 1.4 Mbps link: dropped packets at the start | 14 / 29 | 3 / 7 |
 | | 20 Mbps with 2% loss: time to 720p | 0.09 / 2.2 s | 0.09 / 0.6 s |
 | | 20 Mbps with 30 ms of jitter: time to 4 x 360p | 0.2 / 0.3 s | 0.2 / 0.8 s |
+| 5. Measure a decrease of less than 25% over 1 s instead of 200 ms | Dip to 110 kbps with one 300-byte signalling message a second: estimate | 94 / 87 kbps | 104 / 91 kbps |
+| | The same with a dip to 140 kbps: time to full quality after it | 2.1 / 6.3 s | 1.5 / 2.4 s |
+| | 1,950 kbps falls to 1,550 under a 1,590 kbps stream: time to the downgrade (the cost) | 0.6 / 1.4 s | 1.4 / 3.2 s |
+| 6. Do not back off after a measurement that weak detections started | Dip to 110 kbps with signalling: time to full quality after it | 1.5 / 6.2 s | 1.4 / 2.4 s |
 
-The two parts of changes 1, 3 and 4 were not measured separately.
+The two parts of changes 1, 3 and 4 were not measured separately. Changes 5 and 6 together raised `served_share` from 0.99597 to
+0.99987 in `ronde simulate` of `tower_dip.toml`, cut to 200 phones, 5 browsers and 2 rooms in the large call and one call in each
+other group.
 
 ## Failures and wrong guesses
 
 - **The test for random loss was fooled by its own reaction.** Loss that persists at a lower rate counts as random. The interval
   after a decrease still held packets sent at the old rate, and the new layer's keyframe. With the policer the estimate ended at
   the maximum in most runs; change 1 leaves that interval out.
+- **The test link was too clean.** Every closed-loop test passed while phones lost video in the whole-cluster simulation. There
+  the WebSocket shares the link, and feedback does not cover it. A trace showed estimates stepping 104, 99, 92 kbps on a 110 kbps
+  link: each message inside a 200 ms window lowered the estimate, and nothing raised it. The low estimate then made detection
+  probes look promising, the failed measurements started the back-off, and the real recovery was noticed 4 s late.
 - **Lost packets were assumed to take no time on the link.** That holds for a full queue, but a packet that is lost behind the
   bottleneck has used it. One lost video packet in a 200 ms window understated a slow link by a quarter.
 - **Change 3 alone made things worse on slow links.** Its second probe landed right behind the keyframes that the first increase
@@ -51,5 +61,7 @@ The two parts of changes 1, 3 and 4 were not measured separately.
 - On a link barely above the audio rate (60 kbps), detection probes fill the queue, and audio waits 1.6 s.
 - On a slow link with 400 ms of jitter, a compressed train can raise the estimate far above the capacity. In the worst run
   that overloaded the link for 2 s.
-- With 100 ms of jitter, a dip takes 1.2 / 1.6 s to detect, and full quality returns after 2.1 / 9.5 s.
+- With 100 ms of jitter, a dip takes 1.2 / 1.6 s to detect, and full quality returns after 2.1 / 11.5 s.
+- A probe queues behind media, so a recovered 1,950 kbps link was measured at 1,780 instead of 1,850 kbps. A layer that fits only
+  just is then not selected.
 - Competition with TCP flows was not simulated.

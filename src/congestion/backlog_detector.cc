@@ -9,8 +9,7 @@ namespace {
 
 // A packet with less delay ends a backlog. A lower value reacts sooner, but fits lines to more noise.
 constexpr TimeDelta kMinQueueingDelay = 20ms;
-// Must exceed the stalls of a healthy path. Longer intervals are tried if noise makes it inconclusive.
-constexpr TimeDelta kMinInterval = 200ms;
+// Ever longer intervals are tried, up to this one, while noise makes them inconclusive.
 constexpr TimeDelta kMaxInterval = 1600ms;
 constexpr size_t kMinPacketCount = 8;
 constexpr size_t kMaxPacketCount = 2048;
@@ -42,8 +41,8 @@ void BacklogDetector::AddLoss(int64_t ip_size) {
   pending_losses_.byte_count += ip_size;
 }
 
-std::optional<DataRate> BacklogDetector::MeasureCapacity() const {
-  TimeDelta interval = kMinInterval;
+std::optional<DataRate> BacklogDetector::MeasureCapacity(TimeDelta min_interval) const {
+  TimeDelta interval = min_interval;
   for (size_t count = kMinPacketCount; count <= backlog_.size() && interval <= kMaxInterval; ++count) {
     const std::span<const Entry> entries = std::span(backlog_).last(count);
     const TimeDelta duration =

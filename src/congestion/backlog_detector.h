@@ -21,8 +21,8 @@ class BacklogDetector {
   // Discards the backlog, for when the fate of some packets is unknown.
   void Reset() { backlog_.clear(); }
 
-  // Returns the capacity during the shortest recent interval that is conclusive.
-  std::optional<DataRate> MeasureCapacity() const;
+  // Returns the capacity during the shortest recent interval of at least `min_interval` that is conclusive.
+  std::optional<DataRate> MeasureCapacity(TimeDelta min_interval) const;
 
  private:
   struct Losses {

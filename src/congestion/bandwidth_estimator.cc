@@ -14,6 +14,13 @@ constexpr double kUsableShare = 0.95;
 constexpr int64_t kMinMeasuredSize = 2'400;
 constexpr int64_t kMinDetectedSize = 600;
 
+// Of the backlog that lowers the estimate. The short interval must exceed the stalls of a healthy path. One
+// signalling message, which feedback does not cover, can be a tenth of what a slow link carries in that time,
+// so a capacity above kSlightDecreaseRatio of the estimate is measured over the long interval.
+constexpr TimeDelta kShortBacklogInterval = 200ms;
+constexpr TimeDelta kLongBacklogInterval = 1s;
+constexpr double kSlightDecreaseRatio = 0.75;
+
 // The base delay follows a longer route, and clock drift, after one to two periods.
 constexpr TimeDelta kBaseDelayPeriod = 5s;
 
@@ -34,7 +41,7 @@ void BandwidthEstimator::HandlePacketResults(std::span<const PacketResult> resul
   UpdateBaseDelay(results, now);
   for (const PacketResult& result : results) AddResult(result, now);
 
-  if (const std::optional<DataRate> capacity = backlog_detector_.MeasureCapacity()) {
+  if (const std::optional<DataRate> capacity = MeasureBacklog()) {
     LowerEstimate(*capacity, now);
   }
   const LossDetector::Verdict verdict = loss_detector_.Evaluate(now);
@@ -52,6 +59,12 @@ std::optional<Timestamp> BandwidthEstimator::GetNextDeadline() const {
 
 std::optional<Probe> BandwidthEstimator::PollProbe(Timestamp now) {
   return probe_controller_.PollProbe(now, estimate_, desired_rate_ > estimate_);
+}
+
+std::optional<DataRate> BandwidthEstimator::MeasureBacklog() const {
+  const std::optional<DataRate> capacity = backlog_detector_.MeasureCapacity(kShortBacklogInterval);
+  if (!capacity || *capacity >= estimate_ || *capacity < estimate_ * kSlightDecreaseRatio) return capacity;
+  return backlog_detector_.MeasureCapacity(kLongBacklogInterval);
 }
 
 void BandwidthEstimator::UpdateBaseDelay(std::span<const PacketResult> results, Timestamp now) {

@@ -39,6 +39,7 @@ class BandwidthEstimator {
   std::optional<Probe> PollProbe(Timestamp now);
 
  private:
+  std::optional<DataRate> MeasureBacklog() const;
   void UpdateBaseDelay(std::span<const PacketResult> results, Timestamp now);
   void AddResult(const PacketResult& result, Timestamp now);
   void EvaluateTrain(Timestamp now);

@@ -103,6 +103,24 @@ TEST_P(BandwidthEstimatorTest, DetectsDipWithinOneSecondAndRecoversWithinFive) {
   }
 }
 
+TEST_P(BandwidthEstimatorTest, KeepsVideoInDipThatSignallingShares) {
+  DownlinkSimulation simulation = ReachBestQuality(kPhoneLink, kMainView);
+  simulation.GetConditions().rate_kbps = 110;
+  simulation.RunFor(1s);
+  simulation.GetConditions().signalling_messages_per_second = 1;
+  EXPECT_EQ(simulation.RunFor(30s).switch_count, 0);
+  simulation.GetConditions().rate_kbps = 300;
+  simulation.RunFor(3s);
+  EXPECT_TRUE(simulation.HasBestQuality());
+}
+
+TEST_P(BandwidthEstimatorTest, DetectsSlightOverloadWithinTwoSeconds) {
+  DownlinkSimulation simulation = ReachBestQuality({.rate_kbps = 1'950, .round_trip_time = 30ms}, kOneTile);
+  simulation.GetConditions().rate_kbps = 1'550;
+  simulation.RunFor(2s);
+  EXPECT_LE(simulation.GetEstimate().GetKbps(), 1'550);
+}
+
 TEST_P(BandwidthEstimatorTest, RecoversWhileNoMediaIsSent) {
   DownlinkSimulation simulation = ReachBestQuality(kPhoneLink, kMainView);
   simulation.GetConditions().rate_kbps = 80;

@@ -9,6 +9,7 @@ namespace {
 constexpr int64_t kMaxPayloadSize = 1'200;
 constexpr int64_t kPacketOverhead = 68;  // IP, UDP, RTP with extensions, and SRTP.
 constexpr int64_t kAudioPayloadSize = 80;
+constexpr int64_t kSignallingMessageSize = 300;
 constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
 constexpr TimeDelta kFeedbackInterval = 100ms;
 constexpr TimeDelta kArrivalTimeResolution = 250us;
@@ -47,6 +48,10 @@ DownlinkStatistics DownlinkSimulation::RunFor(TimeDelta duration) {
     }
     if (is_audio_enabled_ && now_.time_since_epoch() % 20ms == 7ms) {
       SendPacket(PacketKind::kAudio, kAudioPayloadSize + kPacketOverhead);
+    }
+    if (conditions_.signalling_messages_per_second > 0 &&
+        DrawShare() < conditions_.signalling_messages_per_second / 1000) {
+      AdmitPacket(PacketKind::kSignalling, kSignallingMessageSize);
     }
     for (Stream& stream : streams_) {
       if (stream.next_frame_time <= now_) SendFrame(stream);

@@ -18,6 +18,8 @@ struct DownlinkConditions {
   double loss_share = 0;
   double feedback_loss_share = 0;
   double reorder_share = 0;
+  // Messages that share the link but get no feedback.
+  double signalling_messages_per_second = 0;
   int64_t bucket_size = 1'280;
   // The queue holds the larger of these two.
   TimeDelta queue_duration = 250ms;
@@ -66,7 +68,7 @@ class DownlinkSimulation {
   DownlinkStatistics RunFor(TimeDelta duration);
 
  private:
-  enum class PacketKind : uint8_t { kAudio, kVideo, kRetransmission, kProbe };
+  enum class PacketKind : uint8_t { kAudio, kVideo, kRetransmission, kProbe, kSignalling };
   struct SentPacket {
     PacketResult result;
     PacketKind kind = PacketKind::kAudio;

@@ -105,10 +105,12 @@ std::optional<TimeDelta> ProbeController::CompleteDetection(DataRate dispersion_
     weak_detection_count_ = 0;
     failed_measurement_count_ = 0;
     detections_to_ignore_ = 0;
+  } else if (dispersion_rate < estimate * kStrongRatio) {
+    if (++weak_detection_count_ >= kRequiredWeakDetectionCount) return TimeDelta::zero();
   } else if (detections_to_ignore_ > 0) {
     --detections_to_ignore_;
-  } else if (dispersion_rate >= estimate * kStrongRatio ||
-             ++weak_detection_count_ >= kRequiredWeakDetectionCount) {
+  } else {
+    weak_detection_count_ = 0;
     return TimeDelta::zero();
   }
   return std::nullopt;
@@ -117,13 +119,15 @@ std::optional<TimeDelta> ProbeController::CompleteDetection(DataRate dispersion_
 // Noise limits what a short train proves, so measurements continue, each longer, while they make progress.
 std::optional<TimeDelta> ProbeController::CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
                                                               DataRate previous_estimate) {
-  weak_detection_count_ = 0;
+  const bool follows_weak_detections = std::exchange(weak_detection_count_, 0) > 0;
   if (estimate >= previous_estimate * kMinIncreaseRatio) {
     failed_measurement_count_ = 0;
     if (dispersion_rate >= estimate * kWeakRatio) return TimeDelta::zero();
     // The train was sized for a much slower link, so even little noise could have stretched it.
     return estimate >= previous_estimate * 2 ? std::optional(kKeyframeDrainTime) : std::nullopt;
   }
+  // Only a refuted strong result shows noise. Backing off after weak ones would delay noticing a recovery.
+  if (follows_weak_detections) return std::nullopt;
   // One stall or lost packet can void a measurement of a fast link.
   if (++failed_measurement_count_ == 1 && dispersion_rate >= estimate * kRetryRatio) return TimeDelta::zero();
   detections_to_ignore_ = std::min(2 * (failed_measurement_count_ - 1), kMaxIgnoredDetectionCount);
