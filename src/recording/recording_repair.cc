@@ -94,7 +94,7 @@ class FragmentRepair {
     for (const auto& [node_id, listing] : listings_) {
       if (listing.contains(index)) sources.push_back(node_id);
     }
-    std::ranges::stable_partition(
+    std::ranges::partition(
         sources, [&](NodeId node_id) { return node_id == context_.membership.GetSelf().identity.id; });
     const ReadSegmentRequest request{ledger_id_, index};
     Result<Segment> segment = co_await FetchSegment(context_, request, sources);
