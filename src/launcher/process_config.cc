@@ -12,6 +12,12 @@ namespace {
 
 using Path = std::filesystem::path;
 
+std::string ReadNonEmptyString(TomlReader& reader, std::string_view key) {
+  std::string text = reader.ReadString(key);
+  if (text.empty() && reader.HasKey(key)) reader.ReportError(key, "must not be empty");
+  return text;
+}
+
 SocketAddress ParseAddress(TomlReader& reader, std::string_view key, const std::string& text) {
   const Result<SocketAddress> address = SocketAddress::Parse(text);
   if (!address) {
@@ -49,7 +55,7 @@ std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view ke
 }
 
 ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
-  return {directory / reader.ReadString("key_file"), ReadAddresses(reader, "etcd_addresses"),
+  return {directory / ReadNonEmptyString(reader, "key_file"), ReadAddresses(reader, "etcd_addresses"),
           ReadAddresses(reader, "monitor_addresses")};
 }
 
@@ -58,11 +64,12 @@ ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
 Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   Result<TomlReader> reader = LoadTomlFile(path);
   if (!reader) return reader.GetError();
-  NodeProcessConfig config{.cluster = ReadClusterAccess(*reader, path.parent_path()),
-                           .data_directory = path.parent_path() / reader->ReadString("data_directory")};
+  NodeProcessConfig config{
+      .cluster = ReadClusterAccess(*reader, path.parent_path()),
+      .data_directory = path.parent_path() / ReadNonEmptyString(*reader, "data_directory")};
   NodeConfig& node = config.node;
   node.node_id = static_cast<NodeId>(reader->ReadInteger("node_id", 0, INT32_MAX));
-  node.zone = reader->ReadString("zone");
+  node.zone = ReadNonEmptyString(*reader, "zone");
   node.http_address = ReadAddress(*reader, "http_address");
   node.media_address = ReadAddress(*reader, "media_address");
   node.peer_address = ReadAddress(*reader, "peer_address");
@@ -74,7 +81,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
     if (bind_ip) config.bind_ip = *bind_ip;
     if (!bind_ip) reader->ReportError("bind_ip", bind_ip.GetError().message);
   }
-  if (reader->HasKey("fault_file")) config.fault_file = path.parent_path() / reader->ReadString("fault_file");
+  if (reader->HasKey("fault_file"))
+    config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");
   if (const Status status = reader->Finish(); !status) return status.GetError();
   return config;
 }

@@ -52,6 +52,8 @@ TEST_F(ProcessConfigTest, NamesLineAndKeyOfInvalidValue) {
   EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "127.0.0.1"), HasSubstr("process.toml:6: media_address"));
   EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "0.0.0.0:2"), HasSubstr("process.toml:6: media_address"));
   EXPECT_THAT(GetErrorAfterReplacing("etcd_addresses", "etcd_address"), HasSubstr(":8: etcd_address:"));
+  EXPECT_THAT(GetErrorAfterReplacing("/var/lib/ronde", ""),
+              HasSubstr(":4: data_directory: must not be empty"));
   EXPECT_THAT(GetErrorAfterReplacing(R"(["127.0.0.1:4"])", "[]"), HasSubstr(":8: etcd_addresses"));
   EXPECT_THAT(GetErrorAfterReplacing(R"(etcd_addresses = ["127.0.0.1:4"])", ""), HasSubstr("etcd_addresses"));
   EXPECT_THAT(GetErrorAfterReplacing(":5\"", R"(:5", "127.0.0.1:5")"),
