@@ -1,5 +1,7 @@
 #include "rtp/nack_generator.h"
 
+#include <algorithm>
+
 namespace ronde {
 namespace {
 
@@ -7,7 +9,7 @@ namespace {
 constexpr int64_t kMaxMissingPackets = 1000;
 constexpr int kMaxAttempts = 10;
 // Added to the round-trip time between attempts, for the sender's pacer and jitter.
-constexpr TimeDelta kRetryMargin = 15ms;
+constexpr TimeDelta kRetryMargin = 10ms;
 
 }  // namespace
 
@@ -28,8 +30,8 @@ void NackGenerator::RemovePacketsBefore(int64_t sequence_number) {
 std::vector<uint16_t> NackGenerator::PollDueRequests(Timestamp now, TimeDelta round_trip_time) {
   std::vector<uint16_t> sequence_numbers;
   for (auto& [sequence_number, request] : missing_packets_) {
-    // Later attempts back off, because a persistent loss usually means congestion.
-    const TimeDelta retry_delay = (round_trip_time + kRetryMargin) * (3 + request.attempt_count) / 4;
+    // Attempts after the fourth back off, because a persistent loss usually means congestion.
+    const TimeDelta retry_delay = (round_trip_time + kRetryMargin) * std::max(request.attempt_count - 2, 1);
     if (request.attempt_count == kMaxAttempts ||
         (request.attempt_count > 0 && now - request.last_attempt_time < retry_delay)) {
       continue;

@@ -26,8 +26,8 @@ void PacketBatch::Flush() {
   packets_.clear();
   ByteReader reader(buffer_);
   for (const PacketLayout& layout : layouts_)
-    packets_.push_back(
-        {reader.ReadBytes(layout.header_size), reader.ReadBytes(layout.prefix_size), layout.payload});
+    packets_.push_back({reader.ReadBytes(layout.header_size), reader.ReadBytes(layout.prefix_size),
+                        layout.payload, layout.is_duplicate});
   sink_.SendRtpPackets(packets_);
   layouts_.clear();
   buffer_.clear();

@@ -18,6 +18,9 @@ class PacketBatch {
   // Starts a packet, and returns the buffer to which its payload prefix is appended. If `header` has no
   // transport sequence number and `ids` allows one, it gets the next.
   Bytes& BeginPacket(RtpHeader& header, const HeaderExtensionIds& ids);
+  // See `OutgoingPacket::is_duplicate`.
+  void MarkDuplicate() { layouts_.back().is_duplicate = true; }
+  size_t GetTransportOverhead() const { return transport_overhead_; }
   // Returns the IP size of the packet without a payload.
   size_t GetCurrentIpSize() const { return transport_overhead_ + buffer_.size() - packet_offset_; }
   // Returns the IP size. `payload` must stay valid until `Flush`.
@@ -30,6 +33,7 @@ class PacketBatch {
     size_t header_size = 0;
     size_t prefix_size = 0;
     ByteView payload;
+    bool is_duplicate = false;
   };
 
   size_t transport_overhead_;

@@ -11,6 +11,8 @@ struct OutgoingPacket {
   ByteView header;          // The complete RTP header, with CSRCs and extensions: authenticated only.
   ByteView payload_prefix;  // The start of the RTP payload. May be empty.
   ByteView payload;         // The rest of the RTP payload. May be empty.
+  // True if every byte equals that of an earlier packet, so that SRTP may reuse its nonce.
+  bool is_duplicate = false;
 
   size_t GetSize() const { return header.size() + payload_prefix.size() + payload.size(); }
 };

@@ -114,13 +114,14 @@ void AppendRtpHeader(Bytes& output, const RtpHeader& header, const HeaderExtensi
   }
   uint8_t* const elements = &buffer[size + 4];
   const size_t word_count = (WriteExtensions(elements, header, ids) - elements + 3) / 4;
-  if (word_count > 0) {
+  if (word_count > 0 || header.extension_padding_size > 0) {
     buffer[0] |= kExtensionBit;
     StoreBigEndian(&buffer[size], kOneByteProfile);
-    StoreBigEndian<uint16_t>(&buffer[size + 2], word_count);
+    StoreBigEndian<uint16_t>(&buffer[size + 2], word_count + header.extension_padding_size / 4);
     size += 4 + 4 * word_count;
   }
   AppendBytes(output, {buffer.data(), size});
+  output.resize(output.size() + header.extension_padding_size);
 }
 
 }  // namespace ronde

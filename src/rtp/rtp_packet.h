@@ -26,6 +26,8 @@ struct RtpHeader {
   std::string_view mid;  // Identifiers are empty if absent.
   std::string_view rid;
   std::string_view repaired_rid;
+  // Zero bytes to write after the extensions, a multiple of 4. Not set by the parser.
+  uint16_t extension_padding_size = 0;
 
   bool operator==(const RtpHeader&) const = default;
 };

@@ -19,11 +19,8 @@ constexpr size_t kMaxHistoryPackets = 4096;
 // faulty receiver cannot multiply the stream's rate.
 constexpr TimeDelta kRetransmissionWindow = 1s;
 constexpr size_t kMinRetransmissionBudget = 6000;
-constexpr size_t kMaxPaddingSize = 255;
-// A probe larger than `kMaxPaddingSize` carries zeros as the retransmission of a packet this far in the past,
-// which every receiver discards as obsolete.
-constexpr uint16_t kObsoleteSequenceDistance = 0x3000;
-constexpr std::array<uint8_t, RtpSession::kMaxPayloadSize> kZeros{};
+constexpr int64_t kMaxPaddingSize = 255;
+constexpr size_t kMaxProbeIpSize = 1250;
 
 // SRTP infers the rollover counter from the first packets, so they must not be near the wraparound.
 constexpr uint16_t kInitialSequenceNumberMask = 0x7fff;
@@ -88,7 +85,11 @@ size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& ba
     header.transport_sequence_number = entry->transport_sequence_number;
   }
   Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
-  if (is_rtx) AppendBigEndian(prefix, sequence_number);
+  if (is_rtx) {
+    AppendBigEndian(prefix, sequence_number);
+  } else {
+    batch.MarkDuplicate();
+  }
   ++counters_.retransmitted_packets;
   return batch.FinishPacket(WritePayload(entry->packet, prefix), 0, now);
 }
@@ -96,18 +97,15 @@ size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& ba
 size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now) {
   RtpHeader header{.has_padding = true, .timestamp = last_rtp_timestamp_};
   ConvertToRtxHeader(header, *FindRtxFormat());
+  // RTP padding is at most 255 bytes, so a larger probe also pads its header extension block. Unlike a
+  // redundant payload, that never reaches the receiver's frame assembly.
+  const int64_t available_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetTransportOverhead();
+  header.extension_padding_size = std::max<int64_t>(available_size - kMaxPaddingSize, 0) / 4 * 4;
   Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
-  const size_t size = std::clamp<int64_t>(static_cast<int64_t>(ip_size - batch.GetCurrentIpSize()), 1,
-                                          RtpSession::kMaxPayloadSize);
-  size_t padding_size = size;
-  size_t zero_count = size - 1;
-  if (size > kMaxPaddingSize) {
-    AppendBigEndian<uint16_t>(prefix, next_sequence_number_ - kObsoleteSequenceDistance);
-    padding_size = 1;
-    zero_count -= 2;
-  }
-  AppendBytes(prefix, ByteView(kZeros).first(zero_count));
-  prefix.push_back(padding_size);
+  const int64_t missing_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetCurrentIpSize();
+  const auto padding_size = std::clamp<int64_t>(missing_size, 1, kMaxPaddingSize);
+  prefix.resize(prefix.size() + padding_size);
+  prefix.back() = padding_size;
   return batch.FinishPacket({}, probe_id, now);
 }
 

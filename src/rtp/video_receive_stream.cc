@@ -16,9 +16,9 @@ constexpr TimeDelta kGapCheckInterval = 15ms;
 constexpr TimeDelta kTailLossDelay = 150ms;
 constexpr TimeDelta kKeyframeNeededInterval = 500ms;
 
-// Allows about three retransmissions before frames of the higher temporal layers are given up.
+// Allows four retransmissions before frames of the higher temporal layers are given up.
 TimeDelta GetSkipDelay(TimeDelta round_trip_time) {
-  return std::clamp<TimeDelta>(3 * round_trip_time + 60ms, 100ms, 400ms);
+  return std::clamp<TimeDelta>(4 * round_trip_time + 60ms, 100ms, 400ms);
 }
 
 // A keyframe costs every subscriber, so retransmission gets more time before one is requested.

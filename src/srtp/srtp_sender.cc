@@ -14,7 +14,7 @@ void SrtpSender::SendRtpPackets(const SocketAddress& destination, std::span<cons
   size_t segment_size = 0;
   size_t message_size = 0;
   for (const OutgoingPacket& packet : packets) {
-    const std::optional<SrtpPacketId> id = ReservePacketId(packet.header);
+    const std::optional<SrtpPacketId> id = ReservePacketId(packet);
     if (!id) {
       ++refused_packet_count_;
       continue;
@@ -47,7 +47,8 @@ void SrtpSender::SendRtcpPacket(const SocketAddress& destination, ByteView packe
   cipher_->EncryptRtcp({LoadBigEndian<uint32_t>(&packet[kSrtcpSsrcOffset]), index}, output);
 }
 
-std::optional<SrtpPacketId> SrtpSender::ReservePacketId(ByteView rtp_header) {
+std::optional<SrtpPacketId> SrtpSender::ReservePacketId(const OutgoingPacket& packet) {
+  const ByteView rtp_header = packet.header;
   const auto ssrc = LoadBigEndian<uint32_t>(&rtp_header[kSrtpSsrcOffset]);
   const auto sequence_number = LoadBigEndian<uint16_t>(&rtp_header[kSrtpSequenceNumberOffset]);
   const auto stream = std::ranges::find(streams_, ssrc, &Stream::ssrc);
@@ -56,6 +57,7 @@ std::optional<SrtpPacketId> SrtpSender::ReservePacketId(ByteView rtp_header) {
     return SrtpPacketId{ssrc, sequence_number};
   }
   const auto advance = static_cast<int16_t>(sequence_number - stream->last_index);
+  if (advance <= 0 && packet.is_duplicate) return SrtpPacketId{ssrc, stream->last_index + advance};
   if (advance <= 0) return std::nullopt;
   stream->last_index += advance;
   return SrtpPacketId{ssrc, stream->last_index};

@@ -17,7 +17,8 @@ class SrtpSender {
   SrtpSender(const SrtpMasterKey& master_key, DatagramSocket& socket, Counters& counters);
 
   // Queues each run of equal-sized packets, with at most one shorter packet after it, as one GSO message.
-  // Drops and counts a packet whose sequence number does not advance: it would reuse a key stream.
+  // Drops and counts a packet whose sequence number does not advance, which would reuse a key stream, unless
+  // it is marked as a duplicate.
   void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
   void SendRtcpPacket(const SocketAddress& destination, ByteView packet);
 
@@ -31,7 +32,7 @@ class SrtpSender {
     SrtpPacketId id;
   };
 
-  std::optional<SrtpPacketId> ReservePacketId(ByteView rtp_header);
+  std::optional<SrtpPacketId> ReservePacketId(const OutgoingPacket& packet);
   void QueueSegments(const SocketAddress& destination, std::span<const Segment> segments,
                      size_t message_size);
 

@@ -190,6 +190,17 @@ TEST_P(SrtpTest, RefusesToReuseKeyStream) {
   EXPECT_EQ(counters.GetCounter("srtp_nonce_reuse_refusals"), 2);
 }
 
+TEST_P(SrtpTest, EncryptsMarkedDuplicateIdentically) {
+  const Bytes packet = MakeRtpPacket(65'535, 10);
+  const Bytes expected_datagram = EncryptPacket(packet);
+  EncryptPacket(MakeRtpPacket(0, 10));
+  const OutgoingPacket duplicate{.header = ByteView(packet).first(kHeaderSize),
+                                 .payload = ByteView(packet).subspan(kHeaderSize),
+                                 .is_duplicate = true};
+  sender.SendRtpPackets({}, {&duplicate, 1});
+  EXPECT_THAT(socket.TakeDatagrams(), ElementsAre(expected_datagram));
+}
+
 TEST_P(SrtpTest, AcceptsReorderedPacketsOnceWithinWindow) {
   std::vector<Bytes> datagrams;
   while (datagrams.size() < 1200)
