@@ -9,6 +9,8 @@ constexpr size_t kMaxGridCameras = 9;
 constexpr size_t kMaxThumbnails = 5;
 constexpr uint8_t kFullFrameRate = 30;
 
+bool IsScreenShare(const VideoSource& source) { return source.id.kind == SourceKind::kScreen; }
+
 // Returns the first `max_count` cameras other than `excluded` and the viewer's own.
 std::vector<const VideoSource*> ListCameras(std::span<const VideoSource> sources, ParticipantId viewer,
                                             const VideoSource* excluded, size_t max_count) {
@@ -80,7 +82,7 @@ std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span
     return {};
   } else if (view.layout == ViewLayout::kMain) {
     requests = {{main_source->id, 180, 15, true}};
-  } else if (view.layout == ViewLayout::kSpeaker || main_source->id.kind == SourceKind::kScreen) {
+  } else if (view.layout == ViewLayout::kSpeaker || std::ranges::any_of(sources, IsScreenShare)) {
     requests = SelectSpeakerView(sources, viewer, *main_source);
   } else {
     requests = SelectGrid(sources, viewer, slot_count);

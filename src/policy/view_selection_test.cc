@@ -31,13 +31,14 @@ TEST(ViewSelectionTest, SpeakerSeesPreviousSpeaker) {
               ElementsAre(SubscriptionRequest{sources[1].id, 180, 15, true}));
 }
 
-TEST(ViewSelectionTest, ScreenShareReplacesGridExceptForItsSender) {
+TEST(ViewSelectionTest, ScreenShareReplacesGridAndItsSenderSeesSpeaker) {
   auto sources = CreateCameras(8);
   sources.push_back(CreateScreenShare(2));
   const auto requests = SelectSubscriptions({}, sources, ParticipantId{1}, 9);
   ASSERT_EQ(requests.size(), 6U);
   EXPECT_EQ(requests[0], (SubscriptionRequest{sources.back().id, 1080, 30, true}));
-  EXPECT_EQ(SelectSubscriptions({}, sources, ParticipantId{2}, 9).size(), 7U);
+  EXPECT_EQ(SelectSubscriptions({}, sources, ParticipantId{2}, 9).at(0),
+            (SubscriptionRequest{sources[0].id, 720, 30, true}));
 }
 
 TEST(ViewSelectionTest, ManualViewSkipsUnknownAndRepeatedSources) {
