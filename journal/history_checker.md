@@ -41,4 +41,5 @@ Their `slots` messages said `forward/layer_fits`, so the first option would have
 ## Cost
 
 The checker is single-threaded and indexes one call at a time. On 3,000 copies of the unit tests' call, with 9.4 million received frames, three runs
-took 4.0, 4.3 and 4.4 s on a 32-core machine with a load average of 20. That is shorter than the runs that it checks, so it has no threads.
+took 4.0, 4.3 and 4.4 s on a 32-core machine with a load average of 20. `ronde check` on the history of a simulated `peak_mix`
+(428 MB, 1,187 participants) took 2.9, 3.1 and 2.9 s, reading the file included. That is far shorter than the run, so the checker has no threads.
