@@ -69,8 +69,8 @@ RC_GTEST_PROP(FrameStampTest, ValidatesArbitraryFieldsUnderCorrectChecksum, (con
   AppendBytes(block, fields);
   WriteStampChecksum(block, 0);
   const Result<FrameStamp> stamp = DecodeStampBlock(block, 0);
-  RC_ASSERT(stamp ? stamp->source.kind <= SourceKind::kComposite
-                  : stamp.GetError().code == ErrorCode::kDataCorrupted);
+  RC_ASSERT((stamp ? stamp->source.kind <= SourceKind::kComposite
+                   : stamp.GetError().code == ErrorCode::kDataCorrupted));
 }
 
 RC_GTEST_PROP(FrameStampTest, SplitsConcatenatedAccessUnits, ()) {
