@@ -37,7 +37,7 @@ void ConvertToAnswer(MediaDescription& section, std::set<uint32_t>& used_ssrcs, 
   track.extension_ids.rid = 0;
   track.extension_ids.repaired_rid = 0;
   AssignSsrcs(track, used_ssrcs, scheduler);
-  // A retransmission without RTX would repeat an SRTP index, which SrtpSender refuses.
+  // Without RTX, a retransmission repeats its transport sequence number, so feedback would not count it.
   if (!HasRtx(track)) section.feedback_types.erase(kNackFeedback);
 }
 
