@@ -10,12 +10,12 @@ constexpr int kExpiryTicks = 16;
 
 }  // namespace
 
-std::optional<NodeIdentity> ChildSet::AdmitChild(const NodeIdentity& node, bool is_detour,
+std::optional<NodeIdentity> ChildSet::AdmitChild(const NodeIdentity& node,
                                                  std::span<const NodeId> excluded_nodes,
                                                  size_t max_child_count) {
   for (Child& child : children_) {
     if (child.node.id != node.id) continue;
-    child = {std::max(child.node, node), is_detour};
+    child = {std::max(child.node, node)};
     return std::nullopt;
   }
   if (children_.size() >= max_child_count) {
@@ -26,7 +26,7 @@ std::optional<NodeIdentity> ChildSet::AdmitChild(const NodeIdentity& node, bool 
       if (std::ranges::find(excluded_nodes, candidate.id) == excluded_nodes.end()) return candidate;
     }
   }
-  children_.push_back({node, is_detour});
+  children_.push_back({node});
   return std::nullopt;
 }
 
@@ -38,7 +38,5 @@ void ChildSet::HandleTick() {
   for (Child& child : children_) ++child.ticks_since_refresh;
   std::erase_if(children_, [](const Child& child) { return child.ticks_since_refresh >= kExpiryTicks; });
 }
-
-bool ChildSet::HasRegularChild() const { return !std::ranges::all_of(children_, &Child::is_detour); }
 
 }  // namespace ronde

@@ -14,14 +14,13 @@ class ChildSet {
  public:
   // Adds or refreshes `node`. If it is new and there are `max_child_count` children, returns the child to
   // redirect it to instead. The limit is exceeded if every child is in `excluded_nodes`.
-  std::optional<NodeIdentity> AdmitChild(const NodeIdentity& node, bool is_detour,
-                                         std::span<const NodeId> excluded_nodes, size_t max_child_count);
+  std::optional<NodeIdentity> AdmitChild(const NodeIdentity& node, std::span<const NodeId> excluded_nodes,
+                                         size_t max_child_count);
   void RemoveChild(const NodeIdentity& node);
   void RemoveAllChildren() { children_.clear(); }
   void HandleTick();
 
   bool IsEmpty() const { return children_.empty(); }
-  bool HasRegularChild() const;
   auto GetNodeIds() const {
     return children_ | std::views::transform([](const Child& child) { return child.node.id; });
   }
@@ -29,7 +28,6 @@ class ChildSet {
  private:
   struct Child {
     NodeIdentity node;
-    bool is_detour = false;
     int ticks_since_refresh = 0;
   };
 

@@ -17,12 +17,10 @@ struct SubscribeMessage {
   std::optional<FramePosition> position;
   // Applies only if the receiver accepts the child.
   bool needs_keyframe = false;
-  // True if the child cannot reach the origin, and asks the receiver to fetch the stream for it.
-  bool is_detour = false;
   // Parents that failed for this child. The receiver does not redirect to them.
   std::vector<NodeId> excluded_nodes;
 
-  RONDE_SERIALIZE(location, position, needs_keyframe, is_detour, excluded_nodes)
+  RONDE_SERIALIZE(location, position, needs_keyframe, excluded_nodes)
 };
 
 struct UnsubscribeMessage {

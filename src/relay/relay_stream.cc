@@ -76,8 +76,8 @@ void RelayStream::HandleSubscribe(const NodeIdentity& sender, const SubscribeMes
     ScheduleUpdate();
   } else {
     if (children_.IsEmpty()) ScheduleUpdate();
-    response.redirect_node = children_.AdmitChild(sender, message.is_detour, message.excluded_nodes,
-                                                  context_.options.max_child_count);
+    response.redirect_node =
+        children_.AdmitChild(sender, message.excluded_nodes, context_.options.max_child_count);
     if (!response.redirect_node && message.needs_keyframe) RequestKeyframe();
   }
   context_.messenger.Send(sender.id, response);
@@ -119,8 +119,7 @@ void RelayStream::HandleTick() {
     if (children_.IsEmpty()) ScheduleUpdate();
   }
   if (!upstream_) return;
-  // A node that is only a detour recruits no other, or a dead origin would involve the whole cluster.
-  upstream_->HandleTick(subscriber_count_ > 0 || children_.HasRegularChild());
+  upstream_->HandleTick();
   if (upstream_->IsRequestDue()) UpdateUpstream();
 }
 

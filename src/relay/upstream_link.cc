@@ -33,8 +33,7 @@ UpstreamLink::UpstreamLink(RelayContext& context, const StreamLocation& location
 UpstreamLink::~UpstreamLink() { SendUnsubscribe(); }
 
 void UpstreamLink::SendRequest(std::optional<FramePosition> position, bool needs_keyframe) {
-  context_.messenger.Send(parent_.id,
-                          SubscribeMessage{location_, position, needs_keyframe, is_detour_, excluded_nodes_});
+  context_.messenger.Send(parent_.id, SubscribeMessage{location_, position, needs_keyframe, excluded_nodes_});
   is_request_due_ = false;
   is_awaiting_response_ = true;
   has_frame_since_request_ = false;
@@ -74,16 +73,16 @@ void UpstreamLink::HandleFrame(const NodeIdentity& sender) {
 }
 
 void UpstreamLink::HandleNodeRevoked(const NodeIdentity& node) {
-  if (node == parent_ && node != location_.origin) ReplaceFailedParent(false);
+  if (node == parent_ && node != location_.origin) ReplaceFailedParent();
 }
 
-void UpstreamLink::HandleTick(bool allow_detour) {
+void UpstreamLink::HandleTick() {
   ++ticks_since_request_;
   ticks_since_frame_ = std::min(ticks_since_frame_ + 1, kFrameSilenceTicks);
   if (is_awaiting_response_) ++unanswered_ticks_;
   if (!route_.is_connected) ++disconnected_ticks_;
   if (unanswered_ticks_ >= kResponseTimeoutTicks || disconnected_ticks_ >= kDisconnectedTimeoutTicks) {
-    return ReplaceFailedParent(allow_detour);
+    return ReplaceFailedParent();
   }
   is_request_due_ |= ticks_since_request_ >= (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) ||
                      (has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
@@ -104,13 +103,13 @@ void UpstreamLink::SetParent(NodeIdentity parent) {
   disconnected_ticks_ = 0;
 }
 
-void UpstreamLink::ReplaceFailedParent(bool allow_detour) {
+void UpstreamLink::ReplaceFailedParent() {
   context_.counters.Increment("relay_parent_failures");
   std::optional<NodeIdentity> detour_node;
   if (parent_ != location_.origin) {
     if (excluded_nodes_.size() == kMaxExcludedNodes) excluded_nodes_.erase(excluded_nodes_.begin());
     excluded_nodes_.push_back(parent_.id);
-  } else if (allow_detour) {
+  } else {
     detour_node = SelectDetourNode();
     if (!detour_node) excluded_nodes_.clear();
   }

@@ -26,12 +26,11 @@ class UpstreamLink {
   void HandleRoute(const NodeIdentity& sender, const RouteMessage& message);
   void HandleFrame(const NodeIdentity& sender);
   void HandleNodeRevoked(const NodeIdentity& node);
-  // `allow_detour` permits fetching the stream through a third node if the origin does not answer.
-  void HandleTick(bool allow_detour);
+  void HandleTick();
 
  private:
   void SetParent(NodeIdentity parent);
-  void ReplaceFailedParent(bool allow_detour);
+  void ReplaceFailedParent();
   std::optional<NodeIdentity> SelectDetourNode() const;
   void SendUnsubscribe();
 
@@ -40,6 +39,7 @@ class UpstreamLink {
   NodeIdentity parent_;
   Route route_;
   std::vector<NodeId> excluded_nodes_;
+  // True while the stream is fetched through a third node because the origin did not answer.
   bool is_detour_ = false;
   int redirect_count_ = 0;
 
