@@ -86,9 +86,37 @@ class RandomFaults {
 };
 
 // RONDE_SEED_COUNT extends the search.
+uint64_t GetSeedCount() {
+  const char* text = std::getenv("RONDE_SEED_COUNT");
+  return text ? std::stoull(text) : 60;
+}
+
+// The nodes' views are stale here, so no node joins: see the conditions in docs/membership.md.
+TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseWhileViewsAreStale) {
+  uint64_t revocation_count = 0;
+  for (uint64_t seed = 1; seed <= GetSeedCount() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    MembershipTestCluster cluster(3 + seed % 8, seed);
+    RandomSource& random = cluster.world.GetRandomSource();
+    for (auto& node : cluster.nodes) {
+      node.should_rejoin = false;
+      cluster.world.GetMetadataService().SetReachable(node.host, false);
+    }
+    for (int step = 0; step < 30; ++step) {
+      const SimulatedHost& host = cluster.nodes[random.GenerateBelow(cluster.nodes.size())].host;
+      const bool is_partitioned = random.GenerateBoolean(0.7);
+      for (const auto& monitor : cluster.monitors) {
+        cluster.world.GetNetwork().SetPartitioned(host, monitor.host, is_partitioned);
+      }
+      cluster.RunFor(random.GenerateDelay(300ms));
+    }
+    revocation_count += cluster.SumCounter("monitor_revocations");
+  }
+  EXPECT_GT(revocation_count, 0);
+}
+
 TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseAndClusterRecovers) {
-  const char* seed_count_text = std::getenv("RONDE_SEED_COUNT");
-  const uint64_t seed_count = seed_count_text ? std::stoull(seed_count_text) : 60;
+  const uint64_t seed_count = GetSeedCount();
   uint64_t revocation_count = 0;
   uint64_t outage_lease_count = 0;
   for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {

@@ -1,17 +1,23 @@
 #include "cluster/outage_lease.h"
 
+#include <tuple>
+
 namespace ronde {
 namespace {
 
 // Allows four attempts between the last peer's loss of the monitors and the end of the lease.
 constexpr TimeDelta kProbeInterval = 50ms;
+// Nodes whose last renewals are this close cannot have enabled a vote against one another.
+constexpr TimeDelta kOutageWindow = kRenewalLead - kClockMargin;
+// Once a peer's renewal time is known this well it is kept, since the clocks drift during a long outage.
+constexpr TimeDelta kRenewalTimePrecision = 20ms;
 
 }  // namespace
 
 std::vector<NodeIdentity> SelectPeerSample(std::span<const NodeRecord> nodes, NodeId self) {
   std::vector<const NodeRecord*> ring;
   for (const NodeRecord& node : nodes) ring.push_back(&node);
-  std::ranges::stable_sort(ring, {}, &NodeRecord::zone);
+  std::ranges::sort(ring, {}, [](const NodeRecord* node) { return std::tie(node->zone, node->identity); });
   const size_t self_index = std::ranges::find(ring, FindNodeById(nodes, self)) - ring.begin();
   RONDE_CHECK(self_index < ring.size());
   std::vector<NodeIdentity> sample(std::min(kPeerSampleSize, ring.size()));
@@ -61,28 +67,44 @@ void OutageLease::HandleProbe(const MessageSender& sender, const OutageProbe& pr
 
 void OutageLease::HandleReport(const MessageSender& sender, const OutageReport& report) {
   const NodeIdentity& peer = sender;
-  if (report.node != membership_.GetSelf().identity || std::ranges::count(sample_, peer) == 0) return;
-  // An outage is compared once, since the two clocks drift apart during a long one.
-  const auto previous = reports_.find(peer);
-  if (previous == reports_.end() || previous->second.peer_renewal_time != report.renewal_time) {
-    // A peer that renewed this much later may have enabled a vote against this node.
-    const Timestamp latest_peer_renewal_time = scheduler_.GetNow() - report.renewal_age;
-    if (latest_peer_renewal_time - (kRenewalLead - kClockMargin) > monitor_client_.GetRenewalTime()) return;
+  const bool is_sampled = !sample_.empty() && std::ranges::count(std::span(sample_).subspan(1), peer) > 0;
+  if (report.node != membership_.GetSelf().identity || !is_sampled) return;
+  const PeerOutage outage{report.renewal_time, report.probe_send_time - report.renewal_age,
+                          scheduler_.GetNow() - report.renewal_age, report.probe_send_time};
+  PeerOutage& known = reports_.try_emplace(peer, outage).first->second;
+  if (outage.probe_send_time < known.probe_send_time) return;
+  const bool is_precise = known.max_renewal_time - known.min_renewal_time <= kRenewalTimePrecision;
+  if (is_precise && known.peer_renewal_time == outage.peer_renewal_time) {
+    known.probe_send_time = outage.probe_send_time;
+  } else {
+    known = outage;
   }
-  AcceptedReport& accepted = reports_[peer];
-  accepted = {report.renewal_time, std::max(accepted.probe_send_time, report.probe_send_time)};
   UpdateExpiryTime();
 }
 
-void OutageLease::UpdateExpiryTime() {
+Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
+  const auto is_in_window = [&](Timestamp min_time, Timestamp max_time) {
+    return min_time >= window_start_time && max_time <= window_start_time + kOutageWindow;
+  };
+  std::vector<Timestamp> send_times;
+  for (const auto& [peer, outage] : reports_) {
+    if (is_in_window(outage.min_renewal_time, outage.max_renewal_time))
+      send_times.push_back(outage.probe_send_time);
+  }
   // The local node completes the majority.
   const size_t required_count = sample_.size() / 2;
-  if (required_count == 0 || reports_.size() < required_count) return;
-  std::vector<Timestamp> send_times;
-  send_times.reserve(reports_.size());
-  for (const auto& [peer, report] : reports_) send_times.push_back(report.probe_send_time);
+  const Timestamp renewal_time = *monitor_client_.GetRenewalTime();
+  if (send_times.size() < required_count || !is_in_window(renewal_time, renewal_time))
+    return Timestamp::min();
   std::ranges::sort(send_times, std::greater());
-  const Timestamp expiry_time = send_times[required_count - 1] + kLeaseDuration;
+  return send_times[required_count - 1] + kLeaseDuration;
+}
+
+void OutageLease::UpdateExpiryTime() {
+  Timestamp expiry_time = ComputeExpiryTime(*monitor_client_.GetRenewalTime());
+  for (const auto& [peer, outage] : reports_) {
+    expiry_time = std::max(expiry_time, ComputeExpiryTime(outage.min_renewal_time));
+  }
   if (expiry_time <= expiry_time_) return;
   expiry_time_ = expiry_time;
   on_extended_();

@@ -13,7 +13,7 @@ inline constexpr size_t kPeerSampleSize = 10;
 std::vector<NodeIdentity> SelectPeerSample(std::span<const NodeRecord> nodes, NodeId self);
 
 // The control-plane exception: a node keeps its lease without the monitors while a majority of its peer
-// sample reports that it has lost them too, and not much later. See docs/membership.md.
+// sample reports that it has lost them at about the same time. See docs/membership.md.
 class OutageLease {
  public:
   // `on_extended` must not destroy this object.
@@ -25,14 +25,20 @@ class OutageLease {
   void HandleViewChange() { sample_.clear(); }
 
  private:
-  struct AcceptedReport {
+  struct PeerOutage {
     Timestamp peer_renewal_time;
+    // Bounds of that time on the local clock.
+    Timestamp min_renewal_time;
+    Timestamp max_renewal_time;
     Timestamp probe_send_time;
   };
 
   void SendProbes();
   void HandleProbe(const MessageSender& sender, const OutageProbe& probe);
   void HandleReport(const MessageSender& sender, const OutageReport& report);
+  // The expiry time by the peers whose last renewal is in the outage window that starts at
+  // `window_start_time`.
+  Timestamp ComputeExpiryTime(Timestamp window_start_time) const;
   void UpdateExpiryTime();
 
   const Membership& membership_;
@@ -43,7 +49,7 @@ class OutageLease {
   const Timestamp start_time_;
   // Empty until the first probe after a change of the view.
   std::vector<NodeIdentity> sample_;
-  std::map<NodeIdentity, AcceptedReport> reports_;
+  std::map<NodeIdentity, PeerOutage> reports_;
   Timestamp expiry_time_ = Timestamp::min();
   Registration probe_handler_;
   Registration report_handler_;

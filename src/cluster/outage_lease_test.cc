@@ -98,6 +98,23 @@ TEST(OutageLeaseTest, KeepsBothSidesRunningWhenMostNodesAreCutFromMonitors) {
   EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
 }
 
+// Revoked nodes shrink the monitors' view, but not the stale view of the nodes that join them later.
+TEST(OutageLeaseTest, DoesNotApplyToMajorityThatIsPartlyRevoked) {
+  for (TimeDelta interval = 0ms; interval <= 1s; interval += 25ms) {
+    SCOPED_TRACE(ToMilliseconds(interval));
+    MembershipTestCluster cluster(5, interval.count());
+    std::set<size_t> isolated;
+    for (const size_t index : {0, 1, 2}) {
+      cluster.SetNodesIsolated(isolated, false);
+      isolated.insert(index);
+      cluster.SetNodesIsolated(isolated, true);
+      cluster.RunFor(interval);
+    }
+    cluster.RunFor(2s);
+    EXPECT_TRUE(cluster.HasLease(3));
+  }
+}
+
 TEST(OutageLeaseTest, DoesNotApplyToNodeThatWasRevokedBeforeOutage) {
   MembershipTestCluster cluster(5);
   const NodeIdentity identity = cluster.GetIdentity(0);

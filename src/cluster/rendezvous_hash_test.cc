@@ -8,8 +8,8 @@ namespace ronde {
 namespace {
 
 TEST(RendezvousHashTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfRemovedNode) {
-  std::vector<NodeRecord> nodes;
-  for (uint32_t index = 0; index < 10; ++index) nodes.push_back({{NodeId{index}}});
+  std::vector<NodeRecord> nodes(10);
+  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index].identity.id = NodeId{index};
   std::map<NodeId, int> key_counts;
   for (int index = 0; index < 10'000; ++index) {
     const std::string key = "call-" + std::to_string(index);
