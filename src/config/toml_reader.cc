@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <deque>
 #include <map>
 #include <ranges>
@@ -179,7 +180,8 @@ size_t TomlReader::ReadChoice(std::string_view key, const std::vector<std::strin
   const toml::node* node = document_->FindValue(*table_, key, !default_index);
   const auto* value = document_->CheckType<std::string>(*table_, key, node, "a string");
   if (!value) return default_index.value_or(0);
-  const auto choice = std::ranges::find(choices, value->get());
+  const auto choice = std::ranges::find_if(
+      choices, [&](std::string_view name) { return boost::iequals(name, value->get()); });
   if (choice != choices.end()) return choice - choices.begin();
   ReportError(key, fmt::format("expected one of {}, found {:?}", fmt::join(choices, ", "), value->get()));
   return 0;

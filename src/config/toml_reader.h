@@ -34,7 +34,7 @@ class TomlReader {
                     std::optional<double> default_value = {});
   bool ReadBoolean(std::string_view key, std::optional<bool> default_value = {});
   std::string ReadString(std::string_view key, std::optional<std::string> default_value = {});
-  // Returns the index of the key's value in `choices`.
+  // Returns the index of the key's value in `choices`, ignoring letter case.
   size_t ReadChoice(std::string_view key, const std::vector<std::string_view>& choices,
                     std::optional<size_t> default_index = {});
 

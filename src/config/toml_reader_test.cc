@@ -25,7 +25,7 @@ std::string ValidateDocument(std::string_view text) {
 
 TEST(TomlReaderTest, ReadsValuesAndDefaultsWithByteOrderMarkAndCrlf) {
   TomlReader root =
-      *TomlReader::ParseDocument("\xEF\xBB\xBFrate = 3\r\nlist = [1, 2.5]\r\nview = 'b'\r\n", "f");
+      *TomlReader::ParseDocument("\xEF\xBB\xBFrate = 3\r\nlist = [1, 2.5]\r\nview = 'B'\r\n", "f");
   EXPECT_EQ(root.ReadNumber("rate", 0, 10), 3.0);
   EXPECT_THAT(root.ReadNumbers("list", 0, 10), ::testing::ElementsAre(1.0, 2.5));
   EXPECT_EQ(root.ReadChoice("view", {"a", "b"}), 1U);
@@ -38,8 +38,8 @@ TEST(TomlReaderTest, NamesFileLineAndKey) {
             "test.toml:3: cluster.nodes: expected 1 to 10, found 11");
   EXPECT_EQ(ValidateDocument("name = 'a'\n[[calls]]\n[[calls]]\nshare = '1'"),
             "test.toml:4: calls.share: expected a number, found a string");
-  EXPECT_EQ(ValidateDocument("name = 'a'\n[[calls]]\nview = 'Grid'"),
-            "test.toml:3: calls.view: expected one of grid, speaker, found \"Grid\"");
+  EXPECT_EQ(ValidateDocument("name = 'a'\n[[calls]]\nview = 'mosaic'"),
+            "test.toml:3: calls.view: expected one of grid, speaker, found \"mosaic\"");
   EXPECT_THAT(ValidateDocument("name = 'a'\n[[calls]]\nshare = nan"), HasSubstr("found nan"));
   EXPECT_THAT(ValidateDocument("name = 'a'\n[calls]"), HasSubstr("write [[calls]]"));
   EXPECT_THAT(ValidateDocument("name = 'a'\nname = 'b'"), StartsWith("test.toml:2: "));

@@ -10,8 +10,8 @@ const BLUE_TILE = { caption: "guest-2", color: "blue", height: 720 };
 
 async function startCall(testContext) {
   const cluster = await Cluster.start(testContext);
-  const red = await Participant.join(testContext, cluster, cluster.joinUrls[0], "red");
-  const blue = await Participant.join(testContext, cluster, cluster.joinUrls[1], "blue");
+  const red = await Participant.join(cluster, cluster.joinUrls[0], "red");
+  const blue = await Participant.join(cluster, cluster.joinUrls[1], "blue");
   assert.notEqual(await red.waitForNodeId(), await blue.waitForNodeId());
   await Promise.all([red.waitForMedia(), blue.waitForMedia()]);
   return { cluster, red, blue };
@@ -35,7 +35,7 @@ test("tiles follow participants who join, turn their camera off and leave", asyn
   const { cluster, red, blue } = await startCall(context);
   const name = "<b>Third</b>";
   const url = cluster.runCommand("token", "create", "--url", "--call=demo", "--identity=3", `--name=${name}`);
-  const green = await Participant.join(context, cluster, url, "green");
+  const green = await Participant.join(cluster, url, "green");
   const greenTile = { caption: name, color: "green", height: 360 };
   await red.waitForTiles([greenTile, { ...BLUE_TILE, height: 360 }]);
 
@@ -60,6 +60,6 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
 
 test("the page shows why a token is refused", async (context) => {
   const cluster = await Cluster.start(context);
-  const { page } = await Participant.join(context, cluster, cluster.joinUrls[0].slice(0, -4), "red");
+  const { page } = await Participant.join(cluster, cluster.joinUrls[0].slice(0, -4), "red");
   await waitUntilPasses(async () => assert.match(await page.getByRole("alert").textContent(), /signature/));
 });

@@ -12,11 +12,14 @@ const RONDE = process.env.RONDE ?? fileURLToPath(new URL("../../build/release/bi
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "ronde-browser-"));
   joinUrls = [];
+  /** Closed before the cluster stops, so that they do not reconnect to ports that were released. */
+  browsers = [];
   #process;
 
   static async start(testContext) {
     const cluster = new Cluster();
     testContext.after(async () => {
+      await Promise.all(cluster.browsers.map((browser) => browser.close()));
       await cluster.interrupt();
       rmSync(cluster.directory, { recursive: true });
     });

@@ -51,7 +51,7 @@ export class Participant {
     this.page = page;
   }
 
-  static async join(testContext, cluster, url, color) {
+  static async join(cluster, url, color) {
     const cameraFile = join(cluster.directory, `${color}.y4m`);
     writeCameraFile(cameraFile, color);
     const browser = await chromium.launch({
@@ -66,10 +66,9 @@ export class Participant {
         "--allow-loopback-in-peer-connection",
       ],
     });
-    testContext.after(() => browser.close());
+    cluster.browsers.push(browser);
     const page = await browser.newPage();
     page.on("pageerror", (error) => assert.fail(error));
-    page.on("console", (message) => testContext.diagnostic(`${color}: ${message.text()}`));
     await page.addInitScript(exposePeerConnection);
     await page.goto(url);
     await page.getByRole("button", { name: "Join the call" }).click();

@@ -24,7 +24,7 @@ function probeVideo(bytes) {
 
 test("Ctrl-C ends every process, and the second start finds the saved segments", async (context) => {
   const cluster = await Cluster.start(context);
-  const participant = await Participant.join(context, cluster, cluster.joinUrls[0], "red");
+  const participant = await Participant.join(cluster, cluster.joinUrls[0], "red");
   await participant.waitForNodeId();
   cluster.runCommand("recording", "start", "--call", "demo");
   const [{ recording_id: recordingId }] = (await (await cluster.fetchApi("/v1/recordings")).json())
@@ -35,6 +35,7 @@ test("Ctrl-C ends every process, and the second start finds the saved segments",
     return segments;
   });
 
+  await participant.page.close();
   const processIds = cluster.listProcessIds();
   assert.equal(processIds.length, 15);
   assert.equal(await cluster.interrupt(), 0);

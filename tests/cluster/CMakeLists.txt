@@ -4,3 +4,4 @@ target_link_libraries(real_cluster_test PRIVATE ronde_launcher GTest::gmock GTes
 target_compile_definitions(real_cluster_test PRIVATE RONDE_EXECUTABLE="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ronde")
 gtest_discover_tests(real_cluster_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                      PROPERTIES LABELS cluster RUN_SERIAL ON)
+add_dependencies(real_cluster_test ronde)
