@@ -1,6 +1,8 @@
 #include "rtp/capture_clock.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "rtp/rtp_time.h"
 #include "rtp/wraparound.h"
@@ -13,8 +15,8 @@ constexpr TimeDelta kMaxBackwardStep = 1s;
 constexpr TimeDelta kMaxLeadOverLocalClock = 10s;
 // A layer within this distance of another layer's RTP clock is assumed to share that clock.
 constexpr TimeDelta kSharedClockTolerance = 1s;
-// Senders emit the layers of a picture in ascending order, within this time.
-constexpr TimeDelta kMaxLayerSpread = 250ms;
+// The layers of one picture start to arrive within this time, in any order.
+constexpr TimeDelta kMaxLayerSpread = 100ms;
 // If two reports' NTP and arrival intervals differ by more, the sender's wall clock may have stepped.
 constexpr TimeDelta kMaxReportSkew = 100ms;
 // Above the error of a sender report, and below half the frame interval at 60 frames/s.
@@ -45,6 +47,7 @@ void CaptureClock::RecordPacket(int layer_index, uint32_t rtp_timestamp, Timesta
   layer.recent_timestamps.push_back(timestamp);
   layer.newest_arrival_time = arrival_time;
   SnapOffset(layer);
+  if (layer.is_confirmed) ResolvePendingMatches(layer);
 }
 
 void CaptureClock::RecordSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time) {
@@ -72,20 +75,17 @@ void CaptureClock::StartLayer(Layer& layer, uint32_t rtp_timestamp, Timestamp ar
     origin_ = CaptureTime(get_wall_time_().time_since_epoch());
     origin_arrival_time_ = arrival_time;
   }
-  const Layer* newest = nullptr;
-  for (const Layer& other : layers_) {
-    if (other.HasStarted() && (!newest || other.newest_arrival_time >= newest->newest_arrival_time))
-      newest = &other;
-  }
   int64_t ticks = PredictTicks(arrival_time);
-  if (newest) {
-    const int64_t shared_ticks = UnwrapTimestamp(*newest, rtp_timestamp, arrival_time) + newest->offset;
-    const TimeDelta elapsed_time = arrival_time - newest->newest_arrival_time;
-    ticks = newest->GetNewestTicks();
-    if (newest > &layer || elapsed_time > kMaxLayerSpread)
-      ticks += ConvertToRtpTicks(elapsed_time, clock_rate_);
-    if (std::abs(shared_ticks - ticks) < ConvertToRtpTicks(kSharedClockTolerance, clock_rate_))
+  if (const Layer* reference = FindReferenceLayer()) {
+    const TimeDelta elapsed_time = arrival_time - reference->newest_arrival_time;
+    ticks = reference->GetNewestTicks();
+    if (elapsed_time > kArrivalTolerance) ticks += ConvertToRtpTicks(elapsed_time, clock_rate_);
+    const int64_t shared_ticks = UnwrapTimestamp(*reference, rtp_timestamp, arrival_time) + reference->offset;
+    if (std::abs(shared_ticks - ticks) < ConvertToRtpTicks(kSharedClockTolerance, clock_rate_)) {
       ticks = shared_ticks;
+    } else if (reference->is_confirmed) {
+      layer.pending_match = {rtp_timestamp, arrival_time, reference->GetNewestTicks(), elapsed_time};
+    }
   }
   layer.is_confirmed = layer.is_snapped = std::ranges::none_of(layers_, &Layer::is_confirmed);
   layer.offset = ticks - rtp_timestamp;
@@ -93,6 +93,26 @@ void CaptureClock::StartLayer(Layer& layer, uint32_t rtp_timestamp, Timestamp ar
   layer.newest_arrival_time = arrival_time;
   ConfirmOffsets();
   SnapOffset(layer);
+}
+
+const CaptureClock::Layer* CaptureClock::FindReferenceLayer() const {
+  const Layer& best = *std::ranges::max_element(layers_, {}, [](const Layer& layer) {
+    return std::tuple(layer.HasStarted(), layer.is_confirmed, layer.newest_arrival_time);
+  });
+  return best.HasStarted() ? &best : nullptr;
+}
+
+void CaptureClock::ResolvePendingMatches(const Layer& reference) {
+  for (Layer& layer : layers_) {
+    const std::optional<PendingMatch> match = std::exchange(layer.pending_match, std::nullopt);
+    if (!match || layer.is_confirmed) continue;
+    const TimeDelta distance = reference.newest_arrival_time - match->arrival_time;
+    if (std::min(distance, match->previous_picture_distance) > kMaxLayerSpread) continue;
+    const bool is_newest_closer = distance < match->previous_picture_distance;
+    layer.offset =
+        (is_newest_closer ? reference.GetNewestTicks() : match->previous_picture_ticks) - match->timestamp;
+    layer.is_snapped = true;
+  }
 }
 
 void CaptureClock::ConfirmOffsets() {

@@ -12,7 +12,7 @@ namespace ronde {
 
 // Maps the RTP timestamps of one track's simulcast layers, each with an offset of its own, onto one timeline.
 //
-// The first layer defines the timeline. Another layer's offset is first estimated from the arrival order,
+// The first layer defines the timeline. Another layer's offset is first estimated from the arrival times,
 // then confirmed by the sender reports of two layers, and finally snapped so that pictures coincide exactly.
 class CaptureClock {
  public:
@@ -36,6 +36,13 @@ class CaptureClock {
     SenderReport report;
     Timestamp arrival_time;
   };
+  // The first picture of a layer, until a confirmed layer's next picture shows which one it is closer to.
+  struct PendingMatch {
+    int64_t timestamp = 0;
+    Timestamp arrival_time;
+    int64_t previous_picture_ticks = 0;
+    TimeDelta previous_picture_distance{};
+  };
   struct Layer {
     bool HasStarted() const { return !recent_timestamps.empty(); }
     int64_t GetNewestTicks() const { return recent_timestamps.back() + offset; }
@@ -45,17 +52,21 @@ class CaptureClock {
     int64_t offset = 0;  // From an unwrapped RTP timestamp to ticks of the timeline.
     bool is_confirmed = false;
     bool is_snapped = false;
+    std::optional<PendingMatch> pending_match;
     std::optional<ReceivedReport> last_report;
   };
 
   void StartLayer(Layer& layer, uint32_t rtp_timestamp, Timestamp arrival_time);
+  // Returns the layer with the latest picture, preferring confirmed layers, or null if none has started.
+  const Layer* FindReferenceLayer() const;
+  void ResolvePendingMatches(const Layer& reference);
   void ConfirmOffsets();
   // Returns the offset of `layer` that its report and that of `reference` imply, if they are comparable.
   std::optional<int64_t> CompareReports(const Layer& layer, const Layer& reference) const;
   void SnapOffset(Layer& layer);
   // Unwraps an RTP timestamp of `layer` that arrived at `arrival_time`.
   int64_t UnwrapTimestamp(const Layer& layer, uint32_t rtp_timestamp, Timestamp arrival_time) const;
-  // Returns the position of the timeline at `time` for a packet with the least delay seen so far.
+  // Returns the position of the timeline at `time`, for a packet with the least delay seen so far.
   int64_t PredictTicks(Timestamp time) const;
 
   int64_t clock_rate_;

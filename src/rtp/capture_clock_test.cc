@@ -44,6 +44,14 @@ class CaptureClockTest : public testing::Test {
 
 TEST_F(CaptureClockTest, AlignsLayersByArrivalOrderBeforeAnyReport) { ExpectAligned(0s, 1s); }
 
+TEST_F(CaptureClockTest, AlignsLayerThatArrivesBeforeItsPictureOnFirstLayer) {
+  ReceivePicture(0, 0ms, 15ms);
+  clock_.RecordPacket(1, GetRtpTimestamp(1, 40ms), Timestamp(41ms));
+  const CaptureTime expected_time = ReceivePicture(0, 40ms, 2ms);
+  EXPECT_EQ(clock_.AssignCaptureTime(1, GetRtpTimestamp(1, 40ms)), expected_time);
+  ExpectAligned(80ms, 1s);
+}
+
 TEST_F(CaptureClockTest, KeepsExactAlignmentDespiteReportError) {
   ExpectAligned(0s, 1s);
   ReceiveReport(0, 1000ms, 1ms);
