@@ -48,7 +48,7 @@ void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
   }
 }
 
-Registration CallAudio::AddListener(ParticipantId participant_id, PeerConnection& connection) {
+Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnection& connection) {
   Listener listener{participant_id, connection};
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && listener.track_indexes.size() < kMaxAudioSlots; ++index) {

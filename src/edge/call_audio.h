@@ -6,7 +6,7 @@
 #include "edge/edge_context.h"
 #include "forwarding/audio_selector.h"
 #include "forwarding/speaker_detector.h"
-#include "webrtc/peer_connection.h"
+#include "rtp/media_connection.h"
 
 namespace ronde {
 
@@ -22,12 +22,12 @@ class CallAudio {
   // `packet.participant_id` must be a local participant.
   void PublishPacket(const std::shared_ptr<Frame>& packet);
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
-  Registration AddListener(ParticipantId participant_id, PeerConnection& connection);
+  Registration AddListener(ParticipantId participant_id, MediaConnection& connection);
 
  private:
   struct Listener {
     ParticipantId participant_id{};
-    PeerConnection& connection;
+    MediaConnection& connection;
     std::vector<int> track_indexes;
   };
 

@@ -24,7 +24,7 @@ bool HasCodec(const TrackParameters& track, Codec codec) {
 }  // namespace
 
 VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
-                         PeerConnection& connection, ClientSender send_to_client)
+                         MediaConnection& connection, ClientSender send_to_client)
     : context_(context),
       call_(call),
       viewer_(viewer),

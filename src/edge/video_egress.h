@@ -12,7 +12,7 @@ namespace ronde {
 // The video that one client receives: applies the view and the delivery policy to its receive slots.
 class VideoEgress {
  public:
-  VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer, PeerConnection& connection,
+  VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer, MediaConnection& connection,
               ClientSender send_to_client);
   ~VideoEgress();
 

@@ -15,7 +15,7 @@ constexpr TimeDelta kInitialKeyframeWait = 150ms;
 
 }  // namespace
 
-VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, PeerConnection& connection,
+VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection,
                            int track_index, ClientSender send_to_client,
                            std::function<void()> on_source_changed)
     : context_(context),

@@ -5,7 +5,7 @@
 #include "edge/edge_context.h"
 #include "io/timer.h"
 #include "relay/keyframe_request_limiter.h"
-#include "webrtc/peer_connection.h"
+#include "rtp/media_connection.h"
 
 namespace ronde {
 
@@ -14,7 +14,7 @@ namespace ronde {
 class VideoIngress {
  public:
   // `on_source_changed` runs when `GetSource` has changed.
-  VideoIngress(const EdgeContext& context, VideoSource source, PeerConnection& connection, int track_index,
+  VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection, int track_index,
                ClientSender send_to_client, std::function<void()> on_source_changed);
 
   void HandleConnected();
@@ -39,7 +39,7 @@ class VideoIngress {
 
   const EdgeContext& context_;
   VideoSource source_;
-  PeerConnection& connection_;
+  MediaConnection& connection_;
   const int track_index_;
   ClientSender send_to_client_;
   std::function<void()> on_source_changed_;

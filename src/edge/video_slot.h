@@ -4,8 +4,8 @@
 #include "forwarding/slot_clock.h"
 #include "forwarding/stream_switcher.h"
 #include "policy/delivery_decision.h"
+#include "rtp/media_connection.h"
 #include "signalling/client_messages.h"
-#include "webrtc/peer_connection.h"
 
 namespace ronde {
 
@@ -14,7 +14,7 @@ class VideoSlot {
  public:
   // What the slots of one client share.
   struct Client {
-    PeerConnection& connection;
+    MediaConnection& connection;
     ClientSender send_message;
     // The last frame that the client was sent from each source, on any slot or earlier connection.
     SourcePositions positions;

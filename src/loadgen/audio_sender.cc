@@ -19,7 +19,7 @@ AudioSender::AudioSender(Scheduler& scheduler, const RunClock& clock, ClientHist
       rtp_offset_(static_cast<uint32_t>(scheduler.GenerateRandom())),
       timer_(scheduler, [this] { SendPacket(); }) {}
 
-void AudioSender::StartSending(PeerConnection& connection, ParticipantId participant_id) {
+void AudioSender::StartSending(MediaConnection& connection, ParticipantId participant_id) {
   connection_ = &connection;
   participant_id_ = participant_id;
   capture_time_ = clock_.GetNow();

@@ -5,7 +5,7 @@
 #include "history/client_history.h"
 #include "io/timer.h"
 #include "loadgen/run_clock.h"
-#include "webrtc/peer_connection.h"
+#include "rtp/media_connection.h"
 
 namespace ronde {
 
@@ -17,7 +17,7 @@ class AudioSender {
               std::deque<SpeakerTurn> turns);
 
   // Sends on `connection`, which must stay valid until `StopSending`.
-  void StartSending(PeerConnection& connection, ParticipantId participant_id);
+  void StartSending(MediaConnection& connection, ParticipantId participant_id);
   void StopSending() { timer_.Stop(); }
 
  private:
@@ -28,7 +28,7 @@ class AudioSender {
   const int track_index_;
   std::deque<SpeakerTurn> turns_;
   const uint32_t rtp_offset_;
-  PeerConnection* connection_ = nullptr;
+  MediaConnection* connection_ = nullptr;
   ParticipantId participant_id_{};
   RunTime capture_time_{};  // Of the next packet.
   uint32_t packet_number_ = 0;

@@ -67,7 +67,7 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientHis
   video_senders_.emplace_back(environment.scheduler, environment.clock, history, std::move(config));
 }
 
-void ClientMedia::StartSending(PeerConnection& connection, ParticipantId participant_id) {
+void ClientMedia::StartSending(MediaConnection& connection, ParticipantId participant_id) {
   if (audio_sender_) audio_sender_->StartSending(connection, participant_id);
   for (VideoSender& sender : video_senders_) sender.StartSending(connection, participant_id);
 }

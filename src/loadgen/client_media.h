@@ -20,7 +20,7 @@ class ClientMedia {
   // The `sources` of a `join` message.
   const boost::json::array& GetSourceDeclarations() const { return source_declarations_; }
 
-  void StartSending(PeerConnection& connection, ParticipantId participant_id);
+  void StartSending(MediaConnection& connection, ParticipantId participant_id);
   void StopSending();
   void SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers);
   void HandleKeyframeRequest(int track_index, int layer_index);

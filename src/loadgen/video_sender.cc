@@ -24,7 +24,7 @@ VideoSender::VideoSender(Scheduler& scheduler, const RunClock& clock, ClientHist
   }
 }
 
-void VideoSender::StartSending(PeerConnection& connection, ParticipantId participant_id) {
+void VideoSender::StartSending(MediaConnection& connection, ParticipantId participant_id) {
   connection_ = &connection;
   participant_id_ = participant_id;
   for (size_t layer_index = 0; layer_index < layers_.size(); ++layer_index) {

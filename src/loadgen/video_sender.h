@@ -8,7 +8,7 @@
 #include "history/client_history.h"
 #include "io/timer.h"
 #include "loadgen/run_clock.h"
-#include "webrtc/peer_connection.h"
+#include "rtp/media_connection.h"
 
 namespace ronde {
 
@@ -28,7 +28,7 @@ class VideoSender {
   const Config& GetConfig() const { return config_; }
 
   // Sends on `connection`, which must stay valid until `StopSending`. Each layer starts with a keyframe.
-  void StartSending(PeerConnection& connection, ParticipantId participant_id);
+  void StartSending(MediaConnection& connection, ParticipantId participant_id);
   // Also makes all layers active for the next connection.
   void StopSending();
   void SetActiveLayers(const std::vector<bool>& active_layers);
@@ -64,7 +64,7 @@ class VideoSender {
   const RunTime first_capture_time_;
   std::vector<Layer> layers_;
   int64_t frame_index_ = 0;  // Of the next capture.
-  PeerConnection* connection_ = nullptr;
+  MediaConnection* connection_ = nullptr;
   ParticipantId participant_id_{};
   Timer timer_;
 };

@@ -9,6 +9,7 @@
 #include "base/counters.h"
 #include "io/datagram_socket.h"
 #include "io/scheduler.h"
+#include "rtp/media_connection.h"
 #include "rtp/rtp_session.h"
 
 namespace ronde {
@@ -45,7 +46,7 @@ struct PeerConnectionOptions {
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
 // `WebRtcServer::AcceptOffer` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no
 // callback.
-class PeerConnection {
+class PeerConnection final : public MediaConnection {
  public:
   static constexpr TimeDelta kConnectTimeout = 15s;
   static constexpr TimeDelta kConsentTimeout = 30s;  // RFC 7675, section 5.1.
@@ -60,29 +61,28 @@ class PeerConnection {
 
   PeerConnection(Environment environment, NegotiatedSession session, std::unique_ptr<IceAgent> ice_agent,
                  const PeerConnectionOptions& options, PeerConnectionCallbacks callbacks);
-  ~PeerConnection();
+  ~PeerConnection() override;
 
   // The accepted media sections, in the order of the offer. A track index is an index into its `tracks`.
-  const RtpParameters& GetParameters() const;
+  const RtpParameters& GetParameters() const override;
   std::optional<int> FindTrack(std::string_view mid) const;
   // See RtpSession::SetLayerOrder.
   Status SetLayerOrder(int track_index, std::span<const std::string> rids);
 
-  bool IsConnected() const;
+  bool IsConnected() const override;
   // The arrival time of the latest authenticated packet, or the creation time before the first.
   Timestamp GetLastReceiveTime() const;
   std::optional<TimeDelta> GetRoundTripTime() const;
 
-  // See RtpSession. Both also return false, and send nothing, unless `IsConnected`.
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
-                 std::optional<uint32_t> csrc = std::nullopt);
-  bool RequestKeyframe(int track_index, int layer_index);
+                 std::optional<uint32_t> csrc) override;
+  using MediaConnection::SendFrame;
+  bool RequestKeyframe(int track_index, int layer_index) override;
   void SetPacingRate(DataRate rate);
 
-  // The rate, in IP bytes and with audio, that the path to the peer carries. See BandwidthEstimator. Both
-  // require `estimates_bandwidth`.
-  DataRate GetBandwidthEstimate() const;
-  void SetDesiredRate(DataRate rate);
+  // See BandwidthEstimator. Both require `estimates_bandwidth`.
+  DataRate GetBandwidthEstimate() const override;
+  void SetDesiredRate(DataRate rate) override;
 
   // For the owner of the socket. `datagram` is decrypted in place.
   void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
