@@ -54,7 +54,7 @@ A client that reconnects tries two standby nodes at once, so a stream can have a
 ## A wrong guess
 
 I expected a dead origin that is not revoked (during an outage of the control hosts) to involve the whole cluster: each detour node cannot reach
-it either, and recruits another. So detour requests were marked, and a node that served only those recruited nobody. When I removed five
+it either, and recruits another. So detour requests were marked, and a node that served only those recruited nobody. When I broke five
 rules in turn to see that the tests notice, this was the one that they did not: with 40 nodes and 60 s, at most 6 held the stream
 either way. The subscriber leaves its detour node after a second, and the unsubscribe ends the chain. I deleted the rule and its message field.
 
