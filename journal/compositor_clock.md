@@ -23,6 +23,7 @@ All are from the simulator, where each encode has a core of its own. They say no
 | Unit test, nine tiles at evenly spread phases | | | 41.4 ms | |
 | `slow_tile.toml` | 33.3 ms | 43.8 ms | 43.8 ms | Flagged: the sender with jitter (360 frames) and the two senders on the paused node (25 each) |
 | `peak_mix.toml --load 0.5` | 25.6 ms | 47.5 ms | 97.0 ms | `frozen_tile_share` 0 |
+| `encoder_crash.toml` | 23.3 ms | 43.0 ms | 70.8 ms | `resume_ms` p99 1,169 and max 1,182; no violation |
 
 I did not trace the tail in `peak_mix`. The likely cause is the stream switcher, which holds a tile's newest frame back during a change of layer.
 
