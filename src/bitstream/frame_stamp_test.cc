@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <ranges>
+
 #include "bitstream/h264_bitstream.h"
 #include "bitstream/stamp_block.h"
 
@@ -46,6 +48,15 @@ RC_GTEST_PROP(FrameStampTest, RoundTripsAtTargetSize, ()) {
   RC_ASSERT(*ReadFrameStamp(codec, payload) == stamp);
   RC_ASSERT(payload.size() >= target_size);
   RC_ASSERT(payload.size() <= std::max(target_size + 1, kLargestHeaderSize));
+}
+
+RC_GTEST_PROP(FrameStampTest, KeepsEachNalUnitWithinOnePacket, ()) {
+  const size_t target_size = *rc::gen::resize(100, rc::gen::inRange<size_t>(0, 50'000));
+  const Bytes payload = WriteSyntheticFrame(Codec::kH264, GenerateStamp(), target_size, {30, 3, 0});
+  constexpr std::string_view kStartCode("\0\0\0\1", 4);
+  for (const auto unit : std::views::split(AsText(payload), kStartCode)) {
+    RC_ASSERT(unit.size() <= kMaxH264NalUnitSize);
+  }
 }
 
 RC_GTEST_PROP(FrameStampTest, DetectsChangeOfAnyByte, ()) {

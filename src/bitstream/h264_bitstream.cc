@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "bitstream/nal_unit_writer.h"
 #include "bitstream/stamp_block.h"
 
@@ -26,6 +27,12 @@ constexpr std::string_view kStartCode("\0\0\1", 3);
 constexpr int kCounterBitCount = 16;
 constexpr uint32_t kMacroblockSize = 16;
 constexpr uint32_t kLevel31MaxMacroblockCount = 3600;
+// A grey intra macroblock takes one byte.
+constexpr uint32_t kMaxIntraSliceMacroblockCount = kMaxH264NalUnitSize - 20;
+// With its start code. It leaves room for the frame's P slice in the packet of the last SEI.
+constexpr size_t kMaxSeiSize = kMaxH264NalUnitSize - 30;
+// The start code, the NAL unit header, the message's type, the last byte of its size, and the trailing bits.
+constexpr size_t kSeiOverhead = 8;
 
 uint32_t CountMacroblocks(uint32_t pixel_count) {
   return (pixel_count + kMacroblockSize - 1) / kMacroblockSize;
@@ -103,7 +110,8 @@ void AppendPrefix(Bytes& output, const FrameStamp& stamp) {
 
 // Sections 7.3.3 to 7.3.5. Only temporal layer 0 is used for reference, so dropping the other layers leaves
 // no gap in frame_num.
-void AppendSlice(Bytes& output, const FrameStamp& stamp, const StreamContext& context) {
+void AppendSlice(Bytes& output, const FrameStamp& stamp, const StreamContext& context,
+                 uint32_t first_macroblock, uint32_t macroblock_count) {
   constexpr uint32_t kPredictedSliceType = 5;
   constexpr uint32_t kIntraSliceType = 7;
   // I_16x16 with DC prediction (00100), DC chroma prediction (1), no quantizer change (1), no residual (1).
@@ -112,7 +120,7 @@ void AppendSlice(Bytes& output, const FrameStamp& stamp, const StreamContext& co
   const bool is_reference = stamp.temporal_layer == 0;
   const uint32_t pattern_length = context.GetPatternLength();
   NalUnitWriter writer(output, stamp.is_keyframe ? kIdrSlice : kNonIdrSlice, is_reference);
-  writer.WriteExpGolomb(0);  // first_mb_in_slice
+  writer.WriteExpGolomb(first_macroblock);
   writer.WriteExpGolomb(stamp.is_keyframe ? kIntraSliceType : kPredictedSliceType);
   writer.WriteExpGolomb(0);  // pic_parameter_set_id
   writer.WriteBits((context.frames_since_keyframe + pattern_length - 1) / pattern_length, kCounterBitCount);
@@ -123,11 +131,43 @@ void AppendSlice(Bytes& output, const FrameStamp& stamp, const StreamContext& co
   if (!stamp.is_keyframe && is_reference) writer.WriteFlag(false);  // adaptive_ref_pic_marking_mode_flag
   writer.WriteExpGolomb(0);                                         // slice_qp_delta
   if (stamp.is_keyframe) {
-    for (uint32_t count = CountMacroblocks(stamp); count > 0; --count) writer.WriteBits(kGreyMacroblock, 8);
+    for (uint32_t count = macroblock_count; count > 0; --count) writer.WriteBits(kGreyMacroblock, 8);
   } else {
-    writer.WriteExpGolomb(CountMacroblocks(stamp));  // mb_skip_run
+    writer.WriteExpGolomb(macroblock_count);  // mb_skip_run
   }
   writer.WriteTrailingBits();
+}
+
+Bytes WriteSlices(const FrameStamp& stamp, const StreamContext& context) {
+  const uint32_t total_count = CountMacroblocks(stamp);
+  const uint32_t max_count = stamp.is_keyframe ? kMaxIntraSliceMacroblockCount : total_count;
+  Bytes slices;
+  for (uint32_t first_macroblock = 0; first_macroblock < total_count; first_macroblock += max_count) {
+    if (context.temporal_layer_count > 1) AppendPrefix(slices, stamp);
+    AppendSlice(slices, stamp, context, first_macroblock,
+                std::min(max_count, total_count - first_macroblock));
+  }
+  return slices;
+}
+
+// Section 7.3.2.3. `user_data` starts with its UUID and has no zero byte. Returns its offset in `output`.
+size_t AppendSei(Bytes& output, ByteView user_data) {
+  NalUnitWriter(output, kSei, false).WriteBits(kUserDataUnregistered, 8);
+  output.insert(output.end(), user_data.size() / kSeiSizeContinuation, kSeiSizeContinuation);
+  output.push_back(user_data.size() % kSeiSizeContinuation);
+  const size_t offset = output.size();
+  AppendBytes(output, user_data);
+  output.push_back(kTrailingBits);
+  return offset;
+}
+
+// Returns the size of the user data in the next of the equal SEIs that fill `output` up to `end_offset`.
+size_t ComputeUserDataSize(const Bytes& output, size_t end_offset) {
+  if (end_offset <= output.size() + kSeiOverhead) return 0;
+  const size_t remaining_size = end_offset - output.size();
+  const size_t size = remaining_size / ((remaining_size - 1) / kMaxSeiSize + 1) - kSeiOverhead;
+  // The size field has one more byte for each 255 bytes.
+  return size - size / (kSeiSizeContinuation + 1);
 }
 
 // Returns the offset of the header of the next NAL unit that starts at or after `offset`.
@@ -143,29 +183,54 @@ bool IsSlice(uint8_t nal_unit_header) {
   return type == kNonIdrSlice || type == kIdrSlice;
 }
 
+// Returns the offset of the three-byte or four-byte start code before `header_offset`.
+size_t FindStartCode(ByteView stream, size_t header_offset) {
+  const size_t offset = header_offset - kStartCode.size();
+  return offset > 0 && stream[offset - 1] == 0 ? offset - 1 : offset;
+}
+
+// True for a slice that does not start at macroblock 0, and for the prefix NAL unit of such a slice.
+bool ContinuesPicture(ByteView stream, size_t header_offset) {
+  if ((stream[header_offset] & kNalUnitTypeMask) == kPrefix) {
+    header_offset = FindNalUnit(stream, header_offset).value_or(header_offset);
+  }
+  return IsSlice(stream[header_offset]) && header_offset + 1 < stream.size() &&
+         stream[header_offset + 1] < 0x80;
+}
+
 }  // namespace
 
 Bytes WriteH264AccessUnit(const FrameStamp& stamp, size_t target_size, const StreamContext& context) {
   RONDE_CHECK(stamp.width > 0 && stamp.height > 0);
-  Bytes trailer = {kTrailingBits};
-  if (context.temporal_layer_count > 1) AppendPrefix(trailer, stamp);
-  AppendSlice(trailer, stamp, context);
-
+  const Bytes slices = WriteSlices(stamp, context);
   Bytes payload;
-  payload.reserve(target_size);
+  payload.reserve(target_size + sizeof(uint64_t));
   if (stamp.is_keyframe) {
     AppendSequenceParameterSet(payload, stamp, context.frame_rate);
     AppendPictureParameterSet(payload);
   }
-  NalUnitWriter(payload, kSei, false).WriteBits(kUserDataUnregistered, 8);
-  // The message's size field takes one byte, and one more for each 255 bytes of the block.
-  const size_t available_size = target_size - std::min(target_size, payload.size() + 1 + trailer.size());
-  const Bytes block = EncodeStampBlock(stamp, available_size - available_size / (kSeiSizeContinuation + 1));
-  payload.insert(payload.end(), block.size() / kSeiSizeContinuation, kSeiSizeContinuation);
-  payload.push_back(block.size() % kSeiSizeContinuation);
-  const size_t block_offset = payload.size();
-  AppendBytes(payload, block);
-  AppendBytes(payload, trailer);
+  const size_t end_offset = target_size - std::min(target_size, slices.size());
+  Bytes user_data = EncodeStampBlock(stamp, ComputeUserDataSize(payload, end_offset));
+  const size_t block_offset = AppendSei(payload, user_data);
+  while (const size_t size = ComputeUserDataSize(payload, end_offset)) {
+    const uint64_t seed = ComputeHash(user_data);
+    user_data.clear();
+    AppendFiller(user_data, size, seed);
+    AppendSei(payload, user_data);
+  }
+  AppendBytes(payload, slices);
+  WriteStampChecksum(payload, block_offset);
+  return payload;
+}
+
+Bytes AddH264Stamp(ByteView access_unit, const FrameStamp& stamp) {
+  std::optional<size_t> offset = FindNalUnit(access_unit, 0);
+  while (offset && !IsSlice(access_unit[*offset])) offset = FindNalUnit(access_unit, *offset);
+  RONDE_CHECK(offset.has_value());
+  const size_t slice_offset = FindStartCode(access_unit, *offset);
+  Bytes payload(access_unit.begin(), access_unit.begin() + slice_offset);
+  const size_t block_offset = AppendSei(payload, EncodeStampBlock(stamp, 0));
+  AppendBytes(payload, access_unit.subspan(slice_offset));
   WriteStampChecksum(payload, block_offset);
   return payload;
 }
@@ -189,9 +254,8 @@ std::vector<ByteView> SplitAccessUnits(ByteView stream) {
   size_t start_offset = 0;
   bool follows_slice = false;
   for (auto offset = FindNalUnit(stream, 0); offset; offset = FindNalUnit(stream, *offset)) {
-    if (follows_slice) {
-      size_t end_offset = *offset - kStartCode.size();
-      if (stream[end_offset - 1] == 0) --end_offset;  // A four-byte start code.
+    if (follows_slice && !ContinuesPicture(stream, *offset)) {
+      const size_t end_offset = FindStartCode(stream, *offset);
       access_units.push_back(stream.subspan(start_offset, end_offset - start_offset));
       start_offset = end_offset;
     }

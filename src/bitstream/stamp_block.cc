@@ -106,19 +106,6 @@ bool HasValidEnums(const FrameStamp& stamp) {
           (stamp.rendition->codec <= Codec::kH264 && stamp.rendition->rung <= kRungs.back()));
 }
 
-// The filler differs between frames and offsets, so that the checksum detects a misplaced packet.
-void AppendFiller(Bytes& block, size_t total_size) {
-  uint64_t word = ComputeHash(block);
-  size_t offset = block.size();
-  block.resize(total_size + sizeof(word));
-  for (; offset < total_size; offset += sizeof(word)) {
-    word += 0x9e3779b97f4a7c15;
-    const uint64_t nonzero_bytes = word | 0x0404040404040404;
-    std::memcpy(&block[offset], &nonzero_bytes, sizeof(nonzero_bytes));
-  }
-  block.resize(total_size);
-}
-
 // 35 bits of a hash of everything before and after the checksum field.
 Checksum ComputeChecksum(ByteView payload, size_t block_offset) {
   uint64_t hash = ComputeHash(payload.subspan(block_offset + kFieldsOffset));
@@ -130,6 +117,19 @@ Checksum ComputeChecksum(ByteView payload, size_t block_offset) {
 
 }  // namespace
 
+// The filler differs between frames and offsets, so that the checksum detects a misplaced packet.
+void AppendFiller(Bytes& block, size_t total_size, uint64_t seed) {
+  uint64_t word = seed;
+  size_t offset = block.size();
+  block.resize(total_size + sizeof(word));
+  for (; offset < total_size; offset += sizeof(word)) {
+    word += 0x9e3779b97f4a7c15;
+    const uint64_t nonzero_bytes = word | 0x0404040404040404;
+    std::memcpy(&block[offset], &nonzero_bytes, sizeof(nonzero_bytes));
+  }
+  block.resize(total_size);
+}
+
 Bytes EncodeStampBlock(const FrameStamp& stamp, size_t minimum_size) {
   Bytes block;
   block.reserve(minimum_size + sizeof(uint64_t));
@@ -137,7 +137,7 @@ Bytes EncodeStampBlock(const FrameStamp& stamp, size_t minimum_size) {
   block.resize(kFieldsOffset, kContinuationBit);
   FieldWriter writer(block);
   TransferFields(writer, stamp);
-  if (block.size() < minimum_size) AppendFiller(block, minimum_size);
+  if (block.size() < minimum_size) AppendFiller(block, minimum_size, ComputeHash(block));
   return block;
 }
 

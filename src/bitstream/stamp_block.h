@@ -11,6 +11,8 @@ namespace ronde {
 
 // Returns a block of at least `minimum_size` bytes, without its checksum.
 Bytes EncodeStampBlock(const FrameStamp& stamp, size_t minimum_size);
+// Extends `block` to `total_size` with nonzero bytes that depend on `seed`.
+void AppendFiller(Bytes& block, size_t total_size, uint64_t seed);
 // Call once the rest of `payload` is final. The block starts at `block_offset`.
 void WriteStampChecksum(MutableByteView payload, size_t block_offset);
 

@@ -2,8 +2,7 @@
 
 #include <random>
 
-#include "bitstream/synthetic_frame.h"
-#include "media/frame_dependencies.h"
+#include "bitstream/frame_sequencer.h"
 
 namespace ronde {
 
@@ -11,9 +10,7 @@ namespace ronde {
 // synthetic encoder.
 //
 // A keyframe is 6 times the mean frame size. Other frames vary uniformly by 30% around the mean of their
-// temporal layer, which follows from `VideoFormat::GetBitrate`. The temporal pattern (0, 2, 1, 2 with three
-// layers; 0, 1 with two) restarts at each keyframe, and a frame references the latest one of a lower layer,
-// or of layer 0 if it is in layer 0.
+// temporal layer, which follows from `VideoFormat::GetBitrate`.
 class SyntheticVideoStream {
  public:
   SyntheticVideoStream(Codec codec, const VideoFormat& format, uint64_t seed);
@@ -28,9 +25,7 @@ class SyntheticVideoStream {
   Codec codec_;
   VideoFormat format_;
   std::minstd_rand random_engine_;
-  StreamContext context_;
-  uint32_t last_frame_number_ = 0;
-  ReferenceChain reference_chain_;
+  FrameSequencer sequencer_;
 };
 
 }  // namespace ronde

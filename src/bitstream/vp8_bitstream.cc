@@ -35,9 +35,22 @@ Bytes WriteVp8Frame(const FrameStamp& stamp, size_t target_size) {
   return payload;
 }
 
+Bytes AddVp8Stamp(ByteView frame, const FrameStamp& stamp) {
+  const Bytes block = EncodeStampBlock(stamp, 0);
+  Bytes payload(frame.begin(), frame.end());
+  AppendBytes(payload, block);
+  AppendBigEndian<uint16_t>(payload, block.size());
+  WriteStampChecksum(payload, frame.size());
+  return payload;
+}
+
 std::optional<size_t> FindVp8StampBlock(ByteView payload) {
-  for (const size_t offset : {kFrameTagSize, kKeyframeHeaderSize}) {
-    if (offset < payload.size() && StartsWithStampBlock(payload.subspan(offset))) return offset;
+  if (payload.size() < kKeyframeHeaderSize) return std::nullopt;
+  const size_t size_offset = payload.size() - sizeof(uint16_t);
+  const size_t trailer_offset =
+      size_offset - std::min<size_t>(size_offset, LoadBigEndian<uint16_t>(&payload[size_offset]));
+  for (const size_t offset : {kFrameTagSize, kKeyframeHeaderSize, trailer_offset}) {
+    if (StartsWithStampBlock(payload.subspan(offset))) return offset;
   }
   return std::nullopt;
 }
