@@ -9,8 +9,8 @@ namespace {
 constexpr TimeDelta kSustainedInterval = 1s;
 // Holds at most two requests. The margin over one second absorbs jitter on the way to the sender.
 constexpr TimeDelta kBurstWindow = 1250ms;
-// Lets subscribers that arrive together share the second keyframe of a burst.
-constexpr TimeDelta kMinInterval = 200ms;
+// libwebrtc ignores a request within 300 ms of the previous one, which would use up the burst for nothing.
+constexpr TimeDelta kMinInterval = 330ms;
 // Exceeds the time to request, encode and pace a keyframe on a 300 kbps link, so only a lost request repeats.
 constexpr TimeDelta kRetryInterval = 600ms;
 

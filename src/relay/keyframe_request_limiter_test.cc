@@ -19,6 +19,16 @@ TEST(KeyframeRequestLimiterTest, RepeatsRequestUntilKeyframeArrives) {
   EXPECT_EQ(limiter.GetNextDeadline(), std::nullopt);
 }
 
+TEST(KeyframeRequestLimiterTest, SpacesRequestsFurtherThanLibwebrtcRequires) {
+  KeyframeRequestLimiter limiter;
+  limiter.AddRequest();
+  ASSERT_TRUE(limiter.PollDueRequest(kStartTime));
+  limiter.ClearRequest();
+  limiter.AddRequest();
+  EXPECT_FALSE(limiter.PollDueRequest(kStartTime + 300ms));
+  EXPECT_TRUE(limiter.PollDueRequest(kStartTime + 330ms));
+}
+
 RC_GTEST_PROP(KeyframeRequestLimiterTest, DefersRequestsAndSendsAtMostTwoPerSecond, ()) {
   KeyframeRequestLimiter limiter;
   Timestamp now = kStartTime;
