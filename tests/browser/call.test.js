@@ -47,6 +47,16 @@ test("tiles follow participants who join, turn their camera off and leave", asyn
   await red.waitForTiles([BLUE_TILE]);
 });
 
+test("a screen share becomes the main view", async (context) => {
+  const { red, blue } = await startCall(context);
+  await red.page.getByLabel("Share screen").click();
+  // Chromium's fake screen is green.
+  const screenTile = { caption: "guest-1", color: "green", height: 1080 };
+  await blue.waitForTiles([screenTile, { ...RED_TILE, height: 180 }]);
+  await red.page.getByLabel("Share screen").click();
+  await blue.waitForTiles([RED_TILE]);
+});
+
 for (const signal of ["SIGKILL", "SIGSTOP"]) {
   test(`a browser moves to a standby after its node gets ${signal}`, async (context) => {
     const { cluster, red, blue } = await startCall(context);

@@ -40,7 +40,8 @@ function describeTiles() {
     const context = new OffscreenCanvas(1, 1).getContext("2d");
     context.drawImage(video, 0, 0, 1, 1);
     const channels = context.getImageData(0, 0, 1, 1).data.slice(0, 3);
-    const color = ["red", "green", "blue"][channels.findIndex((value) => value > 140)];
+    const sum = channels.reduce((total, value) => total + value);
+    const color = ["red", "green", "blue"][channels.findIndex((value) => value > sum / 2)];
     return { caption: tile.textContent, color, height: video.videoHeight };
   });
 }
@@ -62,8 +63,8 @@ export class Participant {
         "--use-fake-ui-for-media-stream",
         "--use-fake-device-for-media-stream",
         `--use-file-for-fake-video-capture=${cameraFile}`,
-        // A test machine may have no other network interface.
-        "--allow-loopback-in-peer-connection",
+        // Binds the wildcard address, so that media stays on loopback and needs no other interface.
+        "--webrtc-ip-handling-policy=default_public_interface_only",
       ],
     });
     cluster.browsers.push(browser);
@@ -90,11 +91,13 @@ export class Participant {
     });
   }
 
-  /** `expectedTiles` is sorted by caption. */
+  /** `expectedTiles` is sorted by caption, then by descending height. */
   async waitForTiles(expectedTiles) {
     await waitUntilPasses(async () => {
       const tiles = await this.page.evaluate(describeTiles);
-      tiles.sort((first, second) => first.caption.localeCompare(second.caption));
+      tiles.sort(
+        (first, second) => first.caption.localeCompare(second.caption) || second.height - first.height,
+      );
       assert.deepEqual(tiles, expectedTiles);
     });
   }
