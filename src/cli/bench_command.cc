@@ -25,7 +25,7 @@ void AddBenchCommand(CLI::App& app) {
                    "Keep the cluster's logs and data in this new directory");
   bench
       .add_option("--client-threads", options->client_thread_count,
-                  "Default: one per 50 clients, up to half of the cores")
+                  "Default: one per 150 clients, up to half of the cores")
       ->check(CLI::Range(1, 1024));
 }
 

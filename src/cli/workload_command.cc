@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <limits>
 
 #include "checker/run_report.h"
 #include "history/history_file.h"
@@ -27,20 +28,25 @@ Result<RunPlan> LoadPlan(const WorkloadArguments& arguments) {
   return CreateRunPlan(*workload);
 }
 
-// Before the run, so that a bad path does not discard its result.
-Status CreateOutputDirectories(const WorkloadArguments& arguments) {
-  if (arguments.report_path) {
-    const Status status = CreateDirectories(std::filesystem::absolute(*arguments.report_path).parent_path());
-    if (!status) return status.GetError();
-  }
-  return arguments.history_directory ? CreateDirectories(*arguments.history_directory) : kOk;
+Error MakeWriteError(const std::filesystem::path& path) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("cannot write {:?}: {}", path.native(), std::generic_category().message(errno))};
+}
+
+// Runs before the workload, so that a bad path does not discard its result. Changes no existing file.
+Status PrepareOutput(const std::filesystem::path& path) {
+  const Status status = CreateDirectories(std::filesystem::absolute(path).parent_path());
+  if (!status) return status.GetError();
+  const bool is_new = !std::filesystem::exists(std::filesystem::symlink_status(path));
+  if (!std::ofstream(path, std::ios::app)) return MakeWriteError(path);
+  if (is_new) std::filesystem::remove(path);
+  return kOk;
 }
 
 Status WriteOutput(const std::filesystem::path& path, const std::function<Status(std::ostream&)>& write) {
   std::ofstream output(path, std::ios::binary);
   if (output && write(output) && output.flush()) return kOk;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("cannot write {:?}: {}", path.native(), std::generic_category().message(errno))};
+  return MakeWriteError(path);
 }
 
 void PrintProgress(const RunProgress& progress) {
@@ -51,15 +57,21 @@ void PrintProgress(const RunProgress& progress) {
 Result<int> RunWorkload(const WorkloadArguments& arguments, const PlanRunner& run_plan) {
   Result<RunPlan> plan = LoadPlan(arguments);
   if (!plan) return plan.GetError();
-  if (const Status status = CreateOutputDirectories(arguments); !status) return status.GetError();
+  std::optional<std::string> history_path;
+  if (arguments.history_directory) {
+    history_path = std::filesystem::path(*arguments.history_directory) / kHistoryFileName;
+  }
+  for (const std::optional<std::string>& path : {arguments.report_path, history_path}) {
+    if (const Status status = path ? PrepareOutput(*path) : kOk; !status) return status.GetError();
+  }
   fmt::print(stderr, "Running {:?} with seed {}: {} calls and {} clients on {} nodes for {} s\n",
              plan->workload.name, plan->workload.seed, plan->calls.size(), plan->clients.size(),
              plan->workload.cluster.node_count, ToSeconds(plan->workload.duration));
   const Result<RunHistory> history = run_plan(std::move(*plan), PrintProgress);
   if (!history) return history.GetError();
-  if (arguments.history_directory) {
-    const Status status = WriteOutput(std::filesystem::path(*arguments.history_directory) / kHistoryFileName,
-                                      [&](std::ostream& output) { return WriteHistory(*history, output); });
+  if (history_path) {
+    const Status status =
+        WriteOutput(*history_path, [&](std::ostream& output) { return WriteHistory(*history, output); });
     if (!status) return status.GetError();
   }
   const RunReport report = CreateRunReport(*history);
@@ -84,7 +96,7 @@ void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan) {
   subcommand.add_option("--history", arguments->history_directory,
                         "Save the history in this directory, for `ronde check`");
   subcommand.add_option("--seed", arguments->overrides.seed, "Replace the workload's seed")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()));
   subcommand.add_option("--load", arguments->overrides.load, "Multiply the number of calls");
   subcommand.add_option("--scale", arguments->overrides.scale, "Multiply the numbers of calls and nodes");
   SetCommandHandler(
