@@ -43,6 +43,11 @@ size_t GetDefaultThreadCount(size_t client_count) {
 }  // namespace
 
 Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
+  for (const WorkloadEvent& event : plan.workload.events) {
+    if (!NeedsSimulation(event.action)) continue;
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{}: action={} needs `ronde simulate`", event.location, GetName(event.action))};
+  }
   const TemporaryDirectory temporary_directory;
   const std::filesystem::path data_directory = options.data_directory.value_or(temporary_directory.GetPath());
   if (std::filesystem::exists(data_directory) && !std::filesystem::is_empty(data_directory)) {

@@ -18,10 +18,18 @@ bool IsInEffect(const NodeEventRecord& event, RunTime start, RunTime end) {
   return event.apply_time <= end && start < event.undo_time.value_or(RunTime::max());
 }
 
-bool RemovesHosts(EventAction action) {
+bool RemovesHosts(const WorkloadEvent& event) {
+  const EventAction action = event.action;
+  if (action == EventAction::kPartitionControl) return 2 * event.peer_count > kWorkloadControlHostCount;
   return action == EventAction::kKillNode || action == EventAction::kPauseNode ||
          action == EventAction::kPartitionNode || action == EventAction::kDrainNode ||
-         action == EventAction::kKillMetadata;
+         action == EventAction::kKillMetadata || action == EventAction::kPartitionZone;
+}
+
+// Transactions time out when etcd has no quorum.
+bool RemovesMetadataQuorum(const WorkloadEvent& event) {
+  return event.action == EventAction::kStopMetadata ||
+         (event.action == EventAction::kImpairMetadata && event.loss_percent > 0);
 }
 
 template <typename Id>
@@ -38,7 +46,7 @@ ClusterTimeline::ClusterTimeline(const RunHistory& history) : history_(history) 
   for (const NodeEventRecord& event : history.node_events) {
     const EventAction action = history.plan.events.at(event.event_index).definition.action;
     transitions_.push_back({event.apply_time, action});
-    if (event.undo_time) transitions_.push_back({*event.undo_time, action});
+    if (event.undo_time) transitions_.push_back({*event.undo_time, action, true});
   }
   std::ranges::stable_sort(transitions_, {}, &Transition::time);
 
@@ -71,8 +79,7 @@ bool ClusterTimeline::HasFault(NodeId node_id, RunTime start, RunTime end) const
 std::vector<const NodeEventRecord*> ClusterTimeline::FindRemovals(RunTime time) const {
   std::vector<const NodeEventRecord*> events;
   for (const NodeEventRecord& event : history_.node_events) {
-    if (IsInEffect(event, time, time) &&
-        RemovesHosts(history_.plan.events[event.event_index].definition.action)) {
+    if (IsInEffect(event, time, time) && RemovesHosts(history_.plan.events[event.event_index].definition)) {
       events.push_back(&event);
     }
   }
@@ -86,17 +93,27 @@ int ClusterTimeline::CountAbsentNodes(RunTime time) const {
 bool ClusterTimeline::IsOutage(RunTime time) const {
   const int control_host_count =
       CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size();
-  return 2 * control_host_count > kWorkloadControlHostCount ||
+  const auto removes_quorum = [&](const NodeEventRecord& event) {
+    return IsInEffect(event, time, time) &&
+           RemovesMetadataQuorum(history_.plan.events[event.event_index].definition);
+  };
+  return std::ranges::any_of(history_.node_events, removes_quorum) ||
+         2 * control_host_count > kWorkloadControlHostCount ||
          2 * CountAbsentNodes(time) > history_.plan.workload.cluster.node_count;
 }
 
 std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {
+  const TimeDelta duration = end - start;
   bool is_outage = IsOutage(start);
   std::optional<RunTime> outage_end;
   for (const Transition& transition : transitions_) {
     if (transition.time <= start) continue;
     if (!is_outage && transition.time > end) break;
-    if (std::exchange(is_outage, IsOutage(transition.time))) outage_end = transition.time;
+    const bool was_outage = std::exchange(is_outage, IsOutage(transition.time));
+    const bool restarts_deadline =
+        history_.plan.workload.has_overlapping_faults && (was_outage || !transition.is_undo);
+    if (was_outage || restarts_deadline) outage_end = transition.time;
+    if (restarts_deadline) end = transition.time + duration;
   }
   return is_outage ? history_.plan.workload.duration : outage_end;
 }

@@ -20,6 +20,7 @@ class ClusterTimeline {
   struct Transition {
     RunTime time{};
     EventAction action{};
+    bool is_undo = false;
   };
 
   explicit ClusterTimeline(const RunHistory& history);
@@ -31,7 +32,8 @@ class ClusterTimeline {
   // Counts the nodes that are killed, paused, partitioned or drained at `time`.
   int CountAbsentNodes(RunTime time) const;
   // If events take away the control hosts' quorum or most nodes at some time of the interval, returns when
-  // both are back, or the end of the run.
+  // both are back, or the end of the run. With `has_overlapping_faults`, each further fault counts like the
+  // end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
 
   // Sums the latest samples of the nodes that are not absent.

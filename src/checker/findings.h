@@ -99,6 +99,7 @@ struct RunFindings {
   PromiseFindings budget;
   PromiseFindings shared_encode;
   PromiseFindings checksum;
+  PromiseFindings liveness;
 
   LatencyFindings forward_delay;
   LatencyFindings composite_delay;
@@ -138,7 +139,7 @@ template <typename Findings>
 using NamedFindings = std::pair<std::string_view, Findings RunFindings::*>;
 
 // The keys of the report.
-inline constexpr std::array<NamedFindings<PromiseFindings>, 8> kPromiseKeys = {{
+inline constexpr std::array<NamedFindings<PromiseFindings>, 9> kPromiseKeys = {{
     {"recording", &RunFindings::recording},
     {"single_writer", &RunFindings::single_writer},
     {"order", &RunFindings::order},
@@ -147,6 +148,7 @@ inline constexpr std::array<NamedFindings<PromiseFindings>, 8> kPromiseKeys = {{
     {"budget", &RunFindings::budget},
     {"shared_encode", &RunFindings::shared_encode},
     {"checksum", &RunFindings::checksum},
+    {"liveness", &RunFindings::liveness},
 }};
 inline constexpr std::array<NamedFindings<LatencyFindings>, 6> kLatencyKeys = {{
     {"forward_delay_ms", &RunFindings::forward_delay},

@@ -30,4 +30,8 @@ void CheckSharedEncode(const ViewerRecord& viewer, PromiseFindings& findings);
 void CheckChecksums(const ViewerRecord& viewer, PromiseFindings& findings);
 void CheckChecksums(const RecordingHistory& recording, PromiseFindings& findings);
 
+// From the workload's `recovery_deadline` on. MeasureServedSeconds and MeasureAudio check the subscriptions.
+void CheckLiveness(const RunHistory& history, PromiseFindings& findings);
+void CheckLiveness(const CallRecord& call, const RecordingHistory* recording, PromiseFindings& findings);
+
 }  // namespace ronde

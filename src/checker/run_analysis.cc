@@ -26,6 +26,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   for (const ClientIndex index : call.call.client_indexes) AnalyzeViewer(ViewerRecord(call, index), findings);
   CheckCompositeDeadline(call, findings.composite_deadline);
   CheckBudget(call, findings.budget);
+  CheckLiveness(call, recording, findings.liveness);
   MeasureFrozenTiles(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
   if (recording) {
@@ -67,6 +68,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   }
   CheckBudget(history, findings.budget);
   CheckSharedEncode(history, findings.shared_encode);
+  CheckLiveness(history, findings.liveness);
   CountFalseFailovers(history, cluster, findings);
 
   analysis.population = MeasurePopulation(history, findings);

@@ -67,6 +67,7 @@ class SubscriptionInspector {
     for (; time + 1s <= period.end - kInFlightAllowance; time += 1s) {
       const std::string_view cause = FindUnservedCause(period, time, time + 1s);
       findings_.timeline.at(time / 1s).served.AddCase(cause.empty());
+      CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;
       CountSecond(cause.empty());
       if (cause == open_cause) continue;
@@ -93,6 +94,16 @@ class SubscriptionInspector {
     const bool has_frame_rate = static_cast<double>(frames.size()) >= kMinFrameShare * period.frame_rate;
     if ((has_resolution && has_frame_rate) || IsQualityWaived(viewer_, source_, start, end)) return {};
     return has_resolution ? "low_frame_rate" : "low_resolution";
+  }
+
+  void CheckLiveness(std::string_view cause, RunTime time) {
+    if (time < viewer_.call.plan.workload.recovery_deadline.value_or(RunTime::max())) return;
+    const bool is_excused =
+        cause == "encoder_budget" && viewer_.call.cluster.IsBudgetExhausted(time, time + 1s);
+    findings_.liveness.CheckFact(cause.empty() || is_excused, time, [&] {
+      return fmt::format("{}: {}{}", viewer_.DescribeSubscription(source_, time), cause,
+                         DescribeFrames(time, time + 1s));
+    });
   }
 
   void CountSecond(bool is_served) {

@@ -1,20 +1,69 @@
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
 
+#include "cli/random_faults.h"
 #include "cli/workload_command.h"
+#include "simulator/random_workload.h"
 #include "simulator/simulation_run.h"
 
 namespace ronde {
+namespace {
+
+int CountUsableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+struct RandomFaultArguments {
+  bool is_enabled = false;
+  std::optional<std::string> seed_range;
+  int job_count = CountUsableCores();
+  bool prints_workload = false;
+};
+
+Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults) {
+  // All simulated nodes share this process's log.
+  if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
+  if (random_faults.seed_range) {
+    const Result<SeedRange> seeds = ParseSeedRange(*random_faults.seed_range);
+    return seeds ? RunRandomFaults(*seeds, random_faults.job_count) : seeds.GetError();
+  }
+  if (!arguments.workload_path.empty()) return RunWorkloadFile(arguments, RunSimulation);
+  if (!random_faults.is_enabled)
+    return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
+  const std::string text = GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
+  if (!random_faults.prints_workload) return RunWorkload(text, arguments, RunSimulation);
+  fmt::print("{}", text);
+  return 0;
+}
+
+}  // namespace
 
 void AddSimulateCommand(CLI::App& app) {
   CLI::App& simulate =
       *app.add_subcommand("simulate", "Run a workload in virtual time, and check the result");
-  SetWorkloadHandler(simulate, [](RunPlan plan, const ProgressCallback& on_progress) {
-    // All simulated nodes share this process's log.
-    if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
-    return RunSimulation(std::move(plan), on_progress);
-  });
+  const auto arguments = AddWorkloadArguments(simulate);
+  const auto random_faults = std::make_shared<RandomFaultArguments>();
+  CLI::Option* is_random = simulate
+                               .add_flag("--random-faults", random_faults->is_enabled,
+                                         "Draw the workload and its faults from the seed")
+                               ->excludes("workload", "--load", "--scale");
+  CLI::Option* seeds = simulate
+                           .add_option("--seeds", random_faults->seed_range,
+                                       "Run the seeds A..B in parallel, and print only failures")
+                           ->needs(is_random)
+                           ->excludes("--seed", "--report", "--history");
+  simulate.add_option("--jobs", random_faults->job_count, "Seeds that run at once; by default one per core")
+      ->needs(seeds)
+      ->check(CLI::Range(1, 1024));
+  simulate
+      .add_flag("--print-workload", random_faults->prints_workload,
+                "Print the seed's workload file instead of running it")
+      ->needs(is_random)
+      ->excludes(seeds);
+  SetCommandHandler(simulate, [arguments, random_faults] { return Simulate(*arguments, *random_faults); });
 }
 
 }  // namespace ronde

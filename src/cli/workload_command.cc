@@ -13,17 +13,8 @@
 namespace ronde {
 namespace {
 
-struct WorkloadArguments {
-  std::string workload_path;
-  std::optional<std::string> report_path;
-  std::optional<std::string> history_directory;
-  WorkloadOverrides overrides;
-};
-
-Result<RunPlan> LoadPlan(const WorkloadArguments& arguments) {
-  const Result<std::string> text = ReadWholeFile(arguments.workload_path);
-  if (!text) return text.GetError();
-  const Result<Workload> workload = ParseWorkload(*text, arguments.workload_path, arguments.overrides);
+Result<RunPlan> LoadPlan(std::string_view text, const WorkloadArguments& arguments) {
+  const Result<Workload> workload = ParseWorkload(text, arguments.workload_path, arguments.overrides);
   if (!workload) return workload.GetError();
   return CreateRunPlan(*workload);
 }
@@ -54,8 +45,11 @@ void PrintProgress(const RunProgress& progress) {
              ToSeconds(progress.time), progress.node_count, progress.participant_count, progress.slots_used);
 }
 
-Result<int> RunWorkload(const WorkloadArguments& arguments, const PlanRunner& run_plan) {
-  Result<RunPlan> plan = LoadPlan(arguments);
+}  // namespace
+
+Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
+                        const PlanRunner& run_plan) {
+  Result<RunPlan> plan = LoadPlan(text, arguments);
   if (!plan) return plan.GetError();
   std::optional<std::string> history_path;
   if (arguments.history_directory) {
@@ -86,12 +80,14 @@ Result<int> RunWorkload(const WorkloadArguments& arguments, const PlanRunner& ru
   return report.is_successful ? 0 : 1;
 }
 
-}  // namespace
+Result<int> RunWorkloadFile(const WorkloadArguments& arguments, const PlanRunner& run_plan) {
+  const Result<std::string> text = ReadWholeFile(arguments.workload_path);
+  return text ? RunWorkload(*text, arguments, run_plan) : text.GetError();
+}
 
-void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan) {
-  const auto arguments = std::make_shared<WorkloadArguments>();
-  subcommand.add_option("workload", arguments->workload_path, "Workload file (docs/workloads.md)")
-      ->required();
+std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
+  auto arguments = std::make_shared<WorkloadArguments>();
+  subcommand.add_option("workload", arguments->workload_path, "Workload file (docs/workloads.md)");
   subcommand.add_option("--report", arguments->report_path, "Write the report to this JSON file");
   subcommand.add_option("--history", arguments->history_directory,
                         "Save the history in this directory, for `ronde check`");
@@ -99,8 +95,15 @@ void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan) {
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()));
   subcommand.add_option("--load", arguments->overrides.load, "Multiply the number of calls");
   subcommand.add_option("--scale", arguments->overrides.scale, "Multiply the numbers of calls and nodes");
-  SetCommandHandler(
-      subcommand, [arguments, run_plan = std::move(run_plan)] { return RunWorkload(*arguments, run_plan); });
+  return arguments;
+}
+
+void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan) {
+  const auto arguments = AddWorkloadArguments(subcommand);
+  subcommand.get_option("workload")->required();
+  SetCommandHandler(subcommand, [arguments, run_plan = std::move(run_plan)] {
+    return RunWorkloadFile(*arguments, run_plan);
+  });
 }
 
 }  // namespace ronde

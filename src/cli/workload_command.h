@@ -2,13 +2,28 @@
 
 #include "cli/command.h"
 #include "loadgen/run_coordinator.h"
+#include "workload/workload_parser.h"
 
 namespace ronde {
 
 using PlanRunner = std::function<Result<RunHistory>(RunPlan plan, const ProgressCallback& on_progress)>;
 
-// Adds the arguments that `bench` and `simulate` share, and a handler that reads the workload, passes it to
-// `run_plan`, checks the history and writes the outputs.
+struct WorkloadArguments {
+  std::string workload_path;
+  std::optional<std::string> report_path;
+  std::optional<std::string> history_directory;
+  WorkloadOverrides overrides;
+};
+
+// Adds the arguments that `bench` and `simulate` share. The workload is optional.
+std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand);
+
+// Pass the workload to `run_plan`, check the history, write the outputs and return the exit code.
+Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
+                        const PlanRunner& run_plan);
+Result<int> RunWorkloadFile(const WorkloadArguments& arguments, const PlanRunner& run_plan);
+
+// Adds the arguments, with a required workload, and a handler that calls RunWorkloadFile.
 void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan);
 
 }  // namespace ronde

@@ -18,7 +18,7 @@ struct NodeEventRecord {
   uint32_t event_index = 0;          // Into `RunPlan::events`.
   RunTime apply_time{};              // Taken just before the action.
   std::optional<RunTime> undo_time;  // Taken just after the undo.
-  std::vector<NodeId> node_ids;
+  std::vector<NodeId> node_ids;      // For kPartitionLink: the target, then its peers.
   std::vector<uint32_t> control_host_indexes;
 
   RONDE_SERIALIZE(event_index, apply_time, undo_time, node_ids, control_host_indexes)

@@ -42,6 +42,12 @@ class ClusterDriver {
   virtual Status RestartControlHost(int host_index) = 0;
   virtual void SetControlHostPaused(int host_index, bool is_paused) = 0;
 
+  // Applies or undoes an action for which NeedsSimulation is true. `event` stays valid while it is active.
+  virtual Status SetSimulatedFault(const WorkloadEvent& /*event*/, const NodeEventRecord& /*targets*/,
+                                   bool /*is_active*/) {
+    return Error{ErrorCode::kInvalidArgument, "the action needs `ronde simulate`"};
+  }
+
   // Returns nothing if the cluster has no real processes. The caller sets the sample's time.
   virtual std::optional<ResourceSampleRecord> MeasureResources() = 0;
   // Describes each process that exited by itself since the last call.

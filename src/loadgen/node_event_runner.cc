@@ -60,7 +60,8 @@ void NodeEventRunner::ScheduleAction(RunTime time, std::function<void()> action)
 void NodeEventRunner::ApplyEvent(uint32_t event_index) {
   const WorkloadEvent& event = history_.plan.events[event_index].definition;
   NodeEventRecord record = SelectTargets(event_index);
-  if (record.node_ids.empty() && record.control_host_indexes.empty()) {
+  if (record.node_ids.empty() && record.control_host_indexes.empty() && !SelectsNoHost(event.action)) {
+    if (event.is_optional) return;
     return ReportFailure(event,
                          Error{ErrorCode::kNotFound,
                                fmt::format("target={} selects nothing that is up", GetName(event.target))});
@@ -82,6 +83,7 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
   const WorkloadEvent& event = planned_event.definition;
   const WorkloadCluster& cluster = plan.workload.cluster;
   NodeEventRecord record{.event_index = event_index};
+  if (SelectsNoHost(event.action)) return record;
   std::vector<int> host_indexes =
       CreateRandomOrder(kWorkloadControlHostCount, plan.workload.seed, event_index);
   std::erase_if(host_indexes, [&](int host_index) { return !is_control_host_up_[host_index]; });
@@ -104,10 +106,17 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
     candidates.call_id = plan.calls[*planned_event.call_index].call_id;
     candidates.replica_indexes = callbacks_.get_recording_replicas(*planned_event.call_index);
   }
-  const std::vector<int> node_indexes = SelectTargetNodes(event.target, *event.count, candidates);
+  std::vector<int> node_indexes = SelectTargetNodes(event.target, *event.count, candidates);
+  if (event.action == EventAction::kPartitionLink && !node_indexes.empty()) {
+    std::erase(candidates.node_indexes, node_indexes.front());
+    const std::vector<int> peer_indexes = SelectTargetNodes(event.peer_target, event.peer_count, candidates);
+    if (peer_indexes.empty()) return record;
+    node_indexes.insert(node_indexes.end(), peer_indexes.begin(), peer_indexes.end());
+  }
   for (const int node_index : node_indexes) record.node_ids.push_back(static_cast<NodeId>(node_index));
 
-  const bool affects_control_hosts = StopsNode(&event) || event.action == EventAction::kPartitionNode;
+  const bool affects_control_hosts = StopsNode(&event) || event.action == EventAction::kPartitionNode ||
+                                     event.action == EventAction::kPartitionZone;
   if (event.target == EventTarget::kZone && affects_control_hosts && !node_indexes.empty()) {
     for (const int host_index : host_indexes) {
       if (host_index % cluster.zone_count == node_indexes.front() % cluster.zone_count) {
@@ -120,6 +129,8 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
 
 void NodeEventRunner::SetEventActive(const NodeEventRecord& record, bool is_active) {
   const WorkloadEvent& event = history_.plan.events[record.event_index].definition;
+  if (NeedsSimulation(event.action))
+    return ReportFailure(event, driver_.SetSimulatedFault(event, record, is_active));
   for (const uint32_t host_index : record.control_host_indexes) {
     ReportFailure(event, UpdateControlHost(event, static_cast<int>(host_index), is_active));
   }

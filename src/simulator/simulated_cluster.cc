@@ -10,8 +10,6 @@ namespace {
 constexpr uint16_t kHttpPort = 7000;
 constexpr uint16_t kMediaPort = 7001;
 constexpr uint16_t kPeerPort = 7002;
-constexpr TimeDelta kIntraZoneDelay = 250us;
-constexpr TimeDelta kInterZoneDelay = 1ms;
 // etcd draws its election timeout from 300 to 600 ms.
 constexpr TimeDelta kElectionDuration = 450ms;
 constexpr TimeDelta kReadyTimeout = 30s;
@@ -38,26 +36,12 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
     nodes_.push_back({world.AddHost()});
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
   }
-  SetZoneDelays();
+  std::vector<SimulatedHost*> hosts;
+  for (NodeHost& node : nodes_) hosts.push_back(&node.host);
+  for (ControlHost& control_host : control_hosts_) hosts.push_back(&control_host.host);
+  conditions_.emplace(world, config, std::move(hosts));
   for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) StartMonitor(host_index);
   for (int node_index = 0; node_index < config.node_count; ++node_index) StartNode(node_index);
-}
-
-void SimulatedCluster::SetZoneDelays() {
-  std::vector<std::vector<const SimulatedHost*>> zones(config_.zone_count);
-  for (size_t index = 0; index < control_hosts_.size(); ++index) {
-    zones[index % zones.size()].push_back(&control_hosts_[index].host);
-  }
-  for (size_t index = 0; index < nodes_.size(); ++index)
-    zones[index % zones.size()].push_back(&nodes_[index].host);
-  world_.GetNetwork().SetDefaultConditions({.delay = kInterZoneDelay});
-  for (const auto& hosts : zones) {
-    for (const SimulatedHost* source : hosts) {
-      for (const SimulatedHost* destination : hosts) {
-        world_.GetNetwork().SetConditions(*source, *destination, LinkConditions{.delay = kIntraZoneDelay});
-      }
-    }
-  }
 }
 
 SimulatedHost& SimulatedCluster::AddClientHost() {
@@ -140,20 +124,17 @@ void SimulatedCluster::SetNodePaused(int node_index, bool is_paused) {
 }
 
 Status SimulatedCluster::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
-  NodeHost& node = nodes_.at(node_index);
-  node.is_output_blocked = is_output_blocked;
-  node.is_input_blocked = is_input_blocked;
-  SimulatedNetwork& network = world_.GetNetwork();
-  for (const NodeHost& other : nodes_) {
-    if (&other == &node) continue;
-    network.SetBlocked(node.host, other.host, is_output_blocked || other.is_input_blocked);
-    network.SetBlocked(other.host, node.host, is_input_blocked || other.is_output_blocked);
+  conditions_->SetNodePartition(node_index, is_output_blocked, is_input_blocked);
+  return kOk;
+}
+
+Status SimulatedCluster::SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
+                                           bool is_active) {
+  conditions_->SetFault(event, targets, is_active);
+  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
+    control_hosts_[host_index].is_cut_off = conditions_->IsControlHostCutOff(host_index);
   }
-  for (const ControlHost& control_host : control_hosts_) {
-    network.SetBlocked(node.host, control_host.host, is_output_blocked);
-    network.SetBlocked(control_host.host, node.host, is_input_blocked);
-  }
-  world_.GetMetadataService().SetReachable(node.host, !is_output_blocked);
+  UpdateMetadataAvailability();
   return kOk;
 }
 
@@ -216,11 +197,12 @@ void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
 }
 
 bool SimulatedCluster::HasControlQuorum() const {
-  return std::ranges::count_if(control_hosts_, &ControlHost::IsRunning) > kWorkloadControlHostCount / 2;
+  return !conditions_->IsMetadataStopped() &&
+         std::ranges::count_if(control_hosts_, &ControlHost::IsVoting) > kWorkloadControlHostCount / 2;
 }
 
 void SimulatedCluster::UpdateMetadataAvailability() {
-  if (leader_index_ && control_hosts_[*leader_index_].IsRunning() && HasControlQuorum()) return;
+  if (leader_index_ && control_hosts_[*leader_index_].IsVoting() && HasControlQuorum()) return;
   leader_index_.reset();
   world_.GetMetadataService().SetAvailable(false);
   if (!HasControlQuorum()) return election_timer_.Stop();
@@ -228,7 +210,7 @@ void SimulatedCluster::UpdateMetadataAvailability() {
 }
 
 void SimulatedCluster::ElectMetadataLeader() {
-  const auto leader = std::ranges::find_if(control_hosts_, &ControlHost::IsRunning);
+  const auto leader = std::ranges::find_if(control_hosts_, &ControlHost::IsVoting);
   leader_index_ = static_cast<int>(leader - control_hosts_.begin());
   world_.GetMetadataService().SetAvailable(true);
 }

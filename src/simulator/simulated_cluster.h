@@ -7,7 +7,7 @@
 #include "io/timer.h"
 #include "loadgen/cluster_driver.h"
 #include "node/node.h"
-#include "simulation/simulated_world.h"
+#include "simulator/cluster_conditions.h"
 
 namespace ronde {
 
@@ -43,6 +43,8 @@ class SimulatedCluster : public ClusterDriver {
   void KillControlHost(int host_index) override;
   Status RestartControlHost(int host_index) override;
   void SetControlHostPaused(int host_index, bool is_paused) override;
+  Status SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
+                           bool is_active) override;
   std::optional<ResourceSampleRecord> MeasureResources() override { return std::nullopt; }
   std::vector<std::string> PollUnexpectedExits() override { return {}; }
 
@@ -59,8 +61,6 @@ class SimulatedCluster : public ClusterDriver {
     std::unique_ptr<NodeProcess> process;  // Null while the node is down.
     SimulatedDisk::Snapshot old_disk;
     TimeDelta clock_offset{};
-    bool is_output_blocked = false;
-    bool is_input_blocked = false;
   };
   struct MonitorProcess {
     std::unique_ptr<DatagramSocket> socket;
@@ -72,11 +72,11 @@ class SimulatedCluster : public ClusterDriver {
     Counters counters;
     std::unique_ptr<MonitorProcess> process;
     bool is_paused = false;
+    bool is_cut_off = false;
 
-    bool IsRunning() const { return process && !is_paused; }
+    bool IsVoting() const { return process && !is_paused && !is_cut_off; }
   };
 
-  void SetZoneDelays();
   void StartNode(int node_index);
   void StartMonitor(int host_index);
   bool HasControlQuorum() const;
@@ -89,6 +89,7 @@ class SimulatedCluster : public ClusterDriver {
   std::vector<SocketAddress> monitor_addresses_;
   std::deque<ControlHost> control_hosts_;
   std::deque<NodeHost> nodes_;
+  std::optional<ClusterConditions> conditions_;
   SimulatedHost& operator_host_;  // Never fails.
   std::optional<int> leader_index_ = 0;
   Timer election_timer_;

@@ -73,6 +73,14 @@ enum class EventAction : uint8_t {
   kCorruptDisk,
   kSkewNodeClock,
   kKillMetadata,
+  // Only in a simulation.
+  kStopMetadata,
+  kImpairMetadata,
+  kImpairNetwork,
+  kPartitionLink,
+  kPartitionControl,
+  kPartitionZone,
+  kSlowDisk,
 };
 
 enum class EventTarget : uint8_t {
@@ -92,10 +100,11 @@ enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
 enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
-inline constexpr std::array<std::string_view, 13> kEventActionNames = {
-    "limit_link",   "impair_link",     "drop_link",      "skew_clock", "request_keyframes",
-    "kill_node",    "pause_node",      "partition_node", "drain_node", "fill_disk",
-    "corrupt_disk", "skew_node_clock", "kill_metadata"};
+inline constexpr std::array<std::string_view, 20> kEventActionNames = {
+    "limit_link",     "impair_link",     "drop_link",         "skew_clock",     "request_keyframes",
+    "kill_node",      "pause_node",      "partition_node",    "drain_node",     "fill_disk",
+    "corrupt_disk",   "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
+    "impair_network", "partition_link",  "partition_control", "partition_zone", "slow_disk"};
 inline constexpr std::array<std::string_view, 9> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone", "encoder", "controller", "source",
     "relay",  "replica"};
@@ -103,6 +112,10 @@ inline constexpr std::array<std::string_view, 9> kEventTargetNames = {
 inline std::string_view GetName(EventAction action) { return kEventActionNames.at(ToInteger(action)); }
 inline std::string_view GetName(EventTarget target) { return kEventTargetNames.at(ToInteger(target)); }
 constexpr bool IsClientAction(EventAction action) { return action < EventAction::kKillNode; }
+constexpr bool NeedsSimulation(EventAction action) { return action > EventAction::kKillMetadata; }
+constexpr bool SelectsNoHost(EventAction action) {
+  return action == EventAction::kStopMetadata || action == EventAction::kImpairMetadata;
+}
 
 struct WorkloadEvent {
   std::string location;  // "FILE:LINE", for error messages.
@@ -133,10 +146,18 @@ struct WorkloadEvent {
   EventTarget target = EventTarget::kRandom;
   EventDisk disk = EventDisk::kKept;
   bool is_one_way = false;
+  bool is_optional = false;  // The event is skipped if it selects nothing.
+
+  // Parameters of the actions that need a simulation, which also use `jitter` and the percentages above.
+  TimeDelta delay{};
+  double duplicate_percent = 0;
+  EventTarget peer_target = EventTarget::kRandom;
+  int peer_count = 1;  // Nodes for kPartitionLink, control hosts for kPartitionControl.
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
-                  requests_per_second, clock_offset, target, disk, is_one_way)
+                  requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
+                  duplicate_percent, peer_target, peer_count)
 };
 
 struct Workload {
@@ -144,11 +165,14 @@ struct Workload {
   uint64_t seed = 1;
   TimeDelta duration{};
   TimeDelta warmup{};
+  std::optional<TimeDelta> recovery_deadline;  // From this time on, the cluster must work in full.
+  bool has_overlapping_faults = false;  // A fault during a recovery restarts the deadline of that recovery.
   WorkloadCluster cluster;
   std::vector<CallGroup> groups;
   std::vector<WorkloadEvent> events;  // In file order.
 
-  RONDE_SERIALIZE(name, seed, duration, warmup, cluster, groups, events)
+  RONDE_SERIALIZE(name, seed, duration, warmup, recovery_deadline, has_overlapping_faults, cluster, groups,
+                  events)
 };
 
 }  // namespace ronde

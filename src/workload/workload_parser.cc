@@ -158,6 +158,12 @@ void ReadClientSelection(TomlReader& table, const Workload& workload, WorkloadEv
 }
 
 void ReadNodeSelection(TomlReader& table, const Workload& workload, WorkloadEvent& event) {
+  event.is_optional = table.ReadBoolean("optional", false);
+  if (SelectsNoHost(event.action) || event.action == EventAction::kPartitionZone) {
+    event.count = 1;
+    event.target = EventTarget::kZone;
+    return;
+  }
   if (event.action == EventAction::kKillMetadata) {
     event.count = table.ReadInteger("count", 1, kWorkloadControlHostCount, 1);
     return;
@@ -165,9 +171,17 @@ void ReadNodeSelection(TomlReader& table, const Workload& workload, WorkloadEven
   event.count = table.ReadInteger("count", 1, workload.cluster.node_count, 1);
   event.target = ReadEnum<EventTarget>(table, "target", kEventTargetNames, 0);
   ReadGroupReference(table, workload, event);
-  const bool is_role = event.target >= EventTarget::kEncoder;
+  if (event.action == EventAction::kPartitionLink) {
+    if (event.count > 1 || event.target == EventTarget::kZone)
+      table.ReportError("target", "partition_link selects one node");
+    event.peer_target = ReadEnum<EventTarget>(table, "peer", kEventTargetNames, 0);
+    event.peer_count = table.ReadInteger("peer_count", 1, workload.cluster.node_count, 1);
+  }
+  const EventTarget role = std::max(event.target, event.peer_target);
+  const bool is_role = role >= EventTarget::kEncoder;
   if (is_role && !event.group_index) {
-    table.ReportError("target", fmt::format("the role {:?} needs calls = \"GROUP\"", GetName(event.target)));
+    table.ReportError(role == event.target ? "target" : "peer",
+                      fmt::format("the role {:?} needs calls = \"GROUP\"", GetName(role)));
   } else if (!is_role && event.group_index) {
     table.ReportError("calls", fmt::format("needs a role as the target, not {:?}", GetName(event.target)));
   }
@@ -183,6 +197,10 @@ void RequireAnyKey(TomlReader& table, std::initializer_list<std::string_view> ke
   table.ReportError("action", fmt::format("needs at least one of {}", fmt::join(keys, ", ")));
 }
 
+TimeDelta ReadDelay(TomlReader& table, std::string_view key, std::optional<double> default_value) {
+  return RoundSeconds(table.ReadNumber(key, 0, 60'000, default_value) / 1000);
+}
+
 void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
   switch (event.action) {
     case EventAction::kLimitLink:
@@ -194,7 +212,7 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       RequireAnyKey(table, {"jitter_ms", "loss_percent", "reorder_percent"});
       event.direction = static_cast<ImpairedDirection>(
           table.ReadChoice("direction", {"up", "down", "both"}, ToInteger(ImpairedDirection::kBoth)));
-      event.jitter = RoundSeconds(table.ReadNumber("jitter_ms", 0, 60'000, 0) / 1000);
+      event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
       event.reorder_percent = table.ReadNumber("reorder_percent", 0, 100, 0);
       break;
@@ -209,8 +227,25 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
     case EventAction::kKillNode:
       event.disk = static_cast<EventDisk>(table.ReadChoice("disk", {"kept", "empty", "old"}, 0));
       break;
+    case EventAction::kPartitionControl:
+      event.peer_count = table.ReadInteger("control_hosts", 1, kWorkloadControlHostCount);
+      [[fallthrough]];
     case EventAction::kPartitionNode:
+    case EventAction::kPartitionLink:
+    case EventAction::kPartitionZone:
       event.is_one_way = table.ReadBoolean("one_way", false);
+      break;
+    case EventAction::kImpairNetwork:
+      event.duplicate_percent = table.ReadNumber("duplicate_percent", 0, 100, 0);
+      event.reorder_percent = table.ReadNumber("reorder_percent", 0, 100, 0);
+      [[fallthrough]];
+    case EventAction::kImpairMetadata:
+      event.delay = ReadDelay(table, "delay_ms", 0);
+      event.jitter = ReadDelay(table, "jitter_ms", 0);
+      event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
+      break;
+    case EventAction::kSlowDisk:
+      event.delay = ReadDelay(table, "delay_ms", std::nullopt);
       break;
     default:
       break;
@@ -278,6 +313,11 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
   if (!root->HasKey("duration_s")) workload.duration = TimeDelta::max();  // Only the missing key is reported.
   workload.warmup = ReadSeconds(*root, "warmup_s", 0, 0);
   RequireBeforeEnd(*root, "warmup_s", workload.warmup, workload);
+  if (root->HasKey("recovered_by_s")) {
+    workload.recovery_deadline = ReadSeconds(*root, "recovered_by_s", 0);
+    RequireBeforeEnd(*root, "recovered_by_s", *workload.recovery_deadline, workload);
+  }
+  workload.has_overlapping_faults = root->ReadBoolean("overlapping_faults", false);
   workload.cluster = ReadCluster(root->ReadTable("cluster"));
   for (TomlReader& table : root->ReadTables("calls"))
     workload.groups.push_back(ReadCallGroup(table, workload));
