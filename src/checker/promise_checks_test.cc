@@ -47,6 +47,18 @@ class PromiseCheckTest : public testing::Test {
           {time, {{kCompositeSource, true, "refuse", "encoder_budget_exhausted"}}}};
     }
   }
+  // Also completes the node samples of the time after `deadline`.
+  void RequireRecovery(RunTime deadline) {
+    const Workload& workload = history_.plan.workload;
+    history_.plan.workload.recovery_deadline = deadline;
+    std::erase_if(history_.node_samples,
+                  [&](const NodeSampleRecord& sample) { return sample.time >= deadline; });
+    std::vector<NodeIdentity> nodes(workload.cluster.node_count);
+    for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = {NodeId{index}, Incarnation{1}};
+    for (RunTime time = deadline; time <= workload.duration; time += 1s) {
+      for (const NodeIdentity& node : nodes) history_.node_samples.push_back({time, node, true, nodes, 24});
+    }
+  }
   void ExhaustBudget() {
     for (NodeSampleRecord& sample : history_.node_samples) sample.slots_used = sample.slots_total;
   }
@@ -55,11 +67,63 @@ class PromiseCheckTest : public testing::Test {
 };
 
 TEST_F(PromiseCheckTest, AcceptsCorrectFailoverAndChecksEveryPromise) {
-  const RunReport report = CreateRunReport(CreateExampleHistory(1500ms));
+  history_ = CreateExampleHistory(1500ms);
+  history_.node_events.front().undo_time = 13s;
+  RequireRecovery(14s);
+  const RunReport report = CreateRunReport(history_);
   EXPECT_TRUE(report.is_successful) << report.summary;
   for (const auto& promise : report.figures.at("checked").as_object()) {
     EXPECT_GT(promise.value().to_number<int64_t>(), 0) << promise.key();
   }
+}
+
+TEST_F(PromiseCheckTest, RejectsFreezeAfterRecoveryDeadlineOnly) {
+  EraseFrames(history_, kSilentBrowser, GetExampleCamera(kSpeakingBrowser), 12s, 20s);
+  ExpectNoViolation();
+  RequireRecovery(14s);
+  ExpectViolation("liveness", "no_decodable_frame");
+}
+
+TEST_F(PromiseCheckTest, RejectsMissingSpeechAfterRecoveryDeadline) {
+  RequireRecovery(14s);
+  history_.clients[kPhone].received_speech.clear();
+  ExpectViolation("liveness", "missed a speech packet");
+}
+
+TEST_F(PromiseCheckTest, RejectsNodeWithoutLeaseAfterRecoveryDeadline) {
+  RequireRecovery(14s);
+  history_.node_samples.back().has_lease = false;
+  ExpectViolation("liveness", "has_lease=false");
+}
+
+TEST_F(PromiseCheckTest, RejectsNodeThatDoesNotReturn) {
+  RequireRecovery(14s);
+  std::erase_if(history_.node_samples,
+                [](const NodeSampleRecord& sample) { return sample.node.id == NodeId{0}; });
+  ExpectViolation("liveness", "node 0 answered for the last time");
+}
+
+TEST_F(PromiseCheckTest, RejectsRecordingThatDoesNotContinue) {
+  RequireRecovery(14s);
+  GetRecording().segments.pop_back();
+  ExpectViolation("liveness", "no new video is saved");
+}
+
+TEST_F(PromiseCheckTest, RejectsTileThatStaysLate) {
+  RequireRecovery(14s);
+  EditTiles(15s, 17s, [](TileRecord& tile, const TileRecord& first) { tile = first, tile.is_late = true; });
+  ExpectViolation("liveness", "the tile stays late");
+}
+
+TEST_F(PromiseCheckTest, RestartsResumeDeadlineOnlyIfFaultsMayOverlap) {
+  history_ = CreateExampleHistory(4s);
+  AddNodeEvent(history_, EventAction::kKillNode,
+               {.apply_time = kExampleFaultTime + 2s, .node_ids = {NodeId{0}}});
+  ExpectViolation("resume", "resumed 40");
+  history_.plan.workload.has_overlapping_faults = true;
+  ExpectNoViolation();
+  history_.node_events.back().apply_time = kExampleFaultTime + 900ms;
+  ExpectViolation("resume", "resumed 40");
 }
 
 TEST_F(PromiseCheckTest, RejectsUnreadableSegment) {

@@ -1,6 +1,7 @@
 #include "loadgen/node_event_runner.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <numeric>
@@ -129,6 +130,11 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
 
 void NodeEventRunner::SetEventActive(const NodeEventRecord& record, bool is_active) {
   const WorkloadEvent& event = history_.plan.events[record.event_index].definition;
+  std::vector<uint32_t> node_indexes(record.node_ids.size());
+  std::ranges::transform(record.node_ids, node_indexes.begin(),
+                         [](NodeId node_id) { return ToInteger(node_id); });
+  spdlog::debug("event {} action={} nodes={} control_hosts={}", is_active ? "applied" : "undone",
+                GetName(event.action), node_indexes, record.control_host_indexes);
   if (NeedsSimulation(event.action))
     return ReportFailure(event, driver_.SetSimulatedFault(event, record, is_active));
   for (const uint32_t host_index : record.control_host_indexes) {

@@ -1,5 +1,9 @@
 #include "simulator/simulation_run.h"
 
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <list>
 
 #include "loadgen/client_group.h"
@@ -11,6 +15,34 @@ namespace {
 // Far below a host's count of ephemeral ports.
 constexpr size_t kClientsPerHost = 2000;
 constexpr TimeDelta kStepDuration = 100ms;
+
+class RunTimeFormatter : public spdlog::custom_flag_formatter {
+ public:
+  explicit RunTimeFormatter(const RunClock& clock) : clock_(clock) {}
+
+  void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& output) override {
+    fmt::format_to(std::back_inserter(output), "{:.3f}s", ToSeconds(clock_.GetNow()));
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<RunTimeFormatter>(clock_);
+  }
+
+ private:
+  const RunClock& clock_;
+};
+
+// Until the registration is destroyed, log lines carry the virtual time that the report uses.
+Registration LogWithRunTime(const RunClock& clock) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<RunTimeFormatter>('*', clock).set_pattern("%* %l %v");
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  auto logger =
+      std::make_shared<spdlog::logger>("simulation", std::make_shared<spdlog::sinks::stderr_sink_st>());
+  logger->set_formatter(std::move(formatter));
+  logger->set_level(previous_logger->level());
+  spdlog::set_default_logger(std::move(logger));
+  return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
+}
 
 Status RunPlanInWorld(RunHistory& history, const ProgressCallback& on_progress) {
   SimulatedWorld world(history.plan.workload.seed);
@@ -26,6 +58,8 @@ Status RunPlanInWorld(RunHistory& history, const ProgressCallback& on_progress) 
                         group_index, group_count);
   }
   SimulatedHost& host = cluster.AddClientHost();
+  const RunClock clock(host, world.GetNow());
+  const Registration logging = LogWithRunTime(clock);
   const RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
   while (!coordinator.IsFinished()) world.RunFor(kStepDuration);
   return kOk;
