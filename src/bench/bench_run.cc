@@ -30,6 +30,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload,
           .node_count = workload.cluster.node_count,
           .zone_count = workload.cluster.zone_count,
           .encoder_slots = workload.cluster.encoder_slots,
+          .encoder_kind = EncoderKind::kSynthetic,
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
           .enable_fault_injection = needs_fault_injection,
           .first_port = first_port};

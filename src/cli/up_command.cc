@@ -69,6 +69,9 @@ void AddUpCommand(CLI::App& app) {
           ->check(CLI::Range(1, 200));
   up.add_option("--encoder-slots", options->encoder_slots, "Encoder slots per node")
       ->check(CLI::Range(0, 10'000));
+  up.add_flag_callback(
+      "--synthetic-encoder", [options] { options->encoder_kind = EncoderKind::kSynthetic; },
+      "Encode grey pictures at a fixed CPU cost, as the benchmarks do");
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
       ->check(CLI::Range(1024, 65535));
   SetCommandHandler(up, [options, node_count] { return RunCluster(*options, node_count->count() > 0); });

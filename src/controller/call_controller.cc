@@ -170,6 +170,9 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .is_recovering = has_resumed_participant_ && IsYoung()};
   for (const auto& [node, edge] : edges_)
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
+  for (const Participant& publisher : state.publishers) {
+    demand.names[publisher.id] = publisher.name.empty() ? publisher.identity : publisher.name;
+  }
   if (recording_id_) demand.keys.insert(kMainComposite);
   if (const Participant* earliest = roster_.FindEarliestParticipant()) {
     demand.layout = earliest->composite_layout;

@@ -18,6 +18,15 @@ std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const Rendi
   return CompositeTiles{.tiles = {*source}};
 }
 
+CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDemand& demand) {
+  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value()};
+  for (const VideoSource& tile : content.tiles) {
+    const auto name = demand.names.find(tile.id.participant_id);
+    if (name != demand.names.end()) overlay.names.insert(*name);
+  }
+  return overlay;
+}
+
 }  // namespace
 
 RenditionSet::RenditionSet(const ControllerContext& context, const CallId& call_id,
@@ -74,9 +83,11 @@ void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
     }
   }
   for (const auto& [key, entry] : entries_) {
-    entry.supervisor->SetSpecification({*SelectContent(key, demand),
-                                        key == kMainComposite ? demand.recording_id : std::nullopt,
-                                        demand.preferred_node, demand.audience_size});
+    const CompositeTiles content = *SelectContent(key, demand);
+    entry.supervisor->SetSpecification(
+        {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),
+         key == kMainComposite ? demand.recording_id : std::nullopt, demand.preferred_node,
+         demand.audience_size});
   }
 }
 

@@ -13,6 +13,7 @@ struct RenditionDemand {
   std::set<RenditionKey> keys;
   std::vector<VideoSource> sources;  // The most recent speaker's first.
   CompositeLayout layout = CompositeLayout::kGrid;
+  std::map<ParticipantId, std::string> names;  // Of the sources' participants.
   std::optional<std::string> recording_id;
   std::optional<NodeId> preferred_node;
   size_t audience_size = 0;

@@ -44,6 +44,7 @@ RenditionSupervisor::RenditionSupervisor(const ControllerContext& context, const
 
 void RenditionSupervisor::SetSpecification(RenditionSpecification specification) {
   const bool has_changed = !specification_ || specification_->content != specification.content ||
+                           specification_->overlay != specification.overlay ||
                            specification_->recording_id != specification.recording_id;
   specification_ = std::move(specification);
   if (!has_changed) return;
@@ -115,6 +116,7 @@ void RenditionSupervisor::SendRequest(NodeId node_id) {
                                               : AdmissionClass::kTranscode,
       .layout = specification_->content.layout,
       .tiles = specification_->content.tiles,
+      .overlay = specification_->overlay,
       .recording_id = specification_->recording_id,
       .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
   context_.messenger.Call(node_id, request, kRequestTimeout,

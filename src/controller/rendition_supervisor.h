@@ -14,6 +14,7 @@ namespace ronde {
 // What a rendition should show, and what its placement takes into account.
 struct RenditionSpecification {
   CompositeTiles content;
+  CompositeOverlay overlay;
   std::optional<std::string> recording_id;
   std::optional<NodeId> preferred_node;
   size_t audience_size = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "encoding/composite_layout.h"
 #include "encoding/source_input.h"
 
 namespace ronde {
@@ -15,11 +16,6 @@ constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 TimeDelta GetFrameInterval(const VideoFormat& format) { return TimeDelta(1s) / format.frame_rate; }
 
 }  // namespace
-
-Compositor::Tile::Tile(Compositor& compositor, SourceId source)
-    : state(source),
-      switcher(compositor.environment_.scheduler, compositor.environment_.router, std::nullopt,
-               [this, &compositor](const FramePointer& frame) { compositor.HandleFrame(state, *frame); }) {}
 
 Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput& output)
     : environment_(environment),
@@ -37,20 +33,28 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
-void Compositor::SetSources(CompositeLayout layout, std::span<const VideoSource> sources) {
+void Compositor::SetContent(const StartRenditionRequest& request) {
+  is_recording_ = request.overlay.is_recording;
+  const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_);
   const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
-  for (const VideoSource& source : sources) {
-    Tile& tile = tiles_.try_emplace(source.id, *this, source.id).first->second;
-    const int height = ComputeTileHeight(layout, visible_tiles_.size(), sources.size(), format_.height);
-    const StreamTarget target = SelectInputLayer(source, height, format_.frame_rate);
-    tile.switcher.SetTarget(target);
+  for (const VideoSource& source : request.tiles) {
+    Tile& tile = tiles_.try_emplace(source.id, source.id).first->second;
+    tile.cell = cells[visible_tiles_.size()];
+    const auto name = request.overlay.names.find(source.id.participant_id);
+    tile.name = name != request.overlay.names.end() ? name->second : "";
+    if (!tile.reader) {
+      tile.reader = environment_.backend.create_reader(
+          source.id, std::bind_front(&Compositor::HandleFrame, this, std::ref(tile.state)));
+    }
+    const StreamTarget target = SelectInputLayer(source, tile.cell.height, format_.frame_rate);
+    tile.reader->SetTarget(target);
     tile.frame_interval = GetFrameInterval(source.layers[*target.layer_index].format);
     tile.removal_time.reset();
     visible_tiles_.push_back(&tile);
   }
   for (Tile* tile : previous_tiles) {
     if (std::ranges::count(visible_tiles_, tile) > 0) continue;
-    tile->switcher.Stop();
+    tile->reader.reset();
     tile->state.ClearFrames();
     tile->removal_time = environment_.scheduler.GetNow();
   }
@@ -69,11 +73,11 @@ void Compositor::EraseRemovedTiles() {
   }
 }
 
-void Compositor::HandleFrame(TileState& state, const Frame& frame) {
+void Compositor::HandleFrame(TileState& state, const Frame& frame, const ImagePointer& image) {
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   last_input_time_ = environment_.scheduler.GetNow();
-  state.AddFrame(frame.position, *capture_time, last_input_time_);
+  state.AddFrame(frame.position, *capture_time, last_input_time_, image);
 }
 
 // A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
@@ -84,11 +88,15 @@ void Compositor::ComposeDuePicture() {
   const Timestamp now = environment_.scheduler.GetNow();
   last_capture_time_ = std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval);
   Picture picture{.position = {.capture_time = last_capture_time_},
-                  .stamp = {.capture_time = last_capture_time_.time_since_epoch()}};
+                  .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
+                  .scene = {.is_recording = is_recording_}};
   for (Tile* tile : visible_tiles_) {
-    if (const std::optional<TileStamp> stamp = tile->state.SelectFrame(tile->frame_interval, now)) {
-      picture.stamp.tiles.push_back(*stamp);
-    }
+    const std::optional<TileStamp> stamp = tile->state.SelectFrame(tile->frame_interval, now);
+    if (stamp) picture.stamp.tiles.push_back(*stamp);
+    // A screen sends nothing while its content is static, and its last image is then still correct.
+    const bool is_frozen =
+        stamp && stamp->is_late && (stamp->source.kind != SourceKind::kScreen || tile->state.IsDelayed());
+    picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
   output_.EncodePicture(std::move(picture));
 }

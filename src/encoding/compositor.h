@@ -5,7 +5,6 @@
 #include "encoding/picture_producer.h"
 #include "encoding/rendition_output.h"
 #include "encoding/tile_state.h"
-#include "forwarding/stream_switcher.h"
 
 namespace ronde {
 
@@ -16,21 +15,24 @@ class Compositor : public PictureProducer {
   // `environment` and `output` outlive this object.
   Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
 
-  void SetSources(CompositeLayout layout, std::span<const VideoSource> sources) override;
+  void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
 
  private:
   struct Tile {
-    Tile(Compositor& compositor, SourceId source);
+    explicit Tile(SourceId source) : state(source) {}
 
     TileState state;
-    StreamSwitcher switcher;
+    // Null while the tile is not in the composite.
+    std::unique_ptr<SourceReader> reader;
+    Rectangle cell;
+    std::string name;
     TimeDelta frame_interval{};
     // Set while the tile is not in the composite.
     std::optional<Timestamp> removal_time;
   };
 
-  void HandleFrame(TileState& state, const Frame& frame);
+  void HandleFrame(TileState& state, const Frame& frame, const ImagePointer& image);
   void EraseRemovedTiles();
   void ComposeDuePicture();
   CaptureTime GetCaptureTime(Timestamp now) const {
@@ -47,6 +49,7 @@ class Compositor : public PictureProducer {
   // From the monotonic clock to the composite's timeline. It never decreases.
   TimeDelta clock_offset_;
   CaptureTime last_capture_time_;
+  bool is_recording_ = false;
   bool is_picture_due_ = false;
   Timer frame_timer_;
 };

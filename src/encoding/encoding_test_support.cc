@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
 
 namespace ronde {
@@ -68,7 +69,8 @@ bool TestViewer::AreFramesDecodable() const {
   return !frames.empty();
 }
 
-EncodingCluster::EncodingCluster(size_t node_count, int encoder_slots, uint64_t seed)
+EncodingCluster::EncodingCluster(size_t node_count, int encoder_slots, uint64_t seed,
+                                 EncoderKind encoder_kind)
     : world(seed), nodes(world, node_count, encoder_slots) {
   spdlog::set_level(spdlog::level::err);
   const auto create_sink = [this](const std::string& recording_id, Epoch epoch, const auto&) {
@@ -77,10 +79,12 @@ EncodingCluster::EncodingCluster(size_t node_count, int encoder_slots, uint64_t 
   for (size_t index = 0; index < node_count; ++index) {
     FakeNode& node = nodes.GetNode(index);
     StreamRouter& router = routers.emplace_back(node.host, *node.messenger, *node.membership, node.counters);
+    WorkerPool& worker_pool = node.host.GetWorkerPool();
+    EncoderBackend backend = encoder_kind == EncoderKind::kSoftware
+                                 ? CreateSoftwareBackend({node.host, router, worker_pool, node.counters})
+                                 : CreateSyntheticBackend(node.host, router, worker_pool, kBurnNsPerPixel);
     hosts.emplace_back(RenditionEnvironment{node.host, *node.membership, router, node.counters,
-                                            CreateSyntheticEncoderFactory(
-                                                node.host, node.host.GetWorkerPool(), kBurnNsPerPixel),
-                                            create_sink},
+                                            std::move(backend), create_sink},
                        *node.messenger, node.host.GetMetadataStore());
   }
 }

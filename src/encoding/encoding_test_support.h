@@ -61,7 +61,8 @@ struct TestRecording {
 // Simulated nodes with a router and a rendition host each. Node 0 sends the requests.
 class EncodingCluster {
  public:
-  explicit EncodingCluster(size_t node_count, int encoder_slots = 24, uint64_t seed = 1);
+  explicit EncodingCluster(size_t node_count, int encoder_slots = 24, uint64_t seed = 1,
+                           EncoderKind encoder_kind = EncoderKind::kSynthetic);
 
   // The results live as long as the cluster.
   TestSender& AddBrowser(size_t node_index);

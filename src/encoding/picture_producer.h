@@ -1,8 +1,6 @@
 #pragma once
 
-#include <span>
-
-#include "media/rendition.h"
+#include "encoding/rendition_messages.h"
 
 namespace ronde {
 
@@ -11,8 +9,8 @@ class PictureProducer {
  public:
   virtual ~PictureProducer() = default;
 
-  // The arguments are those of a valid StartRenditionRequest.
-  virtual void SetSources(CompositeLayout layout, std::span<const VideoSource> sources) = 0;
+  // `request` is valid.
+  virtual void SetContent(const StartRenditionRequest& request) = 0;
   // When the latest decodable frame of any source arrived.
   virtual Timestamp GetLastInputTime() const = 0;
 };

@@ -19,7 +19,7 @@ struct RenditionEnvironment {
   Membership& membership;
   StreamRouter& router;
   Counters& counters;
-  VideoEncoderFactory create_encoder;
+  EncoderBackend backend;
   RecordingSinkFactory create_recording_sink;
 };
 

@@ -17,7 +17,7 @@ constexpr size_t kMaxWaitingRequests = 16;
 
 struct RenditionHost::Rendition {
   void ApplyRequest() {
-    producer->SetSources(request.layout, request.tiles);
+    producer->SetContent(request);
     output->SetRecording(request.recording_id);
   }
   StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }

@@ -40,12 +40,13 @@ struct StartRenditionRequest {
   CompositeLayout layout = CompositeLayout::kGrid;
   // A composite's tiles, the main one first, or the source of a transcode. May be empty.
   std::vector<VideoSource> tiles;
+  CompositeOverlay overlay;
   // The recording that an H.264 composite feeds.
   std::optional<std::string> recording_id;
   // A request with a lower version than the previous one from the same node only refreshes.
   uint64_t version = 0;
 
-  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, recording_id, version)
+  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, version)
 };
 
 // Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.

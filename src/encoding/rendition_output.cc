@@ -1,5 +1,7 @@
 #include "encoding/rendition_output.h"
 
+#include <spdlog/spdlog.h>
+
 namespace ronde {
 namespace {
 
@@ -25,7 +27,7 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
                                                      if (callbacks_.on_position_reported)
                                                        callbacks_.on_position_reported(position);
                                                    }})),
-      encoder_(environment.create_encoder(key)) {}
+      encoder_(environment.backend.create_encoder(key)) {}
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
   if (recording_id == recording_id_) return;
@@ -51,9 +53,14 @@ void RenditionOutput::EncodePicture(Picture picture) {
   picture.stamp.writer = location.origin;
   picture.stamp.epoch = location.epoch;
   is_encoding_ = true;
-  encoder_->EncodePicture(picture, force_keyframe, [this](const FramePointer& frame) {
+  encoder_->EncodePicture(picture, force_keyframe, [this](const Result<FramePointer>& frame) {
     is_encoding_ = false;
-    if (CheckLease()) WriteFrame(frame);
+    if (!frame) {
+      environment_.counters.Increment("encoding_encode_errors");
+      spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
+    } else if (CheckLease()) {
+      WriteFrame(*frame);
+    }
     if (callbacks_.on_ready) callbacks_.on_ready();
   });
 }

@@ -7,18 +7,8 @@ namespace {
 
 // Enlarging by this factor is hard to see, and lets the 240-pixel tiles of a 3 x 3 grid use the 180p layer.
 constexpr double kMaxUpscaleFactor = 4.0 / 3;
-constexpr int kThumbnailsPerHeight = 4;
 
 }  // namespace
-
-int ComputeTileHeight(CompositeLayout layout, size_t tile_index, size_t tile_count, int output_height) {
-  if (layout == CompositeLayout::kSpeaker) {
-    return tile_index == 0 ? output_height : output_height / kThumbnailsPerHeight;
-  }
-  size_t column_count = 1;
-  while (column_count * column_count < tile_count) ++column_count;
-  return output_height / static_cast<int>(column_count);
-}
 
 StreamTarget SelectInputLayer(const VideoSource& source, int height, int frame_rate) {
   int layer_index = 0;

@@ -5,9 +5,6 @@
 
 namespace ronde {
 
-// Returns the height in pixels of a tile in a composite of `output_height`.
-int ComputeTileHeight(CompositeLayout layout, size_t tile_index, size_t tile_count, int output_height);
-
 // Selects the cheapest available layer of `source` that fills `height` at `frame_rate`, or else the largest.
 StreamTarget SelectInputLayer(const VideoSource& source, int height, int frame_rate);
 

@@ -13,17 +13,17 @@ class SyntheticEncoder : public VideoEncoder {
         cpu_burn_(FromSeconds(burn_ns_per_pixel * key.GetFormat().width * key.GetFormat().height / 1e9)),
         stream_(std::make_shared<SyntheticVideoStream>(key.codec, key.GetFormat(), seed)) {}
 
-  void EncodePicture(const Picture& picture, bool force_keyframe,
-                     std::function<void(FramePointer)> on_frame) override {
+  void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) override {
     const auto frame = std::make_shared<Frame>();
     worker_pool_.SubmitWork(
         {.work =
-             [stream = stream_, frame, picture, force_keyframe] {
-               *frame = stream->GenerateFrame(picture.stamp, force_keyframe);
-               frame->position = picture.position;
+             [stream = stream_, frame, stamp = picture.stamp, position = picture.position, force_keyframe] {
+               *frame = stream->GenerateFrame(stamp, force_keyframe);
+               frame->position = position;
              },
          .cpu_burn = cpu_burn_,
-         .on_complete = guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(frame); })});
+         .on_complete =
+             guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(FramePointer(frame)); })});
   }
 
  private:
@@ -34,14 +34,31 @@ class SyntheticEncoder : public VideoEncoder {
   CallbackGuard guard_;
 };
 
+class SyntheticReader : public SourceReader {
+ public:
+  SyntheticReader(Scheduler& scheduler, StreamRouter& router, FrameCallback on_frame)
+      : switcher_(
+            scheduler, router, std::nullopt,
+            [on_frame = std::move(on_frame)](const FramePointer& frame) { on_frame(*frame, nullptr); }) {}
+
+  void SetTarget(const StreamTarget& target) override { switcher_.SetTarget(target); }
+  void RequestKeyframe() override { switcher_.RequestKeyframe(); }
+
+ private:
+  StreamSwitcher switcher_;
+};
+
 }  // namespace
 
-VideoEncoderFactory CreateSyntheticEncoderFactory(Scheduler& scheduler, WorkerPool& worker_pool,
-                                                  double burn_ns_per_pixel) {
-  return [&scheduler, &worker_pool, burn_ns_per_pixel](const RenditionKey& key) {
-    return std::make_unique<SyntheticEncoder>(worker_pool, key, burn_ns_per_pixel,
-                                              scheduler.GenerateRandom());
-  };
+EncoderBackend CreateSyntheticBackend(Scheduler& scheduler, StreamRouter& router, WorkerPool& worker_pool,
+                                      double burn_ns_per_pixel) {
+  return {[&scheduler, &router](SourceId, SourceReader::FrameCallback on_frame) {
+            return std::make_unique<SyntheticReader>(scheduler, router, std::move(on_frame));
+          },
+          [&scheduler, &worker_pool, burn_ns_per_pixel](const RenditionKey& key) {
+            return std::make_unique<SyntheticEncoder>(worker_pool, key, burn_ns_per_pixel,
+                                                      scheduler.GenerateRandom());
+          }};
 }
 
 }  // namespace ronde

@@ -6,9 +6,9 @@
 
 namespace ronde {
 
-// Creates encoders that spend `burn_ns_per_pixel` of worker CPU time per output pixel and emit stamped frames
-// of realistic size. `scheduler` and `worker_pool` outlive them.
-VideoEncoderFactory CreateSyntheticEncoderFactory(Scheduler& scheduler, WorkerPool& worker_pool,
-                                                  double burn_ns_per_pixel);
+// Decodes nothing. Its encoders spend `burn_ns_per_pixel` of worker CPU time per output pixel and emit
+// stamped frames of realistic size. The referenced objects outlive it.
+EncoderBackend CreateSyntheticBackend(Scheduler& scheduler, StreamRouter& router, WorkerPool& worker_pool,
+                                      double burn_ns_per_pixel);
 
 }  // namespace ronde

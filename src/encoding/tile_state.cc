@@ -8,7 +8,8 @@ constexpr size_t kMaxArrivalCount = 7200;
 
 }  // namespace
 
-void TileState::AddFrame(FramePosition position, TimeDelta stamped_capture_time, Timestamp now) {
+void TileState::AddFrame(FramePosition position, TimeDelta stamped_capture_time, Timestamp now,
+                         ImagePointer image) {
   // A sender that reconnects has a new path, and its timeline a new offset.
   if (std::exchange(generation_, position.generation) != position.generation) arrivals_.clear();
   const TimeDelta transit_time = now.time_since_epoch() - position.capture_time.time_since_epoch();
@@ -19,18 +20,26 @@ void TileState::AddFrame(FramePosition position, TimeDelta stamped_capture_time,
   }
   arrivals_.push_back({now, transit_time});
   newest_capture_time_ = stamped_capture_time;
+  newest_image_ = std::move(image);
 }
 
 std::optional<TileStamp> TileState::SelectFrame(TimeDelta source_frame_interval, Timestamp now) {
   if (!newest_capture_time_) return std::nullopt;
-  const Arrival& newest = arrivals_.back();
-  const bool is_late = now - newest.time > source_frame_interval + kDeadline ||
-                       newest.transit_time - arrivals_.front().transit_time > kDeadline;
-  if (!is_late || !shown_capture_time_) shown_capture_time_ = newest_capture_time_;
+  const bool is_late = now - arrivals_.back().time > source_frame_interval + kDeadline || IsDelayed();
+  if (!is_late || !shown_capture_time_) {
+    shown_capture_time_ = newest_capture_time_;
+    shown_image_ = newest_image_;
+  }
   return TileStamp{source_, *shown_capture_time_, is_late};
 }
 
+bool TileState::IsDelayed() const {
+  return arrivals_.back().transit_time - arrivals_.front().transit_time > kDeadline;
+}
+
 void TileState::ClearFrames() {
+  newest_image_.reset();
+  shown_image_.reset();
   newest_capture_time_.reset();
   shown_capture_time_.reset();
 }

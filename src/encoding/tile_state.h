@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bitstream/frame_stamp.h"
+#include "video/image.h"
 
 namespace ronde {
 
@@ -18,9 +19,14 @@ class TileState {
   explicit TileState(SourceId source) : source_(source) {}
 
   // Takes the decodable frames in order. `stamped_capture_time` is what the composite's stamp will repeat.
-  void AddFrame(FramePosition position, TimeDelta stamped_capture_time, Timestamp now);
+  void AddFrame(FramePosition position, TimeDelta stamped_capture_time, Timestamp now,
+                ImagePointer image = nullptr);
   // Returns nothing before the first frame. A late tile keeps the frame that it showed last.
   std::optional<TileStamp> SelectFrame(TimeDelta source_frame_interval, Timestamp now);
+  // Of the frame that `SelectFrame` returned.
+  const ImagePointer& GetShownImage() const { return shown_image_; }
+  // True if the newest frame, which must exist, is late by its transit time.
+  bool IsDelayed() const;
   // For a tile that leaves the composite. Keeps the transit times, in case it returns.
   void ClearFrames();
 
@@ -37,6 +43,8 @@ class TileState {
   std::deque<Arrival> arrivals_;
   std::optional<TimeDelta> newest_capture_time_;
   std::optional<TimeDelta> shown_capture_time_;
+  ImagePointer newest_image_;
+  ImagePointer shown_image_;
 };
 
 }  // namespace ronde

@@ -16,24 +16,27 @@ Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput&
     : environment_(environment),
       output_(output),
       format_(output.GetKey().GetFormat()),
-      switcher_(environment.scheduler, environment.router, std::nullopt,
-                [this](const FramePointer& frame) { HandleFrame(*frame); }),
       last_input_time_(environment.scheduler.GetNow()) {
   output.SetCallbacks({.on_ready = [this] { EncodeQueuedPictures(); },
                        .on_keyframe_request =
                            [this] {
-                             if (environment_.scheduler.GetNow() - last_input_time_ > kStaticSourceTimeout) {
-                               switcher_.RequestKeyframe();
+                             if (reader_ &&
+                                 environment_.scheduler.GetNow() - last_input_time_ > kStaticSourceTimeout) {
+                               reader_->RequestKeyframe();
                              }
                            }});
 }
 
-void Transcoder::SetSources(CompositeLayout, std::span<const VideoSource> sources) {
-  if (sources.empty()) return switcher_.Stop();
-  switcher_.SetTarget(SelectInputLayer(sources.front(), format_.height, format_.frame_rate));
+void Transcoder::SetContent(const StartRenditionRequest& request) {
+  if (request.tiles.empty()) return reader_.reset();
+  const VideoSource& source = request.tiles.front();
+  if (!reader_) {
+    reader_ = environment_.backend.create_reader(source.id, std::bind_front(&Transcoder::HandleFrame, this));
+  }
+  reader_->SetTarget(SelectInputLayer(source, format_.height, format_.frame_rate));
 }
 
-void Transcoder::HandleFrame(const Frame& frame) {
+void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_input_time_ = environment_.scheduler.GetNow();
   if (!AdmitPosition(frame.position)) return;
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
@@ -42,13 +45,16 @@ void Transcoder::HandleFrame(const Frame& frame) {
     queue_.pop_front();
     environment_.counters.Increment("encoding_pictures_skipped");
   }
-  queue_.push_back({frame.position, {.capture_time = *capture_time}});
+  queue_.push_back({frame.position,
+                    {.capture_time = *capture_time},
+                    {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}}});
   EncodeQueuedPictures();
 }
 
 // Follows a grid of output intervals, so that jitter in the capture times does not lower the rate.
 bool Transcoder::AdmitPosition(FramePosition position) {
   const TimeDelta interval = TimeDelta(1s) / format_.frame_rate;
+  if (next_position_ && position.generation < next_position_->generation) return false;
   if (next_position_ && next_position_->generation == position.generation) {
     const TimeDelta lead = position.capture_time - next_position_->capture_time;
     if (lead < -interval / 4) return false;

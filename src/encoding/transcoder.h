@@ -4,7 +4,6 @@
 
 #include "encoding/picture_producer.h"
 #include "encoding/rendition_output.h"
-#include "forwarding/stream_switcher.h"
 
 namespace ronde {
 
@@ -15,11 +14,11 @@ class Transcoder : public PictureProducer {
   // `environment` and `output` outlive this object.
   Transcoder(const RenditionEnvironment& environment, RenditionOutput& output);
 
-  void SetSources(CompositeLayout layout, std::span<const VideoSource> sources) override;
+  void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
 
  private:
-  void HandleFrame(const Frame& frame);
+  void HandleFrame(const Frame& frame, const ImagePointer& image);
   // Returns false for the frames that exceed the output's frame rate.
   bool AdmitPosition(FramePosition position);
   void EncodeQueuedPictures();
@@ -27,7 +26,8 @@ class Transcoder : public PictureProducer {
   const RenditionEnvironment& environment_;
   RenditionOutput& output_;
   const VideoFormat format_;
-  StreamSwitcher switcher_;
+  // Null while the request names no source.
+  std::unique_ptr<SourceReader> reader_;
   Timestamp last_input_time_;
   std::optional<FramePosition> next_position_;
   std::deque<Picture> queue_;

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "io/socket_address.h"
+#include "media/rendition.h"
 
 namespace ronde {
 
@@ -19,6 +20,7 @@ struct LocalClusterOptions {
   int node_count = 5;
   int zone_count = 3;
   int encoder_slots = 24;
+  EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;

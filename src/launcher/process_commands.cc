@@ -34,8 +34,8 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
       fmt::format("http_address = \"{}\"\nmedia_address = \"{}\"\npeer_address = \"{}\"\n",
                   layout.http_addresses[node_index].ToString(), layout.media_addresses[node_index].ToString(),
                   layout.peer_addresses[node_index].ToString());
-  text += fmt::format("encoder_slots = {}\nburn_ns_per_pixel = {}\n", options.encoder_slots,
-                      options.burn_ns_per_pixel);
+  text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", options.encoder_slots,
+                      kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
   if (options.enable_fault_injection)
     text += fmt::format("fault_file = \"{}\"\n", GetNodeFaultFilePath(node_index));
   return text;

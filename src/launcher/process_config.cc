@@ -75,6 +75,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.peer_address = ReadAddress(*reader, "peer_address");
   node.monitor_addresses = config.cluster.monitor_addresses;
   node.encoder_slots = static_cast<int>(reader->ReadInteger("encoder_slots", 0, 10'000, node.encoder_slots));
+  node.encoder_kind = static_cast<EncoderKind>(reader->ReadChoice(
+      "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
   if (reader->HasKey("bind_ip")) {
     const Result<SocketAddress> bind_ip = SocketAddress::FromIp(reader->ReadString("bind_ip"), 0);

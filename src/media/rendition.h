@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "media/source.h"
@@ -10,8 +11,22 @@ namespace ronde {
 enum class Rung : uint8_t { k90p, k180p, k360p, k720p };
 inline constexpr std::array<Rung, 4> kRungs = {Rung::k90p, Rung::k180p, Rung::k360p, Rung::k720p};
 
+// Whether renditions show real pixels. The names are indexed by the enumerators.
+enum class EncoderKind : uint8_t { kSoftware, kSynthetic };
+inline constexpr std::array<std::string_view, 2> kEncoderKindNames = {"software", "synthetic"};
+
 enum class CompositeLayout : uint8_t { kGrid, kSpeaker };
 inline constexpr size_t kMaxCompositeTiles = 9;
+
+// What a composite shows besides its tiles.
+struct CompositeOverlay {
+  // The label of each tile's participant.
+  std::map<ParticipantId, std::string> names;
+  bool is_recording = false;
+
+  bool operator==(const CompositeOverlay&) const = default;
+  RONDE_SERIALIZE(names, is_recording)
+};
 
 // Identifies a shared encode within a call: the call's composite, or a transcode of one source.
 struct RenditionKey {

@@ -5,6 +5,7 @@
 
 #include "base/identifiers.h"
 #include "io/socket_address.h"
+#include "media/rendition.h"
 
 namespace ronde {
 
@@ -17,6 +18,7 @@ struct NodeConfig {
   SocketAddress peer_address;
   std::vector<SocketAddress> monitor_addresses;
   int encoder_slots = 24;
+  EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
 };
 

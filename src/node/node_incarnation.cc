@@ -1,9 +1,23 @@
 #include "node/node_incarnation.h"
 
 #include "api/recording_routes.h"
+#include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
 
 namespace ronde {
+namespace {
+
+EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironment& environment,
+                                    StreamRouter& router) {
+  if (config.encoder_kind == EncoderKind::kSoftware) {
+    return CreateSoftwareBackend(
+        {environment.scheduler, router, environment.worker_pool, environment.counters});
+  }
+  return CreateSyntheticBackend(environment.scheduler, router, environment.worker_pool,
+                                config.burn_ns_per_pixel);
+}
+
+}  // namespace
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
@@ -16,8 +30,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
            environment.counters},
           [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
       rendition_host_({environment.scheduler, membership, stream_router_, environment.counters,
-                       CreateSyntheticEncoderFactory(environment.scheduler, environment.worker_pool,
-                                                     config.burn_ns_per_pixel),
+                       CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
                       messenger, environment.metadata_store),
       controller_service_({environment.scheduler, messenger, membership, environment.counters},

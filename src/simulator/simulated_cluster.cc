@@ -87,6 +87,7 @@ void SimulatedCluster::StartNode(int node_index) {
                  .peer_address = host.GetAddress(kPeerPort),
                  .monitor_addresses = monitor_addresses_,
                  .encoder_slots = config_.encoder_slots,
+                 .encoder_kind = EncoderKind::kSynthetic,
                  .burn_ns_per_pixel = config_.burn_ns_per_pixel},
       endpoints_.keys,
       NodeEnvironment{host, *process.media_socket, *process.peer_socket, host.GetMetadataStore(),
