@@ -18,7 +18,7 @@ constexpr size_t kClientsPerThread = 150;  // See journal/load_generator.md.
 // For the threads to start and generate their DTLS keys.
 constexpr TimeDelta kStartDelay = 300ms;
 
-LocalClusterOptions CreateClusterOptions(const Workload& workload,
+LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOptions& options,
                                          const std::filesystem::path& data_directory) {
   const bool needs_fault_injection = std::ranges::any_of(workload.events, [](const WorkloadEvent& event) {
     return event.action == EventAction::kPartitionNode || event.action == EventAction::kFillDisk ||
@@ -32,6 +32,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload,
           .encoder_slots = workload.cluster.encoder_slots,
           .encoder_kind = EncoderKind::kSynthetic,
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
+          .media_threads = options.media_threads,
           .enable_fault_injection = needs_fault_injection,
           .first_port = first_port};
 }
@@ -60,7 +61,7 @@ Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const Pr
   bool is_interrupted = false;
   const Registration signal_watch = WatchTerminationSignals(loop, [&] { is_interrupted = true; });
   const Result<std::unique_ptr<LocalCluster>> cluster =
-      LocalCluster::Start(CreateClusterOptions(plan.workload, data_directory));
+      LocalCluster::Start(CreateClusterOptions(plan.workload, options, data_directory));
   if (!cluster) return cluster.GetError();
   LocalClusterDriver driver(**cluster);
 

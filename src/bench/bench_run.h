@@ -13,6 +13,8 @@ struct BenchOptions {
   std::optional<std::filesystem::path> data_directory;
   // By default one per 150 clients, up to half of the cores.
   std::optional<int> client_thread_count;
+  // See LocalClusterOptions.
+  std::optional<int> media_threads;
 };
 
 struct BenchResult {

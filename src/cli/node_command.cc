@@ -6,6 +6,7 @@
 #include "cli/web_files.h"
 #include "io/timer.h"
 #include "launcher/process_config.h"
+#include "media_threads/threaded_transport.h"
 #include "node/node.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
@@ -14,6 +15,7 @@
 #include "platform/signals.h"
 #include "platform/thread_worker_pool.h"
 #include "platform/udp_socket.h"
+#include "webrtc/webrtc_server.h"
 
 namespace ronde {
 namespace {
@@ -58,9 +60,21 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!fault_injector) return fault_injector.GetError();
   auto disk = OpenDirectoryDisk(loop, config->data_directory);
   if (!disk) return disk.GetError();
-  const auto media_socket = CreateUdpSocket(
-      loop, counters, GetBindAddress(*config, config->node.media_address), {.enable_gro = true});
-  if (!media_socket) return media_socket.GetError();
+  const SocketAddress media_address = GetBindAddress(*config, config->node.media_address);
+  std::unique_ptr<DatagramSocket> media_socket;
+  std::unique_ptr<WebRtcTransport> transport;
+  if (config->media_threads > 0) {
+    auto threads = ThreadedTransport::Start(loop, counters, media_address, {config->node.media_address},
+                                            config->media_threads);
+    if (!threads) return threads.GetError();
+    transport = *std::move(threads);
+  } else {
+    auto socket = CreateUdpSocket(loop, counters, media_address, {.enable_gro = true});
+    if (!socket) return socket.GetError();
+    media_socket = *std::move(socket);
+    transport = std::make_unique<WebRtcServer>(loop, *media_socket, std::vector{config->node.media_address},
+                                               counters);
+  }
   auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
   if (!peer_socket) return peer_socket.GetError();
   std::unique_ptr<MetadataStore> metadata_store =
@@ -72,9 +86,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
-  Node node(
-      config->node, *keys,
-      {loop, **media_socket, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles()});
+  Node node(config->node, *keys,
+            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles()});
   return ServeUntilSignal(loop, *config, node);
 }
 

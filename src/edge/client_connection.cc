@@ -93,7 +93,7 @@ Status ClientConnection::Join(const JoinMessage& join) {
       context, host_.get_call(admission_.call_id), admission_.participant,
       [this](std::string message) { web_socket_->SendMessage(std::move(message)); },
       [this](const Error& error) { CloseWithError(error); });
-  const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.webrtc_server);
+  const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.transport);
   if (!answer_sdp) return answer_sdp.GetError();
 
   const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, context);

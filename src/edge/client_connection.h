@@ -11,7 +11,7 @@ class ClientConnection {
   // What the connections of one node share.
   struct Host {
     const EdgeContext& context;
-    WebRtcServer& webrtc_server;
+    WebRtcTransport& transport;
     std::string token_key;
     std::function<EdgeCall&(const CallId&)> get_call;
   };

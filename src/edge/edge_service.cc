@@ -7,11 +7,9 @@ constexpr TimeDelta kMaintenanceInterval = 500ms;
 
 }  // namespace
 
-EdgeService::EdgeService(const EdgeContext& context, DatagramSocket& media_socket,
-                         SocketAddress media_address, std::string token_key)
+EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key)
     : context_(context),
-      webrtc_server_(context.scheduler, media_socket, {media_address}, context.counters),
-      host_{context_, webrtc_server_, std::move(token_key),
+      host_{context_, transport, std::move(token_key),
             [this](const CallId& call_id) -> EdgeCall& {
               return calls_.try_emplace(call_id, context_, call_id).first->second;
             }},

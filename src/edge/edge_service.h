@@ -10,8 +10,7 @@ namespace ronde {
 // Serves the clients of one incarnation.
 class EdgeService {
  public:
-  EdgeService(const EdgeContext& context, DatagramSocket& media_socket, SocketAddress media_address,
-              std::string token_key);
+  EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key);
 
   void AcceptWebSocket(std::unique_ptr<WebSocket> web_socket);
 
@@ -24,7 +23,6 @@ class EdgeService {
   void RunMaintenance();
 
   const EdgeContext context_;
-  WebRtcServer webrtc_server_;
   const ClientConnection::Host host_;
   std::map<CallId, EdgeCall> calls_;
   std::map<uint64_t, ClientConnection> connections_;

@@ -7,6 +7,23 @@ namespace {
 
 constexpr TimeDelta kRosterTimeout = 1s;
 
+// Returns the index of the track that carries the source, and orders its layers as declared.
+Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
+  const std::optional<int> track_index = parameters.FindTrack(declaration.mid);
+  TrackParameters* track = track_index ? &parameters.tracks[*track_index] : nullptr;
+  const bool is_audio = declaration.kind == SourceKind::kMicrophone;
+  if (track == nullptr || track->direction != TrackDirection::kReceive ||
+      is_audio != (track->kind == MediaKind::kAudio)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the {} has mid={:?}, which is not a sending media section with {}",
+                             GetName(declaration.kind), declaration.mid, is_audio ? "Opus" : "VP8 or H.264")};
+  }
+  if (declaration.rids.size() > 1 || (!is_audio && !declaration.rids.front().empty())) {
+    if (const Status status = track->OrderLayers(declaration.rids); !status) return status.GetError();
+  }
+  return *track_index;
+}
+
 }  // namespace
 
 ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
@@ -21,24 +38,24 @@ ParticipantSession::~ParticipantSession() {
   if (egress_) call_.RemoveMember(participant_, has_left_);
 }
 
-Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, WebRtcServer& server) {
-  Result<WebRtcServer::AcceptedOffer> offer = server.AcceptOffer(
-      join.sdp,
+Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, WebRtcTransport& transport) {
+  Result<AnsweredOffer> offer = transport.AnswerOffer(join.sdp);
+  if (!offer) return offer.GetError();
+  std::vector<int> track_indexes;
+  for (const SourceDeclaration& declaration : join.sources) {
+    const Result<int> track_index = PrepareSourceTrack(declaration, offer->session.rtp_parameters);
+    if (!track_index) return track_index.GetError();
+    track_indexes.push_back(*track_index);
+  }
+  std::string answer_sdp = std::move(offer->answer_sdp);
+  connection_ = transport.CreateConnection(
+      *std::move(offer),
       {.on_connected = [this] { HandleConnected(); },
        .on_closed = close_,
        .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
        .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, this),
        .on_keyframe_requested = [this](int track_index, int) { egress_->HandleKeyframeRequest(track_index); },
        .on_estimate_changed = [this](DataRate) { egress_->HandleEstimateChange(); }});
-  if (!offer) return offer.GetError();
-  connection_ = std::move(offer->connection);
-
-  std::vector<int> track_indexes;
-  for (const SourceDeclaration& declaration : join.sources) {
-    const Result<int> track_index = FindSourceTrack(declaration);
-    if (!track_index) return track_index.GetError();
-    track_indexes.push_back(*track_index);
-  }
   if (!call_.AddMember(participant_, *this)) {
     return Error{ErrorCode::kConflict,
                  fmt::format("generation={} of the participant was already used", participant_.generation)};
@@ -47,30 +64,13 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
     AddSource(join.sources[index], track_indexes[index]);
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, *connection_, send_to_client_);
   AnnounceSources();
-  return std::move(offer->answer_sdp);
+  return answer_sdp;
 }
 
 void ParticipantSession::StartReceiving(const JoinMessage& join) {
   if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
   if (join.resume) egress_->AdvancePositions(join.resume->positions);
   egress_->SetView(join.view);
-}
-
-Result<int> ParticipantSession::FindSourceTrack(const SourceDeclaration& declaration) {
-  const std::optional<int> track_index = connection_->FindTrack(declaration.mid);
-  const TrackParameters* track = track_index ? &connection_->GetParameters().tracks[*track_index] : nullptr;
-  const bool is_audio = declaration.kind == SourceKind::kMicrophone;
-  if (track == nullptr || track->direction != TrackDirection::kReceive ||
-      is_audio != (track->kind == MediaKind::kAudio)) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("the {} has mid={:?}, which is not a sending media section with {}",
-                             GetName(declaration.kind), declaration.mid, is_audio ? "Opus" : "VP8 or H.264")};
-  }
-  if (declaration.rids.size() > 1 || (!is_audio && !declaration.rids.front().empty())) {
-    if (const Status status = connection_->SetLayerOrder(*track_index, declaration.rids); !status)
-      return status.GetError();
-  }
-  return *track_index;
 }
 
 void ParticipantSession::AddSource(const SourceDeclaration& declaration, int track_index) {

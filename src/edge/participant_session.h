@@ -5,7 +5,7 @@
 #include "edge/admission.h"
 #include "edge/video_egress.h"
 #include "edge/video_ingress.h"
-#include "webrtc/webrtc_server.h"
+#include "webrtc/webrtc_transport.h"
 
 namespace ronde {
 
@@ -18,7 +18,7 @@ class ParticipantSession : public EdgeCall::Member {
   ~ParticipantSession() override;
 
   // Negotiates the connection and enters the call. Returns the SDP answer and sends no message.
-  Result<std::string> AcceptOffer(const JoinMessage& join, WebRtcServer& server);
+  Result<std::string> AcceptOffer(const JoinMessage& join, WebRtcTransport& transport);
   // Call once the client has the answer.
   void StartReceiving(const JoinMessage& join);
 
@@ -38,7 +38,6 @@ class ParticipantSession : public EdgeCall::Member {
     std::unique_ptr<VideoIngress> ingress;  // Null for the microphone.
   };
 
-  Result<int> FindSourceTrack(const SourceDeclaration& declaration);
   void AddSource(const SourceDeclaration& declaration, int track_index);
   void AnnounceSources();
   void HandleConnected();
@@ -51,7 +50,7 @@ class ParticipantSession : public EdgeCall::Member {
   ClientSender send_to_client_;
   std::function<void(const Error&)> close_;
   bool has_left_ = false;
-  std::unique_ptr<PeerConnection> connection_;
+  std::unique_ptr<MediaConnection> connection_;
   std::map<int, Source> sources_by_track_;
   std::unique_ptr<VideoEgress> egress_;
   Registration audio_listener_;

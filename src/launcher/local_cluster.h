@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,7 @@ struct LocalClusterOptions {
   int encoder_slots = 24;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;
   // The search for free ports starts here.

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "launcher/process_config.h"
+
 namespace ronde {
 namespace {
 
@@ -36,6 +38,8 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
                   layout.peer_addresses[node_index].ToString());
   text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", options.encoder_slots,
                       kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
+  text += fmt::format("media_threads = {}\n",
+                      options.media_threads.value_or(GetDefaultMediaThreadCount(options.node_count)));
   if (options.enable_fault_injection)
     text += fmt::format("fault_file = \"{}\"\n", GetNodeFaultFilePath(node_index));
   return text;

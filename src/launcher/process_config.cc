@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "platform/files.h"
 #include "platform/toml_file.h"
@@ -61,6 +62,11 @@ ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
 
 }  // namespace
 
+int GetDefaultMediaThreadCount(int node_count) {
+  // Most cores are left to the encoders. The main thread can feed about eight media threads.
+  return std::min(static_cast<int>(std::thread::hardware_concurrency()) / (3 * node_count), 8);
+}
+
 Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   Result<TomlReader> reader = LoadTomlFile(path);
   if (!reader) return reader.GetError();
@@ -78,6 +84,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.encoder_kind = static_cast<EncoderKind>(reader->ReadChoice(
       "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
+  config.media_threads =
+      static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
   if (reader->HasKey("bind_ip")) {
     const Result<SocketAddress> bind_ip = SocketAddress::FromIp(reader->ReadString("bind_ip"), 0);
     if (bind_ip) config.bind_ip = *bind_ip;

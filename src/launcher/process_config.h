@@ -25,6 +25,8 @@ struct NodeProcessConfig {
   std::filesystem::path data_directory;
   // The IP address that the HTTP and media sockets bind, if it is not the advertised one. Its port is unused.
   std::optional<SocketAddress> bind_ip;
+  // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
+  int media_threads = 0;
   std::filesystem::path fault_file;  // Empty disables fault injection.
 };
 
@@ -32,6 +34,9 @@ struct MonitorProcessConfig {
   SocketAddress address;
   ClusterAccess cluster;
 };
+
+// Returns the media threads of each of `node_count` nodes that share this machine.
+int GetDefaultMediaThreadCount(int node_count);
 
 Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);
 Result<MonitorProcessConfig> LoadMonitorProcessConfig(const std::filesystem::path& path);

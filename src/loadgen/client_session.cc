@@ -128,11 +128,12 @@ void ClientSession::HandleMessage(const json::value& message) {
   } else if (type == "slots") {
     HandleSlots(message);
   } else if (type == "slot_timing") {
-    client_.positions.AddTiming(GetSource(message),
-                                RequireValue(connection_->FindTrack(GetString(message, "mid")), "mid"),
-                                GetInteger<uint32_t>(message, "rtp_timestamp"),
-                                {GetInteger<uint32_t>(message, "generation"),
-                                 CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
+    client_.positions.AddTiming(
+        GetSource(message),
+        RequireValue(connection_->GetParameters().FindTrack(GetString(message, "mid")), "mid"),
+        GetInteger<uint32_t>(message, "rtp_timestamp"),
+        {GetInteger<uint32_t>(message, "generation"),
+         CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
   } else if (type == "layers") {
     client_.media.SetActiveLayers(RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
                                   json::value_to<std::vector<bool>>(message.at("active")));

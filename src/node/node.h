@@ -16,10 +16,12 @@
 
 namespace ronde {
 
+class WebRtcTransport;
+
 // The node's view of its machine, real or simulated. Everything in it outlives the node.
 struct NodeEnvironment {
   Scheduler& scheduler;
-  DatagramSocket& media_socket;
+  WebRtcTransport& webrtc_transport;
   DatagramSocket& peer_socket;
   MetadataStore& metadata_store;
   Disk& disk;

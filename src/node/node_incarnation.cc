@@ -36,7 +36,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
       controller_service_({environment.scheduler, messenger, membership, environment.counters},
                           recording_service_),
       edge_({environment.scheduler, messenger, membership, stream_router_, environment.counters},
-            environment.media_socket, config.media_address, keys.token_key),
+            environment.webrtc_transport, keys.token_key),
       http_router_(keys.api_key) {
   AddRecordingRoutes(http_router_, recording_service_);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {

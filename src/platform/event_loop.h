@@ -67,6 +67,7 @@ class EventLoop final : public Scheduler {
 
   // Shifts `GetWallTime`, for fault injection.
   void SetWallClockOffset(TimeDelta offset) { wall_clock_offset_ = offset; }
+  TimeDelta GetWallClockOffset() const { return wall_clock_offset_; }
 
  private:
   bool RunIterations(const std::function<bool()>& condition, Timestamp deadline);

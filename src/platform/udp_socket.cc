@@ -244,6 +244,7 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
   if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1) ||
       !SetOption(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1) ||
       (options.enable_gro && !SetOption(descriptor, SOL_UDP, UDP_GRO, 1)) ||
+      (options.shares_port && !SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1)) ||
       bind(descriptor.GetValue(), &local_address.generic, address_size) != 0 ||
       getsockname(descriptor.GetValue(), &local_address.generic, &address_size) != 0) {
     return MakeSystemError("bind UDP address", address.ToString());

@@ -13,6 +13,8 @@ struct UdpSocketOptions {
   bool enable_gro = false;
   // See EventLoop::WatchReadable.
   bool is_polled = false;
+  // Lets several sockets bind one address. The kernel assigns each remote address to one of them.
+  bool shares_port = false;
   // Of each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
   int kernel_buffer_size = 32 << 20;
 };

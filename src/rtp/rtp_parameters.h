@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "media/frame.h"
 
 namespace ronde {
@@ -60,6 +61,10 @@ struct TrackParameters {
   HeaderExtensionIds extension_ids;     // In a bundle, an extension has the same ID in all tracks.
   std::vector<LayerParameters> layers;  // 1 to kMaxSimulcastLayers.
 
+  // Renumbers the layers so that layer i has the RID `rids[i]`; unlisted layers follow. Fails if a RID was
+  // not negotiated or is listed twice.
+  Status OrderLayers(std::span<const std::string> rids);
+
   bool operator==(const TrackParameters&) const = default;
 };
 
@@ -68,6 +73,8 @@ struct RtpParameters {
   std::vector<TrackParameters> tracks;
   std::string cname;                 // Of the local endpoint; at most 255 bytes.
   bool is_reduced_size_rtcp = true;  // RFC 5506.
+
+  std::optional<int> FindTrack(std::string_view mid) const;
 
   bool operator==(const RtpParameters&) const = default;
 };

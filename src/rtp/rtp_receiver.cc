@@ -33,11 +33,6 @@ RtpReceiver::RtpReceiver(const RtpParameters& parameters, const RtpSessionOption
     if (track.direction == TrackDirection::kReceive)
       tracks_[index] = std::make_unique<ReceiveTrack>(index, track, options, callbacks, round_trip, counters);
   }
-  BindSignalledSsrcs();
-}
-
-void RtpReceiver::BindSignalledSsrcs() {
-  routes_.clear();
   for (int track_index = 0; track_index < std::ssize(tracks_); ++track_index) {
     if (!tracks_[track_index]) continue;
     const std::vector<LayerParameters>& layers = parameters_.tracks[track_index].layers;

@@ -15,9 +15,6 @@ class RtpReceiver {
   RtpReceiver(const RtpParameters& parameters, const RtpSessionOptions& options,
               const RtpSessionCallbacks& callbacks, RoundTripEstimate& round_trip, RtpCounters& counters);
 
-  // Replaces all routes with those of the signalled SSRCs.
-  void BindSignalledSsrcs();
-
   void ReceivePacket(const RtpPacketView& packet, Timestamp arrival_time);
   void ReceiveSenderReport(const SenderReport& report, Timestamp arrival_time);
   std::vector<ReportBlock> CreateReportBlocks(Timestamp now);

@@ -89,25 +89,6 @@ RtpSession::~RtpSession() = default;
 
 const RtpParameters& RtpSession::GetParameters() const { return implementation_->parameters; }
 
-Status RtpSession::SetLayerOrder(int track_index, std::span<const std::string> rids) {
-  TrackParameters& track = implementation_->parameters.tracks.at(track_index);
-  RONDE_CHECK(track.direction == TrackDirection::kReceive);
-  std::vector<LayerParameters> layers = track.layers;
-  auto unlisted = layers.begin();
-  for (const std::string& rid : rids) {
-    const auto layer = std::ranges::find(unlisted, layers.end(), rid, &LayerParameters::rid);
-    if (layer == layers.end()) {
-      return Error(
-          ErrorCode::kInvalidArgument,
-          fmt::format("rid={:?} is listed twice or was not negotiated for mid={:?}", rid, track.mid));
-    }
-    std::rotate(unlisted++, layer, layer + 1);
-  }
-  track.layers = std::move(layers);
-  implementation_->receiver.BindSignalledSsrcs();
-  return kOk;
-}
-
 void RtpSession::ReceiveRtpPacket(ByteView packet, Timestamp arrival_time) {
   Implementation& session = *implementation_;
   const std::optional<RtpPacketView> view = ParseRtpPacket(packet, session.received_extension_ids);

@@ -59,10 +59,6 @@ class RtpSession {
 
   const RtpParameters& GetParameters() const;
 
-  // Renumbers the layers of a received track so that layer i has the RID `rids[i]`; unlisted layers follow.
-  // Call it before the first packet. Fails if a RID was not negotiated or is listed twice.
-  Status SetLayerOrder(int track_index, std::span<const std::string> rids);
-
   // `packet` is decrypted and is not retained. Malformed packets are counted and dropped.
   void ReceiveRtpPacket(ByteView packet, Timestamp arrival_time);
   void ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time);

@@ -193,17 +193,12 @@ TEST(RtpSessionTest, IgnoresRepeatedFir) {
 }
 
 TEST(RtpSessionTest, RenumbersLayersByRid) {
-  SessionPair pair({.layer_count = 3});
-  EXPECT_THAT(
-      pair.receiver->SetLayerOrder(kVideoTrack, std::vector<std::string>{"r1", "r1"}).GetError().message,
-      HasSubstr("rid=\"r1\""));
-  EXPECT_FALSE(pair.receiver->SetLayerOrder(kVideoTrack, std::vector<std::string>{"x"}));
-  ASSERT_TRUE(pair.receiver->SetLayerOrder(kVideoTrack, std::vector<std::string>{"r2"}));
-  pair.SendPictures(1);
-  ASSERT_EQ(pair.received_frames.size(), 3);
-  EXPECT_EQ(pair.received_frames[0].layer_index, 1);
-  EXPECT_EQ(pair.received_frames[1].layer_index, 2);
-  EXPECT_EQ(pair.received_frames[2].layer_index, 0);
+  TrackParameters track{.layers = {{"r0"}, {"r1"}, {"r2"}}};
+  EXPECT_THAT(TrackParameters(track).OrderLayers(std::vector<std::string>{"r1", "r1"}).GetError().message,
+              HasSubstr("rid=\"r1\""));
+  EXPECT_FALSE(track.OrderLayers(std::vector<std::string>{"x"}));
+  ASSERT_TRUE(track.OrderLayers(std::vector<std::string>{"r2"}));
+  EXPECT_EQ(track.layers, (std::vector<LayerParameters>{{"r2"}, {"r0"}, {"r1"}}));
 }
 
 TEST(RtpSessionTest, FlagsKeyframeThatIsArrivingOnAnotherLayer) {

@@ -79,6 +79,7 @@ void SimulatedCluster::StartNode(int node_index) {
   NodeProcess& process = *node.process;
   process.media_socket = host.BindDatagramSocket(kMediaPort);
   process.peer_socket = host.BindDatagramSocket(kPeerPort);
+  process.webrtc_server.emplace(host, *process.media_socket, std::vector<SocketAddress>(), node.counters);
   process.node.emplace(
       NodeConfig{.node_id = static_cast<NodeId>(node_index),
                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
@@ -90,7 +91,7 @@ void SimulatedCluster::StartNode(int node_index) {
                  .encoder_kind = EncoderKind::kSynthetic,
                  .burn_ns_per_pixel = config_.burn_ns_per_pixel},
       endpoints_.keys,
-      NodeEnvironment{host, *process.media_socket, *process.peer_socket, host.GetMetadataStore(),
+      NodeEnvironment{host, *process.webrtc_server, *process.peer_socket, host.GetMetadataStore(),
                       host.GetDisk(), host.GetWorkerPool(), node.counters});
   process.http_service = host.ServeHttp(kHttpPort, *process.node);
 }

@@ -8,6 +8,7 @@
 #include "loadgen/cluster_driver.h"
 #include "node/node.h"
 #include "simulator/cluster_conditions.h"
+#include "webrtc/webrtc_server.h"
 
 namespace ronde {
 
@@ -52,6 +53,7 @@ class SimulatedCluster : public ClusterDriver {
   struct NodeProcess {
     std::unique_ptr<DatagramSocket> media_socket;
     std::unique_ptr<DatagramSocket> peer_socket;
+    std::optional<WebRtcServer> webrtc_server;
     std::optional<Node> node;
     Registration http_service;
   };

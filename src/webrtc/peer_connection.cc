@@ -229,16 +229,6 @@ const RtpParameters& PeerConnection::GetParameters() const {
   return implementation_->GetRtpSession().GetParameters();
 }
 
-std::optional<int> PeerConnection::FindTrack(std::string_view mid) const {
-  const std::vector<TrackParameters>& tracks = GetParameters().tracks;
-  const auto track = std::ranges::find(tracks, mid, &TrackParameters::mid);
-  return track == tracks.end() ? std::nullopt : std::optional<int>(track - tracks.begin());
-}
-
-Status PeerConnection::SetLayerOrder(int track_index, std::span<const std::string> rids) {
-  return implementation_->GetRtpSession().SetLayerOrder(track_index, rids);
-}
-
 bool PeerConnection::IsConnected() const { return implementation_->IsConnected(); }
 
 Timestamp PeerConnection::GetLastReceiveTime() const { return implementation_->GetLastReceiveTime(); }

@@ -44,7 +44,7 @@ struct PeerConnectionOptions {
 };
 
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
-// `WebRtcServer::AcceptOffer` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no
+// `WebRtcTransport::CreateConnection` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no
 // callback.
 class PeerConnection final : public MediaConnection {
  public:
@@ -65,9 +65,6 @@ class PeerConnection final : public MediaConnection {
 
   // The accepted media sections, in the order of the offer. A track index is an index into its `tracks`.
   const RtpParameters& GetParameters() const override;
-  std::optional<int> FindTrack(std::string_view mid) const;
-  // See RtpSession::SetLayerOrder.
-  Status SetLayerOrder(int track_index, std::span<const std::string> rids);
 
   bool IsConnected() const override;
   // The arrival time of the latest authenticated packet, or the creation time before the first.

@@ -112,8 +112,8 @@ TEST_F(PeerConnectionTest, ConnectsInThreeRoundTrips) {
   EXPECT_FALSE(client.connection->SendFrame(
       kMicrophoneTrack, 0, std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = {1}}), 0));
   EXPECT_TRUE(WaitUntilConnected(91ms));
-  EXPECT_EQ(node.connection->FindTrack("2"), kSlotTrack);
-  EXPECT_EQ(node.connection->FindTrack("3"), std::nullopt);
+  EXPECT_EQ(node.connection->GetParameters().FindTrack("2"), kSlotTrack);
+  EXPECT_EQ(node.connection->GetParameters().FindTrack("3"), std::nullopt);
 }
 
 TEST_F(PeerConnectionTest, ActsAsDtlsClientForPassiveOffer) {

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <thread>
+
+#include "io/timer.h"
+#include "media_threads/batch_channel.h"
+#include "media_threads/connection_link.h"
+#include "webrtc/connection_table.h"
+
+namespace ronde {
+
+// One thread that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket. Its public
+// methods are called on the main thread.
+class MediaThread {
+ public:
+  // The referenced objects outlive the thread.
+  struct Environment {
+    EventLoop& main_loop;
+    Counters& main_counters;
+    const DtlsContext& dtls_context;
+    ConnectionDirectory& directory;
+  };
+
+  explicit MediaThread(const Environment& environment);
+  ~MediaThread();
+
+  // Binds `address`, which the other media threads share.
+  Status Start(const SocketAddress& address);
+  // Threads pass datagrams to each other, so all must be stopped before any is destroyed.
+  void Stop();
+
+  // Returns false, and drops the frame, if the thread is congested.
+  bool SendFrame(SendFrameTask task);
+  void PostTask(std::function<void()> task) { to_thread_.PostTask(std::move(task)); }
+  void DestroyConnection(std::shared_ptr<ConnectionLink> link);
+
+ private:
+  void CheckProgress();
+
+  // These run on the media thread.
+  void RouteDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
+  PeerConnectionCallbacks CreateCallbacks(ConnectionLink& link);
+  void UpdateDirectory(const SocketAddress& address, bool is_routed);
+
+  const Environment environment_;
+  EventLoop loop_;
+  Counters counters_;
+  std::unique_ptr<DatagramSocket> socket_;
+  std::optional<ConnectionTable> table_;
+  BatchChannel<ReceiveFrameTask> to_main_;
+  // Datagrams that other threads have posted to this one.
+  std::atomic<size_t> forwarded_datagram_count_ = 0;
+
+  alignas(64) BatchChannel<SendFrameTask> to_thread_;
+  int unanswered_check_count_ = 0;
+  Timer progress_timer_;
+  CallbackGuard guard_;
+  std::thread thread_;
+};
+
+}  // namespace ronde

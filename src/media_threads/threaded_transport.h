@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "media_threads/media_thread.h"
+
+namespace ronde {
+
+// Runs the peer connections of one UDP port on several threads. Each thread has a socket on that port, and
+// the kernel assigns each client address to one of them (SO_REUSEPORT). The threads exchange only whole
+// frames and events with the main thread, which keeps all call state.
+class ThreadedTransport final : public WebRtcTransport {
+ public:
+  // `main_loop` must not run once the transport is destroyed. Fails if `bind_address` is in use.
+  static Result<std::unique_ptr<WebRtcTransport>> Start(EventLoop& main_loop, Counters& counters,
+                                                        SocketAddress bind_address,
+                                                        std::vector<SocketAddress> announced_addresses,
+                                                        int thread_count);
+  ~ThreadedTransport() override;
+
+  std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
+                                                    PeerConnectionCallbacks callbacks) override;
+
+ private:
+  ThreadedTransport(EventLoop& main_loop, std::vector<SocketAddress> announced_addresses)
+      : WebRtcTransport(main_loop, std::move(announced_addresses)), main_loop_(main_loop) {}
+
+  EventLoop& main_loop_;
+  ConnectionDirectory directory_;
+  std::deque<MediaThread> threads_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#include "webrtc/connection_table.h"
+
+#include "ice/datagram_kind.h"
+#include "ice/ice_lite_agent.h"
+
+namespace ronde {
+
+std::optional<std::string> ReadRecipientUfrag(ByteView datagram) {
+  if (ClassifyDatagram(datagram) != DatagramKind::kStun) return std::nullopt;
+  const std::optional<StunMessage> message = StunMessage::Parse(datagram);
+  return message ? std::optional<std::string>(message->recipient_ufrag) : std::nullopt;
+}
+
+std::unique_ptr<PeerConnection> ConnectionTable::CreateConnection(AnsweredOffer offer,
+                                                                  PeerConnectionCallbacks callbacks) {
+  const auto [entry, is_new] = connections_by_ufrag_.emplace(offer.local_credentials.ufrag, nullptr);
+  RONDE_CHECK(is_new);
+  // The reference stays valid until the agent, as the last step of its destruction, erases the entry.
+  PeerConnection*& connection = entry->second;
+  const auto add_route = [this, &connection](const SocketAddress& address) {
+    const bool is_new_route = connections_by_address_.insert_or_assign(address, connection).second;
+    if (is_new_route && on_route_changed_) on_route_changed_(address, true);
+  };
+  const auto remove_route = [this, &connection](const SocketAddress& address) {
+    // A newer connection may have taken the address over.
+    const auto route = connections_by_address_.find(address);
+    if (route == connections_by_address_.end() || route->second != connection) return;
+    connections_by_address_.erase(route);
+    if (on_route_changed_) on_route_changed_(address, false);
+  };
+  auto ice_agent =
+      std::make_unique<IceLiteAgent>(environment_.socket, offer.local_credentials, offer.remote_ufrag,
+                                     IceLiteAgent::Callbacks{add_route, remove_route});
+  ice_agent->SetRoute(Registration([this, ufrag = entry->first] { connections_by_ufrag_.erase(ufrag); }));
+  auto owned_connection = std::make_unique<PeerConnection>(
+      environment_, std::move(offer.session), std::move(ice_agent),
+      PeerConnectionOptions{.estimates_bandwidth = true}, std::move(callbacks));
+  connection = owned_connection.get();
+  return owned_connection;
+}
+
+bool ConnectionTable::DeliverDatagram(const SocketAddress& source, MutableByteView datagram,
+                                      Timestamp arrival_time) {
+  PeerConnection* const connection = FindConnection(source, datagram);
+  if (connection != nullptr) connection->ReceiveDatagram(source, datagram, arrival_time);
+  return connection != nullptr;
+}
+
+PeerConnection* ConnectionTable::FindConnection(const SocketAddress& source, ByteView datagram) {
+  if (const std::optional<std::string> ufrag = ReadRecipientUfrag(datagram)) {
+    const auto route = connections_by_ufrag_.find(*ufrag);
+    return route != connections_by_ufrag_.end() ? route->second : nullptr;
+  }
+  const auto route = connections_by_address_.find(source);
+  return route != connections_by_address_.end() ? route->second : nullptr;
+}
+
+}  // namespace ronde

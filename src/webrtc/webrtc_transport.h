@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ice/ice_credentials.h"
+#include "webrtc/dtls_context.h"
+#include "webrtc/negotiation.h"
+#include "webrtc/peer_connection.h"
+
+namespace ronde {
+
+// An offer that was answered, and whose connection does not exist yet.
+struct AnsweredOffer {
+  NegotiatedSession session;
+  IceCredentials local_credentials;
+  std::string remote_ufrag;
+  std::string answer_sdp;
+};
+
+// The ICE-lite server side of a node's peer connections, on one thread or on several.
+class WebRtcTransport {
+ public:
+  WebRtcTransport(const WebRtcTransport&) = delete;
+  WebRtcTransport& operator=(const WebRtcTransport&) = delete;
+  virtual ~WebRtcTransport() = default;
+
+  // A `sendonly` or `sendrecv` media section becomes a TrackDirection::kReceive track, and a `recvonly`
+  // section a kSend track with one layer. Other sections, and those without a supported codec, are rejected
+  // in the answer. An unusable offer is kInvalidArgument with the cause.
+  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp) const;
+  // The transport must outlive the connection. No callback runs during this call.
+  virtual std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
+                                                            PeerConnectionCallbacks callbacks) = 0;
+
+ protected:
+  // `announced_addresses` are the host candidates of each answer, most preferred first.
+  WebRtcTransport(Scheduler& scheduler, std::vector<SocketAddress> announced_addresses)
+      : scheduler_(scheduler), announced_addresses_(std::move(announced_addresses)) {}
+
+  const DtlsContext& GetDtlsContext() const { return dtls_context_; }
+
+ private:
+  Scheduler& scheduler_;
+  std::vector<SocketAddress> announced_addresses_;
+  DtlsContext dtls_context_;
+};
+
+}  // namespace ronde
