@@ -11,7 +11,7 @@
 
 namespace ronde {
 
-enum class Codec : uint8_t { kOpus, kVp8, kH264 };
+enum class Codec : uint8_t { kOpus, kVp8, kH264, kVp9, kAv1 };
 
 inline constexpr int kMaxSimulcastLayers = 3;
 inline constexpr int kMaxTemporalLayers = 3;
@@ -53,7 +53,11 @@ struct Frame {
   std::array<uint32_t, kMaxTemporalLayers> references{};
   bool is_keyframe = false;
   uint8_t temporal_layer = 0;
-  // Of the latest keyframe.
+  // The highest spatial layer in a VP9 or AV1 payload, which also holds the lower layers that it needs.
+  uint8_t spatial_layer = 0;
+  // The clockwise rotation that makes the decoded picture upright, in degrees: 0, 90, 180 or 270.
+  uint16_t rotation = 0;
+  // Of the latest keyframe, before rotation.
   uint16_t width = 0;
   uint16_t height = 0;
 
@@ -65,11 +69,13 @@ struct Frame {
 
   uint8_t audio_level = kSilentAudioLevel;
 
-  // An Opus packet, a VP8 frame without payload descriptors, or an H.264 access unit in Annex B format.
+  // An Opus packet, a VP8 frame or VP9 superframe without payload descriptors, an H.264 access unit in Annex
+  // B format, or an AV1 temporal unit in the low-overhead format.
   Bytes payload;
 
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
-                  width, height, requested_keyframe_layers, incoming_keyframe_layers, audio_level, payload)
+                  spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
+                  audio_level, payload)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;
