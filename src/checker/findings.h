@@ -88,6 +88,7 @@ struct SecondFindings {
   ShareCounter served;
   int64_t slots_used = 0;
   int64_t keyframe_request_count = 0;
+  int64_t late_source_count = 0;  // Sources that a composite flagged late.
 };
 
 struct RunFindings {
@@ -119,11 +120,13 @@ struct RunFindings {
 
   int64_t refused_count = 0;
   int64_t downgraded_count = 0;
+  int64_t outage_denial_count = 0;  // Subscriptions refused or downgraded for lack of the control plane.
   int64_t keyframe_request_count = 0;
   int64_t max_keyframe_requests_per_second = 0;
 
   int64_t saved_segment_count = 0;
   int64_t lost_segment_count = 0;
+  std::optional<uint32_t> min_copy_count;
   int64_t gap_count = 0;
   TimeDelta gap_duration{};
   WorstCases longest_gaps;

@@ -79,6 +79,11 @@ void MeasureFrozenTiles(const CallRecord& call, RunFindings& findings) {
   }
   for (const auto& entry : late_times) {
     const std::vector<RunTime>& times = entry.second;
+    std::set<size_t> seconds;
+    for (const RunTime time : times) seconds.insert(time / 1s);
+    for (const size_t second : seconds) {
+      if (second < findings.timeline.size()) ++findings.timeline[second].late_source_count;
+    }
     findings.most_frozen_tiles.AddCase(std::ssize(times), [&] {
       return FormatCase(times.front(),
                         fmt::format("call={} {}: flagged in {} frames, last at {:.3f} s", call.call.call_id,
@@ -105,13 +110,18 @@ void CountKeyframeRequests(const ClientHistory& client, RunFindings& findings) {
 void CountDenials(const ClientHistory& client, RunFindings& findings) {
   std::set<SourceId> refused_sources;
   std::set<SourceId> downgraded_sources;
+  std::set<SourceId> outage_sources;
   for (const SlotsMessageRecord& message : client.slots_messages) {
     const auto has_ended = [&](SourceId source) {
       return std::ranges::count(message.slots, source, &SlotRecord::source) == 0;
     };
     std::erase_if(refused_sources, has_ended);
     std::erase_if(downgraded_sources, has_ended);
+    std::erase_if(outage_sources, has_ended);
     for (const SlotRecord& slot : message.slots) {
+      if (slot.reason == "control_plane_unavailable" && outage_sources.insert(slot.source).second) {
+        ++findings.outage_denial_count;
+      }
       if (!IsDeniedForBudget(&slot)) continue;
       if (slot.mode == "downgrade") {
         findings.downgraded_count += downgraded_sources.insert(slot.source).second ? 1 : 0;

@@ -110,6 +110,8 @@ class RecordingInspector {
                    : "verify reported no copy count";
       });
       findings_.lost_segment_count += IsIntact(segment) ? 0 : 1;
+      const uint32_t copy_count = segment.copy_count.value_or(0);
+      findings_.min_copy_count = std::min(copy_count, findings_.min_copy_count.value_or(copy_count));
     }
     findings_.saved_segment_count += recording_.segments.size();
     for (const ListedSegmentRecord& segment : recording_.polled_segments) {

@@ -65,6 +65,22 @@ void AddResourceFigures(const RunAnalysis& analysis, json::object& figures) {
   figures["backbone_mbps"] = ToJson(resources.backbone_mbps);
 }
 
+// A node's counters restart from zero with its process.
+uint64_t SumCounter(const RunHistory& history, uint64_t NodeSampleRecord::* counter) {
+  std::map<NodeId, uint64_t> previous_values;
+  uint64_t sum = 0;
+  for (const NodeSampleRecord& sample : history.node_samples) {
+    const uint64_t previous = std::exchange(previous_values[sample.node.id], sample.*counter);
+    sum += sample.*counter - (sample.*counter >= previous ? previous : 0);
+  }
+  return sum;
+}
+
+json::object CountStaleWrites(const RunHistory& history) {
+  return {{"frames_rejected", SumCounter(history, &NodeSampleRecord::stale_frame_count)},
+          {"segments_rejected", SumCounter(history, &NodeSampleRecord::stale_append_count)}};
+}
+
 json::array CreateTimeline(const RunFindings& findings) {
   json::array timeline;
   for (const SecondFindings& second : findings.timeline) {
@@ -72,7 +88,8 @@ json::array CreateTimeline(const RunFindings& findings) {
                                     {"participants", second.participant_count},
                                     {"served_share", ToJson(second.served)},
                                     {"slots_used", second.slots_used},
-                                    {"keyframe_requests", second.keyframe_request_count}});
+                                    {"keyframe_requests", second.keyframe_request_count},
+                                    {"late_sources", second.late_source_count}});
   }
   return timeline;
 }
@@ -106,12 +123,15 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
                                     {"slots_minimum_mean", analysis.slots.minimum_mean_count},
                                     {"slots_naive_peak", analysis.slots.naive_peak_count},
                                     {"refused", findings.refused_count},
-                                    {"downgraded", findings.downgraded_count}};
+                                    {"downgraded", findings.downgraded_count},
+                                    {"denied_in_outage", findings.outage_denial_count}};
   figures["recording"] = json::object{{"segments_saved", findings.saved_segment_count},
                                       {"segments_lost", findings.lost_segment_count},
+                                      {"min_copies", findings.min_copy_count.value_or(0)},
                                       {"gaps", findings.gap_count},
                                       {"gap_ms", ToMilliseconds(findings.gap_duration)},
                                       {"saved_share", ToJson(findings.saved_microseconds)}};
+  figures["stale_writes"] = CountStaleWrites(history);
   AddResourceFigures(analysis, figures);
 
   json::object checked;

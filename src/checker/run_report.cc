@@ -4,7 +4,9 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <boost/json/value_from.hpp>
 
+#include "checker/expectations.h"
 #include "checker/report_figures.h"
 #include "checker/report_summary.h"
 
@@ -40,9 +42,14 @@ RunReport CreateRunReport(const RunHistory& history, size_t case_count) {
   RunReport report{.figures = CreateReportFigures(history, analysis, gate_failures),
                    .is_successful = analysis.run_errors.empty() && analysis.CountViolations() == 0,
                    .passes_quality_gate = gate_failures.empty()};
-  report.summary = FormatSummary(report.figures, analysis.findings, case_count) +
-                   fmt::format("Result: {}, {} violation(s)\n", report.is_successful ? "OK" : "FAILED",
-                               analysis.CountViolations());
+  const std::vector<std::string> unmet_expectations =
+      ListUnmetExpectations(history.plan.workload.expectations, report.figures);
+  report.figures["unmet_expectations"] = json::value_from(unmet_expectations);
+  report.is_successful &= unmet_expectations.empty();
+  report.summary = FormatSummary(report.figures, analysis.findings, case_count);
+  for (const std::string& text : unmet_expectations) report.summary += "Unmet expectation: " + text + "\n";
+  report.summary += fmt::format("Result: {}, {} violation(s)\n", report.is_successful ? "OK" : "FAILED",
+                                analysis.CountViolations());
   return report;
 }
 

@@ -10,7 +10,8 @@ namespace ronde {
 struct RunReport {
   boost::json::object figures;  // The report of docs/workloads.md.
   std::string summary;          // For a terminal: figures, failed gate conditions and the first findings.
-  bool is_successful = false;   // The run finished and no promise was violated: the exit code is 0.
+  // The run finished, violated no promise and met its workload's expectations: the exit code is 0.
+  bool is_successful = false;
   bool passes_quality_gate = false;
 };
 

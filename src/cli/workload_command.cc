@@ -14,7 +14,9 @@ namespace ronde {
 namespace {
 
 Result<RunPlan> LoadPlan(std::string_view text, const WorkloadArguments& arguments) {
-  const Result<Workload> workload = ParseWorkload(text, arguments.workload_path, arguments.overrides);
+  const Result<Workload> workload =
+      ParseWorkload(text, arguments.workload_path, arguments.overrides,
+                    [](const std::string& path) { return ReadWholeFile(path); });
   if (!workload) return workload.GetError();
   return CreateRunPlan(*workload);
 }
@@ -95,6 +97,7 @@ std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()));
   subcommand.add_option("--load", arguments->overrides.load, "Multiply the number of calls");
   subcommand.add_option("--scale", arguments->overrides.scale, "Multiply the numbers of calls and nodes");
+  subcommand.add_option("--base", arguments->overrides.base_path, "Replace the workload's base file");
   return arguments;
 }
 

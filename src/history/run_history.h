@@ -43,9 +43,11 @@ struct NodeSampleRecord {
   TimeDelta encoder_cpu_time{};
   uint64_t backbone_bytes_sent = 0;
   std::vector<HostedRenditionRecord> renditions;
+  uint64_t stale_frame_count = 0;   // Frames that the relay rejected for their epoch.
+  uint64_t stale_append_count = 0;  // Segments that the store rejected for their epoch.
 
   RONDE_SERIALIZE(time, node, has_lease, live_nodes, slots_total, slots_used, encoder_cpu_time,
-                  backbone_bytes_sent, renditions)
+                  backbone_bytes_sent, renditions, stale_frame_count, stale_append_count)
 };
 
 // The operating system's view of the cluster's processes.

@@ -17,13 +17,21 @@ NodeIdentity ReadNodeIdentity(const boost::json::value& object) {
           Incarnation{GetInteger<uint64_t>(object, "incarnation")}};
 }
 
+// A counter is absent until its first increment.
+uint64_t ReadCounter(const boost::json::value& object, std::string_view name) {
+  const boost::json::value* counters = object.as_object().if_contains("counters");
+  return counters && counters->as_object().contains(name) ? GetInteger<uint64_t>(*counters, name) : 0;
+}
+
 NodeSampleRecord ReadSample(const boost::json::value& object) {
   NodeSampleRecord sample{.node = ReadNodeIdentity(object),
                           .has_lease = object.at("has_lease").as_bool(),
                           .slots_total = GetInteger<uint32_t>(object, "slots_total"),
                           .slots_used = GetInteger<uint32_t>(object, "slots_used"),
                           .encoder_cpu_time = TimeDelta(GetInteger(object, "encoder_cpu_us")),
-                          .backbone_bytes_sent = GetInteger<uint64_t>(object, "backbone_bytes_sent")};
+                          .backbone_bytes_sent = GetInteger<uint64_t>(object, "backbone_bytes_sent"),
+                          .stale_frame_count = ReadCounter(object, "relay_stale_frames"),
+                          .stale_append_count = ReadCounter(object, "recording_stale_appends")};
   for (const auto& node : GetArray(object, "live_nodes")) sample.live_nodes.push_back(ReadNodeIdentity(node));
   for (const auto& rendition : GetArray(object, "renditions")) {
     sample.renditions.push_back({GetString(rendition, "call_id"), GetString(rendition, "key"),

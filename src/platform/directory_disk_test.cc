@@ -52,6 +52,13 @@ TEST_F(DirectoryDiskTest, ReportsMissingFileAndInvalidName) {
             ErrorCode::kInvalidArgument);
 }
 
+// The null device accepts writes, and fails fdatasync with EINVAL.
+TEST_F(DirectoryDiskTest, ReportsFailureOfFdatasync) {
+  std::filesystem::create_symlink("/dev/null", path / "a");
+  ASSERT_TRUE(CallAndWait(&Disk::WriteFile, "a", 0, Bytes{1}));
+  EXPECT_FALSE(CallAndWait(&Disk::SyncFile, "a"));
+}
+
 TEST_F(DirectoryDiskTest, RefusesSecondUserOfDirectory) {
   EXPECT_EQ(OpenDirectoryDisk(loop, path).GetError().code, ErrorCode::kConflict);
 }

@@ -114,10 +114,15 @@ TEST(RunPlanTest, AnyGroupNameGivesValidCallIds) {
 }
 
 TEST(RunPlanTest, ExpandsEveryShippedWorkload) {
-  for (const auto& entry : std::filesystem::directory_iterator(RONDE_SOURCE_DIRECTORY "/workloads")) {
-    std::ifstream file(entry.path());
-    const Result<Workload> workload = ParseWorkload(std::string(std::istreambuf_iterator<char>(file), {}),
-                                                    entry.path().string(), {.load = 0.1});
+  const auto read_file = [](const std::string& path) {
+    std::ifstream file(path);
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  for (const auto& entry :
+       std::filesystem::recursive_directory_iterator(RONDE_SOURCE_DIRECTORY "/workloads")) {
+    if (entry.is_directory()) continue;
+    const std::string path = entry.path();
+    const Result<Workload> workload = ParseWorkload(read_file(path), path, {.load = 0.1}, read_file);
     ASSERT_TRUE(workload) << workload.GetError().message;
     const Result<RunPlan> plan = CreateRunPlan(*workload);
     ASSERT_TRUE(plan) << plan.GetError().message;

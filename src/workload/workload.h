@@ -160,6 +160,18 @@ struct WorkloadEvent {
                   duplicate_percent, peer_target, peer_count)
 };
 
+// Bounds on a figure of the report. A run that misses them fails.
+struct FigureExpectation {
+  std::string location;  // "FILE:LINE", for error messages.
+  std::string figure;    // Keys of the report, joined by dots.
+  std::optional<double> minimum;
+  std::optional<double> maximum;
+  // If set, `figure` is a column of the timeline, and the bounds apply to each second in [min, max).
+  std::optional<TimeDeltaRange> interval;
+
+  RONDE_SERIALIZE(location, figure, minimum, maximum, interval)
+};
+
 struct Workload {
   std::string name;
   uint64_t seed = 1;
@@ -170,9 +182,10 @@ struct Workload {
   WorkloadCluster cluster;
   std::vector<CallGroup> groups;
   std::vector<WorkloadEvent> events;  // In file order.
+  std::vector<FigureExpectation> expectations;
 
   RONDE_SERIALIZE(name, seed, duration, warmup, recovery_deadline, has_overlapping_faults, cluster, groups,
-                  events)
+                  events, expectations)
 };
 
 }  // namespace ronde

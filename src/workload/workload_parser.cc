@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <filesystem>
 #include <limits>
 #include <numeric>
 
@@ -64,13 +65,15 @@ MemberCounts ReadMemberCounts(TomlReader table) {
   return counts;
 }
 
-WorkloadCluster ReadCluster(TomlReader table) {
-  WorkloadCluster cluster;
-  cluster.node_count = table.ReadInteger("nodes", 1, kMaxNodeCount);
+// `cluster` holds the defaults. It has nodes only if it comes from a base workload.
+WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
+  const auto base_node_count = cluster.node_count > 0 ? std::optional(cluster.node_count) : std::nullopt;
+  cluster.node_count = table.ReadInteger("nodes", 1, kMaxNodeCount, base_node_count);
   cluster.zone_count = table.ReadInteger("zones", 1, kMaxNodeCount, cluster.zone_count);
   cluster.encoder_slots = table.ReadInteger("encoder_slots", 0, 1000, cluster.encoder_slots);
   cluster.burn_ns_per_pixel = table.ReadNumber("burn_ns_per_pixel", 0, 1000, cluster.burn_ns_per_pixel);
-  if (!table.HasKey("nodes")) cluster.node_count = kMaxNodeCount;  // Only the missing key is reported.
+  // Only the missing key is reported.
+  if (!table.HasKey("nodes") && !base_node_count) cluster.node_count = kMaxNodeCount;
   return cluster;
 }
 
@@ -270,6 +273,48 @@ WorkloadEvent ReadEvent(TomlReader& table, const Workload& workload) {
   return event;
 }
 
+FigureExpectation ReadExpectation(TomlReader& table, const Workload& workload) {
+  constexpr double kMaxBound = 1e15;
+  FigureExpectation expectation{table.GetLocation(), table.ReadString("figure")};
+  if (table.HasKey("min")) expectation.minimum = table.ReadNumber("min", 0, kMaxBound);
+  if (table.HasKey("max")) {
+    expectation.maximum = table.ReadNumber("max", expectation.minimum.value_or(0), kMaxBound);
+  }
+  if (!expectation.minimum && !expectation.maximum) table.ReportError("figure", "needs min or max");
+  if (!table.HasKey("from_s")) return expectation;
+  const int64_t end_s = workload.duration / 1s;
+  const int64_t from_s = table.ReadInteger("from_s", 0, end_s - 1);
+  expectation.interval = {from_s * 1s, table.ReadInteger("to_s", from_s + 1, end_s) * 1s};
+  return expectation;
+}
+
+// Takes the cluster and the calls from the file that the key `base` names, or that `overrides` substitutes.
+void ReadBase(TomlReader& root, std::string_view file_name, const WorkloadOverrides& overrides,
+              const WorkloadFileReader& read_file, Workload& workload) {
+  if (!root.HasKey("base")) {
+    if (overrides.base_path) root.ReportError("base", "--base needs a workload that has this key");
+    return;
+  }
+  const std::string path =
+      overrides.base_path.value_or(std::filesystem::path(file_name).parent_path() / root.ReadString("base"));
+  if (!read_file) return root.ReportError("base", "a base workload cannot have a base");
+  const Result<std::string> text = read_file(path);
+  const Result<Workload> base = text ? ParseWorkload(*text, path) : text.GetError();
+  if (!base) return root.ReportError("base", base.GetError().message);
+  workload.cluster = base->cluster;
+  workload.groups = base->groups;
+}
+
+// The groups of a base were validated against that file's duration and cluster.
+void ValidateBaseGroups(TomlReader& root, const Workload& workload) {
+  for (const CallGroup& group : workload.groups) {
+    RequireBeforeEnd(root, "base", group.start.max, workload);
+    if (group.encoder_node < workload.cluster.node_count) continue;
+    root.ReportError("base", fmt::format("encoder_node={} is not less than nodes={}", *group.encoder_node,
+                                         workload.cluster.node_count));
+  }
+}
+
 Status ApplyOverrides(const WorkloadOverrides& overrides, Workload& workload) {
   for (const auto& [option, factor] : {std::pair{"--load", overrides.load}, {"--scale", overrides.scale}}) {
     if (!(factor > 0 && factor <= kMaxOverrideFactor)) {
@@ -303,7 +348,7 @@ Status ApplyOverrides(const WorkloadOverrides& overrides, Workload& workload) {
 }  // namespace
 
 Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name,
-                               const WorkloadOverrides& overrides) {
+                               const WorkloadOverrides& overrides, const WorkloadFileReader& read_file) {
   Result<TomlReader> root = TomlReader::ParseDocument(text, std::string(file_name));
   if (!root) return root.GetError();
   Workload workload;
@@ -318,10 +363,15 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
     RequireBeforeEnd(*root, "recovered_by_s", *workload.recovery_deadline, workload);
   }
   workload.has_overlapping_faults = root->ReadBoolean("overlapping_faults", false);
-  workload.cluster = ReadCluster(root->ReadTable("cluster"));
+  ReadBase(*root, file_name, overrides, read_file, workload);
+  workload.cluster = ReadCluster(root->ReadTable("cluster"), workload.cluster);
+  ValidateBaseGroups(*root, workload);
   for (TomlReader& table : root->ReadTables("calls"))
     workload.groups.push_back(ReadCallGroup(table, workload));
   for (TomlReader& table : root->ReadTables("events")) workload.events.push_back(ReadEvent(table, workload));
+  for (TomlReader& table : root->ReadTables("expect")) {
+    workload.expectations.push_back(ReadExpectation(table, workload));
+  }
   if (Status status = root->Finish(); !status) return status.GetError();
   if (Status status = ApplyOverrides(overrides, workload); !status) return status.GetError();
   return workload;

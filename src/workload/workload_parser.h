@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -8,16 +9,20 @@
 
 namespace ronde {
 
-// The command-line options --seed, --load and --scale.
+// The command-line options --seed, --load, --scale and --base.
 struct WorkloadOverrides {
   std::optional<uint64_t> seed;
   double load = 1;
   double scale = 1;
+  std::optional<std::string> base_path;
 };
 
+using WorkloadFileReader = std::function<Result<std::string>(const std::string& path)>;
+
 // Parses and validates the TOML `text`, then applies `overrides`. An error names `file_name`, the line and
-// the key.
+// the key. Without `read_file`, the workload cannot have a base.
 Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name,
-                               const WorkloadOverrides& overrides = {});
+                               const WorkloadOverrides& overrides = {},
+                               const WorkloadFileReader& read_file = {});
 
 }  // namespace ronde
