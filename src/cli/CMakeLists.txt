@@ -1,4 +1,4 @@
-ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_launcher ronde_media_threads ronde_node)
+ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_demo ronde_launcher ronde_media_threads ronde_node)
 
 add_executable(ronde main.cc)
 target_link_libraries(ronde PRIVATE ronde_cli)

@@ -16,6 +16,7 @@ void AddUpCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddMonitorCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
+void AddCallCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);

@@ -33,6 +33,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddNodeCommand(app);
   AddMonitorCommand(app);
   AddTokenCommand(app);
+  AddCallCommand(app);
   AddCheckCommand(app);
   AddBenchCommand(app);
   AddSimulateCommand(app);

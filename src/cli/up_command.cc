@@ -28,6 +28,7 @@ void PrintJoinUrls(const LocalCluster& cluster, WallTime now) {
     fmt::print("\n  {}\n", FormatJoinUrl(addresses[index % addresses.size()], token));
   }
   fmt::print("\nMore participants: ronde token create --url --call {} --identity NAME\n", kDemoCallId);
+  fmt::print("Generated participants: ronde call join --publish-demo\n");
   fmt::print("Press Ctrl-C to stop.\n");
   std::fflush(stdout);
 }

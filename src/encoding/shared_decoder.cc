@@ -25,7 +25,7 @@ class DecoderState {
     }
     if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
     const Result<std::optional<ImageView>> view = decoder_->DecodeFrame(frame.payload);
-    if (view) return *view ? CopyImage(**view, 0) : nullptr;
+    if (view) return *view ? CopyImage(**view, frame.rotation) : nullptr;
     decoder_.reset();
     return view.GetError();
   }

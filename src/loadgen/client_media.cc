@@ -11,6 +11,14 @@ constexpr std::array<const char*, kMaxSimulcastLayers> kRids = {"q", "h", "f"};
 
 }  // namespace
 
+boost::json::object DescribeLayer(const VideoFormat& format) {
+  return {{"width", format.width},
+          {"height", format.height},
+          {"frame_rate", format.frame_rate},
+          {"temporal_layers", format.temporal_layer_count},
+          {"bitrate_kbps", format.bitrate.GetKbps()}};
+}
+
 ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex client_index,
                          ClientHistory& history) {
   const PlannedClient& client = environment.plan.clients[client_index];
@@ -51,11 +59,7 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientHis
   OfferedTrack track{MediaKind::kVideo, TrackDirection::kSend, {config.codec}};
   boost::json::array layers;
   for (const VideoFormat& format : config.formats) {
-    boost::json::object layer = {{"width", format.width},
-                                 {"height", format.height},
-                                 {"frame_rate", format.frame_rate},
-                                 {"temporal_layers", format.temporal_layer_count},
-                                 {"bitrate_kbps", format.bitrate.GetKbps()}};
+    boost::json::object layer = DescribeLayer(format);
     if (config.formats.size() > 1) layer["rid"] = track.rids.emplace_back(kRids.at(layers.size()));
     layers.emplace_back(std::move(layer));
   }

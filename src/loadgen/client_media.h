@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <boost/json/object.hpp>
 #include <list>
 #include <optional>
 
@@ -10,6 +11,9 @@
 #include "webrtc/client_offer.h"
 
 namespace ronde {
+
+// Returns an entry of a source's `layers` in a `join` message, without its `rid`.
+boost::json::object DescribeLayer(const VideoFormat& format);
 
 // The tracks of one client and the senders behind them. They are the same on each of its connections.
 class ClientMedia {

@@ -2,6 +2,8 @@
 
 #include <libyuv.h>
 
+#include "base/check.h"
+
 namespace ronde {
 namespace {
 
@@ -37,6 +39,7 @@ Image::Image(int width, int height) {
 }
 
 ImagePointer CopyImage(const ImageView& source, int rotation_degrees) {
+  RONDE_CHECK(rotation_degrees % 90 == 0 && rotation_degrees < 360);
   const ImagePointer image = rotation_degrees % 180 == 0
                                  ? std::make_shared<Image>(source.width, source.height)
                                  : std::make_shared<Image>(source.height, source.width);

@@ -67,7 +67,7 @@ TEST_P(ImageEncoderTest, DecodesEachTemporalSubsetToTheSameImages) {
       const auto image = decoder->DecodeFrame(frame.payload);
       ASSERT_TRUE(image) << image.GetError().message;
       ASSERT_TRUE(image->has_value());
-      if (expected_images.size() == index) expected_images.push_back(CopyImage(**image, 0));
+      if (expected_images.size() == index) expected_images.push_back(CopyImage(**image));
       EXPECT_GT(ComputeLumaPsnr(**image, clip.images[index]->GetView()), 25);
       EXPECT_EQ(ComputeLumaPsnr(**image, expected_images[index]->GetView()), libyuv::kMaxPsnr);
     }
