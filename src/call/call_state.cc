@@ -18,6 +18,13 @@ std::vector<VideoSource> CallState::ListSources() const {
   return sources;
 }
 
+std::vector<StreamLocation> CallState::ListAudioLocations(const CallId& call_id) const {
+  std::vector<StreamLocation> locations;
+  locations.reserve(audio_nodes.size());
+  for (const NodeIdentity& node : audio_nodes) locations.push_back(GetAudioLocation(call_id, node));
+  return locations;
+}
+
 StreamLocation GetAudioLocation(const CallId& call_id, NodeIdentity node) {
   return {StreamId{ComputeHash(AsBytes(call_id), ToInteger(node.id)) | kAudioStreamBit}, node,
           Epoch{ToInteger(node.incarnation)}};

@@ -51,6 +51,7 @@ struct CallState {
 
   // Returns the publishers' sources, in order.
   std::vector<VideoSource> ListSources() const;
+  std::vector<StreamLocation> ListAudioLocations(const CallId& call_id) const;
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,

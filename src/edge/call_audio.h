@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "audio/audio_mixer.h"
+#include "audio/audio_subscriptions.h"
 #include "call/call_state.h"
 #include "edge/edge_context.h"
 #include "forwarding/audio_selector.h"
@@ -19,9 +21,10 @@ class CallAudio {
   CallAudio(const EdgeContext& context, CallId call_id, std::function<void(ParticipantId)> claim_speaker);
 
   void ApplyState(const CallState& state);
-  // `packet.participant_id` must be a local participant.
+  // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
   void PublishPacket(const std::shared_ptr<Frame>& packet);
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
+  // With a single slot it gets a mix, in the codec of the slot's first format.
   Registration AddListener(ParticipantId participant_id, MediaConnection& connection);
 
  private:
@@ -31,6 +34,7 @@ class CallAudio {
     std::vector<int> track_indexes;
   };
 
+  Registration AddMixListener(const Listener& listener);
   void DistributePacket(const FramePointer& packet);
 
   const EdgeContext& context_;
@@ -38,10 +42,11 @@ class CallAudio {
   std::function<void(ParticipantId)> claim_speaker_;
   const StreamLocation location_;
   std::unique_ptr<Publication> publication_;
-  std::map<NodeIdentity, std::unique_ptr<Subscription>> subscriptions_;
+  AudioSubscriptions subscriptions_;
   AudioSelector local_selector_;
-  // Element i serves the listeners that have i + 1 slots.
+  // Element i serves the listeners that have i + 2 slots.
   std::vector<AudioSelector> listener_selectors_;
+  std::map<Codec, AudioMixer> mixers_;
   // Keyed in order of registration.
   std::map<uint64_t, Listener> listeners_;
   uint64_t next_listener_id_ = 0;

@@ -75,7 +75,12 @@ void ParticipantSession::StartReceiving(const JoinMessage& join) {
 
 void ParticipantSession::AddSource(const SourceDeclaration& declaration, int track_index) {
   Source& source = sources_by_track_[track_index] = {declaration.kind, declaration.is_enabled};
-  if (declaration.kind == SourceKind::kMicrophone) return;
+  if (declaration.kind == SourceKind::kMicrophone) {
+    source.audio_ingress = std::make_unique<AudioIngress>(
+        connection_->GetParameters().tracks[track_index].extension_ids.audio_level != 0, context_.counters,
+        std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
+    return;
+  }
   VideoSource video{{participant_.id, declaration.kind},
                     connection_->GetParameters().tracks[track_index].formats.front().codec,
                     participant_.edge_node,
@@ -140,7 +145,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (entry->second.ingress) {
     entry->second.ingress->HandleFrame(received.layer_index, received.frame);
   } else {
-    call_.GetAudio().PublishPacket(received.frame);
+    entry->second.audio_ingress->AddPacket(received.frame);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "audio/audio_ingress.h"
 #include "edge/admission.h"
 #include "edge/video_egress.h"
 #include "edge/video_ingress.h"
@@ -35,7 +36,8 @@ class ParticipantSession : public EdgeCall::Member {
   struct Source {
     SourceKind kind = SourceKind::kCamera;
     bool is_enabled = true;
-    std::unique_ptr<VideoIngress> ingress;  // Null for the microphone.
+    std::unique_ptr<VideoIngress> ingress;        // Null for the microphone.
+    std::unique_ptr<AudioIngress> audio_ingress;  // Null for video.
   };
 
   void AddSource(const SourceDeclaration& declaration, int track_index);

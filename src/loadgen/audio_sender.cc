@@ -6,7 +6,6 @@ namespace ronde {
 namespace {
 
 constexpr int kPacketIntervalsPerDtxPacket = 20;  // As libopus: one packet in 400 ms.
-constexpr uint8_t kSpeechLevel = 25;              // In -dBov.
 
 }  // namespace
 

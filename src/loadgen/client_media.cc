@@ -32,7 +32,7 @@ ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex clien
     AddVideoSource(environment, history,
                    {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {kScreenShareFormat}});
   }
-  tracks_.insert(tracks_.end(), kAudioSlotCount,
+  tracks_.insert(tracks_.end(), client.kind == ClientKind::kRoom ? 1 : kAudioSlotCount,
                  {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}});
   OfferedTrack video_slot{MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}};
   if (client.kind == ClientKind::kRoom) video_slot.codecs = {Codec::kH264};

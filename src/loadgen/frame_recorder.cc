@@ -11,17 +11,19 @@ namespace {
 void RecordAudioPacket(const ReceivedFrame& received, RunTime time, ClientHistory& history) {
   const Bytes& payload = received.frame->payload;
   if (IsDtxPayload(payload)) return;
-  const std::optional<SpeechStamp> stamp = ReadSpeechPayload(payload);
-  if (!stamp) {
+  const std::vector<SpeechStamp> stamps = ReadSpeechStamps(payload);
+  if (stamps.empty()) {
     history.corrupt_frames.push_back(
         {time, fmt::format("audio packet with size={} has no valid stamp", payload.size())});
-  } else if (received.csrc != static_cast<uint32_t>(ToInteger(stamp->participant_id))) {
+  } else if (received.csrc != static_cast<uint32_t>(ToInteger(stamps.front().participant_id))) {
     history.corrupt_frames.push_back(
-        {time, fmt::format("audio packet of participant_id={} has csrc={}", ToInteger(stamp->participant_id),
-                           received.csrc.value_or(0))});
+        {time, fmt::format("audio packet of participant_id={} has csrc={}",
+                           ToInteger(stamps.front().participant_id), received.csrc.value_or(0))});
   } else {
-    history.received_speech.push_back(
-        {stamp->packet_number, history.InternSource({stamp->participant_id, SourceKind::kMicrophone})});
+    for (const SpeechStamp& stamp : stamps) {
+      history.received_speech.push_back(
+          {stamp.packet_number, history.InternSource({stamp.participant_id, SourceKind::kMicrophone})});
+    }
   }
 }
 

@@ -1,6 +1,6 @@
 #include "loadgen/speech_payload.h"
 
-#include "base/hash.h"
+#include "audio/audio_codec.h"
 #include "workload/client_profile.h"
 
 namespace ronde {
@@ -8,26 +8,24 @@ namespace {
 
 constexpr uint8_t kTableOfContents = 15 << 3;  // Hybrid, fullband, 20 ms, mono, one frame.
 constexpr auto kPayloadSize = static_cast<size_t>(kSpeechBitrate.GetBytesIn(kSpeechPacketInterval));
-constexpr size_t kChecksumOffset = kPayloadSize - sizeof(uint64_t);
+constexpr int kToneFrequencyHz = 400;
+
+// The encoder's first packets depend on its initial state, and do not repeat cleanly.
+Bytes EncodeSteadyTone() {
+  constexpr int kSampleRate = GetSampleRate(Codec::kOpus);
+  const auto encoder = CreateOpusEncoder(kSampleRate, kPayloadSize - GetSpeechStampOverhead(1));
+  const Samples tone = GenerateTone(kToneFrequencyHz, kSpeechLevel, kSampleRate);
+  for (int count = 0; count < 10; ++count) encoder->EncodePacket(tone);
+  return encoder->EncodePacket(tone);
+}
 
 }  // namespace
 
 Bytes WriteSpeechPayload(const SpeechStamp& stamp) {
-  Bytes payload(kPayloadSize);
-  payload[0] = kTableOfContents;
-  StoreBigEndian(&payload[1], ToInteger(stamp.participant_id));
-  StoreBigEndian(&payload[9], stamp.packet_number);
-  StoreBigEndian(&payload[kChecksumOffset], ComputeHash(ByteView(payload).first(kChecksumOffset)));
+  static const Bytes kTone = EncodeSteadyTone();
+  Bytes payload = kTone;
+  AddSpeechStamps({&stamp, 1}, payload);
   return payload;
-}
-
-std::optional<SpeechStamp> ReadSpeechPayload(ByteView payload) {
-  if (payload.size() != kPayloadSize ||
-      LoadBigEndian<uint64_t>(&payload[kChecksumOffset]) != ComputeHash(payload.first(kChecksumOffset))) {
-    return std::nullopt;
-  }
-  return SpeechStamp{ParticipantId{LoadBigEndian<uint64_t>(&payload[1])},
-                     LoadBigEndian<uint32_t>(&payload[9])};
 }
 
 Bytes WriteDtxPayload() { return {kTableOfContents}; }

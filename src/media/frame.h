@@ -11,7 +11,11 @@
 
 namespace ronde {
 
-enum class Codec : uint8_t { kOpus, kVp8, kH264, kVp9, kAv1 };
+enum class Codec : uint8_t { kOpus, kVp8, kH264, kVp9, kAv1, kPcmu, kPcma, kG722 };
+
+constexpr bool IsAudioCodec(Codec codec) {
+  return codec == Codec::kOpus || codec == Codec::kPcmu || codec == Codec::kPcma || codec == Codec::kG722;
+}
 
 inline constexpr int kMaxSimulcastLayers = 3;
 inline constexpr int kMaxTemporalLayers = 3;

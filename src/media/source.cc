@@ -9,7 +9,8 @@ namespace ronde {
 namespace {
 
 constexpr std::array<std::string_view, 4> kSourceKindNames = {"microphone", "camera", "screen", "composite"};
-constexpr std::array<std::string_view, 5> kCodecNames = {"opus", "vp8", "h264", "vp9", "av1"};
+constexpr std::array<std::string_view, 8> kCodecNames = {"opus", "vp8",  "h264", "vp9",
+                                                         "av1",  "pcmu", "pcma", "g722"};
 
 // Share of the bitrate that remains after dropping 0, 1 or 2 temporal layers, as libwebrtc allocates it.
 constexpr std::array<double, kMaxTemporalLayers> kBitrateShares = {1.0, 0.6, 0.4};

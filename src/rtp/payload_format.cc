@@ -9,8 +9,8 @@
 namespace ronde {
 namespace {
 
-// RFC 7587: one Opus packet per RTP packet, without a payload header.
-class OpusPacketizer : public Packetizer {
+// RFC 7587 and RFC 3551: one audio packet per RTP packet, without a payload header.
+class AudioPacketizer : public Packetizer {
  public:
   void SplitFrame(const Frame& frame, size_t /*max_size*/, std::vector<PayloadFragment>& fragments) override {
     // The largest Opus frame and its TOC byte (RFC 6716, section 3.4). It cannot be fragmented.
@@ -30,8 +30,8 @@ ByteView Packetizer::WritePayload(const Frame& frame, const PayloadFragment& fra
 std::unique_ptr<Packetizer> CreatePacketizer(Codec codec, uint64_t random_seed) {
   if (codec == Codec::kVp8) return std::make_unique<Vp8Packetizer>(random_seed);
   if (codec == Codec::kH264) return std::make_unique<H264Packetizer>();
-  RONDE_CHECK(codec == Codec::kOpus);
-  return std::make_unique<OpusPacketizer>();
+  RONDE_CHECK(IsAudioCodec(codec));
+  return std::make_unique<AudioPacketizer>();
 }
 
 std::unique_ptr<Depacketizer> CreateDepacketizer(Codec codec) {

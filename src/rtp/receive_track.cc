@@ -14,13 +14,13 @@ ReceiveTrack::ReceiveTrack(int track_index, const TrackParameters& parameters,
       callbacks_(callbacks),
       round_trip_(round_trip),
       counters_(counters),
-      capture_clock_(GetRtpClockRate(parameters.kind), options.get_wall_time),
+      capture_clock_(GetRtpClockRate(parameters), options.get_wall_time),
       layers_(parameters.layers.size()) {}
 
 void ReceiveTrack::BindSsrc(int layer_index, uint32_t ssrc) {
   Layer& layer = layers_[layer_index];
   layer.ssrc = ssrc;
-  layer.statistics.emplace(GetRtpClockRate(parameters_.kind));
+  layer.statistics.emplace(GetRtpClockRate(parameters_));
   layer.video.reset();
   capture_clock_.ResetLayer(layer_index);
 }

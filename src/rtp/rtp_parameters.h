@@ -21,6 +21,11 @@ enum class MediaKind : uint8_t { kAudio, kVideo };
 enum class TrackDirection : uint8_t { kSend, kReceive };
 
 constexpr int64_t GetRtpClockRate(MediaKind kind) { return kind == MediaKind::kAudio ? 48'000 : 90'000; }
+// G.722 has 16,000 samples a second, and a clock rate of 8,000 (RFC 3551, section 4.5.2).
+constexpr int64_t GetRtpClockRate(Codec codec) {
+  if (!IsAudioCodec(codec)) return GetRtpClockRate(MediaKind::kVideo);
+  return codec == Codec::kOpus ? GetRtpClockRate(MediaKind::kAudio) : 8'000;
+}
 
 struct PayloadFormat {
   Codec codec = Codec::kVp8;
@@ -67,6 +72,11 @@ struct TrackParameters {
 
   bool operator==(const TrackParameters&) const = default;
 };
+
+// All formats of a track have the same clock rate.
+inline int64_t GetRtpClockRate(const TrackParameters& track) {
+  return track.formats.empty() ? GetRtpClockRate(track.kind) : GetRtpClockRate(track.formats.front().codec);
+}
 
 // The result of negotiation for one bundled transport. A track index is an index into `tracks`.
 struct RtpParameters {

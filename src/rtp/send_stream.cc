@@ -146,7 +146,7 @@ bool SendStream::AcceptKeyframeRequest(const KeyframeRequest& request) {
 
 SenderReport SendStream::CreateSenderReport(uint64_t ntp_time, CaptureTime capture_time) const {
   const int64_t elapsed_ticks =
-      ConvertToRtpTicks(capture_time - *last_capture_time_, GetRtpClockRate(track_.kind));
+      ConvertToRtpTicks(capture_time - *last_capture_time_, GetRtpClockRate(track_));
   return {GetSsrc(), ntp_time, static_cast<uint32_t>(last_rtp_timestamp_ + elapsed_ticks), sent_packet_count_,
           sent_payload_byte_count_};
 }
