@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "auth/tokens.h"
 #include "cluster/rendezvous_hash.h"
 
 namespace ronde {
@@ -17,15 +16,7 @@ constexpr uint8_t kResumeTokenVersion = 1;
 Result<Admission> AdmitNewClient(const std::string& token, std::string_view token_key, Scheduler& scheduler) {
   const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
   if (!claims) return claims.GetError();
-  return Admission{
-      claims->call_id,
-      {.id = ParticipantId{1 + scheduler.GenerateRandom() % kMaxParticipantId},
-       .generation = 1,
-       .identity = claims->identity,
-       .name = claims->name,
-       .join_time = scheduler.GetWallTime(),
-       .composite_layout = claims->layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
-       .encoder_node_hint = claims->encoder_node}};
+  return CreateAdmission(*claims, scheduler);
 }
 
 Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_view token_key, WallTime now) {
@@ -47,21 +38,40 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_v
 }
 
 std::vector<SocketAddress> SelectStandbys(const Membership& membership, ParticipantId participant_id) {
+  std::vector<SocketAddress> standbys;
+  for (const NodeRecord* node : RankStandbys(membership, participant_id)) {
+    if (standbys.size() < kStandbyCount) standbys.push_back(node->http_address);
+  }
+  return standbys;
+}
+
+}  // namespace
+
+Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
+  return Admission{
+      claims.call_id,
+      {.id = ParticipantId{1 + scheduler.GenerateRandom() % kMaxParticipantId},
+       .generation = 1,
+       .identity = claims.identity,
+       .name = claims.name,
+       .join_time = scheduler.GetWallTime(),
+       .composite_layout = claims.layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
+       .encoder_node_hint = claims.encoder_node}};
+}
+
+std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id) {
   std::vector<const NodeRecord*> nodes =
       RankNodesByHash(membership.GetLiveNodes(), fmt::to_string(ToInteger(participant_id)));
   std::erase_if(nodes,
                 [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
   std::set<std::string_view> zones = {membership.GetSelf().zone};
-  std::vector<SocketAddress> standbys;
-  std::vector<SocketAddress> remaining;
+  std::vector<const NodeRecord*> standbys;
+  std::vector<const NodeRecord*> remaining;
   for (const NodeRecord* node : nodes)
-    (zones.insert(node->zone).second ? standbys : remaining).push_back(node->http_address);
+    (zones.insert(node->zone).second ? standbys : remaining).push_back(node);
   standbys.insert(standbys.end(), remaining.begin(), remaining.end());
-  standbys.resize(std::min(standbys.size(), kStandbyCount));
   return standbys;
 }
-
-}  // namespace
 
 Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
                               const EdgeContext& context) {

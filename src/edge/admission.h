@@ -1,5 +1,6 @@
 #pragma once
 
+#include "auth/tokens.h"
 #include "call/call_state.h"
 #include "edge/edge_context.h"
 #include "signalling/client_messages.h"
@@ -14,6 +15,11 @@ struct Admission {
 
   RONDE_SERIALIZE(call_id, participant)
 };
+
+Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
+
+// Returns the other live nodes in the order of preference, which starts with one of each other zone.
+std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id);
 
 // Verifies the join token or the resume token of `join`.
 Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,

@@ -19,7 +19,6 @@ class ClientConnection {
   // `on_closed` runs from a task of its own, and destroys this object.
   ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket, std::function<void()> on_closed);
 
-  bool HasJoined() const { return session_ != nullptr; }
   void AdviseReconnect(std::string_view reason);
   // Sends a new resume token if the standbys have changed or the token is old.
   void RefreshResumeInfo(bool has_membership_changed);

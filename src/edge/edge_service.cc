@@ -9,10 +9,7 @@ constexpr TimeDelta kMaintenanceInterval = 500ms;
 
 EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key)
     : context_(context),
-      host_{context_, transport, std::move(token_key),
-            [this](const CallId& call_id) -> EdgeCall& {
-              return calls_.try_emplace(call_id, context_, call_id).first->second;
-            }},
+      host_{context_, transport, std::move(token_key), std::bind_front(&EdgeService::GetCall, this)},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
           [this](const MessageSender&, CallStateUpdate update) {
@@ -32,8 +29,14 @@ void EdgeService::AcceptWebSocket(std::unique_ptr<WebSocket> web_socket) {
                            [this, connection_id] { connections_.erase(connection_id); });
 }
 
+EdgeCall& EdgeService::GetCall(const CallId& call_id) {
+  return calls_.try_emplace(call_id, context_, call_id).first->second;
+}
+
 size_t EdgeService::CountParticipants() const {
-  return std::ranges::count_if(connections_, [](const auto& entry) { return entry.second.HasJoined(); });
+  size_t count = 0;
+  for (const auto& [call_id, call] : calls_) count += call.CountMembers();
+  return count;
 }
 
 void EdgeService::HandleMembershipChange() {

@@ -14,6 +14,9 @@ class EdgeService {
 
   void AcceptWebSocket(std::unique_ptr<WebSocket> web_socket);
 
+  // Creates the call if necessary. It lasts while it has members.
+  EdgeCall& GetCall(const CallId& call_id);
+  const EdgeContext& GetContext() const { return context_; }
   const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
   size_t CountParticipants() const;
 

@@ -7,8 +7,6 @@
 namespace ronde {
 namespace {
 
-// One 32 kbps speaker with packet headers, and RTCP.
-constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
 // The estimator's first probes have finished by then.
 constexpr TimeDelta kMeasurementTime = 1s;
 // While a view is not served in full, the budget can rise without a new estimate.
@@ -44,6 +42,11 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
 
 VideoEgress::~VideoEgress() {
   for (const VideoSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
+}
+
+void VideoEgress::ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer) {
+  composite_observer_ = std::move(observer);
+  link_.accepts_substitute = false;
 }
 
 void VideoEgress::SetView(View view) {
@@ -84,7 +87,8 @@ void VideoEgress::UpdateSlots() {
   const Timestamp now = context_.scheduler.GetNow();
   const CallMedia media = call_.GetMedia();
   link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
-  link_.is_budget_measured = connect_time_ && now - *connect_time_ >= kMeasurementTime;
+  link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
+                             (connect_time_ && now - *connect_time_ >= kMeasurementTime);
   DeliveryPlan plan =
       PlanDelivery(SelectSubscriptions(view_, media.sources, viewer_, slots_.size()), media, link_, viewer_);
   allocated_rate_ = plan.allocated_rate;
@@ -142,6 +146,7 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
 }
 
 void VideoEgress::SendSlots() {
+  if (composite_observer_) return composite_observer_(slots_.front().GetDecision());
   std::vector<SlotAssignment> assignments;
   for (const VideoSlot& slot : slots_) {
     if (slot.GetDecision()) assignments.push_back({slot.GetMid(), &*slot.GetDecision()});

@@ -9,6 +9,9 @@
 
 namespace ronde {
 
+// One 32 kbps speaker with packet headers, and RTCP.
+inline constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
+
 // The video that one client receives: applies the view and the delivery policy to its receive slots.
 class VideoEgress {
  public:
@@ -16,6 +19,9 @@ class VideoEgress {
               ClientSender send_to_client);
   ~VideoEgress();
 
+  // For a client without the signalling protocol: `observer` gets each new decision of the first slot, and no
+  // camera replaces a refused composite.
+  void ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer);
   void SetView(View view);
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
@@ -46,6 +52,7 @@ class VideoEgress {
   DataRate desired_rate_;
   std::optional<Timestamp> connect_time_;
   std::vector<SourceId> late_tiles_;
+  std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
   Timer update_timer_;
 };
 

@@ -69,6 +69,14 @@ void VideoIngress::RequestKeyframe(int layer_index) {
     keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
 }
 
+void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height) {
+  VideoFormat& format = source_.layers[layer_index].format;
+  if (format.width == width && format.height == height) return;
+  format.width = width;
+  format.height = height;
+  on_source_changed_();
+}
+
 void VideoIngress::SendDueKeyframeRequests() {
   for (int index = 0; index < std::ssize(layers_); ++index) {
     KeyframeRequestLimiter& limiter = layers_[index].limiter;

@@ -21,6 +21,9 @@ class VideoIngress {
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame);
   void RequestKeyframe(int layer_index);
 
+  // For a sender that declares no picture size.
+  void SetLayerSize(int layer_index, uint16_t width, uint16_t height);
+
   const VideoSource& GetSource() const { return source_; }
 
  private:

@@ -85,7 +85,8 @@ class DeliveryPlanner {
     composite = SelectRendition(std::move(composite), budget, true);
 
     const VideoSource* main_source = FindMainSource(media_.sources, viewer_);
-    if (composite.decision.mode == DeliveryMode::kRefuse && main_source != nullptr) {
+    if (composite.decision.mode == DeliveryMode::kRefuse && main_source != nullptr &&
+        link_.accepts_substitute) {
       Candidate substitute = SelectForward(request, *main_source);
       if (HasFittingOption(substitute, budget)) {
         composite.decision.mode = DeliveryMode::kDowngrade;

@@ -92,6 +92,17 @@ ByteView H264Packetizer::WritePayload(const Frame& frame, const PayloadFragment&
   return {};
 }
 
+void H264SingleUnitPacketizer::SplitFrame(const Frame& frame, size_t max_size,
+                                          std::vector<PayloadFragment>& fragments) {
+  const size_t initial_count = fragments.size();
+  NalUnitReader reader(frame.payload);
+  for (ByteView unit = reader.ReadUnit(); !unit.empty(); unit = reader.ReadUnit()) {
+    if (unit.size() > max_size) return fragments.resize(initial_count);
+    fragments.push_back({.offset = static_cast<uint32_t>(unit.data() - frame.payload.data()),
+                         .size = static_cast<uint16_t>(unit.size())});
+  }
+}
+
 std::optional<PayloadDescriptor> H264Depacketizer::ParsePayload(ByteView payload) const {
   if (payload.empty()) return std::nullopt;
   PayloadDescriptor descriptor;

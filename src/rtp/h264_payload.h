@@ -18,6 +18,12 @@ class H264Packetizer : public Packetizer {
   ByteView WritePayload(const Frame& frame, const PayloadFragment& fragment, Bytes& prefix) const override;
 };
 
+// Writes mode 0. A frame with a unit above the size limit yields no fragment.
+class H264SingleUnitPacketizer : public Packetizer {
+ public:
+  void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;
+};
+
 // Produces access units with four-byte start codes. Parameter sets that were sent before an IDR picture, and
 // not with it, are inserted.
 class H264Depacketizer : public Depacketizer {

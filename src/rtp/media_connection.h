@@ -25,6 +25,8 @@ class MediaConnection {
 
   // The rate, in IP bytes and with audio, that the path to the peer carries.
   virtual DataRate GetBandwidthEstimate() const = 0;
+  // True if the peer stated its rate, so that the estimate is valid before any probe.
+  virtual bool IsBandwidthSignalled() const { return false; }
   // The rate up to which a higher estimate would be used.
   virtual void SetDesiredRate(DataRate rate) = 0;
 };

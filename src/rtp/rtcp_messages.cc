@@ -27,11 +27,15 @@ Nack ParseNack(ByteReader& reader, uint32_t media_ssrc) {
 }
 
 void ParseFeedback(ByteReader& reader, RtcpType type, uint8_t format, RtcpMessages& messages) {
-  reader.ReadInteger<uint32_t>();  // The sender's SSRC.
+  const auto sender_ssrc = reader.ReadInteger<uint32_t>();
   const auto media_ssrc = reader.ReadInteger<uint32_t>();
   if (type == RtcpType::kTransportLayerFeedback) {
     if (format == kNackFormat) messages.nacks.push_back(ParseNack(reader, media_ssrc));
     if (format == kTransportFeedbackFormat) messages.transport_feedback.push_back(reader.GetRemaining());
+    while (format == kTmmbrFormat && !reader.GetRemaining().empty()) {
+      messages.bitrate_limits.push_back(
+          {sender_ssrc, reader.ReadInteger<uint32_t>(), reader.ReadInteger<uint32_t>()});
+    }
   } else if (format == kPliFormat) {
     messages.keyframe_requests.push_back({.ssrc = media_ssrc});
   } else if (format == kFirFormat) {
@@ -67,6 +71,7 @@ bool ParseRtcpPacket(ByteView packet, RtcpMessages& messages) {
   messages.sender_reports.clear();
   messages.report_blocks.clear();
   messages.nacks.clear();
+  messages.bitrate_limits.clear();
   messages.keyframe_requests.clear();
   messages.transport_feedback.clear();
   ByteReader reader(packet);

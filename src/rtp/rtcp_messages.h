@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -46,12 +47,27 @@ struct KeyframeRequest {
   bool operator==(const KeyframeRequest&) const = default;
 };
 
+// One entry of a TMMBR or TMMBN (RFC 5104, section 4.2.1.1).
+//
+//   | SSRC:32 | exponent:6 | mantissa:17 | overhead per packet:9 |
+struct BitrateLimit {
+  uint32_t requester_ssrc = 0;
+  uint32_t media_ssrc = 0;
+  uint32_t encoded_limit = 0;  // The second word.
+
+  // An exponent above 32 is clamped, so that the result cannot overflow.
+  int64_t GetBitsPerSecond() const {
+    return int64_t{encoded_limit >> 9 & 0x1ffff} << std::min(encoded_limit >> 26, 32U);
+  }
+};
+
 // The known messages of one compound packet. Views refer to that packet.
 struct RtcpMessages {
   std::vector<SenderReport> sender_reports;
   std::vector<ReportBlock> report_blocks;
   std::vector<Nack> nacks;
   std::vector<KeyframeRequest> keyframe_requests;
+  std::vector<BitrateLimit> bitrate_limits;
   std::vector<ByteView> transport_feedback;  // Input of `ParseTransportFeedback`.
 };
 
@@ -66,6 +82,8 @@ enum class RtcpType : uint8_t {
 
 // The count field of a feedback message.
 inline constexpr uint8_t kNackFormat = 1;
+inline constexpr uint8_t kTmmbrFormat = 3;
+inline constexpr uint8_t kTmmbnFormat = 4;
 inline constexpr uint8_t kTransportFeedbackFormat = 15;
 inline constexpr uint8_t kPliFormat = 1;
 inline constexpr uint8_t kFirFormat = 4;

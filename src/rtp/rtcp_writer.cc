@@ -54,6 +54,7 @@ void RtcpWriter::AddReportBlocks(std::span<const ReportBlock> blocks) {
 }
 
 void RtcpWriter::AddNack(const Nack& nack) {
+  if (!is_nack_enabled_) return;
   auto next = nack.sequence_numbers.begin();
   const auto end = nack.sequence_numbers.end();
   while (next != end) {
@@ -75,6 +76,20 @@ void RtcpWriter::AddNack(const Nack& nack) {
 
 void RtcpWriter::AddPli(uint32_t media_ssrc) {
   BeginFeedback(RtcpType::kPayloadSpecificFeedback, kPliFormat, media_ssrc);
+  FinishMessage(feedback_);
+}
+
+void RtcpWriter::AddFir(uint32_t media_ssrc) {
+  BeginFeedback(RtcpType::kPayloadSpecificFeedback, kFirFormat, 0);
+  AppendBigEndian(message_, media_ssrc);
+  message_.push_back(next_fir_sequence_number_++);
+  FinishMessage(feedback_);
+}
+
+void RtcpWriter::AddTmmbn(const BitrateLimit& limit) {
+  BeginFeedback(RtcpType::kTransportLayerFeedback, kTmmbnFormat, 0);
+  AppendBigEndian(message_, limit.requester_ssrc);
+  AppendBigEndian(message_, limit.encoded_limit);
   FinishMessage(feedback_);
 }
 

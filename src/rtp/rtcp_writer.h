@@ -21,7 +21,12 @@ class RtcpWriter {
   // `nack.sequence_numbers` is in ascending order, modulo 2^16.
   void AddNack(const Nack& nack);
   void AddPli(uint32_t media_ssrc);
+  void AddFir(uint32_t media_ssrc);
+  void AddTmmbn(const BitrateLimit& limit);
   void AddTransportFeedback(uint32_t media_ssrc, const TransportFeedback& feedback);
+
+  // Makes `AddNack` do nothing.
+  void DisableNack() { is_nack_enabled_ = false; }
 
   // Sends the messages that were added, if any.
   void Flush();
@@ -34,6 +39,8 @@ class RtcpWriter {
 
   uint32_t local_ssrc_;
   bool is_reduced_size_;
+  bool is_nack_enabled_ = true;
+  uint8_t next_fir_sequence_number_ = 0;
   PacketSink& sink_;
   Bytes empty_report_;
   Bytes source_description_;

@@ -31,6 +31,7 @@ struct PayloadFormat {
   Codec codec = Codec::kVp8;
   uint8_t payload_type = 0;
   std::optional<uint8_t> rtx_payload_type;  // RFC 4588.
+  bool is_single_unit_mode = false;         // H.264 packetization mode 0 (RFC 6184, section 6.2).
 
   bool operator==(const PayloadFormat&) const = default;
 };
@@ -83,6 +84,8 @@ struct RtpParameters {
   std::vector<TrackParameters> tracks;
   std::string cname;                 // Of the local endpoint; at most 255 bytes.
   bool is_reduced_size_rtcp = true;  // RFC 5506.
+  bool sends_nack = true;
+  bool requests_keyframes_by_fir = false;  // For a peer that accepts a FIR but no PLI.
 
   std::optional<int> FindTrack(std::string_view mid) const;
 

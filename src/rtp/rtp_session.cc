@@ -58,7 +58,9 @@ class RtpSession::Implementation {
                     parameters.is_reduced_size_rtcp, sink),
         feedback_generator(options.feedback_interval),
         receiver(parameters, options, callbacks, round_trip, counters),
-        sender(parameters, options, callbacks, rtcp_writer, sink, counters) {}
+        sender(parameters, options, callbacks, rtcp_writer, sink, counters) {
+    if (!parameters.sends_nack) rtcp_writer.DisableNack();
+  }
 
   void StartReports(Timestamp now) {
     if (!report_deadline) report_deadline = now + kFirstReportDelay;
@@ -113,6 +115,15 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
   for (const ReportBlock& block : messages.report_blocks) {
     if (const auto sample = session.sender.HandleReportBlock(block, arrival_time))
       session.round_trip.from_reports = sample;
+    if (session.callbacks.on_loss_report)
+      session.callbacks.on_loss_report(block.ssrc, block.fraction_lost / 256.0);
+  }
+  if (session.callbacks.on_bitrate_limit && !messages.bitrate_limits.empty()) {
+    for (const BitrateLimit& limit : messages.bitrate_limits)
+      session.callbacks.on_bitrate_limit(limit.media_ssrc,
+                                         DataRate::FromBitsPerSecond(limit.GetBitsPerSecond()));
+    session.rtcp_writer.AddTmmbn(messages.bitrate_limits.back());
+    session.rtcp_writer.Flush();
   }
   for (const ByteView body : messages.transport_feedback) {
     if (ParseTransportFeedback(body, session.transport_feedback)) {
@@ -130,7 +141,11 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
 bool RtpSession::RequestKeyframe(int track_index, int layer_index) {
   const std::optional<uint32_t> ssrc = implementation_->receiver.GetSsrc(track_index, layer_index);
   if (!ssrc) return false;
-  implementation_->rtcp_writer.AddPli(*ssrc);
+  if (implementation_->parameters.requests_keyframes_by_fir) {
+    implementation_->rtcp_writer.AddFir(*ssrc);
+  } else {
+    implementation_->rtcp_writer.AddPli(*ssrc);
+  }
   implementation_->rtcp_writer.Flush();
   return true;
 }

@@ -43,6 +43,10 @@ struct RtpSessionCallbacks {
   // `SendFrame`.
   std::function<void(int track_index, int layer_index, const FramePointer& frame, Timestamp send_time)>
       on_frame_sent;
+  // The peer sent a TMMBR. The session acknowledges it.
+  std::function<void(uint32_t ssrc, DataRate limit)> on_bitrate_limit;
+  // A report block of the peer: `loss_share` of the packets since its previous report were lost.
+  std::function<void(uint32_t ssrc, double loss_share)> on_loss_report;
 };
 
 // The plaintext media of one peer connection, for either role: packetization, frame assembly,
@@ -63,7 +67,7 @@ class RtpSession {
   void ReceiveRtpPacket(ByteView packet, Timestamp arrival_time);
   void ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time);
 
-  // Sends a PLI for a received layer. Returns false if the layer's SSRC is not known yet.
+  // Sends a PLI or FIR for a received layer. Returns false if the layer's SSRC is not known yet.
   bool RequestKeyframe(int track_index, int layer_index);
 
   // Sends a frame that the peer can decode after the earlier frames of this layer. Reads the codec, payload,

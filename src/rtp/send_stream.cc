@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "rtp/h264_payload.h"
 #include "rtp/rtp_session.h"
 #include "rtp/rtp_time.h"
 
@@ -37,8 +38,10 @@ SendStream::SendStream(const TrackParameters& track, int track_index, int layer_
       next_sequence_number_(random_seed >> 32 & kInitialSequenceNumberMask),
       next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask) {
   RONDE_CHECK(layer_.ssrc);
-  for (const PayloadFormat& format : track.formats)
-    packetizers_[format.codec] = CreatePacketizer(format.codec, random_seed);
+  for (const PayloadFormat& format : track.formats) {
+    packetizers_[format.codec] = format.is_single_unit_mode ? std::make_unique<H264SingleUnitPacketizer>()
+                                                            : CreatePacketizer(format.codec, random_seed);
+  }
 }
 
 bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp,

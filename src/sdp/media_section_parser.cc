@@ -5,40 +5,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "ice/datagram_kind.h"
+#include "sdp/sdp_attribute_values.h"
 
 namespace ronde {
 namespace {
-
-constexpr size_t kPayloadTypeCount = 128;
-
-// The values of an attribute of the form "a=<name>:<payload type> <value>", by payload type.
-using PayloadTypeValues = std::array<std::string_view, kPayloadTypeCount>;
-
-std::optional<uint8_t> ParsePayloadType(std::string_view text) {
-  const auto payload_type = ParseSdpInteger<uint8_t>(text);
-  if (!payload_type || *payload_type >= kPayloadTypeCount || IsRtcpPayloadType(*payload_type)) {
-    return std::nullopt;
-  }
-  return payload_type;
-}
-
-PayloadTypeValues IndexByPayloadType(const SdpAttributes& attributes, std::string_view name) {
-  PayloadTypeValues values;
-  for (const std::string_view line : attributes.FindValues(name)) {
-    const auto [payload_type_text, value] = SplitSdpPair(line);
-    if (const auto payload_type = ParsePayloadType(payload_type_text)) values[*payload_type] = value;
-  }
-  return values;
-}
-
-std::string_view FindFormatParameter(std::string_view parameters, std::string_view name) {
-  for (const std::string_view parameter : SplitSdpFields(parameters, ";")) {
-    const auto [key, value] = SplitSdpPair(parameter, "=");
-    if (EqualsIgnoringCase(key, name)) return value;
-  }
-  return {};
-}
 
 // Requires packetization mode 1 and the Constrained Baseline profile (RFC 6184, table 5).
 bool IsUsableH264(std::string_view parameters) {
@@ -91,41 +61,15 @@ std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKin
 
 std::set<std::string_view> ParseFeedbackTypes(const SdpAttributes& attributes,
                                               const std::vector<PayloadFormat>& formats) {
-  const std::vector<std::string_view> lines = attributes.FindValues("rtcp-fb");
-  const auto has_feedback = [&](const PayloadFormat& format, std::string_view type) {
-    return std::ranges::any_of(lines, [&](std::string_view line) {
-      const auto [payload_type, value] = SplitSdpPair(line);
-      return EqualsIgnoringCase(value, type) &&
-             (payload_type == "*" || ParsePayloadType(payload_type) == format.payload_type);
-    });
-  };
   std::set<std::string_view> types;
   for (const std::string_view type : kRtcpFeedbackTypes) {
-    if (std::ranges::all_of(formats,
-                            [&](const PayloadFormat& format) { return has_feedback(format, type); })) {
+    if (std::ranges::all_of(formats, [&](const PayloadFormat& format) {
+          return HasRtcpFeedback(attributes, format.payload_type, type);
+        })) {
       types.insert(type);
     }
   }
   return types;
-}
-
-// "a=extmap:<ID>[/<direction>] <URI> [<attributes>]" (RFC 8285, section 8).
-void ParseExtensionIds(const SdpAttributes& attributes, HeaderExtensionIds& ids) {
-  for (const std::string_view line : attributes.FindValues("extmap")) {
-    const auto [id_and_direction, remainder] = SplitSdpPair(line);
-    const std::string_view uri = SplitSdpPair(remainder).first;
-    for (const HeaderExtension& extension : kHeaderExtensions) {
-      if (!EqualsIgnoringCase(uri, extension.uri)) continue;
-      ids.*extension.id = ParseSdpInteger<uint8_t>(SplitSdpPair(id_and_direction, "/").first).value_or(0);
-    }
-  }
-}
-
-std::optional<std::string_view> FindDirection(const SdpAttributes& attributes) {
-  for (const std::string_view direction : {"sendrecv", "sendonly", "recvonly", "inactive"}) {
-    if (attributes.FindValue(direction)) return direction;
-  }
-  return std::nullopt;
 }
 
 bool IsIdentifier(std::string_view text) {

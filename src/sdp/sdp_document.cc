@@ -64,10 +64,14 @@ Result<SdpDocument> SdpDocument::Parse(std::string_view text) {
     if (line.size() < 2 || line[1] != '=') {
       return MakeSdpError(fmt::format("line {} is not <type>=<value>", QuoteSdpText(line)));
     }
-    if (line[0] == 'a' || line[0] == 'A') {
+    SdpAttributes& attributes =
+        document.sections.empty() ? document.attributes : document.sections.back().attributes;
+    const std::string_view type = line.substr(0, 2);
+    if (EqualsIgnoringCase(type, "b=") || EqualsIgnoringCase(type, "c=")) {
+      attributes.AddAttribute(type, line.substr(2));
+    } else if (line[0] == 'a' || line[0] == 'A') {
       const auto [name, value] = SplitSdpPair(line.substr(2), ":");
-      (document.sections.empty() ? document.attributes : document.sections.back().attributes)
-          .AddAttribute(name, value);
+      attributes.AddAttribute(name, value);
     } else if (line[0] == 'm' || line[0] == 'M') {
       if (document.sections.size() == kMaxSdpMediaSections) {
         return MakeSdpError(fmt::format("more than {} media sections", kMaxSdpMediaSections));

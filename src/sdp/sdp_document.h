@@ -14,7 +14,8 @@ namespace ronde {
 inline constexpr size_t kMaxSdpSize = 256 << 10;
 inline constexpr size_t kMaxSdpMediaSections = 64;
 
-// The "a=" lines of the session or of one media section, in order. Names compare without case.
+// The "a=" lines of the session or of one media section, in order. Names compare without case. The "c=" and
+// "b=" lines are included under these two names.
 class SdpAttributes {
  public:
   void AddAttribute(std::string_view name, std::string_view value) { entries_.push_back({name, value}); }
@@ -44,7 +45,7 @@ struct SdpMediaSection {
 // The syntax of a session description (RFC 8866), as views into its text.
 struct SdpDocument {
   // Accepts CRLF or LF, a byte order mark, blank lines and surrounding whitespace, and skips line types
-  // other than "v", "m" and "a". `text` must outlive the document.
+  // other than "v", "m", "a", "b" and "c". `text` must outlive the document.
   static Result<SdpDocument> Parse(std::string_view text);
 
   SdpAttributes attributes;

@@ -89,6 +89,20 @@ std::optional<ByteView> SrtpReceiver::DecryptRtcpPacket(MutableByteView packet) 
   return packet.first(packet.size() - trailer_size);
 }
 
+std::map<uint32_t, uint64_t> SrtpReceiver::GetRtpIndexes() const {
+  std::map<uint32_t, uint64_t> indexes;
+  for (size_t position = 0; position < rtp_streams_.ssrcs.size(); ++position)
+    indexes[rtp_streams_.ssrcs[position]] = rtp_streams_.windows[position].GetHighestIndex();
+  return indexes;
+}
+
+void SrtpReceiver::SetRtpIndexes(const std::map<uint32_t, uint64_t>& indexes) {
+  for (const auto& [ssrc, index] : indexes) {
+    rtp_streams_.ssrcs.push_back(ssrc);
+    rtp_streams_.windows.emplace_back().AddIndex(index);
+  }
+}
+
 template <typename Function>
 bool SrtpReceiver::AcceptPacket(StreamTable& streams, ReplayWindow* window, SrtpPacketId id,
                                 Function decrypt) {

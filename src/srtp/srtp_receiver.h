@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -22,6 +23,11 @@ class SrtpReceiver {
   // Both return the plaintext packet, which is a prefix of `packet`, or count the cause and return nothing.
   std::optional<ByteView> DecryptRtpPacket(MutableByteView packet);
   std::optional<ByteView> DecryptRtcpPacket(MutableByteView packet);
+
+  // The highest RTP packet index of each SSRC. With them, a receiver can continue the streams of another one,
+  // whose rollover counters no packet reveals. Call the setter before the first packet.
+  std::map<uint32_t, uint64_t> GetRtpIndexes() const;
+  void SetRtpIndexes(const std::map<uint32_t, uint64_t>& indexes);
 
  private:
   // RFC 3711, section 3.3.2.
