@@ -11,6 +11,9 @@ constexpr TimeDelta kSamePictureMargin = 4ms;
 constexpr TimeDelta kMaxHoldTime = 250ms;
 // A stream that lags further behind the current one is not switched to.
 constexpr TimeDelta kMaxLag = 1s;
+// A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
+// publisher's rate limit has only deferred.
+constexpr TimeDelta kKeyframeRetryInterval = 1s;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
   return layer_index && (layer_mask >> *layer_index & 1) != 0;
@@ -25,7 +28,8 @@ FramePosition AddMargin(FramePosition position, TimeDelta margin) {
 StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
                                std::optional<FramePosition> last_position,
                                std::function<void(const FramePointer&)> on_frame)
-    : router_(router),
+    : scheduler_(scheduler),
+      router_(router),
       on_frame_(std::move(on_frame)),
       last_position_(last_position),
       hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
@@ -54,6 +58,7 @@ void StreamSwitcher::SetTarget(const StreamTarget& target) {
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
   input->subscription->RequestKeyframe();
+  keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
 }
 
 void StreamSwitcher::Stop() {
@@ -111,7 +116,11 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
     pending_lag_ =
         std::clamp(newest_position_.capture_time - frame->position.capture_time, pending_lag_, kMaxLag);
   }
-  if (!frame->is_keyframe) return;
+  if (!frame->is_keyframe) {
+    if (scheduler_.GetNow() < keyframe_retry_time_) return;
+    keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
+    return pending_->subscription->RequestKeyframe();
+  }
   if (!IsAfterLastPosition(frame->position, kSamePictureMargin)) {
     has_missed_keyframe_ = true;
     pending_->subscription->RequestKeyframe();

@@ -53,6 +53,7 @@ class StreamSwitcher {
   void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
   bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
 
+  Scheduler& scheduler_;
   StreamRouter& router_;
   std::function<void(const FramePointer&)> on_frame_;
   std::optional<FramePosition> last_position_;
@@ -65,6 +66,7 @@ class StreamSwitcher {
   // Of the current stream, held frames included, and how far the pending stream was seen behind it.
   FramePosition newest_position_;
   TimeDelta pending_lag_{};
+  Timestamp keyframe_retry_time_;  // Of the pending stream.
   Timer hold_timer_;
 };
 

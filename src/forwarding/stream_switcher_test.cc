@@ -72,6 +72,15 @@ class StreamSwitcherTest : public testing::Test {
                            }};
 };
 
+TEST_F(StreamSwitcherTest, RequestsAnotherKeyframeIfTheFirstIsLost) {
+  SelectLayer(0);
+  world_.RunFor(kFrameInterval);
+  ASSERT_TRUE(layers_[0].is_keyframe_requested);
+  SendFrame(0, ++picture_index_, true);
+  SendPictures(35);
+  EXPECT_FALSE(output_.empty());
+}
+
 TEST_F(StreamSwitcherTest, SwitchesAtKeyframeOfSamePictureWithoutLosingPictures) {
   for (int index = 0; index < 100; ++index) {
     SelectLayer(index % 2);
