@@ -12,6 +12,10 @@ namespace {
 
 // Room for the header and the fixed fields of a frame, or for a whole audio frame.
 constexpr size_t kInitialMessageCapacity = 256;
+// A search tries all nodes of a small cluster in one or two rounds. The limit bounds the links that a search
+// for a dead node creates in a large one.
+constexpr size_t kDetoursPerRound = 3;
+constexpr size_t kMaxDetourCandidates = 12;
 
 // Result<Error> would be ambiguous.
 struct ErrorBody {
@@ -34,7 +38,9 @@ Messenger::Messenger(Scheduler& scheduler, DatagramSocket& socket, ByteView clus
       transport_(std::make_unique<PeerTransport>(scheduler, socket, cluster_key, counters,
                                                  std::bind_front(&Messenger::DispatchMessage, this))),
       // A response to an earlier process on this address must not match a call of this one.
-      next_call_id_(scheduler.GenerateRandom()) {}
+      next_call_id_(scheduler.GenerateRandom()) {
+  transport_->SetDetourSelector(std::bind_front(&Messenger::SelectDetours, this));
+}
 
 Messenger::~Messenger() {
   for (const auto& [call_id, call] : pending_calls_) scheduler_.CancelTask(call.timeout_task);
@@ -77,6 +83,26 @@ std::optional<MessageSender> Messenger::ResolveNode(NodeId node_id) const {
   }
   if (!listed) return std::nullopt;
   return MessageSender{listed->identity, listed->peer_address};
+}
+
+// Each node tries its successors in the order of node IDs, which spreads the detours over the cluster.
+std::vector<SocketAddress> Messenger::SelectDetours(const SocketAddress& peer, int search_round) const {
+  if (!membership_) return {};
+  const std::vector<NodeRecord>& nodes = membership_->GetLiveNodes();
+  if (std::ranges::find(nodes, peer, &NodeRecord::peer_address) == nodes.end()) return {};
+  const size_t self_index =
+      std::ranges::find(nodes, local_address_, &NodeRecord::peer_address) - nodes.begin();
+  std::vector<SocketAddress> candidates;
+  for (size_t offset = 1; offset < nodes.size() && candidates.size() < kMaxDetourCandidates; ++offset) {
+    const SocketAddress& address = nodes[(self_index + offset) % nodes.size()].peer_address;
+    if (address != peer) candidates.push_back(address);
+  }
+  if (candidates.size() <= kDetoursPerRound) return candidates;
+  std::ranges::rotate(
+      candidates,
+      candidates.begin() + static_cast<ptrdiff_t>(search_round * kDetoursPerRound % candidates.size()));
+  candidates.resize(kDetoursPerRound);
+  return candidates;
 }
 
 void Messenger::RememberSender(const MessageSender& sender) {

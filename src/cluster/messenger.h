@@ -143,6 +143,7 @@ class Messenger {
   void FailCallsToNode(const NodeIdentity& node);
   Registration AddHandler(const MessageType& type, Handler handler);
   void DispatchMessage(const SocketAddress& source, Lane lane, ByteView message);
+  std::vector<SocketAddress> SelectDetours(const SocketAddress& peer, int search_round) const;
   void RememberSender(const MessageSender& sender);
 
   Scheduler& scheduler_;

@@ -6,6 +6,7 @@
 #include "io/timer.h"
 #include "peer/lane_receiver.h"
 #include "peer/lane_sender.h"
+#include "peer/path_selector.h"
 #include "peer/peer_session.h"
 
 namespace ronde {
@@ -17,6 +18,12 @@ struct PeerContext {
   const Bytes cluster_key;
   PeerCounters counters;
   Bytes payload_buffer;
+  // Sends `record` on the link to `neighbor`.
+  std::function<void(const SocketAddress& neighbor, const RoutingRecord& record)> send_routing_record;
+  // Returns the processes to probe in one round of a search for a detour to `peer`. May be null.
+  using DetourSelector =
+      std::function<std::vector<SocketAddress>(const SocketAddress& peer, int search_round)>;
+  DetourSelector select_detours;
 };
 
 // The session and the lanes to one remote address. It sends from a task that runs after the current batch
@@ -29,9 +36,14 @@ class PeerLink {
 
   // Returns false if the lane's queue is full.
   bool EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message);
-  // Appends the completed messages to `output`. Returns false if the packet is not authentic.
-  bool HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>& output);
+  // Sends at once and directly. Without a session it starts the handshake: a probe waits, a packet is lost.
+  void SendRoutingRecord(const RoutingRecord& record);
+  // Appends the completed messages to `output`, and sets `routing_record` if the packet has one. Returns
+  // false if the packet is not authentic.
+  bool HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>& output,
+                    std::optional<RoutingRecord>& routing_record);
 
+  PathSelector& GetPath() { return path_; }
   Timestamp GetLastActivityTime() const { return last_activity_time_; }
 
  private:
@@ -40,8 +52,12 @@ class PeerLink {
     Timestamp expiry_time;
   };
 
-  bool HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output);
+  bool HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
+                     std::optional<RoutingRecord>& routing_record);
+  void HandleAck(const AckRecord& ack);
   void Flush();
+  void SendProbes(Timestamp now);
+  void SendThroughDetour(ByteView payloads, size_t payload_size);
   void SendPayloads(ByteView payloads, size_t payload_size);
   void ScheduleFlush();
 
@@ -50,6 +66,9 @@ class PeerLink {
   PeerSession session_;
   std::array<LaneSender, kReliableLaneCount> senders_;
   std::array<LaneReceiver, kReliableLaneCount> receivers_;
+  std::array<uint64_t, kReliableLaneCount> last_ack_offsets_{};
+  PathSelector path_;
+  std::vector<RoutingRecord> waiting_probes_;
   std::vector<UnreliableMessage> unreliable_messages_;
   Timestamp handshake_time_ = Timestamp::min();
   TimeDelta handshake_interval_;

@@ -9,6 +9,7 @@ namespace {
 constexpr uint8_t kVersion = 1;
 constexpr size_t kFixedHeaderSize = 24;
 constexpr size_t kHandshakeSize = 16;
+static_assert(kFixedHeaderSize + kHandshakeSize + AesGcm::kTagSize == PeerSession::kMaxOverhead);
 
 // Zero means "none" on the wire.
 uint64_t GenerateNonzeroId() { return GenerateSecureInteger() | 1; }

@@ -42,6 +42,8 @@ class PeerSession {
   // `packet` has `GetOverhead()` bytes more than `payload`.
   void SealPacket(ByteView payload, MutableByteView packet);
 
+  static constexpr size_t kMaxOverhead = 56;
+
   // Whether the remote process can accept payloads.
   bool IsEstablished() const { return remote_key_.has_value(); }
   // Whether the handshake needs a packet from this side, with or without a payload.

@@ -14,6 +14,7 @@ PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteV
                             }),
       idle_timer_(scheduler, [this] { RemoveIdleLinks(); }) {
   RONDE_CHECK(cluster_key.size() >= AesGcm::kKeySize);
+  context_.send_routing_record = std::bind_front(&PeerTransport::SendRoutingRecord, this);
   socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp) {
     HandlePacket(source, packet);
   });
@@ -44,24 +45,63 @@ bool PeerTransport::EnqueueMessage(const SocketAddress& destination, Lane lane,
     local_delivery_timer_.StartNoLaterThan(context_.scheduler.GetNow());
     return true;
   }
-  auto link = links_.find(destination);
-  if (link == links_.end()) {
-    if (links_.size() >= kMaxPeerCount) return false;
-    link = links_.emplace(destination, std::make_unique<PeerLink>(context_, destination)).first;
-  }
-  return link->second->EnqueueMessage(lane, std::move(message));
+  PeerLink* link = FindLink(destination);
+  return link != nullptr && link->EnqueueMessage(lane, std::move(message));
 }
 
-void PeerTransport::HandlePacket(const SocketAddress& source, MutableByteView packet) {
-  if (const auto link = links_.find(source); link != links_.end()) {
-    link->second->HandlePacket(packet, received_messages_);
-    if (!received_messages_.empty()) DeliverMessages(source, received_messages_);
+PeerLink* PeerTransport::FindLink(const SocketAddress& address) {
+  auto link = links_.find(address);
+  if (link == links_.end()) {
+    if (links_.size() >= kMaxPeerCount) return nullptr;
+    link = links_.emplace(address, std::make_unique<PeerLink>(context_, address)).first;
+  }
+  return link->second.get();
+}
+
+void PeerTransport::SendRoutingRecord(const SocketAddress& neighbor, const RoutingRecord& record) {
+  if (PeerLink* link = FindLink(neighbor)) link->SendRoutingRecord(record);
+}
+
+void PeerTransport::HandlePacket(const SocketAddress& source, MutableByteView packet,
+                                 const std::optional<SocketAddress>& detour) {
+  std::optional<RoutingRecord> routing_record;
+  auto link = links_.find(source);
+  if (link != links_.end()) {
+    if (!link->second->HandlePacket(packet, received_messages_, routing_record)) return;
   } else if (links_.size() >= kMaxPeerCount) {
     ++context_.counters.queue_overflows;
-  } else if (auto new_link = std::make_unique<PeerLink>(context_, source);
-             new_link->HandlePacket(packet, received_messages_)) {
-    links_.emplace(source, std::move(new_link));
+    return;
+  } else {
+    auto new_link = std::make_unique<PeerLink>(context_, source);
+    if (!new_link->HandlePacket(packet, received_messages_, routing_record)) return;
+    link = links_.emplace(source, std::move(new_link)).first;
   }
+  if (detour) link->second->GetPath().HandleDetourPacket(*detour, context_.scheduler.GetNow());
+  if (!received_messages_.empty()) return DeliverMessages(source, received_messages_);
+  if (routing_record && !detour) HandleRoutingRecord(source, *routing_record);
+}
+
+void PeerTransport::HandleRoutingRecord(const SocketAddress& neighbor, RoutingRecord record) {
+  using Hop = RoutingRecord::Hop;
+  using Operation = RoutingRecord::Operation;
+  if (record.hop == Hop::kToDetour) {
+    if (record.operation == Operation::kPacket) ++context_.counters.forwarded_packets;
+    return SendRoutingRecord(record.address, {record.operation, Hop::kFromDetour, neighbor, record.packet});
+  }
+  const bool is_direct = record.hop == Hop::kDirect;
+  if (record.operation == Operation::kProbe) {
+    return SendRoutingRecord(
+        neighbor, {Operation::kProbeReply, is_direct ? Hop::kDirect : Hop::kToDetour, record.address});
+  }
+  if (record.operation == Operation::kPacket) {
+    Bytes packet(record.packet.begin(), record.packet.end());
+    return HandlePacket(record.address, packet, neighbor);
+  }
+  const auto link = links_.find(is_direct ? neighbor : record.address);
+  if (link == links_.end()) return;
+  PathSelector& path = link->second->GetPath();
+  const Timestamp now = context_.scheduler.GetNow();
+  is_direct ? path.HandleDirectReply(now) : path.HandleDetourReply(neighbor, now);
 }
 
 void PeerTransport::DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue) {

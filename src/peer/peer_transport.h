@@ -29,11 +29,21 @@ class PeerTransport {
   std::optional<ErrorCode> SendMessage(const SocketAddress& destination, Lane lane,
                                        std::shared_ptr<const Bytes> message);
 
+  // Without a selector, this process searches for no detours, but follows and serves those of others.
+  void SetDetourSelector(PeerContext::DetourSelector selector) {
+    context_.select_detours = std::move(selector);
+  }
+
   size_t GetPeerCount() const { return links_.size(); }
 
  private:
   bool EnqueueMessage(const SocketAddress& destination, Lane lane, std::shared_ptr<const Bytes> message);
-  void HandlePacket(const SocketAddress& source, MutableByteView packet);
+  // Creates the link if there is none. Returns null at the limit of peers.
+  PeerLink* FindLink(const SocketAddress& address);
+  void SendRoutingRecord(const SocketAddress& neighbor, const RoutingRecord& record);
+  void HandlePacket(const SocketAddress& source, MutableByteView packet,
+                    const std::optional<SocketAddress>& detour = {});
+  void HandleRoutingRecord(const SocketAddress& neighbor, RoutingRecord record);
   void DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue);
   void RemoveIdleLinks();
 

@@ -6,7 +6,7 @@
 namespace ronde {
 namespace {
 
-enum RecordType : uint8_t { kPadding, kData, kAck, kUnreliable };
+enum RecordType : uint8_t { kPadding, kData, kAck, kUnreliable, kRouting };
 
 constexpr size_t kOffsetSize = 6;
 
@@ -23,13 +23,25 @@ void AppendOffset(Bytes& output, uint64_t offset) { AppendBigEndian<uint64_t, kO
 
 const LaneLimits& GetLaneLimits(Lane lane) { return kLaneLimits.at(static_cast<size_t>(lane)); }
 
-std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord> ReadRecord(ByteReader& reader) {
+std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord> ReadRecord(
+    ByteReader& reader) {
   constexpr EndOfPacket kMalformed{.is_malformed = true};
   const auto type = reader.ReadInteger<uint8_t>();
   if (type == kPadding) return EndOfPacket{};
   if (type == kUnreliable) {
     const UnreliableRecord record{reader.ReadBytes(reader.ReadInteger<uint16_t>())};
     if (reader.HasFailed()) return kMalformed;
+    return record;
+  }
+  if (type == kRouting) {
+    RoutingRecord record{RoutingRecord::Operation{reader.ReadInteger<uint8_t>()},
+                         RoutingRecord::Hop{reader.ReadInteger<uint8_t>()}};
+    std::ranges::copy(reader.ReadBytes(record.address.ip.size()), record.address.ip.begin());
+    record.address.port = reader.ReadInteger<uint16_t>();
+    record.packet = reader.ReadBytes(reader.ReadInteger<uint16_t>());
+    if (reader.HasFailed() || record.operation > RoutingRecord::Operation::kPacket ||
+        record.hop > RoutingRecord::Hop::kFromDetour)
+      return kMalformed;
     return record;
   }
 
@@ -92,6 +104,17 @@ void RecordWriter::WriteUnreliable(ByteView message) {
   buffer_.push_back(kUnreliable);
   AppendBigEndian(buffer_, static_cast<uint16_t>(message.size()));
   AppendBytes(buffer_, message);
+}
+
+void RecordWriter::WriteRouting(const RoutingRecord& record) {
+  EnsureSpace(kRoutingRecordHeaderSize + record.packet.size());
+  buffer_.push_back(kRouting);
+  buffer_.push_back(static_cast<uint8_t>(record.operation));
+  buffer_.push_back(static_cast<uint8_t>(record.hop));
+  AppendBytes(buffer_, record.address.ip);
+  AppendBigEndian(buffer_, record.address.port);
+  AppendBigEndian(buffer_, static_cast<uint16_t>(record.packet.size()));
+  AppendBytes(buffer_, record.packet);
 }
 
 }  // namespace ronde

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "io/socket_address.h"
 #include "peer/lane.h"
 
 // The payload of a peer packet is a sequence of records. Each reliable lane is a byte stream of messages
@@ -14,12 +15,14 @@
 //   data        type:8=1 lane:8 first_retained_offset:48 offset:48 size:16 bytes
 //   ack         type:8=2 lane:8 next_offset:48 range_count:8 (begin:48 end:48)*
 //   unreliable  type:8=3 size:16 bytes
+//   routing     type:8=4 operation:8 hop:8 ip:128 port:16 size:16 bytes
 
 namespace ronde {
 
 inline constexpr size_t kReliableLaneCount = 3;
 inline constexpr size_t kMessagePrefixSize = 4;
 inline constexpr size_t kDataRecordHeaderSize = 16;
+inline constexpr size_t kRoutingRecordHeaderSize = 23;
 inline constexpr size_t kMaxMissingRangeCount = 32;
 
 // A receiver waits this long for a packet that can carry its acknowledgement. A lower value detects the
@@ -57,11 +60,23 @@ struct UnreliableRecord {
   ByteView message;
 };
 
+// Always travels on a direct path, alone in its packet.
+struct RoutingRecord {
+  enum class Operation : uint8_t { kProbe, kProbeReply, kPacket };
+  enum class Hop : uint8_t { kDirect, kToDetour, kFromDetour };
+
+  Operation operation{};
+  Hop hop{};
+  SocketAddress address;  // The destination for kToDetour, the source for kFromDetour.
+  ByteView packet;        // For kPacket: sealed by the source for the destination.
+};
+
 struct EndOfPacket {
   bool is_malformed = false;
 };
 
-std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord> ReadRecord(ByteReader& reader);
+std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord> ReadRecord(
+    ByteReader& reader);
 
 // Packs records into payloads of equal size, except for the last, as GSO requires.
 class RecordWriter {
@@ -73,6 +88,7 @@ class RecordWriter {
   MutableByteView WriteData(Lane lane, uint64_t first_retained_offset, uint64_t offset, uint64_t max_size);
   void WriteAck(const AckRecord& ack);
   void WriteUnreliable(ByteView message);
+  void WriteRouting(const RoutingRecord& record);
 
   bool IsEmpty() const { return buffer_.empty(); }
 

@@ -18,6 +18,11 @@ void BuildChain(RelayCluster& cluster) {
   }
 }
 
+uint64_t CountLostFrames(const RelayCluster& cluster, const TestSubscriber& subscriber) {
+  return cluster.publishers.front().frame_count - subscriber.frames.front()->sequence + 1 -
+         subscriber.frames.size();
+}
+
 TEST(RouteRepairTest, ReplacesRevokedParentAtOnce) {
   RelayCluster cluster(4, {.max_child_count = 1});
   BuildChain(cluster);
@@ -34,7 +39,8 @@ TEST(RouteRepairTest, ReplacesUnreachableParent) {
   RelayCluster cluster(4, {.max_child_count = 1});
   BuildChain(cluster);
   const Timestamp fault_time = cluster.world.GetNow();
-  cluster.SetPartitioned(1, 2, true);
+  // No detour reaches the parent.
+  for (const size_t index : {0, 2, 3}) cluster.SetPartitioned(1, index, true);
   cluster.world.RunFor(2s);
   EXPECT_LT(cluster.subscribers[2].FindKeyframeTime(fault_time), fault_time + 1300ms);
 }
@@ -43,10 +49,9 @@ TEST(RouteRepairTest, TakesDetourAroundPartitionAndReturnsAfterIt) {
   RelayCluster cluster(3);
   const TestSubscriber& subscriber = cluster.AddSubscriber(1, cluster.AddPublisher(0).GetLocation());
   cluster.world.RunFor(1s);
-  const Timestamp fault_time = cluster.world.GetNow();
   cluster.SetPartitioned(0, 1, true);
-  cluster.world.RunFor(5s);
-  EXPECT_LT(subscriber.FindKeyframeTime(fault_time), fault_time + 1300ms);
+  cluster.world.RunFor(5010ms);
+  EXPECT_EQ(CountLostFrames(cluster, subscriber), 0);
   EXPECT_THAT(cluster.MeasureSentCopies(), ElementsAre(1, 0, 1));
 
   cluster.SetPartitioned(0, 1, false);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/rendezvous_hash.h"
-
 namespace ronde {
 namespace {
 
@@ -16,8 +14,6 @@ constexpr int kAttachRetryTicks = 2;
 constexpr int kResponseTimeoutTicks = 4;
 // Leaves a parent the time to repair its own route.
 constexpr int kDisconnectedTimeoutTicks = 5;
-// How often a node on a detour tries the origin again.
-constexpr int kOriginProbeTicks = 25;
 constexpr int kMaxRedirectCount = 32;
 constexpr size_t kMaxExcludedNodes = 8;
 
@@ -41,10 +37,6 @@ void UpstreamLink::SendRequest(std::optional<FramePosition> position, bool needs
 }
 
 void UpstreamLink::HandleRoute(const NodeIdentity& sender, const RouteMessage& message) {
-  if (is_detour_ && sender == location_.origin && sender != parent_ && message.location == location_) {
-    is_detour_ = false;
-    SetParent(sender);
-  }
   if (sender != parent_) return;
   is_awaiting_response_ = false;
   unanswered_ticks_ = 0;
@@ -86,10 +78,6 @@ void UpstreamLink::HandleTick() {
   }
   is_request_due_ |= ticks_since_request_ >= (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) ||
                      (has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
-  if (is_detour_ && ++detour_ticks_ >= kOriginProbeTicks) {
-    detour_ticks_ = 0;
-    context_.messenger.Send(location_.origin.id, SubscribeMessage{.location = location_});
-  }
 }
 
 void UpstreamLink::SetParent(NodeIdentity parent) {
@@ -105,32 +93,14 @@ void UpstreamLink::SetParent(NodeIdentity parent) {
 
 void UpstreamLink::ReplaceFailedParent() {
   context_.counters.Increment("relay_parent_failures");
-  std::optional<NodeIdentity> detour_node;
   if (parent_ != location_.origin) {
     if (excluded_nodes_.size() == kMaxExcludedNodes) excluded_nodes_.erase(excluded_nodes_.begin());
     excluded_nodes_.push_back(parent_.id);
   } else {
-    detour_node = SelectDetourNode();
-    if (!detour_node) excluded_nodes_.clear();
+    excluded_nodes_.clear();
   }
-  is_detour_ = detour_node.has_value();
-  if (is_detour_) context_.counters.Increment("relay_detours");
-  detour_ticks_ = 0;
   redirect_count_ = 0;
-  SetParent(detour_node.value_or(location_.origin));
-}
-
-// All nodes rank alike, so those that cannot reach an origin share one detour.
-std::optional<NodeIdentity> UpstreamLink::SelectDetourNode() const {
-  for (const NodeRecord* node :
-       RankNodesByHash(context_.membership.GetLiveNodes(), std::to_string(ToInteger(location_.stream_id)))) {
-    const NodeId node_id = node->identity.id;
-    if (node_id != context_.self.id && node_id != location_.origin.id &&
-        !ContainsNode(excluded_nodes_, node_id)) {
-      return node->identity;
-    }
-  }
-  return std::nullopt;
+  SetParent(location_.origin);
 }
 
 void UpstreamLink::SendUnsubscribe() {

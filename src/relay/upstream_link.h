@@ -31,7 +31,6 @@ class UpstreamLink {
  private:
   void SetParent(NodeIdentity parent);
   void ReplaceFailedParent();
-  std::optional<NodeIdentity> SelectDetourNode() const;
   void SendUnsubscribe();
 
   RelayContext& context_;
@@ -39,8 +38,6 @@ class UpstreamLink {
   NodeIdentity parent_;
   Route route_;
   std::vector<NodeId> excluded_nodes_;
-  // True while the stream is fetched through a third node because the origin did not answer.
-  bool is_detour_ = false;
   int redirect_count_ = 0;
 
   bool is_attaching_ = true;
@@ -51,7 +48,6 @@ class UpstreamLink {
   int ticks_since_frame_ = 0;
   int unanswered_ticks_ = 0;
   int disconnected_ticks_ = 0;
-  int detour_ticks_ = 0;
 };
 
 }  // namespace ronde
