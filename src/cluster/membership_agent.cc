@@ -8,6 +8,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kRegistrationRetryInterval = 200ms;
+// Also the timeout of a probe: with slower replies, the node would keep losing its lease.
+constexpr TimeDelta kMonitorProbeInterval = kLeaseDuration / 2;
 
 Revision GetKeyRevision(const std::vector<MetadataEntry>& read) {
   return read.empty() ? 0 : read[0].revision;
@@ -34,15 +36,34 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
                                         NotifyNodeRevoked(node);
                                       },
                                   .on_updated = [this] { HandleDirectoryUpdate(); }}),
-      registration_timer_(scheduler, [this] { Register(0, 0, 0); }),
+      registration_timer_(scheduler, [this] { ProbeMonitors(); }),
       registered_timer_(scheduler, callbacks_.on_registered),
       revoked_timer_(scheduler, callbacks_.on_revoked),
       lease_timer_(scheduler, [this] { UpdateLeaseState(); }) {
   config_.self.identity.incarnation = {};
-  Register(0, 0, 0);
+  ProbeMonitors();
 }
 
 MembershipAgent::~MembershipAgent() = default;
+
+void MembershipAgent::ProbeMonitors() {
+  probe_reply_handler_ = {};
+  probe_reply_handler_ =
+      messenger_.RegisterHandler<HeartbeatReply>(std::bind_front(&MembershipAgent::HandleProbeReply, this));
+  replying_monitors_.clear();
+  probe_time_ = scheduler_.GetNow();
+  messenger_.SendToMany(config_.monitor_addresses, Heartbeat{.send_time = probe_time_});
+  registration_timer_.StartAfter(kMonitorProbeInterval);
+}
+
+void MembershipAgent::HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply) {
+  if (state_ != State::kRegistering || reply.heartbeat_send_time != probe_time_) return;
+  replying_monitors_.insert(sender.address);
+  if (2 * replying_monitors_.size() <= config_.monitor_addresses.size()) return;
+  probe_reply_handler_ = {};
+  registration_timer_.Stop();
+  Register(0, 0, 0);
+}
 
 void MembershipAgent::Register(uint32_t generation, Revision generation_key_revision,
                                Revision node_key_revision) {

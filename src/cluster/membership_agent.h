@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/membership.h"
@@ -49,6 +50,11 @@ class MembershipAgent : public Membership {
  private:
   enum class State { kRegistering, kAwaitingView, kRegistered, kLeaving, kRevoked };
 
+  // A node that reaches the metadata store but not the monitors would be listed as live without a lease, and
+  // be chosen as a controller, again after each revocation. So it registers once a majority of monitors
+  // answers.
+  void ProbeMonitors();
+  void HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply);
   // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
   // one.
   void Register(uint32_t generation, Revision generation_key_revision, Revision node_key_revision);
@@ -74,6 +80,9 @@ class MembershipAgent : public Membership {
   std::optional<MonitorClient> monitor_client_;
   std::optional<OutageLease> outage_lease_;
   bool notified_has_lease_ = false;
+  Registration probe_reply_handler_;
+  Timestamp probe_time_;
+  std::set<SocketAddress> replying_monitors_;
   Timer registration_timer_;
   Timer registered_timer_;
   Timer revoked_timer_;

@@ -133,6 +133,21 @@ TEST(MembershipAgentTest, RegistersAgainUnderRaisedGeneration) {
   EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(crashed_identity); }, 1s));
 }
 
+TEST(MembershipAgentTest, StaysUnregisteredWhileItReachesOnlyTheMetadataStore) {
+  MembershipTestCluster cluster(5);
+  const auto set_partitioned = [&](bool is_partitioned) {
+    for (const size_t index : {0, 1, 2}) {
+      cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.monitors[index].host,
+                                                is_partitioned);
+    }
+  };
+  set_partitioned(true);
+  cluster.RunFor(1s);
+  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.nodes[1].agent->FindNode(NodeId{0}) != nullptr; }, 5s));
+  set_partitioned(false);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 1s));
+}
+
 TEST(MembershipAgentTest, DoesNotRegisterUnderMalformedGeneration) {
   MembershipTestCluster cluster(3);
   ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(
