@@ -8,23 +8,27 @@ namespace {
 
 // The ladder, indexed by Rung.
 constexpr std::array<int, 4> kRungHeights = {90, 180, 360, 720};
+constexpr std::array<int, 4> kRungFrameRates = {15, 15, 30, 30};
 
 // Long enough that one stall, which composite_deadline reports, is not also a degraded frame rate.
 constexpr TimeDelta kFrameRateWindow = 3s;
 
-void CheckFrameRate(const CallRecord& call, Epoch epoch, const RenditionOutput& output,
+void CheckFrameRate(const CallRecord& call, Rung rung, Epoch epoch, const RenditionOutput& output,
                     PromiseFindings& findings) {
   const ReceivedFrameRecord* first = output.frames.begin()->second.record;
   for (const auto& [frame_number, frame] : output.frames) {
     const TimeDelta elapsed = GetElapsedTime(*first, *frame.record);
     if (elapsed < kFrameRateWindow) continue;
     const double frame_rate = (frame_number - first->frame_number) / ToSeconds(elapsed);
-    if (!call.cluster.HasFault(output.writer.id, first->exit_time, frame.record->exit_time)) {
-      findings.CheckFact(frame_rate >= kMinFrameShare * kCompositeFrameRate, first->exit_time, [&] {
-        return fmt::format("call={} epoch={}: the composite on node {} ran at {:.1f} frames/s for {:.1f} s",
-                           call.call.call_id, ToInteger(epoch), ToInteger(output.writer.id), frame_rate,
-                           ToSeconds(elapsed));
-      });
+    if (!call.cluster.HasFault(output.writer.id, first->exit_time, frame.record->exit_time) &&
+        !call.cluster.IsLeaseUnobtainable(first->exit_time, frame.record->exit_time)) {
+      findings.CheckFact(
+          frame_rate >= kMinFrameShare * kRungFrameRates.at(ToInteger(rung)), first->exit_time, [&] {
+            return fmt::format(
+                "call={} epoch={}: the composite on node {} ran at {:.1f} frames/s for {:.1f} s",
+                call.call.call_id, ToInteger(epoch), ToInteger(output.writer.id), frame_rate,
+                ToSeconds(elapsed));
+          });
     }
     first = frame.record;
   }
@@ -91,7 +95,7 @@ void CheckBudget(const RunHistory& history, PromiseFindings& findings) {
 
 void CheckBudget(const CallRecord& call, PromiseFindings& findings) {
   for (const auto& [id, output] : call.GetRenditionOutputs()) {
-    if (id.first.IsComposite()) CheckFrameRate(call, id.second, output, findings);
+    if (id.first.IsComposite()) CheckFrameRate(call, id.first.rung, id.second, output, findings);
   }
 }
 

@@ -13,7 +13,7 @@ CallRecord::CallRecord(const RunHistory& run_history, const LinkTimeline& link_t
       links(link_timeline),
       cluster(cluster_timeline),
       call(planned_call),
-      states(CreateObservedCallStates(run_history, planned_call)) {
+      states(CreateObservedCallStates(run_history, link_timeline, cluster_timeline, planned_call)) {
   for (const ClientIndex index : call.client_indexes) {
     const ClientHistory& client = history.clients[index];
     for (const ConnectionRecord& connection : client.connections) {

@@ -8,7 +8,7 @@
 namespace ronde {
 namespace {
 
-enum class ChangeType : uint8_t { kJoin, kSpeak, kLeave };
+enum class ChangeType : uint8_t { kJoin, kForgetSpeakers, kForgetPreviousSpeaker, kSpeak, kLeave };
 
 struct CallChange {
   RunTime time{};
@@ -30,6 +30,12 @@ void ApplyChange(const CallChange& change, const PlannedClient& client, CallStat
       state.recent_speakers.insert(state.recent_speakers.begin(), index);
       if (state.recent_speakers.size() > 2) state.recent_speakers.pop_back();
       break;
+    case ChangeType::kForgetSpeakers:
+      state.recent_speakers.clear();
+      break;
+    case ChangeType::kForgetPreviousSpeaker:
+      if (state.recent_speakers.size() > 1) state.recent_speakers.pop_back();
+      break;
     case ChangeType::kLeave:
       std::erase(state.cameras, index);
       if (state.screen == index) state.screen.reset();
@@ -40,8 +46,8 @@ void ApplyChange(const CallChange& change, const PlannedClient& client, CallStat
 std::vector<CallState> CreateCallStates(
     const RunPlan& plan, const PlannedCall& call,
     const std::function<std::optional<RunTime>(ClientIndex)>& find_join_time,
-    const std::function<std::optional<RunTime>(const SpeakerTurn&)>& find_turn_start) {
-  std::vector<CallChange> changes;
+    const std::function<std::optional<RunTime>(const SpeakerTurn&)>& find_turn_start,
+    std::vector<CallChange> changes = {}) {
   for (const ClientIndex index : call.client_indexes) {
     const PlannedClient& client = plan.clients[index];
     const std::optional<RunTime> join_time = find_join_time(index);
@@ -66,6 +72,40 @@ std::vector<CallState> CreateCallStates(
     ApplyChange(change, plan.clients[change.client_index], states.back());
   }
   return states;
+}
+
+// Returns true if the event takes away the node of each client of the call at about the same time.
+bool LosesAllEdges(const RunHistory& history, const ClusterTimeline& cluster, const PlannedCall& call,
+                   RunTime time) {
+  return std::ranges::all_of(call.client_indexes, [&](ClientIndex index) {
+    const auto is_undisturbed = [&](const ConnectionRecord& connection) {
+      return connection.joined_time && *connection.joined_time <= time &&
+             time <= connection.end_time.value_or(time) &&
+             !cluster.HasFault(connection.node_id, time - kResumeDeadline, time);
+    };
+    return std::ranges::none_of(history.clients[index].connections, is_undisturbed);
+  });
+}
+
+// The cluster cannot know of a turn that faults kept from it, and the speaker order is soft state that is
+// lost with the last edge. The main view is then the cluster's choice until the next turn.
+std::vector<CallChange> ListLostSpeakerOrders(const RunHistory& history, const LinkTimeline& links,
+                                              const ClusterTimeline& cluster, const PlannedCall& call) {
+  std::vector<CallChange> changes;
+  for (const SpeakerTurn& turn : call.speaker_turns) {
+    const auto is_disturbed = [&](RunTime time) {
+      const RunTime start = time - kResumeDeadline;
+      return cluster.HasFault(start, time + 1s) ||
+             links.IsImpaired(turn.client_index, LinkSide::kUplink, start, time + 1s);
+    };
+    if (is_disturbed(turn.start_time) && is_disturbed(turn.end_time - 1s))
+      changes.push_back({turn.end_time, ChangeType::kForgetSpeakers});
+  }
+  for (const NodeEventRecord& event : history.node_events) {
+    if (LosesAllEdges(history, cluster, call, event.apply_time))
+      changes.push_back({event.apply_time, ChangeType::kForgetPreviousSpeaker});
+  }
+  return changes;
 }
 
 }  // namespace
@@ -107,7 +147,8 @@ std::vector<CallState> CreatePlannedCallStates(const RunPlan& plan, const Planne
       [](const SpeakerTurn& turn) { return turn.start_time; });
 }
 
-std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const PlannedCall& call) {
+std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const LinkTimeline& links,
+                                                const ClusterTimeline& cluster, const PlannedCall& call) {
   const auto find_join_time = [&](ClientIndex index) { return FindFirstJoinTime(history.clients[index]); };
   const auto find_turn_start = [&](const SpeakerTurn& turn) -> std::optional<RunTime> {
     const std::vector<SentSpeechRecord>& packets = history.clients[turn.client_index].sent_speech;
@@ -116,7 +157,8 @@ std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const
     if (packet == packets.end() || packet->capture_time >= turn.end_time) return std::nullopt;
     return packet->capture_time;
   };
-  return CreateCallStates(history.plan, call, find_join_time, find_turn_start);
+  return CreateCallStates(history.plan, call, find_join_time, find_turn_start,
+                          ListLostSpeakerOrders(history, links, cluster, call));
 }
 
 std::vector<CallState>::const_iterator FindCallState(const std::vector<CallState>& states, RunTime time) {

@@ -4,7 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "history/run_history.h"
+#include "checker/cluster_timeline.h"
+#include "checker/link_timeline.h"
 
 namespace ronde {
 
@@ -38,7 +39,8 @@ std::optional<RunTime> FindFirstJoinTime(const ClientHistory& client);
 // Both return the states in time order; the first is the empty call at time zero. In the observed states, a
 // source is on from its sender's first accepted join, and a turn starts with its first packet.
 std::vector<CallState> CreatePlannedCallStates(const RunPlan& plan, const PlannedCall& call);
-std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const PlannedCall& call);
+std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const LinkTimeline& links,
+                                                const ClusterTimeline& cluster, const PlannedCall& call);
 
 // Returns the state in effect at `time`.
 std::vector<CallState>::const_iterator FindCallState(const std::vector<CallState>& states, RunTime time);

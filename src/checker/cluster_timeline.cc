@@ -90,15 +90,25 @@ int ClusterTimeline::CountAbsentNodes(RunTime time) const {
   return CollectIds(FindRemovals(time), &NodeEventRecord::node_ids).size();
 }
 
+bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
+  return 2 * CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size() >
+         kWorkloadControlHostCount;
+}
+
+bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
+  const auto holds_at = [&](RunTime time) {
+    return start <= time && time <= end && IsControlMajorityAbsent(time) &&
+           2 * CountAbsentNodes(time) >= history_.plan.workload.cluster.node_count;
+  };
+  return holds_at(start) || std::ranges::any_of(transitions_, holds_at, &Transition::time);
+}
+
 bool ClusterTimeline::IsOutage(RunTime time) const {
-  const int control_host_count =
-      CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size();
   const auto removes_quorum = [&](const NodeEventRecord& event) {
     return IsInEffect(event, time, time) &&
            RemovesMetadataQuorum(history_.plan.events[event.event_index].definition);
   };
-  return std::ranges::any_of(history_.node_events, removes_quorum) ||
-         2 * control_host_count > kWorkloadControlHostCount ||
+  return std::ranges::any_of(history_.node_events, removes_quorum) || IsControlMajorityAbsent(time) ||
          2 * CountAbsentNodes(time) > history_.plan.workload.cluster.node_count;
 }
 

@@ -35,6 +35,9 @@ class ClusterTimeline {
   // both are back, or the end of the run. With `has_overlapping_faults`, each further fault counts like the
   // end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
+  // Returns true if, at some time of the interval, both the monitors' majority and half the nodes are absent.
+  // The remaining nodes cannot tell that from being cut off, and must stop writing.
+  bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
 
   // Sums the latest samples of the nodes that are not absent.
   SlotUsage GetSlotUsage(RunTime time) const;
@@ -43,6 +46,7 @@ class ClusterTimeline {
 
  private:
   std::vector<const NodeEventRecord*> FindRemovals(RunTime time) const;
+  bool IsControlMajorityAbsent(RunTime time) const;
   bool IsOutage(RunTime time) const;
   SlotUsage SumSlotUsage(RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const;
 

@@ -51,7 +51,9 @@ class CompositeInspector {
   void CheckOutputInterval(const RenditionFrame& previous) {
     const ReceivedFrameRecord& record = *current_->record;
     const RunTime start = previous.record->exit_time;
-    if (call_.cluster.HasFault(writer_node_, start, record.exit_time)) return;
+    if (call_.cluster.HasFault(writer_node_, start, record.exit_time) ||
+        call_.cluster.IsLeaseUnobtainable(start, record.exit_time))
+      return;
     // With a fault at the viewer's node or a retransmission, the exit time does not show when it was written.
     const NodeId edge_node =
         call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;

@@ -32,11 +32,15 @@ class RecordingInspector {
       }
     }
     if (const std::optional<RunTime> time = call.FindFirstCameraTime()) {
-      expected_start_ = std::max(*time, recording.start_request_time);
+      // During an outage the API refuses the start explicitly, so the recording begins with the accepted
+      // request.
+      expected_start_ = std::max(
+          *time, WasStartDuringOutage() ? recording.start_response_time : recording.start_request_time);
     }
   }
 
   void InspectRecording() {
+    if (recording_.recording_id.empty() && WasStartDuringOutage()) return;
     CheckFact(recording_.error.empty(), nullptr, [&] { return recording_.error; });
     CheckDurability();
     const ReadSegmentRecord* previous = nullptr;
@@ -52,6 +56,12 @@ class RecordingInspector {
   }
 
  private:
+  bool WasStartDuringOutage() const {
+    const std::optional<RunTime> outage_end = call_.cluster.FindOutageEnd(
+        recording_.start_request_time - kResumeDeadline, recording_.start_request_time + kStartDeadline);
+    return outage_end && recording_.start_response_time <= *outage_end + kResumeDeadline;
+  }
+
   // Relates the composite's timeline to the run's clock through the senders' capture times in its tiles.
   std::optional<RunTime> FindRunTime(const RecordedFrameRecord& frame) const {
     const auto offset = clock_offsets_.find(frame.epoch);

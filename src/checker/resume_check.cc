@@ -20,6 +20,8 @@ bool ChangesPath(const FrameGap& gap) {
 
 bool IsExplainedByLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
   if (!viewer.IsPathImpaired(source, gap.start, gap.end)) return false;
+  // The impairment is one more fault during the recovery, and no deadline holds until it ends.
+  if (viewer.call.plan.workload.has_overlapping_faults) return true;
   const auto is_dropped = [&](ClientIndex index, LinkSide side) {
     return viewer.call.links.GetMinCapacity(index, side, gap.start, gap.end) == DataRate();
   };

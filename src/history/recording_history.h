@@ -68,9 +68,10 @@ struct RecordingHistory {
   // The final listing, after the stop, in the order of the API.
   std::vector<ReadSegmentRecord> segments;
   std::vector<ListedGapRecord> gaps;
+  RunTime start_response_time{};  // Of the attempt that succeeded, or of the last one.
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
-                  segments, gaps)
+                  segments, gaps, start_response_time)
 };
 
 }  // namespace ronde

@@ -73,6 +73,7 @@ RecordingClient::RecordingClient(Scheduler& scheduler, const RunClock& clock, Ap
 void RecordingClient::SendRequiredRequest(const ApiClient::Request& request,
                                           const std::function<void(const json::value&)>& reader) {
   api_client_.SendRequest(request, [this, reader](const Result<std::string>& body) {
+    if (history_.recording_id.empty()) history_.start_response_time = clock_.GetNow();
     const Status status = ReadResponse(body, reader);
     if (status) return;
     history_.error = status.GetError().message;
