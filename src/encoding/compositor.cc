@@ -85,6 +85,9 @@ void Compositor::HandleFrame(TileState& state, const Frame& frame, const ImagePo
 void Compositor::ComposeDuePicture() {
   if (!is_picture_due_ || !output_.IsReady()) return;
   is_picture_due_ = false;
+  // A frozen tile keeps the frame that viewers saw last, so a picture that is not written must not select
+  // any.
+  if (!output_.CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
   last_capture_time_ = std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval);
   Picture picture{.position = {.capture_time = last_capture_time_},

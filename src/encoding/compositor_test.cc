@@ -197,6 +197,25 @@ TEST(CompositorTest, RecordsEveryFrameWithKeyframeEveryTwoSeconds) {
   EXPECT_THAT(ListKeyframeSequences(recording.frames), ElementsAre(31, 91, 151));
 }
 
+TEST(CompositorTest, KeepsTileFrozenAcrossLossOfLease) {
+  EncodingCluster cluster(2);
+  TestSender& sender = cluster.AddBrowser(0);
+  const TestViewer& viewer =
+      cluster.AddViewer(0, cluster.StartRendition(1, cluster.CreateCompositeRequest()));
+  for (const bool has_lease : {true, false}) {
+    cluster.nodes.GetNode(1).membership->SetLease(has_lease);
+    for (const bool is_sending : {true, false}) {
+      sender.is_sending = is_sending;
+      cluster.world.RunFor(500ms);
+    }
+  }
+  const TileStamp frozen_tile = viewer.frames.back().stamp.tiles.at(0);
+  cluster.nodes.GetNode(1).membership->SetLease(true);
+  cluster.world.RunFor(100ms);
+  EXPECT_TRUE(frozen_tile.is_late);
+  EXPECT_EQ(viewer.frames.back().stamp.tiles.at(0).capture_time, frozen_tile.capture_time);
+}
+
 TEST(CompositorTest, WritesNothingWithoutLeaseAndResumesWithKeyframe) {
   EncodingCluster cluster(2);
   StartRenditionRequest request = cluster.CreateCompositeRequest();

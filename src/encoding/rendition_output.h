@@ -35,10 +35,10 @@ class RenditionOutput {
   StreamLocation GetLocation() const { return publication_->GetLocation(); }
   bool HasSubscribers() const { return publication_->HasSubscribers(); }
   const std::optional<std::string>& GetRecordingId() const { return recording_id_; }
-
- private:
   // Counts a dropped frame if it returns false.
   bool CheckLease();
+
+ private:
   void WriteFrame(const FramePointer& frame);
 
   const RenditionEnvironment& environment_;
