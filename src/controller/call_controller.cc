@@ -146,6 +146,11 @@ void CallController::UpdateState() {
   if (recording_knowledge_ != RecordingKnowledge::kUnknown && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }
+  if (recording_id_ && recording_id_ != recording_id_with_video_ && !state.publishers.empty()) {
+    recording_id_with_video_ = recording_id_;
+    recording_service_.ReportVideoStart(
+        *recording_id_, std::ranges::min_element(state.publishers, {}, &Participant::join_time)->join_time);
+  }
   const bool is_encoder_missing = recording_id_ && renditions_.IsRefused(kMainComposite);
   if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing) {
     recording_service_.ReportMissingEncoder(*recording_id_);

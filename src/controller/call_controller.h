@@ -61,6 +61,7 @@ class CallController {
     kPresumed,
     kRead
   } recording_knowledge_ = RecordingKnowledge::kUnknown;
+  std::optional<std::string> recording_id_with_video_;
   bool has_reported_missing_encoder_ = false;
   Timer recording_timer_;
   CallbackGuard recording_guard_;

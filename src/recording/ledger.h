@@ -76,6 +76,8 @@ struct RecordingRecord {
   std::vector<Ledger> ledgers;
   // Every node that a ledger has ever named as a replica, and that may therefore hold files.
   std::set<NodeId> storage_nodes;
+  // When the call first had video during the recording, whether or not a writer received it.
+  std::optional<WallTime> video_start_time;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
     return {recording_id, ledgers.at(number).epoch, number};
@@ -85,7 +87,7 @@ struct RecordingRecord {
   RecordingState GetState() const;
   void UpdateStorageNodes();
 
-  RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes)
+  RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time)
 };
 
 // Returns the sorted IDs of `replicas`.

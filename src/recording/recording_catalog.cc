@@ -10,7 +10,7 @@ namespace ronde {
 namespace {
 
 constexpr std::string_view kRecordingPrefix = "recordings/";
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 constexpr TimeDelta kRetryTimeout = 2s;
 constexpr TimeDelta kRetryDelay = 100ms;
 // Each conflict means that another node's transaction succeeded.

@@ -62,6 +62,21 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
   co_return kOk;
 }
 
+Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time) {
+  const RecordingCatalog::Mutation set_video_start = [time](RecordingRecord& record) -> Result<Change> {
+    if (record.video_start_time || record.deletion_time) return Change::kNone;
+    record.video_start_time = std::max(time, record.start_time);
+    return Change::kWrite;
+  };
+  while (true) {
+    const Result<StoredRecording> stored =
+        co_await context.catalog.UpdateRecording(recording_id, set_video_start);
+    if (stored) co_return kOk;
+    if (stored.GetError().code != ErrorCode::kUnavailable) co_return stored.GetError();
+    co_await SleepFor(context.scheduler, kMaxPollInterval);
+  }
+}
+
 Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id) {
   return context.catalog.UpdateRecording(
       std::move(recording_id),

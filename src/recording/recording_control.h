@@ -11,6 +11,7 @@ Task<Result<StoredRecording>> RequestStop(RecordingContext& context, const Recor
 Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
                                                 StoredRecording stopping_recording);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);
+Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time);
 Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id);
 
 }  // namespace ronde

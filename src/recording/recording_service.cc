@@ -75,6 +75,10 @@ void RecordingService::FindActiveRecording(const CallId& call_id,
   components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id), std::move(callback));
 }
 
+void RecordingService::ReportVideoStart(const RecordingId& recording_id, WallTime time) {
+  components_->tasks.AddTask(MarkVideoStart(components_->context, recording_id, time));
+}
+
 void RecordingService::ReportMissingEncoder(const RecordingId& recording_id) {
   components_->tasks.AddTask(MarkMissingEncoder(components_->context, recording_id));
 }

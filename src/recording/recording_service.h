@@ -54,6 +54,9 @@ class RecordingService {
   // from now until the next writer or the stop. Repeat it every few seconds while that lasts: each repeat
   // costs one metadata read.
   void ReportMissingEncoder(const RecordingId& recording_id);
+  // Records that the call has had video since `time`, so that the timeline starts with a gap if no writer
+  // saved that video. The first report counts. It is retried until the metadata store answers.
+  void ReportVideoStart(const RecordingId& recording_id, WallTime time);
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the
   // background. `request_keyframe` is called only from inside `RecordingSink::WriteFrame`. The sink may

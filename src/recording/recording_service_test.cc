@@ -40,7 +40,7 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   cluster.StopRecording(0, id);
   EXPECT_EQ(
       world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(),
-      117);
+      118);
 }
 
 TEST_F(RecordingServiceTest, StartReturnsActiveRecordingUntilItIsStopped) {
@@ -72,6 +72,20 @@ TEST_F(RecordingServiceTest, MarksGapsForMissingEncoderAtStartAndMissingVideoAtE
   const RecordingTimeline timeline = cluster.GetTimeline(0, id);
   EXPECT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kNoEncoder, GapReason::kNoVideo));
   cluster.ExpectValidTimeline(0, timeline);
+}
+
+TEST_F(RecordingServiceTest, MarksGapAtStartWhenNoWriterOpenedALedgerDuringMetadataOutage) {
+  const WallTime video_start_time = cluster.GetNode(0).host.GetWallTime();
+  world.GetMetadataService().SetAvailable(false);
+  cluster.GetService(0).ReportVideoStart(id, video_start_time);
+  world.RunFor(5s);
+  world.GetMetadataService().SetAvailable(true);
+  cluster.StartEncoder(1, id);
+  world.RunFor(3s);
+  const RecordingTimeline timeline = cluster.GetTimeline(0, id);
+  ASSERT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kNoEncoder));
+  EXPECT_EQ(timeline.gaps[0].start_time.time_since_epoch(), video_start_time.time_since_epoch());
+  EXPECT_EQ(timeline.gaps[0].end_time, timeline.segments.at(0).start_time);
 }
 
 TEST_F(RecordingServiceTest, MarksGapAtStartWhenFirstWriterSavedNothing) {

@@ -7,6 +7,8 @@ namespace {
 
 // The length of a gap whose ends, taken from the clocks of two nodes, are not in order.
 constexpr TimeDelta kMinGapDuration = 1ms;
+// An ordinary start takes a connection setup and a placement, which is not a gap.
+constexpr TimeDelta kMaxStartDelay = 1500ms;
 
 // A composite's capture time starts at its node's wall time.
 CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
@@ -98,6 +100,14 @@ class TimelineBuilder {
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
 };
 
+void MarkMissingStart(CaptureTime video_start_time, RecordingTimeline& timeline) {
+  CaptureTime first_time = CaptureTime::max();
+  if (!timeline.segments.empty()) first_time = timeline.segments.front().start_time;
+  if (!timeline.gaps.empty()) first_time = std::min(first_time, timeline.gaps.front().start_time);
+  if (first_time == CaptureTime::max() || first_time - video_start_time <= kMaxStartDelay) return;
+  timeline.gaps.insert(timeline.gaps.begin(), {video_start_time, first_time, GapReason::kNoEncoder});
+}
+
 }  // namespace
 
 RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record) {
@@ -125,6 +135,7 @@ RecordingTimeline CreateTimeline(const RecordingId& recording_id, const Recordin
     builder.MarkMissingEnd(ToCaptureTime(record.start_time), ToCaptureTime(*record.stop_time));
   }
   builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
+  if (record.video_start_time) MarkMissingStart(ToCaptureTime(*record.video_start_time), timeline);
   return timeline;
 }
 
