@@ -37,6 +37,7 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
   }
   std::vector<SimulatedHost*> hosts;
+  hosts.reserve(nodes_.size() + control_hosts_.size());
   for (NodeHost& node : nodes_) hosts.push_back(&node.host);
   for (ControlHost& control_host : control_hosts_) hosts.push_back(&control_host.host);
   conditions_.emplace(world, config, std::move(hosts));
