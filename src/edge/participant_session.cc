@@ -16,7 +16,8 @@ Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParamete
       is_audio != (track->kind == MediaKind::kAudio)) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("the {} has mid={:?}, which is not a sending media section with {}",
-                             GetName(declaration.kind), declaration.mid, is_audio ? "Opus" : "VP8 or H.264")};
+                             GetName(declaration.kind), declaration.mid,
+                             is_audio ? "Opus" : "VP8, VP9, AV1 or H.264")};
   }
   if (declaration.rids.size() > 1 || (!is_audio && !declaration.rids.front().empty())) {
     if (const Status status = track->OrderLayers(declaration.rids); !status) return status.GetError();
@@ -39,7 +40,7 @@ ParticipantSession::~ParticipantSession() {
 }
 
 Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, WebRtcTransport& transport) {
-  Result<AnsweredOffer> offer = transport.AnswerOffer(join.sdp);
+  Result<AnsweredOffer> offer = transport.AnswerOffer(join.sdp, join.has_video_orientation);
   if (!offer) return offer.GetError();
   std::vector<int> track_indexes;
   for (const SourceDeclaration& declaration : join.sources) {

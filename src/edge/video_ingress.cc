@@ -1,5 +1,7 @@
 #include "edge/video_ingress.h"
 
+#include <algorithm>
+
 #include "signalling/node_messages.h"
 
 namespace ronde {
@@ -22,12 +24,15 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       source_(std::move(source)),
       connection_(connection),
       track_index_(track_index),
+      has_spatial_layers_(connection.GetParameters().tracks[track_index].spatial_layer_count > 1),
       send_to_client_(std::move(send_to_client)),
       on_source_changed_(std::move(on_source_changed)),
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
       layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
   for (int index = 0; index < std::ssize(layers_); ++index) {
+    // H.264 packets do not identify their temporal layer, so none can be dropped.
+    if (source_.codec == Codec::kH264) source_.layers[index].format.temporal_layer_count = 1;
     const StreamLocation location = source_.GetLayerLocation(index);
     layers_[index].publication =
         context.router.Publish(location.stream_id, location.epoch,
@@ -51,10 +56,13 @@ void VideoIngress::HandleConnected() {
 void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame) {
   if (layer_index >= std::ssize(layers_)) return;
   Layer& layer = layers_[layer_index];
-  layer.activity_time = context_.scheduler.GetNow();
-  SetLayerAvailable(layer_index, true);
+  // A lower spatial layer substitutes for one that the sender does not deliver.
+  if (!has_spatial_layers_ || frame->spatial_layer >= layer_index) {
+    layer.activity_time = context_.scheduler.GetNow();
+    SetLayerAvailable(layer_index, true);
+  }
   if (frame->is_keyframe) {
-    layer.limiter.ClearRequest();
+    layers_[GetEncodingIndex(layer_index)].limiter.ClearRequest();
     requested_keyframe_layers_ &= ~(1 << layer_index);
     if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
   }
@@ -63,10 +71,16 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
 }
 
 void VideoIngress::RequestKeyframe(int layer_index) {
-  if (layer_index >= std::ssize(layers_) || !layers_[layer_index].publication->HasSubscribers()) return;
-  layers_[layer_index].limiter.AddRequest();
+  if (layer_index >= std::ssize(layers_) || !HasSubscribers(GetEncodingIndex(layer_index))) return;
+  layers_[GetEncodingIndex(layer_index)].limiter.AddRequest();
   if (first_request_time_)
     keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
+}
+
+bool VideoIngress::HasSubscribers(int encoding_index) const {
+  const auto has_subscribers = [](const Layer& layer) { return layer.publication->HasSubscribers(); };
+  return has_spatial_layers_ ? std::ranges::any_of(layers_, has_subscribers)
+                             : has_subscribers(layers_[encoding_index]);
 }
 
 void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height) {
@@ -80,10 +94,10 @@ void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height
 void VideoIngress::SendDueKeyframeRequests() {
   for (int index = 0; index < std::ssize(layers_); ++index) {
     KeyframeRequestLimiter& limiter = layers_[index].limiter;
-    if (!layers_[index].publication->HasSubscribers()) limiter.ClearRequest();
+    if (!HasSubscribers(index)) limiter.ClearRequest();
     if (limiter.PollDueRequest(context_.scheduler.GetNow()) &&
         connection_.RequestKeyframe(track_index_, index)) {
-      requested_keyframe_layers_ |= 1 << index;
+      if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
       context_.counters.Increment("edge_keyframe_requests_sent");
     }
     if (const std::optional<Timestamp> deadline = limiter.GetNextDeadline())
@@ -94,7 +108,8 @@ void VideoIngress::SendDueKeyframeRequests() {
 void VideoIngress::UpdateLayerStates() {
   const Timestamp now = context_.scheduler.GetNow();
   bool has_changed = false;
-  for (int index = 0; index < std::ssize(layers_); ++index) {
+  bool is_needed_by_upper_layer = false;
+  for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
     Layer& layer = layers_[index];
     // The smallest layer is the fallback, and a static screen sends nothing for seconds.
     if (index > 0 && source_.id.kind == SourceKind::kCamera && layer.is_active &&
@@ -103,7 +118,8 @@ void VideoIngress::UpdateLayerStates() {
     }
     // An unavailable layer has no subscribers. It stays active so that its return is noticed.
     const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < kPauseDelay ||
-                           !source_.layers[index].is_available;
+                           !source_.layers[index].is_available || is_needed_by_upper_layer;
+    is_needed_by_upper_layer = is_active && has_spatial_layers_;
     if (is_active == layer.is_active) continue;
     layer.is_active = is_active;
     layer.activity_time = now;

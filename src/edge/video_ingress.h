@@ -9,8 +9,9 @@
 
 namespace ronde {
 
-// Publishes the simulcast layers of one camera or screen share. It asks the sender for keyframes at a
-// limited rate, pauses the layers that nobody watches, and notices layers that the sender does not deliver.
+// Publishes the simulcast or spatial layers of one camera or screen share. It asks the sender for keyframes
+// at a limited rate, pauses the layers that nobody watches, and notices layers that the sender does not
+// deliver.
 class VideoIngress {
  public:
   // `on_source_changed` runs when `GetSource` has changed.
@@ -36,6 +37,10 @@ class VideoIngress {
     Timestamp demand_end_time;
   };
 
+  // Returns the index of the RTP stream that carries a layer. The layer with that index has the stream's
+  // limiter.
+  int GetEncodingIndex(int layer_index) const { return has_spatial_layers_ ? 0 : layer_index; }
+  bool HasSubscribers(int encoding_index) const;
   void SendDueKeyframeRequests();
   void UpdateLayerStates();
   void SetLayerAvailable(int layer_index, bool is_available);
@@ -44,6 +49,7 @@ class VideoIngress {
   VideoSource source_;
   MediaConnection& connection_;
   const int track_index_;
+  const bool has_spatial_layers_;
   ClientSender send_to_client_;
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;

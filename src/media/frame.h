@@ -17,6 +17,8 @@ constexpr bool IsAudioCodec(Codec codec) {
   return codec == Codec::kOpus || codec == Codec::kPcmu || codec == Codec::kPcma || codec == Codec::kG722;
 }
 
+constexpr bool HasSpatialLayers(Codec codec) { return codec == Codec::kVp9 || codec == Codec::kAv1; }
+
 inline constexpr int kMaxSimulcastLayers = 3;
 inline constexpr int kMaxTemporalLayers = 3;
 inline constexpr size_t kMaxFrameSize = 2 << 20;

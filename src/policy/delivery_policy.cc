@@ -50,6 +50,7 @@ class DeliveryPlanner {
   }
 
   bool SupportsCodec(Codec codec) const {
+    if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? link_.supports_vp9 : link_.supports_av1;
     return codec == Codec::kH264 ? link_.supports_h264 : link_.supports_vp8;
   }
 

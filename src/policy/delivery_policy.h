@@ -14,6 +14,8 @@ struct SubscriberLink {
   bool is_budget_measured = true;
   bool supports_vp8 = true;
   bool supports_h264 = true;
+  bool supports_vp9 = true;
+  bool supports_av1 = true;
   // Whether a forwarded camera may replace a refused composite.
   bool accepts_substitute = true;
 };

@@ -36,7 +36,9 @@ void FrameAssembler::AddPacket(const VideoPacket& packet, Output& output) {
   }
   BufferedPacket& buffered = buffered_packets_[packet.sequence_number];
   buffered = {packet, descriptor, Bytes(packet.payload.begin(), packet.payload.end())};
-  buffered.packet.payload = buffered.storage;
+  AppendBytes(buffered.storage, packet.dependency_descriptor);
+  buffered.packet.payload = ByteView(buffered.storage).first(packet.payload.size());
+  buffered.packet.dependency_descriptor = ByteView(buffered.storage).subspan(packet.payload.size());
   buffered_byte_count_ += buffered.storage.size();
   while (buffered_packets_.size() > kMaxBufferedPackets || buffered_byte_count_ > kMaxBufferedBytes)
     SkipTo(buffered_packets_.begin()->first, output);
@@ -92,8 +94,11 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
         packet.codec, *descriptor, {.rtp_timestamp = packet.rtp_timestamp, .csrc = packet.csrc}};
     bitstream_.clear();
   }
+  Depacketizer& depacketizer = GetDepacketizer(packet.codec);
+  if (!packet.dependency_descriptor.empty())
+    depacketizer.ReadDependencyDescriptor(packet.dependency_descriptor);
   if (packet.codec != partial_frame_->codec ||
-      !GetDepacketizer(packet.codec).AppendPayload(packet.payload, *descriptor, bitstream_) ||
+      !depacketizer.AppendPayload(packet.payload, *descriptor, bitstream_) ||
       bitstream_.size() > kMaxFrameSize) {
     ++counters_.malformed_frames;
     return DiscardFrame();
@@ -103,6 +108,7 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
   received.arrival_time = std::max(received.arrival_time, packet.arrival_time);
   received.was_retransmitted |= packet.is_retransmission;
   ++received.packet_count;
+  if (packet.quarter_turn_count) partial_frame_->quarter_turn_count = packet.quarter_turn_count;
   if (packet.has_marker) FinishFrame(output);
 }
 
@@ -121,7 +127,8 @@ void FrameAssembler::FinishFrame(Output& output) {
   auto frame = std::make_shared<Frame>();
   frame->codec = partial_frame_->codec;
   frame->payload = bitstream_;
-  const FrameStatus status = GetDepacketizer(frame->codec).FinishFrame(*frame);
+  Depacketizer& depacketizer = GetDepacketizer(frame->codec);
+  const FrameStatus status = depacketizer.FinishFrame(*frame);
   const bool lacks_codec_keyframe =
       status == FrameStatus::kComplete && !frame->is_keyframe && decoded_codec_ != frame->codec;
   if (status == FrameStatus::kMalformed || lacks_codec_keyframe || frame->payload.size() > kMaxFrameSize) {
@@ -137,6 +144,9 @@ void FrameAssembler::FinishFrame(Output& output) {
     partial.descriptor.temporal_layer = 0;
     decoded_codec_ = frame->codec;
   }
+  if (frame->is_keyframe || partial.quarter_turn_count)
+    rotation_ = 90 * partial.quarter_turn_count.value_or(0);
+  frame->rotation = rotation_;
   const bool is_decodable = loss_filter_.AcceptFrame(partial.descriptor, partial.received.rtp_timestamp);
   needs_keyframe_ = loss_filter_.IsBaseLayerBroken();
   if (!is_decodable) {
@@ -145,7 +155,10 @@ void FrameAssembler::FinishFrame(Output& output) {
   }
   frame->temporal_layer = partial.descriptor.temporal_layer;
   partial.received.frame = std::move(frame);
-  output.push_back({std::move(partial.received), partial.descriptor.is_layer_sync});
+  const std::span<const LayerFrame> layer_frames = depacketizer.GetLayerFrames();
+  output.push_back({std::move(partial.received),
+                    partial.descriptor.is_layer_sync,
+                    {layer_frames.begin(), layer_frames.end()}});
 }
 
 void FrameAssembler::DiscardFrame() {

@@ -19,11 +19,15 @@ struct VideoPacket {
   std::optional<uint32_t> csrc;
   Timestamp arrival_time;
   ByteView payload;  // Empty for padding.
+  ByteView dependency_descriptor;
+  std::optional<uint8_t> quarter_turn_count;
 };
 
 struct AssembledFrame {
   ReceivedFrame received;  // Without indices, capture time and references.
   bool is_layer_sync = false;
+  // If not empty, the frame is a picture that must pass through a `SpatialLayerSplitter`.
+  std::vector<LayerFrame> layer_frames;
 };
 
 // Turns the packets of one video stream into decodable frames, in order. A packet in sequence is appended to
@@ -55,7 +59,7 @@ class FrameAssembler {
 
  private:
   struct BufferedPacket {
-    VideoPacket packet;  // Its payload refers to `storage`.
+    VideoPacket packet;  // Its views refer to `storage`.
     std::optional<PayloadDescriptor> descriptor;
     Bytes storage;
   };
@@ -63,6 +67,7 @@ class FrameAssembler {
     Codec codec;
     PayloadDescriptor descriptor;
     ReceivedFrame received;
+    std::optional<uint8_t> quarter_turn_count;
   };
 
   Depacketizer& GetDepacketizer(Codec codec);
@@ -85,6 +90,7 @@ class FrameAssembler {
   Bytes bitstream_;                    // Of `partial_frame_`; keeps its capacity.
   bool is_at_frame_boundary_ = false;  // The last consumed packet ended a frame.
   bool needs_keyframe_ = false;
+  uint16_t rotation_ = 0;  // A sender need signal it only on keyframes and on changes.
   std::optional<Codec> decoded_codec_;
   LossFilter loss_filter_;
 };

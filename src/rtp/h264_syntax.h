@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "rtp/picture_size.h"
 
 namespace ronde {
 
@@ -34,13 +35,6 @@ class NalUnitReader {
 
  private:
   ByteView remaining_;
-};
-
-struct PictureSize {
-  uint16_t width = 0;
-  uint16_t height = 0;
-
-  bool operator==(const PictureSize&) const = default;
 };
 
 // Returns the cropped size in a sequence parameter set, or nothing if `unit` is malformed.

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "rtp/av1_payload.h"
 #include "rtp/h264_payload.h"
 #include "rtp/vp8_payload.h"
+#include "rtp/vp9_payload.h"
 
 namespace ronde {
 namespace {
@@ -29,6 +31,8 @@ ByteView Packetizer::WritePayload(const Frame& frame, const PayloadFragment& fra
 
 std::unique_ptr<Packetizer> CreatePacketizer(Codec codec, uint64_t random_seed) {
   if (codec == Codec::kVp8) return std::make_unique<Vp8Packetizer>(random_seed);
+  if (codec == Codec::kVp9) return std::make_unique<Vp9Packetizer>(random_seed);
+  if (codec == Codec::kAv1) return std::make_unique<Av1Packetizer>();
   if (codec == Codec::kH264) return std::make_unique<H264Packetizer>();
   RONDE_CHECK(IsAudioCodec(codec));
   return std::make_unique<AudioPacketizer>();
@@ -36,6 +40,8 @@ std::unique_ptr<Packetizer> CreatePacketizer(Codec codec, uint64_t random_seed) 
 
 std::unique_ptr<Depacketizer> CreateDepacketizer(Codec codec) {
   if (codec == Codec::kVp8) return std::make_unique<Vp8Depacketizer>();
+  if (codec == Codec::kVp9) return std::make_unique<Vp9Depacketizer>();
+  if (codec == Codec::kAv1) return std::make_unique<Av1Depacketizer>();
   RONDE_CHECK(codec == Codec::kH264);
   return std::make_unique<H264Depacketizer>();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/frame.h"
+#include "rtp/layer_frame.h"
 
 namespace ronde {
 
@@ -55,17 +56,32 @@ class Depacketizer {
   // Returns nothing if `payload` is malformed.
   virtual std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const = 0;
 
+  // Called before `AppendPayload` for a packet that has this header extension.
+  virtual void ReadDependencyDescriptor(ByteView /*extension*/) {}
+
   // `payload` follows the one that was last appended to `bitstream`, which is empty at the start of a frame.
   // Returns false if it cannot follow that payload.
   virtual bool AppendPayload(ByteView payload, const PayloadDescriptor& descriptor, Bytes& bitstream) = 0;
 
   // Sets `is_keyframe`, `width` and `height` from `frame.payload`, and makes a keyframe self-contained.
   virtual FrameStatus FinishFrame(Frame& frame) = 0;
+
+  // The parts of the frame that was just finished. Empty for a codec without spatial layers.
+  virtual std::span<const LayerFrame> GetLayerFrames() const { return {}; }
 };
 
 std::unique_ptr<Packetizer> CreatePacketizer(Codec codec, uint64_t random_seed);
 // `codec` must be a video codec.
 std::unique_ptr<Depacketizer> CreateDepacketizer(Codec codec);
+
+inline constexpr uint8_t kLongPictureIdBit = 0x80;
+
+// Reads the 7-bit or 15-bit picture ID of a VP8 or VP9 payload descriptor, and returns it with its mask.
+inline std::pair<uint16_t, uint16_t> ReadPictureId(ByteReader& reader) {
+  const auto high_byte = reader.ReadInteger<uint8_t>();
+  if ((high_byte & kLongPictureIdBit) == 0) return {high_byte, 0x7f};
+  return {(high_byte << 8 | reader.ReadInteger<uint8_t>()) & 0x7fff, 0x7fff};
+}
 
 // Appends the fewest fragments that cover `size` bytes at `offset`. Each has the prefix of `prototype`, and
 // all but the last have the same size.

@@ -66,7 +66,9 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
                           .codec = format->codec,
                           .csrc = header.csrc,
                           .arrival_time = arrival_time,
-                          .payload = reader.GetRemaining()},
+                          .payload = reader.GetRemaining(),
+                          .dependency_descriptor = packet.dependency_descriptor,
+                          .quarter_turn_count = header.quarter_turn_count},
                          assembled_frames_);
   DeliverVideoFrames(layer_index, arrival_time);
 }
@@ -119,16 +121,39 @@ void ReceiveTrack::DeliverVideoFrames(int layer_index, Timestamp now) {
   Layer& layer = layers_[layer_index];
   for (AssembledFrame& assembled : assembled_frames_) {
     Frame& frame = *assembled.received.frame;
-    layer.reference_chain.LinkFrame(frame, assembled.is_layer_sync);
     for (size_t index = 0; index < layers_.size(); ++index) {
       if (layers_[index].video && layers_[index].video->IsReceivingKeyframe())
         frame.incoming_keyframe_layers |= 1 << index;
     }
-    DeliverFrame(layer_index, std::move(assembled.received));
+    if (assembled.layer_frames.empty()) {
+      layer.reference_chain.LinkFrame(frame, assembled.is_layer_sync);
+      DeliverFrame(layer_index, std::move(assembled.received));
+    } else {
+      DeliverSpatialLayers(layer_index, assembled);
+    }
   }
   assembled_frames_.clear();
   if (layer.video->PollKeyframeNeeded(now) && callbacks_.on_keyframe_needed)
     callbacks_.on_keyframe_needed(track_index_, layer_index);
+}
+
+void ReceiveTrack::DeliverSpatialLayers(int layer_index, const AssembledFrame& picture) {
+  std::optional<SpatialLayerSplitter>& splitter = layers_[layer_index].splitter;
+  if (!splitter) splitter.emplace(parameters_.spatial_layer_count);
+  ReceivedFrame received = picture.received;
+  received.track_index = track_index_;
+  received.frame->position.capture_time =
+      capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
+  const std::vector<std::shared_ptr<Frame>> frames =
+      splitter->SplitPicture(*received.frame, picture.layer_frames);
+  for (int index = 0; index < std::ssize(frames); ++index) {
+    // A track has either several RTP streams or several spatial layers, so one term is zero.
+    received.layer_index = layer_index + index;
+    received.frame = frames[index];
+    if (received.frame && callbacks_.on_frame) callbacks_.on_frame(received);
+    if (splitter->NeedsKeyframe(index) && callbacks_.on_keyframe_needed)
+      callbacks_.on_keyframe_needed(track_index_, received.layer_index);
+  }
 }
 
 void ReceiveTrack::DeliverFrame(int layer_index, ReceivedFrame received) {

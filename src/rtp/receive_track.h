@@ -5,6 +5,7 @@
 #include "rtp/receive_statistics.h"
 #include "rtp/rtcp_writer.h"
 #include "rtp/rtp_session.h"
+#include "rtp/spatial_layer_splitter.h"
 #include "rtp/video_receive_stream.h"
 
 namespace ronde {
@@ -33,11 +34,13 @@ class ReceiveTrack {
     std::optional<ReceiveStatistics> statistics;  // Present with `ssrc`.
     std::unique_ptr<VideoReceiveStream> video;    // Created by the first packet.
     ReferenceChain reference_chain;
+    std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
   };
 
   void DeliverAudioFrame(int layer_index, const RtpPacketView& packet, Codec codec, Timestamp arrival_time);
   // Delivers `assembled_frames_`, and reports a need for a keyframe.
   void DeliverVideoFrames(int layer_index, Timestamp now);
+  void DeliverSpatialLayers(int layer_index, const AssembledFrame& picture);
   void DeliverFrame(int layer_index, ReceivedFrame received);
 
   int track_index_;

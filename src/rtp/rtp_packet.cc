@@ -17,7 +17,8 @@ constexpr uint16_t kTwoByteProfile = 0x1000;
 constexpr uint8_t kOneByteTerminatorId = 15;
 constexpr uint8_t kVoiceActivityBit = 0x80;
 
-void StoreExtension(uint8_t id, ByteView value, const HeaderExtensionIds& ids, RtpHeader& header) {
+void StoreExtension(uint8_t id, ByteView value, const HeaderExtensionIds& ids, RtpPacketView& view) {
+  RtpHeader& header = view.header;
   if (id == ids.transport_sequence_number && value.size() >= 2) {
     header.transport_sequence_number = LoadBigEndian<uint16_t>(value.data());
   } else if (id == ids.audio_level && !value.empty()) {
@@ -28,10 +29,15 @@ void StoreExtension(uint8_t id, ByteView value, const HeaderExtensionIds& ids, R
     header.rid = AsText(value);
   } else if (id == ids.repaired_rid) {
     header.repaired_rid = AsText(value);
+  } else if (id == ids.video_orientation && !value.empty()) {
+    header.quarter_turn_count = value[0] & 3;
+  } else if (id == ids.dependency_descriptor) {
+    view.dependency_descriptor = value;
   }
 }
 
-bool ParseExtensions(uint16_t profile, ByteView elements, const HeaderExtensionIds& ids, RtpHeader& header) {
+bool ParseExtensions(uint16_t profile, ByteView elements, const HeaderExtensionIds& ids,
+                     RtpPacketView& view) {
   const bool is_one_byte = profile == kOneByteProfile;
   if (!is_one_byte && (profile & 0xfff0) != kTwoByteProfile) return true;
   ByteReader reader(elements);
@@ -41,7 +47,7 @@ bool ParseExtensions(uint16_t profile, ByteView elements, const HeaderExtensionI
     const uint8_t id = is_one_byte ? first_byte >> 4 : first_byte;
     if (is_one_byte && (id == 0 || id == kOneByteTerminatorId)) break;
     const size_t size = is_one_byte ? (first_byte & 0x0f) + 1 : reader.ReadInteger<uint8_t>();
-    StoreExtension(id, reader.ReadBytes(size), ids, header);
+    StoreExtension(id, reader.ReadBytes(size), ids, view);
   }
   return !reader.HasFailed();
 }
@@ -63,6 +69,8 @@ uint8_t* WriteExtensions(uint8_t* cursor, const RtpHeader& header, const HeaderE
         *header.audio_level < kSilentAudioLevel ? *header.audio_level | kVoiceActivityBit : kSilentAudioLevel;
     cursor = WriteExtension(cursor, ids.audio_level, {&value, 1});
   }
+  if (header.quarter_turn_count)
+    cursor = WriteExtension(cursor, ids.video_orientation, {&*header.quarter_turn_count, 1});
   cursor = WriteExtension(cursor, ids.mid, AsBytes(header.mid));
   cursor = WriteExtension(cursor, ids.rid, AsBytes(header.rid));
   return WriteExtension(cursor, ids.repaired_rid, AsBytes(header.repaired_rid));
@@ -87,7 +95,7 @@ std::optional<RtpPacketView> ParseRtpPacket(ByteView packet, const HeaderExtensi
   if ((packet[0] & kExtensionBit) != 0) {
     const auto profile = reader.ReadInteger<uint16_t>();
     const ByteView elements = reader.ReadBytes(4 * reader.ReadInteger<uint16_t>());
-    if (!ParseExtensions(profile, elements, ids, header)) return std::nullopt;
+    if (!ParseExtensions(profile, elements, ids, view)) return std::nullopt;
   }
   if (reader.HasFailed()) return std::nullopt;
 

@@ -23,7 +23,8 @@ struct RtpHeader {
 
   std::optional<uint16_t> transport_sequence_number;
   std::optional<uint8_t> audio_level;
-  std::string_view mid;  // Identifiers are empty if absent.
+  std::optional<uint8_t> quarter_turn_count;  // Clockwise (3GPP TS 26.114, section 7.4.5).
+  std::string_view mid;                       // Identifiers are empty if absent.
   std::string_view rid;
   std::string_view repaired_rid;
   // Zero bytes to write after the extensions, a multiple of 4. Not set by the parser.
@@ -35,6 +36,7 @@ struct RtpHeader {
 struct RtpPacketView {
   RtpHeader header;
   ByteView payload;  // Without padding.
+  ByteView dependency_descriptor;
 };
 
 // The result refers to `packet`. Returns nothing if `packet` is malformed.

@@ -4,9 +4,22 @@
 
 #include <algorithm>
 
+#include "media/source.h"
+
 namespace ronde {
 
 Status TrackParameters::OrderLayers(std::span<const std::string> rids) {
+  if (rids.size() > 1 && layers.size() == 1 && std::ranges::all_of(rids, &std::string::empty)) {
+    if (!HasSpatialLayers(formats.front().codec)) {
+      return Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format(
+              "mid={:?} declares {} layers without a rid, but its first codec={} has no spatial layers", mid,
+              rids.size(), GetName(formats.front().codec)));
+    }
+    spatial_layer_count = static_cast<int>(rids.size());
+    return kOk;
+  }
   auto unlisted = layers.begin();
   for (const std::string& rid : rids) {
     const auto layer = std::ranges::find(unlisted, layers.end(), rid, &LayerParameters::rid);

@@ -43,6 +43,8 @@ struct HeaderExtensionIds {
   uint8_t repaired_rid = 0;
   uint8_t transport_sequence_number = 0;
   uint8_t audio_level = 0;
+  uint8_t video_orientation = 0;
+  uint8_t dependency_descriptor = 0;  // Received only.
 
   bool operator==(const HeaderExtensionIds&) const = default;
 };
@@ -66,9 +68,11 @@ struct TrackParameters {
   std::vector<PayloadFormat> formats;   // A frame is sent with the first format of its codec.
   HeaderExtensionIds extension_ids;     // In a bundle, an extension has the same ID in all tracks.
   std::vector<LayerParameters> layers;  // 1 to kMaxSimulcastLayers.
+  // Above 1, the track has one RTP stream, and its spatial layers are received as that many layers.
+  int spatial_layer_count = 1;
 
   // Renumbers the layers so that layer i has the RID `rids[i]`; unlisted layers follow. Fails if a RID was
-  // not negotiated or is listed twice.
+  // not negotiated or is listed twice. Several empty RIDs denote the spatial layers of VP9 or AV1.
   Status OrderLayers(std::span<const std::string> rids);
 
   bool operator==(const TrackParameters&) const = default;

@@ -20,8 +20,8 @@ HeaderExtensionIds MergeExtensionIds(const RtpParameters& parameters) {
   using Ids = HeaderExtensionIds;
   Ids merged_ids;
   for (const TrackParameters& track : parameters.tracks) {
-    for (const auto id :
-         {&Ids::mid, &Ids::rid, &Ids::repaired_rid, &Ids::transport_sequence_number, &Ids::audio_level}) {
+    for (const auto id : {&Ids::mid, &Ids::rid, &Ids::repaired_rid, &Ids::transport_sequence_number,
+                          &Ids::audio_level, &Ids::video_orientation, &Ids::dependency_descriptor}) {
       if (track.direction == TrackDirection::kReceive && merged_ids.*id == 0)
         merged_ids.*id = track.extension_ids.*id;
     }

@@ -55,6 +55,7 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
   for (const PayloadFragment& fragment : fragments_)
     packets.push_back({frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
   packets.back().is_last_of_frame = true;
+  packets.back().has_rotation = std::exchange(last_rotation_, frame->rotation) != 0 || frame->rotation != 0;
   last_capture_time_ = frame->position.capture_time;
   last_rtp_timestamp_ = rtp_timestamp;
   return true;
@@ -184,6 +185,8 @@ RtpHeader SendStream::CreateHeader(const MediaPacket& packet, bool has_identifie
           .ssrc = GetSsrc(),
           .csrc = packet.csrc,
           .audio_level = is_video ? std::nullopt : std::optional(packet.frame->audio_level),
+          .quarter_turn_count =
+              packet.has_rotation ? std::optional<uint8_t>(packet.frame->rotation / 90) : std::nullopt,
           .mid = has_identifiers ? track_.mid : std::string_view(),
           .rid = has_identifiers ? layer_.rid : std::string_view()};
 }

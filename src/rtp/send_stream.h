@@ -18,6 +18,7 @@ struct MediaPacket {
   std::optional<uint32_t> csrc;
   uint16_t sequence_number = 0;
   bool is_last_of_frame = false;
+  bool has_rotation = false;
 };
 
 // One sent layer: its SSRC, its retransmission stream and its packet history.
@@ -81,6 +82,7 @@ class SendStream {
   std::vector<PayloadFragment> fragments_;
   uint16_t next_sequence_number_;
   uint16_t next_rtx_sequence_number_;
+  uint16_t last_rotation_ = 0;
   bool is_ssrc_acknowledged_ = false;
   std::optional<uint8_t> last_fir_sequence_number_;
 

@@ -14,7 +14,6 @@ constexpr uint8_t kPictureIdBit = 0x80;
 constexpr uint8_t kBaseLayerIndexBit = 0x40;
 constexpr uint8_t kTemporalLayerBit = 0x20;
 constexpr uint8_t kKeyIndexBit = 0x10;
-constexpr uint8_t kLongPictureIdBit = 0x80;
 constexpr uint8_t kLayerSyncBit = 0x20;
 
 // The frame header (RFC 6386, section 9.1).
@@ -44,13 +43,8 @@ std::optional<PayloadDescriptor> Vp8Depacketizer::ParsePayload(ByteView payload)
   const auto first_byte = reader.ReadInteger<uint8_t>();
   descriptor.is_frame_start = (first_byte & (kStartBit | kPartitionIndexMask)) == kStartBit;
   const uint8_t flags = (first_byte & kExtendedBit) != 0 ? reader.ReadInteger<uint8_t>() : 0;
-  if ((flags & kPictureIdBit) != 0) {
-    const auto high_byte = reader.ReadInteger<uint8_t>();
-    const bool is_long = (high_byte & kLongPictureIdBit) != 0;
-    descriptor.picture_id_mask = is_long ? 0x7fff : 0x7f;
-    descriptor.picture_id =
-        (is_long ? high_byte << 8 | reader.ReadInteger<uint8_t>() : high_byte) & descriptor.picture_id_mask;
-  }
+  if ((flags & kPictureIdBit) != 0)
+    std::tie(descriptor.picture_id, descriptor.picture_id_mask) = ReadPictureId(reader);
   if ((flags & kBaseLayerIndexBit) != 0) descriptor.base_layer_index = reader.ReadInteger<uint8_t>();
   if ((flags & (kTemporalLayerBit | kKeyIndexBit)) != 0) {
     const auto layer_byte = reader.ReadInteger<uint8_t>();

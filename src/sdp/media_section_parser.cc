@@ -22,11 +22,19 @@ bool IsUsableH264(std::string_view parameters) {
   return is_constrained_baseline && FindFormatParameter(parameters, "packetization-mode") == "1";
 }
 
+// Profile 0 of VP9 and of AV1 is 4:2:0, which every decoder of the codec supports.
+bool HasDefaultProfile(std::string_view parameters, std::string_view name) {
+  const std::string_view profile = FindFormatParameter(parameters, name);
+  return profile.empty() || profile == "0";
+}
+
 std::optional<Codec> IdentifyCodec(MediaKind kind, std::string_view encoding, std::string_view parameters) {
   const auto has_encoding = [&](Codec codec) { return EqualsIgnoringCase(encoding, GetRtpEncoding(codec)); };
   if (kind == MediaKind::kAudio)
     return has_encoding(Codec::kOpus) ? std::optional(Codec::kOpus) : std::nullopt;
   if (has_encoding(Codec::kVp8)) return Codec::kVp8;
+  if (has_encoding(Codec::kVp9) && HasDefaultProfile(parameters, "profile-id")) return Codec::kVp9;
+  if (has_encoding(Codec::kAv1) && HasDefaultProfile(parameters, "profile")) return Codec::kAv1;
   if (has_encoding(Codec::kH264) && IsUsableH264(parameters)) return Codec::kH264;
   return std::nullopt;
 }

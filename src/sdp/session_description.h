@@ -40,6 +40,8 @@ struct SessionDescription {
   CertificateFingerprint fingerprint;
   SetupRole setup_role = SetupRole::kEither;
   bool is_reduced_size_rtcp = true;
+  // RFC 8285, section 6. The dependency descriptor of a keyframe needs the two-byte format.
+  bool allows_two_byte_extensions = false;
   std::vector<MediaDescription> sections;
 };
 
@@ -58,17 +60,21 @@ struct HeaderExtension {
   uint8_t HeaderExtensionIds::* id;
 };
 
-inline constexpr std::array<HeaderExtension, 5> kHeaderExtensions = {{
+inline constexpr std::array<HeaderExtension, 7> kHeaderExtensions = {{
     {"urn:ietf:params:rtp-hdrext:sdes:mid", &HeaderExtensionIds::mid},
     {"urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id", &HeaderExtensionIds::rid},
     {"urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id", &HeaderExtensionIds::repaired_rid},
     {"http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01",
      &HeaderExtensionIds::transport_sequence_number},
     {"urn:ietf:params:rtp-hdrext:ssrc-audio-level", &HeaderExtensionIds::audio_level},
+    {"urn:3gpp:video-orientation", &HeaderExtensionIds::video_orientation},
+    {"https://aomediacodec.github.io/av1-rtp-spec/#dependency-descriptor-rtp-header-extension",
+     &HeaderExtensionIds::dependency_descriptor},
 }};
 
 // Returns the "rtpmap" value, for example "VP8/90000".
 constexpr std::string_view GetRtpEncoding(Codec codec) {
+  if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? "VP9/90000" : "AV1/90000";
   return codec == Codec::kOpus ? "opus/48000/2" : codec == Codec::kVp8 ? "VP8/90000" : "H264/90000";
 }
 inline constexpr std::string_view kRtxEncoding = "rtx/90000";

@@ -130,6 +130,7 @@ Status ParseTransport(const TransportScopes& scopes, SessionDescription& descrip
   description.candidates = ParseCandidates(FindTransportValues(scopes, "candidate"));
   description.fingerprint = *std::move(fingerprint);
   description.is_reduced_size_rtcp = FindTransportValue(scopes, "rtcp-rsize").has_value();
+  description.allows_two_byte_extensions = FindTransportValue(scopes, "extmap-allow-mixed").has_value();
   return kOk;
 }
 
@@ -149,7 +150,8 @@ Result<SessionDescription> ParseSessionDescription(std::string_view sdp) {
   }
   if (scopes.empty()) {
     return MakeSdpError(
-        "no active media section has a=mid, DTLS-SRTP and one of Opus, VP8 or H.264 (Constrained Baseline, "
+        "no active media section has a=mid, DTLS-SRTP and one of Opus, VP8, VP9, AV1 or H.264 (Constrained "
+        "Baseline, "
         "packetization-mode=1)");
   }
   scopes.push_back(&document->attributes);

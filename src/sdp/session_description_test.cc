@@ -62,7 +62,7 @@ a=rtcp-fb:108 nack
 a=fmtp:108 level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f
 a=rtpmap:109 rtx/90000
 a=fmtp:109 apt=108
-a=rtpmap:45 AV1/90000
+a=rtpmap:45 H265/90000
 a=rid:q send
 a=rid:h send
 a=rid:f send
@@ -70,7 +70,7 @@ a=simulcast:send q;~h;f
 m=video 9 UDP/TLS/RTP/SAVPF 45
 a=mid:2
 a=recvonly
-a=rtpmap:45 AV1/90000
+a=rtpmap:45 H265/90000
 m=application 9 UDP/DTLS/SCTP webrtc-datachannel
 a=mid:3
 )";
@@ -121,7 +121,7 @@ TEST(SessionDescriptionTest, ParsesChromiumOffer) {
                                                       MediaKind::kVideo,
                                                       TrackDirection::kSend,
                                                       {{Codec::kVp8, 96, 97}, {Codec::kH264, 108, 109}},
-                                                      {.mid = 4, .rid = 10},
+                                                      {.mid = 4, .rid = 10, .video_orientation = 13},
                                                       {{"q"}, {"h"}, {"f"}}}));
   EXPECT_THAT(offer.sections[1].feedback_types, ElementsAre("nack"));
   EXPECT_FALSE(offer.sections[2].track);
@@ -184,6 +184,19 @@ TEST(SessionDescriptionTest, RefusesInputBeyondLimits) {
   std::string sdp = kChromiumOffer;
   for (size_t index = 0; index < kMaxSdpMediaSections; ++index) sdp += "m=video 0 RTP/AVP 0\n";
   EXPECT_THAT(GetParseError(sdp), HasSubstr("more than 64 media sections"));
+}
+
+TEST(SessionDescriptionTest, AcceptsOnlyProfileZeroOfVp9AndAv1) {
+  const auto find_codec = [](const std::string& format) -> std::optional<Codec> {
+    const auto offer = ParseSessionDescription(replace_all_copy(kChromiumOffer, "H265/90000", format));
+    const std::optional<TrackParameters>& track = offer->sections[2].track;
+    return track ? std::optional(track->formats[0].codec) : std::nullopt;
+  };
+  EXPECT_EQ(find_codec("vp9/90000"), Codec::kVp9);
+  EXPECT_EQ(find_codec("VP9/90000\na=fmtp:45 profile-id=0"), Codec::kVp9);
+  EXPECT_EQ(find_codec("VP9/90000\na=fmtp:45 profile-id=2"), std::nullopt);
+  EXPECT_EQ(find_codec("AV1/90000\na=fmtp:45 level-idx=5;profile=0;tier=0"), Codec::kAv1);
+  EXPECT_EQ(find_codec("AV1/90000\na=fmtp:45 level-idx=5;profile=1;tier=0"), std::nullopt);
 }
 
 TEST(SessionDescriptionTest, WritesRejectedSectionsInOrderWithPortZero) {

@@ -122,6 +122,7 @@ std::string WriteSessionDescription(const SessionDescription& description, std::
   AppendLine(sdp, "s=-");
   AppendLine(sdp, "t=0 0");
   if (description.is_ice_lite) AppendLine(sdp, "a=ice-lite");
+  if (description.allows_two_byte_extensions) AppendLine(sdp, "a=extmap-allow-mixed");
   AppendLine(sdp, "a=group:BUNDLE {}", fmt::join(bundle, " "));
 
   // Browsers expect the transport attributes in each section, but the candidates only in the first.

@@ -93,6 +93,7 @@ JoinMessage ReadJoin(const JsonReader& reader) {
     join.token = reader.ReadString("token");
   }
   join.sdp = reader.ReadString("sdp");
+  join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
   for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
     SourceDeclaration source = ReadSourceDeclaration(entry);
     for (const SourceDeclaration& earlier : join.sources) {

@@ -39,6 +39,7 @@ struct JoinMessage {
   std::string sdp;
   std::vector<SourceDeclaration> sources;
   View view;
+  bool has_video_orientation = false;
 };
 
 struct ViewMessage {

@@ -28,6 +28,9 @@ std::set<uint32_t> CollectSsrcs(const SessionDescription& description) {
 // `section` is a copy of an offered section with a track.
 void ConvertToAnswer(MediaDescription& section, std::set<uint32_t>& used_ssrcs, Scheduler& scheduler) {
   TrackParameters& track = *section.track;
+  // Browsers would add the descriptor to the packets of any codec, but only AV1 needs it.
+  if (track.direction != TrackDirection::kSend || track.formats.front().codec != Codec::kAv1)
+    track.extension_ids.dependency_descriptor = 0;
   if (track.direction == TrackDirection::kSend) {
     track.direction = TrackDirection::kReceive;
     return;
@@ -48,6 +51,7 @@ NegotiatedSession NegotiateOffer(const SessionDescription& offer, SessionDescrip
   const bool is_dtls_client = offer.setup_role == SetupRole::kPassive;
   answer.setup_role = is_dtls_client ? SetupRole::kActive : SetupRole::kPassive;
   answer.is_reduced_size_rtcp = offer.is_reduced_size_rtcp;
+  answer.allows_two_byte_extensions = offer.allows_two_byte_extensions;
   answer.sections = offer.sections;
 
   NegotiatedSession session{.rtp_parameters = {.cname = GenerateCname(scheduler),

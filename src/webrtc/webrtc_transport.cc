@@ -4,10 +4,15 @@
 
 namespace ronde {
 
-Result<AnsweredOffer> WebRtcTransport::AnswerOffer(std::string_view offer_sdp) const {
-  const Result<SessionDescription> offer = ParseSessionDescription(offer_sdp);
+Result<AnsweredOffer> WebRtcTransport::AnswerOffer(std::string_view offer_sdp,
+                                                   bool accepts_video_orientation) const {
+  Result<SessionDescription> offer = ParseSessionDescription(offer_sdp);
   if (!offer) return offer.GetError();
   if (offer->is_ice_lite) return MakeSdpError("the offer has a=ice-lite, but the client must run full ICE");
+  for (MediaDescription& section : offer->sections) {
+    if (!accepts_video_orientation && section.track && section.track->direction == TrackDirection::kSend)
+      section.track->extension_ids.video_orientation = 0;
+  }
   SessionDescription answer{.ice_credentials = IceCredentials::Generate(),
                             .is_ice_lite = true,
                             .candidates = announced_addresses_,

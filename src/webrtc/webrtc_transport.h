@@ -30,7 +30,11 @@ class WebRtcTransport {
   // A `sendonly` or `sendrecv` media section becomes a TrackDirection::kReceive track, and a `recvonly`
   // section a kSend track with one layer. Other sections, and those without a supported codec, are rejected
   // in the answer. An unusable offer is kInvalidArgument with the cause.
-  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp) const;
+  //
+  // With `accepts_video_orientation`, a phone signals its rotation, and saves rotating the pixels and a
+  // keyframe per turn. It is off by default because a viewer without the extension shows such video sideways;
+  // use it if all viewers have the extension. See journal/video_orientation.md.
+  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp, bool accepts_video_orientation = false) const;
   // The transport must outlive the connection. No callback runs during this call.
   virtual std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
                                                             PeerConnectionCallbacks callbacks) = 0;
