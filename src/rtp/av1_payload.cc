@@ -8,8 +8,8 @@ namespace {
 
 constexpr uint8_t kContinuesObuBit = 0x80;
 constexpr uint8_t kObuContinuesBit = 0x40;
-constexpr uint8_t kSingleElementBits = 0x10;
 constexpr uint8_t kNewSequenceBit = 0x08;
+constexpr size_t kElementSizeFieldSize = 2;
 
 // The OBU header (AV1 specification, section 5.3): | 0 type:4 X S 0 | if X: TID:3 SID:2 RSV:3 | if S: size |
 constexpr uint8_t kExtensionBit = 0x04;
@@ -53,33 +53,83 @@ std::optional<Obu> ReadObu(ByteReader& reader) {
   return reader.HasFailed() ? std::nullopt : std::optional(obu);
 }
 
-void SplitObu(const Obu& obu, size_t offset, size_t max_size, std::vector<PayloadFragment>& fragments) {
-  const size_t first_index = fragments.size();
-  // The header counts as payload here, so that the packets have equal sizes although it is in the prefix.
-  SplitEvenly(offset - obu.header.size(), obu.header.size() + obu.payload.size(), max_size,
-              {.prefix_size = 1, .prefix = {kContinuesObuBit | kObuContinuesBit | kSingleElementBits}},
-              fragments);
-  fragments.back().prefix[0] &= ~kObuContinuesBit;
-  PayloadFragment& first = fragments[first_index];
-  first.prefix[0] &= ~kContinuesObuBit;
-  std::copy(obu.header.begin(), obu.header.end(), &first.prefix[1]);
-  first.prefix[1] &= ~kSizeFieldBit;
-  first.prefix_size += obu.header.size();
-  first.offset += obu.header.size();
-  first.size -= obu.header.size();
+std::optional<uint8_t> GetSpatialLayer(const Obu& obu) {
+  return obu.header.size() == 2 ? std::optional<uint8_t>(obu.header[1] >> 3 & 3) : std::nullopt;
+}
+
+// Returns the offset after the OBU at `offset`. The end of `payload` ends a malformed OBU.
+size_t FindObuEnd(ByteView payload, size_t offset) {
+  ByteReader reader(payload.subspan(offset));
+  ReadObu(reader);
+  return payload.size() - reader.GetRemaining().size();
+}
+
+// Returns the offset of the first OBU after `offset` that belongs to another spatial layer, or the end.
+size_t FindLayerEnd(ByteView payload, size_t offset) {
+  std::optional<uint8_t> layer;
+  ByteReader reader(payload.subspan(offset));
+  while (const std::optional<Obu> obu = ReadObu(reader)) {
+    if (!layer) layer = GetSpatialLayer(*obu);
+    if (GetSpatialLayer(*obu).value_or(layer.value_or(0)) != layer.value_or(0)) return offset;
+    offset = payload.size() - reader.GetRemaining().size();
+  }
+  return payload.size();
+}
+
+// Splits the OBUs from `offset` to the end of `payload`. A fragment's prefix holds the aggregation header and
+// the end offset of its first OBU.
+//
+// Without a dependency descriptor, libwebrtc ends a frame at each packet that ends with a whole OBU, and
+// fails to decode a frame that is only a sequence header. So only the last packet ends with a whole OBU.
+void SplitLayer(ByteView payload, size_t offset, size_t max_size, std::vector<PayloadFragment>& fragments) {
+  size_t obu_end = FindObuEnd(payload, offset);
+  for (bool is_first = true; offset < payload.size(); is_first = false) {
+    PayloadFragment& fragment =
+        fragments.emplace_back(PayloadFragment{.offset = static_cast<uint32_t>(offset)});
+    StoreBigEndian<uint32_t>(&fragment.prefix[1], obu_end);
+    size_t capacity = max_size - 1 - kElementSizeFieldSize;
+    while (obu_end < payload.size() && obu_end - offset + kElementSizeFieldSize < capacity) {
+      capacity -= obu_end - offset + kElementSizeFieldSize;
+      offset = obu_end;
+      obu_end = FindObuEnd(payload, offset);
+    }
+    offset += std::min(capacity, obu_end - offset - (obu_end < payload.size() ? 1 : 0));
+    fragment.size = offset - fragment.offset;
+    fragment.prefix[0] = (is_first ? 0 : kContinuesObuBit) | (offset < payload.size() ? kObuContinuesBit : 0);
+  }
 }
 
 }  // namespace
 
 void Av1Packetizer::SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) {
+  const ByteView payload = frame.payload;
   const size_t first_index = fragments.size();
-  ByteReader reader(frame.payload);
-  while (const std::optional<Obu> obu = ReadObu(reader)) {
-    const size_t offset = frame.payload.size() - reader.GetRemaining().size() - obu->payload.size();
-    if (obu->IsTransmitted()) SplitObu(*obu, offset, max_size, fragments);
+  size_t offset =
+      AsText(payload).starts_with(AsText(kAv1TemporalDelimiter)) ? kAv1TemporalDelimiter.size() : 0;
+  while (offset < payload.size()) {
+    const size_t layer_end = FindLayerEnd(payload, offset);
+    SplitLayer(payload.first(layer_end), offset, max_size, fragments);
+    offset = layer_end;
   }
   if (frame.is_keyframe && fragments.size() > first_index)
     fragments[first_index].prefix[0] |= kNewSequenceBit;
+}
+
+ByteView Av1Packetizer::WritePayload(const Frame& frame, const PayloadFragment& fragment,
+                                     Bytes& prefix) const {
+  prefix.push_back(fragment.prefix[0]);
+  const size_t end_offset = fragment.offset + fragment.size;
+  size_t offset = fragment.offset;
+  for (size_t obu_end = LoadBigEndian<uint32_t>(&fragment.prefix[1]);;
+       obu_end = FindObuEnd(frame.payload, offset)) {
+    const ByteView element = ByteView(frame.payload).subspan(offset, std::min(obu_end, end_offset) - offset);
+    // LEB128 of a fixed length, so that full packets have equal sizes.
+    prefix.push_back(element.size() | 0x80);
+    prefix.push_back(element.size() >> 7);
+    if (obu_end >= end_offset) return element;
+    AppendBytes(prefix, element);
+    offset = obu_end;
+  }
 }
 
 std::optional<PayloadDescriptor> Av1Depacketizer::ParsePayload(ByteView payload) const {
@@ -121,8 +171,8 @@ bool Av1Depacketizer::AppendObu(const std::optional<LayerFrame>& described_layer
   const std::optional<Obu> obu = ReadObu(reader);
   if (!obu || !reader.GetRemaining().empty()) return false;
   if (obu->IsTransmitted()) {
-    uint8_t spatial_layer = layer_frames_.empty() ? 0 : layer_frames_.back().spatial_layer;
-    if (obu->header.size() == 2) spatial_layer = obu->header[1] >> 3 & 3;
+    const uint8_t spatial_layer =
+        GetSpatialLayer(*obu).value_or(layer_frames_.empty() ? 0 : layer_frames_.back().spatial_layer);
     const LayerFrame layer = described_layer.value_or(LayerFrame{
         .spatial_layer = spatial_layer, .dependent_layers = static_cast<uint8_t>(0xff << spatial_layer)});
     const size_t offset = bitstream.size();

@@ -13,10 +13,11 @@ namespace ronde {
 // The OBU that starts each temporal unit. It is not transmitted.
 inline constexpr std::array<uint8_t, 2> kAv1TemporalDelimiter = {0x12, 0x00};
 
-// Sends one OBU or one fragment per packet.
+// Starts a packet for each spatial layer. OBUs keep their size fields.
 class Av1Packetizer : public Packetizer {
  public:
   void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;
+  ByteView WritePayload(const Frame& frame, const PayloadFragment& fragment, Bytes& prefix) const override;
 };
 
 // Assembles whole temporal units. Without dependency descriptors, each spatial layer is assumed to need all
