@@ -12,6 +12,7 @@
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
 #include "platform/thread_worker_pool.h"
+#include "video/y4m_clip.h"
 
 namespace ronde {
 namespace {
@@ -27,6 +28,7 @@ struct JoinOptions {
   std::string layout = "grid";
   bool publish_demo = false;
   int publisher_count = 8;
+  std::string clip_path;
   std::string composite_path;
   std::optional<int> duration_s;
 };
@@ -42,6 +44,14 @@ class DemoCall {
         environment_{loop_, *network_, worker_pool_, dtls_context_, counters_, servers} {}
 
   Result<int> RunUntilStopped() {
+    std::shared_ptr<const std::vector<ImagePointer>> clip;
+    if (!options_.clip_path.empty()) {
+      std::ifstream file(options_.clip_path, std::ios::binary);
+      Result<std::vector<ImagePointer>> images = ParseY4mClip(file);
+      if (!images)
+        return Error{images.GetError().code, options_.clip_path + ": " + images.GetError().message};
+      clip = std::make_shared<std::vector<ImagePointer>>(std::move(*images));
+    }
     if (!options_.composite_path.empty()) {
       composite_file_.open(options_.composite_path, std::ios::binary);
       CheckCompositeFile();
@@ -49,7 +59,7 @@ class DemoCall {
     }
     for (int index = 0; options_.publish_demo && index < options_.publisher_count; ++index) {
       AddParticipant(fmt::format("Demo {}", index + 1),
-                     {.index = index, .publisher_count = options_.publisher_count});
+                     {.index = index, .publisher_count = options_.publisher_count, .clip = clip});
     }
     bool is_interrupted = false;
     const Registration signal_watch = WatchTerminationSignals(loop_, [&] { is_interrupted = true; });
@@ -140,6 +150,9 @@ void AddCallCommand(CLI::App& app) {
       ->needs(publish_demo)
       ->check(CLI::Range(1, 32))
       ->capture_default_str();
+  join.add_option("--clip", options->clip_path, "Y4M file that they play instead of a test pattern")
+      ->needs(publish_demo)
+      ->check(CLI::ExistingFile);
   join.add_option("--layout", options->layout, "Layout of the call's composite: grid or speaker")
       ->capture_default_str();
   join.add_option("--save-composite", options->composite_path,

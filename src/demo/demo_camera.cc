@@ -4,16 +4,14 @@
 
 #include "loadgen/client_media.h"
 #include "video/image_encoder.h"
-#include "video/test_pattern.h"
 
 namespace ronde {
 namespace {
 
-constexpr int kFrameRate = 30;
 constexpr std::array<VideoFormat, kMaxSimulcastLayers> kFormats = {{
-    {320, 180, kFrameRate, 3, DataRate::FromKbps(150)},
-    {640, 360, kFrameRate, 3, DataRate::FromKbps(500)},
-    {1280, 720, kFrameRate, 3, DataRate::FromKbps(1500)},
+    {320, 180, DemoCamera::kFrameRate, 3, DataRate::FromKbps(150)},
+    {640, 360, DemoCamera::kFrameRate, 3, DataRate::FromKbps(500)},
+    {1280, 720, DemoCamera::kFrameRate, 3, DataRate::FromKbps(1500)},
 }};
 
 }  // namespace
@@ -39,11 +37,11 @@ boost::json::array DemoCamera::DescribeLayers() {
 }
 
 DemoCamera::DemoCamera(Scheduler& scheduler, WorkerPool& worker_pool, MediaConnection& connection,
-                       int track_index, int pattern_index)
+                       int track_index, PictureSource draw_picture)
     : worker_pool_(worker_pool),
       connection_(connection),
       track_index_(track_index),
-      pattern_index_(pattern_index),
+      draw_picture_(std::move(draw_picture)),
       frame_timer_(scheduler, [this, &scheduler] {
         const TimeDelta capture_time = scheduler.GetNow().time_since_epoch();
         for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
@@ -66,9 +64,9 @@ void DemoCamera::EncodeLayer(int layer_index, TimeDelta capture_time) {
   const auto frame = std::make_shared<Result<Frame>>(Frame());
   worker_pool_.SubmitWork(
       {.work =
-           [frame, state = layer.encoder, pattern_index = pattern_index_, capture_time,
+           [frame, state = layer.encoder, draw_picture = draw_picture_, capture_time,
             force_keyframe = std::exchange(layer.needs_keyframe, false)] {
-             DrawTestPattern(state->image.GetView(), pattern_index, ToSeconds(capture_time));
+             draw_picture(state->image.GetView(), ToSeconds(capture_time));
              *frame = state->encoder.EncodeImage(state->image.GetView(), {.capture_time = capture_time},
                                                  force_keyframe);
            },

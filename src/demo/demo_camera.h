@@ -8,19 +8,25 @@
 #include "io/timer.h"
 #include "io/worker_pool.h"
 #include "rtp/media_connection.h"
+#include "video/image.h"
 
 namespace ronde {
 
-// Sends a moving test pattern as three VP8 simulcast layers, and encodes only the active ones.
+// Fills `destination` with the picture at `time_s`. Runs on any worker thread.
+using PictureSource = std::function<void(const ImageView& destination, double time_s)>;
+
+// Sends pictures as three VP8 simulcast layers, and encodes only the active ones.
 class DemoCamera {
  public:
+  static constexpr int kFrameRate = 30;
+
   static std::vector<std::string> ListRids();
   // The `layers` of its entry in a `join` message.
   static boost::json::array DescribeLayers();
 
   // Starts to send at once. The references outlive this object.
   DemoCamera(Scheduler& scheduler, WorkerPool& worker_pool, MediaConnection& connection, int track_index,
-             int pattern_index);
+             PictureSource draw_picture);
 
   void SetActiveLayers(const std::vector<bool>& active_layers);
   void RequestKeyframe(int layer_index) { layers_.at(layer_index).needs_keyframe = true; }
@@ -40,7 +46,7 @@ class DemoCamera {
   WorkerPool& worker_pool_;
   MediaConnection& connection_;
   const int track_index_;
-  const int pattern_index_;
+  const PictureSource draw_picture_;
   std::vector<Layer> layers_;
   Timer frame_timer_;
   CallbackGuard guard_;

@@ -6,6 +6,7 @@
 #include <boost/json/value_to.hpp>
 
 #include "loadgen/json_fields.h"
+#include "video/test_pattern.h"
 
 namespace ronde {
 namespace {
@@ -18,6 +19,15 @@ constexpr TimeDelta kSilenceTimeout = 1s;
 constexpr TimeDelta kReconnectDelay = 100ms;
 constexpr int kMicrophoneTrack = 0;
 constexpr int kCameraTrack = 1;
+
+PictureSource CreatePictureSource(const DemoParticipantOptions& options) {
+  return [clip = options.clip, index = options.index](const ImageView& destination, double time_s) {
+    if (!clip) return DrawTestPattern(destination, index, time_s);
+    // Each participant is one second further into the clip.
+    const auto frame_index = static_cast<size_t>((time_s + index) * DemoCamera::kFrameRate);
+    ScaleImage((*clip)[frame_index % clip->size()]->GetView(), destination);
+  };
+}
 
 }  // namespace
 
@@ -134,7 +144,7 @@ void DemoParticipant::StartMedia() {
   session_->microphone.emplace(environment_.scheduler, *session_->connection, kMicrophoneTrack,
                                options_.index, options_.publisher_count);
   session_->camera.emplace(environment_.scheduler, environment_.worker_pool, *session_->connection,
-                           kCameraTrack, options_.index);
+                           kCameraTrack, CreatePictureSource(options_));
   session_->camera->SetActiveLayers(session_->active_layers);
 }
 

@@ -25,6 +25,8 @@ struct DemoParticipantOptions {
   int index = 0;
   // The number of participants that take turns. Zero for one that publishes nothing.
   int publisher_count = 0;
+  // Played in a loop at 30 frames/s in place of the test pattern, if set. Not empty.
+  std::shared_ptr<const std::vector<ImagePointer>> clip;
   // If set, the participant subscribes to the composite.
   std::function<void(const Frame& frame)> on_composite_frame;
   // The cluster rejected the participant, which has given up.

@@ -29,6 +29,8 @@ class H264Decoder : public ImageDecoder {
                    fmt::format("OpenH264 rejected payload_size={} with state={:#x}", payload.size(),
                                static_cast<int>(state))};
     }
+    // Above the Baseline profile, OpenH264 holds a picture back for reordering, which calls do not use.
+    if (output.iBufferStatus == 0) decoder_->FlushFrame(view.planes.data(), &output);
     if (output.iBufferStatus == 0) return std::optional<ImageView>();
     const SSysMEMBuffer& buffer = output.UsrData.sSystemBuffer;
     view.width = buffer.iWidth;

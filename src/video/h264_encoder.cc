@@ -23,7 +23,7 @@ class H264Encoder : public CodecEncoder {
     parameters.fMaxFrameRate = layer.fFrameRate = format.frame_rate;
     parameters.iTargetBitrate = layer.iSpatialBitrate = static_cast<int>(format.bitrate.GetBitsPerSecond());
     parameters.iRCMode = RC_BITRATE_MODE;
-    // The range in which OpenH264 keeps to the bitrate by default ends at 42.
+    // No frame may be skipped, so only the coarsest quantizer keeps difficult content within the bitrate.
     parameters.iMinQp = 16;
     parameters.iMaxQp = 51;
     parameters.iTemporalLayerNum = format.temporal_layer_count;
