@@ -54,6 +54,24 @@ TEST(CanvasTest, FitsImagesWithoutChangingTheAspectRatio) {
   EXPECT_EQ(FitRectangle(cell, 1, 16000).width, 2);
 }
 
+TEST(ImageTest, EnlargesPatternWithoutDistortion) {
+  const Image source(322, 180);
+  DrawTestPattern(source.GetView(), 0, 0.3);
+  for (const int width : {426, 644, 1278}) {
+    const Image expected(width, 240);
+    const Image actual(width, 240);
+    const auto& [source_width, source_height, planes, strides] = source.GetView();
+    const ImageView& view = expected.GetView();
+    libyuv::ScalePlane(planes[0], strides[0], source_width, source_height, view.planes[0], view.strides[0],
+                       width, 240, libyuv::kFilterBilinear);
+    ScaleImage(source.GetView(), actual.GetView());
+    EXPECT_GT(libyuv::CalcFramePsnr(view.planes[0], view.strides[0], actual.GetView().planes[0],
+                                    view.strides[0], width, 240),
+              50);
+    EXPECT_EQ(actual.GetView().GetPixel(width - 1, 239).v, GetPatternColor(0).v);
+  }
+}
+
 TEST(LabelTest, DrawsMarkupAndLineBreaksAsText) {
   EXPECT_GT(GetLabelWidth("<b>Ada</b>"), 2 * GetLabelWidth("Ada"));
   EXPECT_GT(GetLabelWidth("Ada\nAda"), GetLabelWidth("AdaAda"));

@@ -12,6 +12,23 @@ constexpr int kStrideAlignment = 32;
 
 int ComputeStride(int width) { return (width + kStrideAlignment - 1) / kStrideAlignment * kStrideAlignment; }
 
+void TransposeImage(const ImageView& source, const ImageView& destination) {
+  for (const int plane : {0, 1, 2}) {
+    const int shift = plane == 0 ? 0 : 1;
+    libyuv::TransposePlane(source.planes[plane], source.strides[plane], destination.planes[plane],
+                           destination.strides[plane], (source.width + shift) >> shift,
+                           (source.height + shift) >> shift);
+  }
+}
+
+void ApplyFilter(const ImageView& source, const ImageView& destination) {
+  const auto& [width, height, planes, strides] = destination;
+  // libyuv applies the box filter below half the size, and the bilinear filter otherwise.
+  libyuv::I420Scale(source.planes[0], source.strides[0], source.planes[1], source.strides[1],
+                    source.planes[2], source.strides[2], source.width, source.height, planes[0], strides[0],
+                    planes[1], strides[1], planes[2], strides[2], width, height, libyuv::kFilterBox);
+}
+
 }  // namespace
 
 ImageView ImageView::Crop(const Rectangle& area) const {
@@ -57,12 +74,18 @@ void FillImage(const ImageView& destination, Color color) {
                    color.y, color.u, color.v);
 }
 
+// libyuv interpolates between rows 32 pixels at a time, and between columns 2 at a time unless it doubles the
+// width. Widening the transposed image is therefore 2.4 times as fast (journal/software_encoder.md).
 void ScaleImage(const ImageView& source, const ImageView& destination) {
-  const auto& [width, height, planes, strides] = destination;
-  // libyuv applies the box filter below half the size, and the bilinear filter otherwise.
-  libyuv::I420Scale(source.planes[0], source.strides[0], source.planes[1], source.strides[1],
-                    source.planes[2], source.strides[2], source.width, source.height, planes[0], strides[0],
-                    planes[1], strides[1], planes[2], strides[2], width, height, libyuv::kFilterBox);
+  if (destination.width <= source.width || destination.width == 2 * source.width)
+    return ApplyFilter(source, destination);
+  const Image transposed(source.height, source.width);
+  const Image widened_transposed(source.height, destination.width);
+  const Image widened(destination.width, source.height);
+  TransposeImage(source, transposed.GetView());
+  ApplyFilter(transposed.GetView(), widened_transposed.GetView());
+  TransposeImage(widened_transposed.GetView(), widened.GetView());
+  ApplyFilter(widened.GetView(), destination);
 }
 
 }  // namespace ronde
