@@ -1,0 +1,10 @@
+# Writes INPUT to OUTPUT with the text of the mutation file MUTATION replaced.
+include(${MUTATION})
+file(READ ${INPUT} source)
+string(FIND "${source}" "${original}" first_index)
+string(FIND "${source}" "${original}" last_index REVERSE)
+if(first_index EQUAL -1 OR NOT first_index EQUAL last_index)
+  message(FATAL_ERROR "${INPUT} must contain `${original}` once. Update tests/mutations/CMakeLists.txt.")
+endif()
+string(REPLACE "${original}" "${replacement}" source "${source}")
+file(WRITE ${OUTPUT} "${source}")
