@@ -55,11 +55,11 @@ std::optional<std::map<std::string, std::string>> MatchPath(const std::vector<st
 }
 
 // The scheme is case-insensitive (RFC 9110, section 11.1).
-bool HasBearerCredential(std::string_view authorization, std::string_view expected_credential) {
+std::string ReadBearerCredential(std::string_view authorization) {
   constexpr std::string_view kScheme = "Bearer ";
   const size_t offset = authorization.find_first_not_of(' ', kScheme.size());
-  return boost::istarts_with(authorization, kScheme) && offset != std::string_view::npos &&
-         AreSecretsEqual(authorization.substr(offset), expected_credential);
+  if (!boost::istarts_with(authorization, kScheme) || offset == std::string_view::npos) return {};
+  return std::string(authorization.substr(offset));
 }
 
 }  // namespace
@@ -108,11 +108,14 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
       allowed_methods.emplace_back(route.method);
       continue;
     }
-    if (route.access == Access::kApiKey && !HasBearerCredential(request.authorization, api_key_)) {
+    std::string credential = ReadBearerCredential(request.authorization);
+    if (route.access == Access::kApiKey && (credential.empty() || !AreSecretsEqual(credential, api_key_))) {
       return responder(MakeErrorResponse(
           {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with the api_key"}));
     }
-    ApiRequest api_request{.path_parameters = std::move(*path_parameters), .body = std::move(request.body)};
+    ApiRequest api_request{.path_parameters = std::move(*path_parameters),
+                           .body = std::move(request.body),
+                           .bearer_credential = std::move(credential)};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
     return route.handler(api_request, std::move(responder));
   }

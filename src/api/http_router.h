@@ -18,6 +18,7 @@ struct ApiRequest {
   std::map<std::string, std::string> path_parameters;
   std::map<std::string, std::string> query_parameters;
   std::string body;
+  std::string bearer_credential;  // Empty without the header "Authorization: Bearer".
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;

@@ -1,1 +1,1 @@
-ronde_add_module(auth DEPENDS ronde_config Boost::json OpenSSL::Crypto)
+ronde_add_module(auth DEPENDS ronde_config ronde_crypto Boost::json OpenSSL::Crypto)

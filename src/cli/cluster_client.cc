@@ -62,6 +62,13 @@ Result<std::vector<SocketAddress>> ClusterClient::LoadServerAddresses() const {
   return std::move(layout->http_addresses);
 }
 
+Result<std::string> ClusterClient::LoadPublicUrl(size_t hash) const {
+  const Result<std::vector<SocketAddress>> servers = LoadServerAddresses();
+  if (!servers) return servers.GetError();
+  if (!server_.empty()) return "http://" + servers->front().ToString();
+  return LoadLocalNodeUrl(data_directory_, hash % servers->size());
+}
+
 Result<json::value> ClusterClient::SendApiRequest(const std::string& method, const std::string& target,
                                                   const json::value& body, TimeDelta timeout) const {
   const Result<ClusterKeys> keys = LoadKeys();

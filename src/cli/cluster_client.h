@@ -25,6 +25,8 @@ class ClusterClient {
 
   Result<ClusterKeys> LoadKeys() const;
   Result<std::vector<SocketAddress>> LoadServerAddresses() const;
+  // Returns the URL at which browsers reach one of the nodes, selected by `hash`.
+  Result<std::string> LoadPublicUrl(size_t hash) const;
 
   // Sends an API request to the first node that accepts a connection, and returns the JSON response. An
   // error response becomes an Error with the server's message. A null `body` sends none.

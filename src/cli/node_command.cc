@@ -23,17 +23,17 @@ namespace {
 // A node that cannot reach etcd within this time exits anyway, and the monitors revoke it.
 constexpr TimeDelta kLeaveTimeout = 2s;
 
-SocketAddress GetBindAddress(const NodeProcessConfig& config, const SocketAddress& advertised_address) {
-  return {config.bind_ip.value_or(advertised_address).ip, advertised_address.port};
-}
-
 int GetEncoderThreadCount(int encoder_slots) {
   return std::max(1, std::min(encoder_slots, static_cast<int>(std::thread::hardware_concurrency())));
 }
 
 Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, Node& node) {
-  const auto http_server = HttpServer::Start(loop, GetBindAddress(config, config.node.http_address), node);
+  const auto http_server = HttpServer::Start(loop, config.network.http_address, node);
   if (!http_server) return http_server.GetError();
+  const std::optional<HttpsConfig>& https = config.network.https;
+  const auto https_server =
+      https ? HttpServer::Start(loop, https->address, node, https->files) : std::unique_ptr<HttpServer>();
+  if (!https_server) return https_server.GetError();
   Timer leave_timer(loop, [&] { loop.Stop(); });
   const Registration signal_watch = WatchTerminationSignals(loop, [&] {
     if (leave_timer.IsRunning()) return;
@@ -41,8 +41,8 @@ Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, N
     leave_timer.StartAfter(kLeaveTimeout);
     node.LeaveCluster([&] { loop.Stop(); });
   });
-  spdlog::info("node started node_id={} http_address={} media_address={}", ToInteger(config.node.node_id),
-               config.node.http_address.ToString(), config.node.media_address.ToString());
+  spdlog::info("node started node_id={} public_url={} media_address={}", ToInteger(config.node.node_id),
+               config.node.public_url, config.network.media.local_addresses.front().ToString());
   loop.Run();
   return 0;
 }
@@ -60,20 +60,19 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!fault_injector) return fault_injector.GetError();
   auto disk = OpenDirectoryDisk(loop, config->data_directory);
   if (!disk) return disk.GetError();
-  const SocketAddress media_address = GetBindAddress(*config, config->node.media_address);
+  const MediaAddresses& media_addresses = config->network.media;
   std::unique_ptr<DatagramSocket> media_socket;
   std::unique_ptr<WebRtcTransport> transport;
   if (config->media_threads > 0) {
-    auto threads = ThreadedTransport::Start(loop, counters, media_address, {config->node.media_address},
-                                            config->media_threads);
+    auto threads = ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads);
     if (!threads) return threads.GetError();
     transport = *std::move(threads);
   } else {
-    auto socket = CreateUdpSocket(loop, counters, media_address, {.enable_gro = true});
+    auto socket = MediaSocket::Bind(loop, counters, media_addresses);
     if (!socket) return socket.GetError();
     media_socket = *std::move(socket);
-    transport = std::make_unique<WebRtcServer>(loop, *media_socket, std::vector{config->node.media_address},
-                                               counters);
+    transport =
+        std::make_unique<WebRtcServer>(loop, *media_socket, media_addresses.ListCandidates(), counters);
   }
   auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
   if (!peer_socket) return peer_socket.GetError();

@@ -24,9 +24,9 @@ Result<int> PrintToken(const TokenOptions& options) {
   if (!keys) return keys.GetError();
   std::string output = CreateJoinToken(claims, keys->token_key);
   if (options.print_url) {
-    const Result<std::vector<SocketAddress>> servers = options.client.LoadServerAddresses();
-    if (!servers) return servers.GetError();
-    output = FormatJoinUrl(servers->at(std::hash<std::string>()(claims.identity) % servers->size()), output);
+    const Result<std::string> url = options.client.LoadPublicUrl(std::hash<std::string>()(claims.identity));
+    if (!url) return url.GetError();
+    output = FormatJoinUrl(*url, output);
   }
   fmt::print("{}\n", output);
   return 0;

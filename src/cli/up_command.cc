@@ -8,6 +8,7 @@
 #include "io/timer.h"
 #include "launcher/cluster_layout.h"
 #include "launcher/local_cluster.h"
+#include "launcher/process_config.h"
 #include "platform/signals.h"
 
 namespace ronde {
@@ -17,20 +18,25 @@ constexpr std::string_view kDemoCallId = "demo";
 constexpr TimeDelta kDemoTokenLifetime = 24h;
 constexpr TimeDelta kExitPollInterval = 500ms;
 
-void PrintJoinUrls(const LocalCluster& cluster, WallTime now) {
-  const std::vector<SocketAddress>& addresses = cluster.GetHttpAddresses();
+Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& options, WallTime now) {
   fmt::print("Ready. Open one URL per browser tab to join the call \"{}\":\n", kDemoCallId);
   for (const size_t index : {0, 1}) {
     const JoinClaims claims{.call_id = CallId(kDemoCallId),
                             .identity = fmt::format("guest-{}", index + 1),
                             .expiry_time = now + kDemoTokenLifetime};
     const std::string token = CreateJoinToken(claims, cluster.GetKeys().token_key);
-    fmt::print("\n  {}\n", FormatJoinUrl(addresses[index % addresses.size()], token));
+    const Result<std::string> url = LoadLocalNodeUrl(options.data_directory, index % options.node_count);
+    if (!url) return url.GetError();
+    fmt::print("\n  {}\n", FormatJoinUrl(*url, token));
   }
   fmt::print("\nMore participants: ronde token create --url --call {} --identity NAME\n", kDemoCallId);
   fmt::print("Generated participants: ronde call join --publish-demo\n");
+  if (options.network.ips.empty())
+    fmt::print(
+        "Firefox does not send media to 127.0.0.1. For it, add --ip with an address of this machine.\n");
   fmt::print("Press Ctrl-C to stop.\n");
   std::fflush(stdout);
+  return kOk;
 }
 
 Result<int> RunCluster(LocalClusterOptions options, bool has_node_count) {
@@ -50,11 +56,45 @@ Result<int> RunCluster(LocalClusterOptions options, bool has_node_count) {
     for (const std::string& description : (*cluster)->PollUnexpectedExits()) spdlog::error("{}", description);
   });
   exit_timer.StartPeriodic(kExitPollInterval);
-  PrintJoinUrls(**cluster, loop.GetWallTime());
+  if (const Status status = PrintJoinUrls(**cluster, options, loop.GetWallTime()); !status)
+    return status.GetError();
   loop.Run();
   cluster->reset();
   fmt::print("Stopped.\n");
   return 0;
+}
+
+void AddNetworkOptions(CLI::App& up, LocalNetworkOptions& network) {
+  const CLI::Validator is_ip(
+      [](const std::string& text) {
+        const Result<SocketAddress> address = SocketAddress::FromIp(text, 0);
+        return address ? std::string() : address.GetError().message;
+      },
+      "IP");
+  const auto set_ips = [&network](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) network.ips.push_back(*SocketAddress::FromIp(text, 0));
+  };
+  up.option_defaults()->always_capture_default(false)->group("Network (docs/network.md)");
+  CLI::Option* ip = up.add_option_function<std::vector<std::string>>(
+                          "--ip", set_ips, "Address of this machine for media and HTTPS; one per IP version")
+                        ->check(is_ip);
+  up.add_option("--external-ip", network.external_ip, "Address that one-to-one NAT maps to --ip")
+      ->check(is_ip)
+      ->needs(ip);
+  CLI::Option* certificate =
+      up.add_option("--tls-certificate", network.tls_certificate_file, "PEM certificate chain; enables HTTPS")
+          ->check(CLI::ExistingFile);
+  certificate->needs(up.add_option("--tls-key", network.tls_key_file, "PEM key of the certificate")
+                         ->check(CLI::ExistingFile)
+                         ->needs(certificate));
+  up.add_option("--host-name", network.host_name, "Name in the certificate, for the HTTPS URLs")
+      ->needs(certificate);
+  CLI::Option* turn_url =
+      up.add_option("--turn-url", network.turn_urls, "URL of a TURN server; may be repeated");
+  turn_url->needs(
+      up.add_option("--turn-secret-file", network.turn_secret_file, "File with the TURN servers' secret")
+          ->check(CLI::ExistingFile)
+          ->needs(turn_url));
 }
 
 }  // namespace
@@ -75,6 +115,7 @@ void AddUpCommand(CLI::App& app) {
       "Encode grey pictures at a fixed CPU cost, as the benchmarks do");
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
       ->check(CLI::Range(1024, 65535));
+  AddNetworkOptions(up, options->network);
   SetCommandHandler(up, [options, node_count] { return RunCluster(*options, node_count->count() > 0); });
 }
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
 constexpr int kRevisionBitCount = 40;
-constexpr uint8_t kNodeRecordVersion = 1;
+constexpr uint8_t kNodeRecordVersion = 2;
 
 std::optional<uint32_t> ParseDecimal(std::string_view text) {
   uint32_t value = 0;

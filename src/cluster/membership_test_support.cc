@@ -86,7 +86,7 @@ void MembershipTestCluster::StartNode(size_t index) {
   const NodeRecord record{{NodeId{static_cast<uint32_t>(index)}},
                           std::to_string(index % 3),
                           node.host.GetAddress(kPort),
-                          node.host.GetAddress(80),
+                          "http://" + node.host.GetAddress(80).ToString(),
                           24};
   const auto on_revoked = [this, &node, index] {
     node.is_registered = false;

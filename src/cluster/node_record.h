@@ -14,11 +14,11 @@ struct NodeRecord {
   NodeIdentity identity;
   std::string zone;
   SocketAddress peer_address;
-  SocketAddress http_address;
+  std::string public_url;
   int encoder_slots = 0;
 
   bool operator==(const NodeRecord&) const = default;
-  RONDE_SERIALIZE(identity, zone, peer_address, http_address, encoder_slots)
+  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
 };
 
 inline NodeId GetNodeId(const NodeRecord& node) { return node.identity.id; }

@@ -21,9 +21,12 @@ FakeCluster::FakeCluster(SimulatedWorld& world, size_t node_count, int encoder_s
 FakeNode& FakeCluster::AddNode(std::string zone, int encoder_slots) {
   SimulatedHost& host = world_.AddHost();
   const NodeId node_id{static_cast<uint32_t>(nodes_.size())};
-  nodes_.push_back(
-      {host,
-       {{node_id}, std::move(zone), host.GetAddress(kPeerPort), host.GetAddress(kHttpPort), encoder_slots}});
+  nodes_.push_back({host,
+                    {{node_id},
+                     std::move(zone),
+                     host.GetAddress(kPeerPort),
+                     "http://" + host.GetAddress(kHttpPort).ToString(),
+                     encoder_slots}});
   FakeNode& node = nodes_.back();
   StartIncarnation(node);
   for (FakeNode& other : nodes_) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
 #include "cluster/rendezvous_hash.h"
@@ -37,10 +38,15 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_v
   return std::move(admission);
 }
 
-std::vector<SocketAddress> SelectStandbys(const Membership& membership, ParticipantId participant_id) {
-  std::vector<SocketAddress> standbys;
+// Converts "http" to "ws", and "https" to "wss".
+std::string GetSignallingUrl(const NodeRecord& node) {
+  return boost::replace_first_copy(node.public_url, "http", "ws") + "/v1/signal";
+}
+
+std::vector<std::string> SelectStandbys(const Membership& membership, ParticipantId participant_id) {
+  std::vector<std::string> standbys;
   for (const NodeRecord* node : RankStandbys(membership, participant_id)) {
-    if (standbys.size() < kStandbyCount) standbys.push_back(node->http_address);
+    if (standbys.size() < kStandbyCount) standbys.push_back(GetSignallingUrl(*node));
   }
   return standbys;
 }
@@ -82,11 +88,13 @@ Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_ke
   return admission;
 }
 
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key, const TurnConfig& turn,
                             const EdgeContext& context) {
   return {CreateResumeToken(Serialize(std::pair(kResumeTokenVersion, admission)),
                             context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key),
-          SelectStandbys(context.membership, admission.participant.id)};
+          SelectStandbys(context.membership, admission.participant.id),
+          CreateIceServers(turn, fmt::to_string(ToInteger(admission.participant.id)),
+                           context.scheduler.GetWallTime())};
 }
 
 }  // namespace ronde

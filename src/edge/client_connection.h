@@ -13,6 +13,7 @@ class ClientConnection {
     const EdgeContext& context;
     WebRtcTransport& transport;
     std::string token_key;
+    TurnConfig turn;
     std::function<EdgeCall&(const CallId&)> get_call;
   };
 
@@ -35,7 +36,7 @@ class ClientConnection {
   std::unique_ptr<WebSocket> web_socket_;
   Admission admission_;
   std::unique_ptr<ParticipantSession> session_;
-  std::vector<SocketAddress> standbys_;
+  std::vector<std::string> standbys_;
   Timestamp token_time_;
   // When the client's messages so far conform to the sustained rate.
   Timestamp conforming_time_;

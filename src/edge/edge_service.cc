@@ -7,9 +7,11 @@ constexpr TimeDelta kMaintenanceInterval = 500ms;
 
 }  // namespace
 
-EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key)
+EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key,
+                         TurnConfig turn)
     : context_(context),
-      host_{context_, transport, std::move(token_key), std::bind_front(&EdgeService::GetCall, this)},
+      host_{context_, transport, std::move(token_key), std::move(turn),
+            std::bind_front(&EdgeService::GetCall, this)},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
           [this](const MessageSender&, CallStateUpdate update) {

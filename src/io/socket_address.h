@@ -15,6 +15,8 @@ struct SocketAddress {
   // An IPv6 address in network byte order. IPv4 addresses are IPv4-mapped (RFC 4291, section 2.5.5.2).
   std::array<uint8_t, 16> ip{};
   uint16_t port = 0;
+  // Marks an ICE-TCP candidate, and the remote end of a connection to one. Neither formatted nor serialized.
+  bool is_tcp = false;
 
   // Parses "127.0.0.1:7000" or "[::1]:7000".
   static Result<SocketAddress> Parse(std::string_view text);

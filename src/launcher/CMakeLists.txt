@@ -1,1 +1,1 @@
-ronde_add_module(launcher DEPENDS ronde_platform)
+ronde_add_module(launcher DEPENDS ronde_platform Boost::url)

@@ -20,13 +20,14 @@ struct PortList {
   bool is_per_node;
 };
 
-constexpr std::array<PortList, 6> kPortLists = {{
+constexpr std::array<PortList, 7> kPortLists = {{
     {"http_ports", &ClusterLayout::http_addresses, true},
     {"media_ports", &ClusterLayout::media_addresses, true},
     {"peer_ports", &ClusterLayout::peer_addresses, true},
     {"etcd_client_ports", &ClusterLayout::etcd_client_addresses, false},
     {"etcd_peer_ports", &ClusterLayout::etcd_peer_addresses, false},
     {"monitor_ports", &ClusterLayout::monitor_addresses, false},
+    {"https_ports", &ClusterLayout::https_addresses, true},
 }};
 
 }  // namespace

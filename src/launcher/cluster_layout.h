@@ -20,6 +20,7 @@ struct ClusterLayout {
   std::vector<SocketAddress> http_addresses;
   std::vector<SocketAddress> media_addresses;
   std::vector<SocketAddress> peer_addresses;
+  std::vector<SocketAddress> https_addresses;
 };
 
 Result<ClusterLayout> LoadClusterLayout(const std::filesystem::path& data_directory);

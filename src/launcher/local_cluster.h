@@ -14,6 +14,21 @@
 
 namespace ronde {
 
+// How clients on other addresses reach a local cluster. Plain HTTP, etcd and the traffic between nodes always
+// stay on loopback.
+struct LocalNetworkOptions {
+  // Addresses of this machine for media, at most one of each IP version; the first is also that of HTTPS.
+  // Their ports are unused. Empty for 127.0.0.1.
+  std::vector<SocketAddress> ips;
+  // The others are as in docs/network.md, and may be empty.
+  std::string external_ip;
+  std::string host_name;  // Of the HTTPS URLs.
+  std::filesystem::path tls_certificate_file;
+  std::filesystem::path tls_key_file;
+  std::vector<std::string> turn_urls;
+  std::filesystem::path turn_secret_file;
+};
+
 struct LocalClusterOptions {
   // Receives keys, configuration, data and logs. A directory from an earlier run keeps its keys, ports and
   // data. The caller removes it.
@@ -26,6 +41,7 @@ struct LocalClusterOptions {
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;
+  LocalNetworkOptions network;
   // The search for free ports starts here.
   uint16_t first_port = 20000;
   std::filesystem::path ronde_executable = "/proc/self/exe";

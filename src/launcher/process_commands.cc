@@ -1,8 +1,10 @@
 #include "launcher/process_commands.h"
 
 #include <fmt/ranges.h>
+#include <toml++/toml.h>
 
 #include <ranges>
+#include <sstream>
 
 #include "launcher/process_config.h"
 
@@ -21,6 +23,34 @@ std::string FormatClusterAccess(const ClusterLayout& layout) {
       kKeyFileName, FormatAddresses(layout.etcd_client_addresses), FormatAddresses(layout.monitor_addresses));
 }
 
+std::string FormatNetworkConfig(const LocalNetworkOptions& options, const ClusterLayout& layout,
+                                int node_index) {
+  const auto quote = [](const std::string& text) {
+    return (std::ostringstream() << toml::value(text)).str();
+  };
+  const auto quote_path = [&](const std::filesystem::path& path) { return quote(absolute(path)); };
+  std::vector<SocketAddress> media_addresses = options.ips;
+  if (media_addresses.empty()) media_addresses = {layout.media_addresses[node_index]};
+  for (SocketAddress& address : media_addresses) address.port = layout.media_addresses[node_index].port;
+  std::string text = fmt::format("media_address = {}\n", FormatAddresses(media_addresses));
+  if (!options.external_ip.empty()) text += fmt::format("external_ip = {}\n", quote(options.external_ip));
+  if (!options.tls_certificate_file.empty()) {
+    const SocketAddress address{media_addresses.front().ip, layout.https_addresses[node_index].port};
+    text += fmt::format("https_address = \"{}\"\ntls_certificate_file = {}\ntls_key_file = {}\n",
+                        address.ToString(), quote_path(options.tls_certificate_file),
+                        quote_path(options.tls_key_file));
+    if (!options.host_name.empty())
+      text += fmt::format("public_url = {}\n",
+                          quote(fmt::format("https://{}:{}", options.host_name, address.port)));
+  }
+  if (!options.turn_urls.empty()) {
+    text += fmt::format("turn_urls = [{}]\nturn_secret_file = {}\n",
+                        fmt::join(options.turn_urls | std::views::transform(quote), ", "),
+                        quote_path(options.turn_secret_file));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string GetNodeDiskPath(int node_index) { return fmt::format("node-{}/disk", node_index); }
@@ -33,9 +63,9 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += fmt::format("node_id = {}\nzone = \"zone-{}\"\ndata_directory = \"{}\"\n", node_index,
                       node_index % options.zone_count, GetNodeDiskPath(node_index));
   text +=
-      fmt::format("http_address = \"{}\"\nmedia_address = \"{}\"\npeer_address = \"{}\"\n",
-                  layout.http_addresses[node_index].ToString(), layout.media_addresses[node_index].ToString(),
-                  layout.peer_addresses[node_index].ToString());
+      fmt::format("http_address = \"{}\"\npeer_address = \"{}\"\n",
+                  layout.http_addresses[node_index].ToString(), layout.peer_addresses[node_index].ToString());
+  text += FormatNetworkConfig(options.network, layout, node_index);
   text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", options.encoder_slots,
                       kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
   text += fmt::format("media_threads = {}\n",

@@ -19,42 +19,6 @@ std::string ReadNonEmptyString(TomlReader& reader, std::string_view key) {
   return text;
 }
 
-SocketAddress ParseAddress(TomlReader& reader, std::string_view key, const std::string& text) {
-  const Result<SocketAddress> address = SocketAddress::Parse(text);
-  if (!address) {
-    reader.ReportError(key, address.GetError().message);
-    return {};
-  }
-  if (address->port == 0 || address->ip == SocketAddress().ip ||
-      address->ip == SocketAddress::FromIpv4(0, 0).ip) {
-    reader.ReportError(
-        key, fmt::format("others cannot connect to {:?}: give a specific IP address and port", text));
-  }
-  return *address;
-}
-
-SocketAddress ReadAddress(TomlReader& reader, std::string_view key) {
-  const std::string text = reader.ReadString(key);
-  return reader.HasKey(key) ? ParseAddress(reader, key, text) : SocketAddress();
-}
-
-std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key) {
-  std::vector<SocketAddress> addresses;
-  for (const std::string& text : reader.ReadStrings(key)) {
-    const SocketAddress address = ParseAddress(reader, key, text);
-    // A repeated monitor would count twice towards a majority.
-    if (std::ranges::count(addresses, address) > 0)
-      reader.ReportError(key, fmt::format("{:?} is repeated", text));
-    addresses.push_back(address);
-  }
-  if (!reader.HasKey(key)) {
-    reader.ReadString(key);  // Records the key as missing.
-  } else if (addresses.empty()) {
-    reader.ReportError(key, "expected at least one address");
-  }
-  return addresses;
-}
-
 ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
   return {directory / ReadNonEmptyString(reader, "key_file"), ReadAddresses(reader, "etcd_addresses"),
           ReadAddresses(reader, "monitor_addresses")};
@@ -76,8 +40,9 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   NodeConfig& node = config.node;
   node.node_id = static_cast<NodeId>(reader->ReadInteger("node_id", 0, INT32_MAX));
   node.zone = ReadNonEmptyString(*reader, "zone");
-  node.http_address = ReadAddress(*reader, "http_address");
-  node.media_address = ReadAddress(*reader, "media_address");
+  config.network = ReadNetworkConfig(*reader, path.parent_path());
+  node.public_url = config.network.public_url;
+  node.turn = config.network.turn;
   node.peer_address = ReadAddress(*reader, "peer_address");
   node.monitor_addresses = config.cluster.monitor_addresses;
   node.encoder_slots = static_cast<int>(reader->ReadInteger("encoder_slots", 0, 10'000, node.encoder_slots));
@@ -86,15 +51,16 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
   config.media_threads =
       static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
-  if (reader->HasKey("bind_ip")) {
-    const Result<SocketAddress> bind_ip = SocketAddress::FromIp(reader->ReadString("bind_ip"), 0);
-    if (bind_ip) config.bind_ip = *bind_ip;
-    if (!bind_ip) reader->ReportError("bind_ip", bind_ip.GetError().message);
-  }
   if (reader->HasKey("fault_file"))
     config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");
   if (const Status status = reader->Finish(); !status) return status.GetError();
   return config;
+}
+
+Result<std::string> LoadLocalNodeUrl(const Path& data_directory, size_t node_index) {
+  const auto config = LoadNodeProcessConfig(data_directory / fmt::format("node-{}.toml", node_index));
+  if (!config) return config.GetError();
+  return config->node.public_url;
 }
 
 Result<MonitorProcessConfig> LoadMonitorProcessConfig(const Path& path) {

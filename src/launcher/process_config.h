@@ -1,11 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "auth/cluster_keys.h"
+#include "launcher/network_config.h"
 #include "node/node_config.h"
 
 // The configuration files of `ronde node` and `ronde monitor` (docs/configuration.md). Loading resolves
@@ -23,8 +23,7 @@ struct NodeProcessConfig {
   NodeConfig node;
   ClusterAccess cluster;
   std::filesystem::path data_directory;
-  // The IP address that the HTTP and media sockets bind, if it is not the advertised one. Its port is unused.
-  std::optional<SocketAddress> bind_ip;
+  NetworkConfig network;
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
   std::filesystem::path fault_file;  // Empty disables fault injection.
@@ -39,6 +38,8 @@ struct MonitorProcessConfig {
 int GetDefaultMediaThreadCount(int node_count);
 
 Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);
+// Returns the `public_url` of a node of the local cluster in `data_directory`.
+Result<std::string> LoadLocalNodeUrl(const std::filesystem::path& data_directory, size_t node_index);
 Result<MonitorProcessConfig> LoadMonitorProcessConfig(const std::filesystem::path& path);
 Result<ClusterKeys> LoadClusterKeys(const std::filesystem::path& key_file);
 

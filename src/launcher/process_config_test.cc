@@ -73,7 +73,7 @@ TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
   const ClusterLayout layout = *PrepareClusterLayout(directory.GetPath(), 3, 5, 20000, reservations);
   const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(FormatNodeConfig({}, layout, 4)));
   EXPECT_EQ(config.node.zone, "zone-1");
-  EXPECT_EQ(config.node.media_address, layout.media_addresses[4]);
+  EXPECT_EQ(config.network.media.local_addresses.at(0), layout.media_addresses[4]);
   EXPECT_EQ(config.node.monitor_addresses, layout.monitor_addresses);
   EXPECT_TRUE(config.fault_file.empty());
   EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig(layout, 2)))->address,

@@ -177,7 +177,13 @@ void ClientSession::HandleJoined(const json::value& message) {
 void ClientSession::HandleResumeToken(const json::value& message) {
   std::vector<SocketAddress> standbys;
   for (const json::value& standby : GetArray(message, "standbys")) {
-    standbys.push_back(RequireValue(SocketAddress::Parse(standby.as_string()), "standbys"));
+    // The synthetic clients use neither TLS nor host names, so they reach other standbys by
+    // `ClusterEndpoints`.
+    constexpr std::string_view kScheme = "ws://";
+    const std::string_view url = standby.as_string();
+    if (!url.starts_with(kScheme)) continue;
+    const auto address = SocketAddress::Parse(url.substr(0, url.rfind("/v1/")).substr(kScheme.size()));
+    if (address) standbys.push_back(*address);
   }
   callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
 }

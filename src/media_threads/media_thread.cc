@@ -1,7 +1,6 @@
 #include "media_threads/media_thread.h"
 
 #include "media_threads/connection_proxy.h"
-#include "platform/udp_socket.h"
 
 namespace ronde {
 namespace {
@@ -22,8 +21,8 @@ MediaThread::MediaThread(const Environment& environment)
 
 MediaThread::~MediaThread() { Stop(); }
 
-Status MediaThread::Start(const SocketAddress& address) {
-  auto socket = CreateUdpSocket(loop_, counters_, address, {.enable_gro = true, .shares_port = true});
+Status MediaThread::Start(const MediaAddresses& addresses) {
+  auto socket = MediaSocket::Bind(loop_, counters_, addresses, /*shares_port=*/true);
   if (!socket) return socket.GetError();
   socket_ = *std::move(socket);
   socket_->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
@@ -105,6 +104,7 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
   if (owner == nullptr || owner->forwarded_datagram_count_ >= kMaxForwardedDatagrams) {
     return counters_.Increment("webrtc_unroutable_datagrams");
   }
+  if (source.is_tcp && owner != this) return TransferTcpConnection(*owner);
   counters_.Increment("media_thread_forwarded_datagrams");
   ++owner->forwarded_datagram_count_;
   owner->loop_.PostTask(
@@ -112,6 +112,16 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
         --owner->forwarded_datagram_count_;
         owner->table_->DeliverDatagram(source, copy, arrival_time);
       });
+}
+
+// Any thread can answer a UDP address, but only the thread that holds a TCP connection can write to it.
+void MediaThread::TransferTcpConnection(MediaThread& owner) {
+  counters_.Increment("media_thread_transferred_tcp_connections");
+  ++owner.forwarded_datagram_count_;
+  owner.loop_.PostTask([&owner, connection = socket_->GetTcpSocket().DetachCurrentConnection()] {
+    --owner.forwarded_datagram_count_;
+    owner.socket_->GetTcpSocket().AttachConnection(connection);
+  });
 }
 
 PeerConnectionCallbacks MediaThread::CreateCallbacks(ConnectionLink& link) {

@@ -5,6 +5,7 @@
 #include "io/timer.h"
 #include "media_threads/batch_channel.h"
 #include "media_threads/connection_link.h"
+#include "platform/media_socket.h"
 #include "webrtc/connection_table.h"
 
 namespace ronde {
@@ -24,8 +25,8 @@ class MediaThread {
   explicit MediaThread(const Environment& environment);
   ~MediaThread();
 
-  // Binds `address`, which the other media threads share.
-  Status Start(const SocketAddress& address);
+  // Binds `addresses`, which the other media threads share.
+  Status Start(const MediaAddresses& addresses);
   // Threads pass datagrams to each other, so all must be stopped before any is destroyed.
   void Stop();
 
@@ -39,13 +40,14 @@ class MediaThread {
 
   // These run on the media thread.
   void RouteDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
+  void TransferTcpConnection(MediaThread& owner);
   PeerConnectionCallbacks CreateCallbacks(ConnectionLink& link);
   void UpdateDirectory(const SocketAddress& address, bool is_routed);
 
   const Environment environment_;
   EventLoop loop_;
   Counters counters_;
-  std::unique_ptr<DatagramSocket> socket_;
+  std::unique_ptr<MediaSocket> socket_;
   std::optional<ConnectionTable> table_;
   BatchChannel<ReceiveFrameTask> to_main_;
   // Datagrams that other threads have posted to this one.

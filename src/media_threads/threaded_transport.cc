@@ -1,21 +1,19 @@
 #include "media_threads/threaded_transport.h"
 
 #include "media_threads/connection_proxy.h"
-#include "platform/udp_socket.h"
 
 namespace ronde {
 
-Result<std::unique_ptr<WebRtcTransport>> ThreadedTransport::Start(
-    EventLoop& main_loop, Counters& counters, SocketAddress bind_address,
-    std::vector<SocketAddress> announced_addresses, int thread_count) {
+Result<std::unique_ptr<WebRtcTransport>> ThreadedTransport::Start(EventLoop& main_loop, Counters& counters,
+                                                                  const MediaAddresses& addresses,
+                                                                  int thread_count) {
   // A shared port would also be shared, silently, with another node that is configured to use it.
-  if (const auto probe = CreateUdpSocket(main_loop, counters, bind_address); !probe) return probe.GetError();
-  std::unique_ptr<ThreadedTransport> transport(
-      new ThreadedTransport(main_loop, std::move(announced_addresses)));
+  if (const auto probe = MediaSocket::Bind(main_loop, counters, addresses); !probe) return probe.GetError();
+  std::unique_ptr<ThreadedTransport> transport(new ThreadedTransport(main_loop, addresses.ListCandidates()));
   const MediaThread::Environment environment{main_loop, counters, transport->GetDtlsContext(),
                                              transport->directory_};
   for (int index = 0; index < thread_count; ++index) {
-    if (const Status status = transport->threads_.emplace_back(environment).Start(bind_address); !status)
+    if (const Status status = transport->threads_.emplace_back(environment).Start(addresses); !status)
       return status.GetError();
   }
   return {std::move(transport)};

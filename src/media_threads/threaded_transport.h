@@ -6,16 +6,14 @@
 
 namespace ronde {
 
-// Runs the peer connections of one UDP port on several threads. Each thread has a socket on that port, and
+// Runs the peer connections of one port on several threads. Each thread has a socket on that port, and
 // the kernel assigns each client address to one of them (SO_REUSEPORT). The threads exchange only whole
 // frames and events with the main thread, which keeps all call state.
 class ThreadedTransport final : public WebRtcTransport {
  public:
-  // `main_loop` must not run once the transport is destroyed. Fails if `bind_address` is in use.
+  // `main_loop` must not run once the transport is destroyed. Fails if one of `addresses` is in use.
   static Result<std::unique_ptr<WebRtcTransport>> Start(EventLoop& main_loop, Counters& counters,
-                                                        SocketAddress bind_address,
-                                                        std::vector<SocketAddress> announced_addresses,
-                                                        int thread_count);
+                                                        const MediaAddresses& addresses, int thread_count);
   ~ThreadedTransport() override;
 
   std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,

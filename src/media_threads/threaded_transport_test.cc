@@ -126,7 +126,7 @@ class ThreadedTransportTest : public testing::Test {
   Counters client_counters_;
   const SocketAddress address_ = BindLoopbackSocket(loop_, counters_)->GetLocalAddress();
   std::unique_ptr<WebRtcTransport> transport_ =
-      *ThreadedTransport::Start(loop_, counters_, address_, {address_}, kThreadCount);
+      *ThreadedTransport::Start(loop_, counters_, {{address_}}, kThreadCount);
   DtlsContext client_context_;
   std::vector<std::unique_ptr<Client>> clients_;
 };
@@ -154,7 +154,7 @@ TEST_F(ThreadedTransportTest, ConnectionsEndAtAnyStageWithoutDisturbingOthers) {
 }
 
 TEST_F(ThreadedTransportTest, RefusesPortOfAnotherNode) {
-  const auto second = ThreadedTransport::Start(loop_, counters_, address_, {address_}, 2);
+  const auto second = ThreadedTransport::Start(loop_, counters_, {{address_}}, 2);
   ASSERT_FALSE(second);
   EXPECT_THAT(second.GetError().message, testing::HasSubstr(address_.ToString()));
 }

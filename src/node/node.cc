@@ -27,7 +27,7 @@ void Node::StartRegistration() {
   messenger_ = std::make_unique<Messenger>(environment_.scheduler, environment_.peer_socket,
                                            keys_.cluster_key, environment_.counters);
   const NodeRecord self{
-      {config_.node_id}, config_.zone, config_.peer_address, config_.http_address, config_.encoder_slots};
+      {config_.node_id}, config_.zone, config_.peer_address, config_.public_url, config_.encoder_slots};
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
       environment_.metadata_store, environment_.counters,

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "auth/turn_credentials.h"
 #include "base/identifiers.h"
 #include "io/socket_address.h"
 #include "media/rendition.h"
@@ -12,14 +13,14 @@ namespace ronde {
 struct NodeConfig {
   NodeId node_id{};
   std::string zone;
-  // The addresses at which clients and other nodes reach this node.
-  SocketAddress http_address;
-  SocketAddress media_address;
+  // The origin at which clients reach this node, such as "https://node7.example.com".
+  std::string public_url;
   SocketAddress peer_address;
   std::vector<SocketAddress> monitor_addresses;
   int encoder_slots = 24;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  TurnConfig turn;
 };
 
 }  // namespace ronde

@@ -35,10 +35,14 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                       messenger, environment.metadata_store),
       controller_service_({environment.scheduler, messenger, membership, environment.counters},
                           recording_service_),
+      whip_service_(
+          config.public_url,
+          [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
       edge_({environment.scheduler, messenger, membership, stream_router_, environment.counters},
-            environment.webrtc_transport, keys.token_key),
+            environment.webrtc_transport, keys.token_key, config.turn),
       http_router_(keys.api_key) {
   AddRecordingRoutes(http_router_, recording_service_);
+  whip_service_.AddRoutes(http_router_);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));
   });

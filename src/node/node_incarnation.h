@@ -9,6 +9,7 @@
 #include "edge/edge_service.h"
 #include "encoding/rendition_host.h"
 #include "node/node.h"
+#include "whip/whip_service.h"
 
 namespace ronde {
 
@@ -31,6 +32,7 @@ class NodeIncarnation {
   RecordingService recording_service_;
   RenditionHost rendition_host_;
   ControllerService controller_service_;
+  WhipService whip_service_;
   EdgeService edge_;
   HttpRouter http_router_;
 };

@@ -1,1 +1,1 @@
-ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json)
+ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json OpenSSL::SSL)

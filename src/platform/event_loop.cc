@@ -79,6 +79,11 @@ Registration EventLoop::WatchReadable(int descriptor, std::function<void()> call
   });
 }
 
+void EventLoop::SetWriteInterest(int descriptor, bool is_set) {
+  epoll_event event{.events = is_set ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.fd = descriptor}};
+  RONDE_CHECK(epoll_ctl(epoll_.GetValue(), EPOLL_CTL_MOD, descriptor, &event) == 0);
+}
+
 NetworkThread& EventLoop::GetNetworkThread() {
   if (!network_thread_) network_thread_ = std::make_unique<NetworkThread>();
   return *network_thread_;

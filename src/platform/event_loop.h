@@ -54,6 +54,8 @@ class EventLoop final : public Scheduler {
   // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
   // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
   Registration WatchReadable(int descriptor, std::function<void()> callback, bool is_polled = false);
+  // While set, the callback of the watched `descriptor` also runs when the descriptor is writable.
+  void SetWriteInterest(int descriptor, bool is_set);
   // Calls `callback` once, after the due tasks of this iteration and before the thread sleeps. It only
   // writes queued output, and does not call this method.
   void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }

@@ -24,6 +24,7 @@ using asio::ip::tcp;
 
 // For reading one request, idle time included, and for writing one response.
 constexpr TimeDelta kTransferTimeout = 60s;
+constexpr TimeDelta kTlsHandshakeTimeout = 10s;
 constexpr TimeDelta kDiscardTimeout = 2s;
 constexpr TimeDelta kAcceptRetryDelay = 100ms;
 
@@ -35,13 +36,22 @@ using ServiceInvoker = std::function<void(const std::function<void(HttpService&)
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(EventLoop& loop, ServiceInvoker invoke_service, tcp::socket socket)
-      : loop_(loop), invoke_service_(std::move(invoke_service)), stream_(std::move(socket)) {}
+      : loop_(loop),
+        invoke_service_(std::move(invoke_service)),
+        stream_(beast::tcp_stream(std::move(socket))) {}
+
+  void AcceptTls(asio::ssl::context& context) {
+    stream_.next_layer().expires_after(kTlsHandshakeTimeout);
+    stream_.AcceptTls(context, [self = shared_from_this()](beast::error_code error) {
+      if (!error) self->ReadRequest();
+    });
+  }
 
   void ReadRequest() {
     parser_.emplace();
     parser_->header_limit(HttpServer::kMaxHeaderSize);
     parser_->body_limit(HttpServer::kMaxBodySize);
-    stream_.expires_after(kTransferTimeout);
+    stream_.next_layer().expires_after(kTransferTimeout);
     http::async_read(stream_, buffer_, *parser_,
                      [self = shared_from_this()](beast::error_code error, size_t) {
                        error ? self->HandleReadError(error) : self->DispatchRequest();
@@ -104,32 +114,33 @@ class Session : public std::enable_shared_from_this<Session> {
     message->set(http::field::content_type, response.content_type);
     message->set(http::field::cache_control, "no-store");
     message->set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : response.headers) message->insert(name, value);
     if (response.status == 401) message->set(http::field::www_authenticate, "Bearer");
     message->keep_alive(keep_alive);
     message->content_length(response.body.size());
     if (!omit_body) message->body() = std::move(response.body);
-    stream_.expires_after(kTransferTimeout);
+    stream_.next_layer().expires_after(kTransferTimeout);
     http::async_write(stream_, *message,
                       [self = shared_from_this(), message](beast::error_code error, size_t) {
                         if (error) return;
                         if (message->keep_alive()) return self->ReadRequest();
-                        self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
-                        self->stream_.expires_after(kDiscardTimeout);
+                        self->stream_.next_layer().socket().shutdown(tcp::socket::shutdown_send, error);
+                        self->stream_.next_layer().expires_after(kDiscardTimeout);
                         self->DiscardInput();
                       });
   }
 
   // Closing with unread input would reset the connection and could lose the response (RFC 9112, section 9.6).
   void DiscardInput() {
-    stream_.async_read_some(buffer_.prepare(16384),
-                            [self = shared_from_this()](beast::error_code error, size_t) {
-                              if (!error) self->DiscardInput();
-                            });
+    stream_.next_layer().async_read_some(buffer_.prepare(16384),
+                                         [self = shared_from_this()](beast::error_code error, size_t) {
+                                           if (!error) self->DiscardInput();
+                                         });
   }
 
   EventLoop& loop_;
   const ServiceInvoker invoke_service_;
-  beast::tcp_stream stream_;
+  NetworkStream stream_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
 };
@@ -139,8 +150,10 @@ class Session : public std::enable_shared_from_this<Session> {
 class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
  public:
   // Throws boost::system::system_error. The acceptor sets SO_REUSEADDR.
-  Listener(EventLoop& loop, const SocketAddress& address, ServiceInvoker invoke_service)
+  Listener(EventLoop& loop, const SocketAddress& address, std::optional<TlsContext> tls_context,
+           ServiceInvoker invoke_service)
       : loop_(loop),
+        tls_context_(std::move(tls_context)),
         invoke_service_(std::move(invoke_service)),
         acceptor_(loop.GetNetworkThread().GetContext(), ToTcpEndpoint(address)),
         retry_timer_(acceptor_.get_executor()) {
@@ -156,7 +169,9 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
         self->retry_timer_.expires_after(kAcceptRetryDelay);
         return self->retry_timer_.async_wait([self](beast::error_code) { self->AcceptConnection(); });
       }
-      std::make_shared<Session>(self->loop_, self->invoke_service_, std::move(socket))->ReadRequest();
+      const auto session = std::make_shared<Session>(self->loop_, self->invoke_service_, std::move(socket));
+      self->tls_context_ ? session->AcceptTls(self->tls_context_->GetCurrentContext())
+                         : session->ReadRequest();
       self->AcceptConnection();
     });
   }
@@ -170,17 +185,26 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   EventLoop& loop_;
+  std::optional<TlsContext> tls_context_;
   const ServiceInvoker invoke_service_;
   tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_;
 };
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, const SocketAddress& address,
-                                                      HttpService& service) {
+                                                      HttpService& service,
+                                                      const std::optional<TlsFiles>& tls_files) {
+  std::optional<TlsContext> tls_context;
+  if (tls_files) {
+    Result<TlsContext> loaded_context = TlsContext::Load(*tls_files);
+    if (!loaded_context) return loaded_context.GetError();
+    tls_context = *std::move(loaded_context);
+  }
   std::unique_ptr<HttpServer> server(new HttpServer());
   try {
     server->listener_ = std::make_shared<Listener>(
-        loop, address, server->guard_.Bind([&service](const auto& function) { function(service); }));
+        loop, address, std::move(tls_context),
+        server->guard_.Bind([&service](const auto& function) { function(service); }));
   } catch (const boost::system::system_error& error) {
     return MakeNetworkError("cannot listen on TCP address", address, error.code());
   }

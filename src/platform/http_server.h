@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "io/http.h"
 #include "platform/event_loop.h"
+#include "platform/tls_context.h"
 
 namespace ronde {
 
@@ -13,9 +15,11 @@ class HttpServer {
   static constexpr size_t kMaxHeaderSize = 16 << 10;
   static constexpr size_t kMaxBodySize = 1 << 20;
 
-  // `service` is called on the loop's thread and outlives the server.
+  // `service` is called on the loop's thread and outlives the server. With `tls_files`, the server
+  // accepts only TLS.
   static Result<std::unique_ptr<HttpServer>> Start(EventLoop& loop, const SocketAddress& address,
-                                                   HttpService& service);
+                                                   HttpService& service,
+                                                   const std::optional<TlsFiles>& tls_files = {});
   ~HttpServer();
 
   const SocketAddress& GetLocalAddress() const { return local_address_; }

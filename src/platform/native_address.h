@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "io/socket_address.h"
+#include "platform/file_descriptor.h"
 
 namespace ronde {
 
@@ -34,6 +35,10 @@ inline SocketAddress FromNativeAddress(const NativeAddress& native) {
   SocketAddress address{.port = ntohs(native.ipv6.sin6_port)};
   std::memcpy(address.ip.data(), &native.ipv6.sin6_addr, address.ip.size());
   return address;
+}
+
+inline bool SetSocketOption(const FileDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.GetValue(), level, name, &value, sizeof(value)) == 0;
 }
 
 }  // namespace ronde

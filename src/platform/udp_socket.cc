@@ -69,10 +69,6 @@ T LoadControlValue(const cmsghdr* control) {
   return value;
 }
 
-bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
-  return setsockopt(socket.GetValue(), level, name, &value, sizeof(value)) == 0;
-}
-
 class UdpSocket final : public DatagramSocket {
  public:
   UdpSocket(EventLoop& loop, Counters& counters, FileDescriptor socket, const NativeAddress& local_address,
@@ -228,8 +224,10 @@ class UdpSocket final : public DatagramSocket {
 };
 
 void SetBufferSizes(const FileDescriptor& socket, int size) {
-  if (!SetOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, size)) SetOption(socket, SOL_SOCKET, SO_RCVBUF, size);
-  if (!SetOption(socket, SOL_SOCKET, SO_SNDBUFFORCE, size)) SetOption(socket, SOL_SOCKET, SO_SNDBUF, size);
+  if (!SetSocketOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, size))
+    SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, size);
+  if (!SetSocketOption(socket, SOL_SOCKET, SO_SNDBUFFORCE, size))
+    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, size);
 }
 
 }  // namespace
@@ -241,10 +239,10 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
   FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   NativeAddress local_address = ToNativeAddress(address, family);
   socklen_t address_size = sizeof(local_address);
-  if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1) ||
-      !SetOption(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1) ||
-      (options.enable_gro && !SetOption(descriptor, SOL_UDP, UDP_GRO, 1)) ||
-      (options.shares_port && !SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1)) ||
+  if (!descriptor.IsValid() || !SetSocketOption(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1) ||
+      !SetSocketOption(descriptor, SOL_SOCKET, SO_RXQ_OVFL, 1) ||
+      (options.enable_gro && !SetSocketOption(descriptor, SOL_UDP, UDP_GRO, 1)) ||
+      (options.shares_port && !SetSocketOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1)) ||
       bind(descriptor.GetValue(), &local_address.generic, address_size) != 0 ||
       getsockname(descriptor.GetValue(), &local_address.generic, &address_size) != 0) {
     return MakeSystemError("bind UDP address", address.ToString());

@@ -25,7 +25,7 @@ constexpr TimeDelta kIdleTimeout = 60s;
 // The network thread's half of a WebSocket. Its pending operations keep it alive.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(EventLoop& loop, beast::tcp_stream stream, WebSocketCallback on_open)
+  Connection(EventLoop& loop, NetworkStream stream, WebSocketCallback on_open)
       : loop_(loop), stream_(std::move(stream)), on_open_(std::move(on_open)) {
     stream_.read_message_max(kMaxMessageSize);
     stream_.auto_fragment(false);
@@ -38,12 +38,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Connect(const SocketAddress& server, std::string target, TimeDelta timeout) {
     server_ = server;
-    stream_.next_layer().expires_after(timeout);
-    stream_.next_layer().async_connect(
+    GetTcpStream().expires_after(timeout);
+    GetTcpStream().async_connect(
         ToTcpEndpoint(server),
         [self = shared_from_this(), target = std::move(target)](beast::error_code error) {
-          if (!error)
-            self->stream_.next_layer().socket().set_option(boost::asio::ip::tcp::no_delay(true), error);
+          if (!error) self->GetTcpStream().socket().set_option(boost::asio::ip::tcp::no_delay(true), error);
           if (error) return self->FinishHandshake(error);
           self->stream_.async_handshake(self->server_.ToString(), target,
                                         beast::bind_front_handler(&Connection::FinishHandshake, self));
@@ -66,6 +65,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   class Handle;
 
+  beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
   void FinishHandshake(beast::error_code error);
 
   void ReadNextMessage() {
@@ -106,7 +106,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void EndConnection() {
     if (std::exchange(has_ended_, true)) return;
-    stream_.next_layer().close();
+    GetTcpStream().close();
     loop_.PostTask([self = shared_from_this()] {
       const std::shared_ptr<WebSocket::Callbacks> callbacks = std::exchange(self->callbacks_, nullptr);
       if (callbacks && callbacks->on_close) callbacks->on_close();
@@ -114,7 +114,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   EventLoop& loop_;
-  beast::websocket::stream<beast::tcp_stream, false> stream_;
+  beast::websocket::stream<NetworkStream, false> stream_;
   WebSocketCallback on_open_;
   SocketAddress server_;
   beast::flat_buffer buffer_;
@@ -159,7 +159,7 @@ void Connection::FinishHandshake(beast::error_code error) {
         [on_open = std::move(on_open_),
          failure = MakeNetworkError("WebSocket handshake with", server_, error)] { on_open(failure); });
   }
-  stream_.next_layer().expires_never();
+  GetTcpStream().expires_never();
   stream_.set_option(beast::websocket::stream_base::timeout{kCloseTimeout, kIdleTimeout, true});
   loop_.PostTask([self = shared_from_this(), on_open = std::move(on_open_)] {
     on_open(std::unique_ptr<WebSocket>(std::make_unique<Handle>(self)));
@@ -169,7 +169,7 @@ void Connection::FinishHandshake(beast::error_code error) {
 
 }  // namespace
 
-void AcceptWebSocket(EventLoop& loop, beast::tcp_stream stream,
+void AcceptWebSocket(EventLoop& loop, NetworkStream stream,
                      const beast::http::request<beast::http::string_body>& request,
                      WebSocketCallback callback) {
   std::make_shared<Connection>(loop, std::move(stream), std::move(callback))->Accept(request);
@@ -180,7 +180,7 @@ void ConnectWebSocket(EventLoop& loop, const SocketAddress& server, std::string 
   boost::asio::io_context& context = loop.GetNetworkThread().GetContext();
   boost::asio::post(context, [&loop, &context, server, target = std::move(target), timeout,
                               callback = std::move(callback)]() mutable {
-    std::make_shared<Connection>(loop, beast::tcp_stream(context), std::move(callback))
+    std::make_shared<Connection>(loop, NetworkStream(beast::tcp_stream(context)), std::move(callback))
         ->Connect(server, std::move(target), timeout);
   });
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <functional>
@@ -8,6 +7,7 @@
 
 #include "io/http.h"
 #include "platform/event_loop.h"
+#include "platform/network_stream.h"
 
 namespace ronde {
 
@@ -15,7 +15,7 @@ namespace ronde {
 using WebSocketCallback = std::function<void(Result<std::unique_ptr<WebSocket>>)>;
 
 // Answers the handshake `request` that was read from `stream`. Called on the loop's network thread.
-void AcceptWebSocket(EventLoop& loop, boost::beast::tcp_stream stream,
+void AcceptWebSocket(EventLoop& loop, NetworkStream stream,
                      const boost::beast::http::request<boost::beast::http::string_body>& request,
                      WebSocketCallback callback);
 

@@ -36,7 +36,7 @@ enum class SetupRole : uint8_t { kActive, kPassive, kEither };
 struct SessionDescription {
   IceCredentials ice_credentials;
   bool is_ice_lite = false;
-  std::vector<SocketAddress> candidates;  // UDP, most preferred first.
+  std::vector<SocketAddress> candidates;  // Most preferred first. Parsing skips TCP candidates.
   CertificateFingerprint fingerprint;
   SetupRole setup_role = SetupRole::kEither;
   bool is_reduced_size_rtcp = true;

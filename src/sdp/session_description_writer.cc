@@ -31,10 +31,11 @@ std::string FormatTransport(const SessionDescription& description) {
 
 void AppendCandidates(std::string& sdp, const std::vector<SocketAddress>& candidates) {
   for (size_t index = 0; index < candidates.size(); ++index) {
-    // Of a host candidate of component 1 (RFC 8445, section 5.1.2.1).
-    const size_t priority = (126U << 24) | ((65'535 - index) << 8) | 255U;
-    AppendLine(sdp, "a=candidate:{} 1 udp {} {} {} typ host", index + 1, priority,
-               candidates[index].FormatIp(), candidates[index].port);
+    const SocketAddress& candidate = candidates[index];
+    // Of component 1 (RFC 8445, section 5.1.2.1). TCP has a lower type preference (RFC 6544, section 4.2).
+    const size_t priority = ((candidate.is_tcp ? 90U : 126U) << 24) | ((65'535 - index) << 8) | 255U;
+    AppendLine(sdp, "a=candidate:{} 1 {} {} {} {} typ host{}", index + 1, candidate.is_tcp ? "tcp" : "udp",
+               priority, candidate.FormatIp(), candidate.port, candidate.is_tcp ? " tcptype passive" : "");
   }
   if (!candidates.empty()) AppendLine(sdp, "a=end-of-candidates");
 }

@@ -20,9 +20,16 @@ json::array ConvertToArray(const Range& range, Function convert) {
   return array;
 }
 
+json::object ConvertIceServer(const IceServer& server) {
+  return {{"urls", json::array(server.urls.begin(), server.urls.end())},
+          {"username", server.username},
+          {"credential", server.credential}};
+}
+
 json::object ConvertResumeInfo(const ResumeInfo& resume) {
   return {{"resume_token", resume.token},
-          {"standbys", ConvertToArray(resume.standbys, std::mem_fn(&SocketAddress::ToString))}};
+          {"standbys", json::array(resume.standbys.begin(), resume.standbys.end())},
+          {"ice_servers", ConvertToArray(resume.ice_servers, ConvertIceServer)}};
 }
 
 json::object ConvertSlot(const SlotAssignment& slot) {

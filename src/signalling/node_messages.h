@@ -6,14 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "auth/turn_credentials.h"
 #include "call/call_messages.h"
-#include "io/socket_address.h"
 
 namespace ronde {
 
 struct ResumeInfo {
   std::string token;
-  std::vector<SocketAddress> standbys;
+  std::vector<std::string> standbys;  // WebSocket URLs.
+  std::vector<IceServer> ice_servers;
 };
 
 struct SlotAssignment {

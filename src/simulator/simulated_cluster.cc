@@ -84,8 +84,7 @@ void SimulatedCluster::StartNode(int node_index) {
   process.node.emplace(
       NodeConfig{.node_id = static_cast<NodeId>(node_index),
                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
-                 .http_address = host.GetAddress(kHttpPort),
-                 .media_address = host.GetAddress(kMediaPort),
+                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
                  .peer_address = host.GetAddress(kPeerPort),
                  .monitor_addresses = monitor_addresses_,
                  .encoder_slots = config_.encoder_slots,

@@ -159,9 +159,9 @@ export class CallClient {
         positions: this.session?.media.getPositions() ?? [],
       },
     });
-    // A page behind a TLS proxy may not open the standbys' unencrypted WebSockets.
-    const standbys = this.url.startsWith("wss:") ? [] : this.resumeInfo.standbys;
-    const urls = [...new Set([...standbys.map((address) => `ws://${address}/v1/signal`), this.url])];
+    // A client that uses TLS does not fall back to an unencrypted WebSocket.
+    const isAllowed = (url: string) => url.startsWith("wss:") || !this.url.startsWith("wss:");
+    const urls = [...new Set([...this.resumeInfo.standbys.filter(isAllowed), this.url])];
     const deadline = performance.now() + RESUME_TIMEOUT_MS;
     while (!this.hasLeft) {
       const attemptUrls = urls.splice(0, 2);

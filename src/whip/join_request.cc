@@ -1,0 +1,134 @@
+#include "whip/join_request.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/json/serialize.hpp>
+#include <ranges>
+
+#include "sdp/sdp_document.h"
+#include "sdp/session_description.h"
+#include "signalling/client_messages.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+using Parameters = std::map<std::string, std::string>;
+
+// Returns `defaults` with the values of the query.
+Result<Parameters> ReadParameters(const ApiRequest& request, Parameters defaults) {
+  for (const auto& [name, value] : request.query_parameters) {
+    if (!defaults.contains(name)) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("unknown query parameter {:?}: expected one of {}", name,
+                               fmt::join(defaults | std::views::keys, ", "))};
+    }
+    defaults[name] = value;
+  }
+  return defaults;
+}
+
+// Returns the RIDs, smallest layer first. An offer does not say which layer is the smallest.
+Result<std::vector<std::string_view>> ReadRids(const TrackParameters& track, std::string_view rids_text) {
+  if (track.layers.size() == 1) return std::vector<std::string_view>{track.layers.front().rid};
+  std::vector<std::string_view> rids = SplitSdpFields(rids_text, ",");
+  if (rids.size() == track.layers.size()) return rids;
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("the offer has the simulcast layers {}: list them, smallest first, in the query "
+                           "parameter rids",
+                           fmt::join(track.layers | std::views::transform(&LayerParameters::rid), ","))};
+}
+
+// Each layer has half the width and height of the next, and a third of its bitrate.
+Result<json::array> DescribeLayers(const TrackParameters& track, const Parameters& parameters) {
+  const Result<std::vector<std::string_view>> rids = ReadRids(track, parameters.at("rids"));
+  if (!rids) return rids.GetError();
+  constexpr std::array<std::pair<const char*, uint32_t>, 4> kDivisors = {
+      {{"width", 2}, {"height", 2}, {"frame_rate", 1}, {"bitrate_kbps", 3}}};
+  json::array layers;
+  for (const std::string_view rid : *rids) layers.push_back(json::object{{"rid", rid}});
+  for (const auto& [name, divisor] : kDivisors) {
+    std::optional<uint32_t> value = ParseSdpInteger<uint32_t>(parameters.at(name));
+    if (!value) {
+      return Error{
+          ErrorCode::kInvalidArgument,
+          fmt::format("query parameter {}={:?} is not a positive integer", name, parameters.at(name))};
+    }
+    for (json::value& layer : layers | std::views::reverse) {
+      layer.as_object()[name] = *value;
+      *value /= divisor;
+    }
+  }
+  return layers;
+}
+
+std::string FormatJoin(const ApiRequest& request, std::string_view sdp, json::array sources,
+                       std::string_view layout) {
+  return json::serialize(json::object{{"type", "join"},
+                                      {"version", kSignallingVersion},
+                                      {"token", request.bearer_credential},
+                                      {"sdp", sdp},
+                                      {"sources", std::move(sources)},
+                                      {"view", json::object{{"layout", layout}}}});
+}
+
+// Fails unless each accepted section has the direction `expected_direction`.
+Result<std::vector<TrackParameters>> ParseTracks(std::string_view sdp, TrackDirection expected_direction) {
+  const Result<SessionDescription> offer = ParseSessionDescription(sdp);
+  if (!offer) return offer.GetError();
+  std::vector<TrackParameters> tracks;
+  for (const MediaDescription& section : offer->sections) {
+    // RFC 9725, section 4.4.3: without an error, an encoder would publish only its audio and not notice.
+    if (!section.track && section.media != "application") {
+      return MakeSdpError(fmt::format("section mid={} is inactive, or has no supported codec and profile",
+                                      QuoteSdpText(section.mid)));
+    }
+    if (!section.track) continue;
+    if (section.track->direction != expected_direction) {
+      return MakeSdpError(fmt::format("section mid={} must be {}", QuoteSdpText(section.mid),
+                                      expected_direction == TrackDirection::kSend ? "sendonly" : "recvonly"));
+    }
+    tracks.push_back(*section.track);
+  }
+  return tracks;
+}
+
+}  // namespace
+
+Result<std::string> CreateWhipJoinMessage(const ApiRequest& request) {
+  const Result<Parameters> parameters = ReadParameters(request, {{"kind", "camera"},
+                                                                 {"width", "1280"},
+                                                                 {"height", "720"},
+                                                                 {"frame_rate", "30"},
+                                                                 {"bitrate_kbps", "1500"},
+                                                                 {"rids", ""}});
+  if (!parameters) return parameters.GetError();
+  const auto tracks = ParseTracks(request.body, TrackDirection::kSend);
+  if (!tracks) return tracks.GetError();
+  json::array sources;
+  for (const TrackParameters& track : *tracks) {
+    json::object source = {{"kind", "microphone"}, {"mid", track.mid}};
+    if (track.kind == MediaKind::kVideo) {
+      Result<json::array> layers = DescribeLayers(track, *parameters);
+      if (!layers) return layers.GetError();
+      source["kind"] = boost::to_lower_copy(parameters->at("kind"));
+      source["layers"] = *std::move(layers);
+    }
+    sources.push_back(std::move(source));
+  }
+  return FormatJoin(request, request.body, std::move(sources), "manual");
+}
+
+Result<std::string> CreateWhepJoinMessage(const ApiRequest& request) {
+  const Result<Parameters> parameters = ReadParameters(request, {{"layout", "speaker"}});
+  if (!parameters) return parameters.GetError();
+  // Players may offer sendrecv, which the edge would take for a source.
+  const std::string sdp = boost::ireplace_all_copy(request.body, "a=sendrecv", "a=recvonly");
+  if (const auto tracks = ParseTracks(sdp, TrackDirection::kReceive); !tracks) return tracks.GetError();
+  return FormatJoin(request, sdp, {}, boost::to_lower_copy(parameters->at("layout")));
+}
+
+}  // namespace ronde
