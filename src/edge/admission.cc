@@ -88,13 +88,11 @@ Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_ke
   return admission;
 }
 
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key, const TurnConfig& turn,
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
                             const EdgeContext& context) {
   return {CreateResumeToken(Serialize(std::pair(kResumeTokenVersion, admission)),
                             context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key),
-          SelectStandbys(context.membership, admission.participant.id),
-          CreateIceServers(turn, fmt::to_string(ToInteger(admission.participant.id)),
-                           context.scheduler.GetWallTime())};
+          SelectStandbys(context.membership, admission.participant.id)};
 }
 
 }  // namespace ronde

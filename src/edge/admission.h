@@ -25,8 +25,8 @@ std::vector<const NodeRecord*> RankStandbys(const Membership& membership, Partic
 Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
                               const EdgeContext& context);
 
-// Returns a new resume token, new TURN credentials, and standby nodes that start with one of each other zone.
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key, const TurnConfig& turn,
+// Returns a new resume token, and standby nodes that start with one of each other zone.
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
                             const EdgeContext& context);
 
 inline constexpr TimeDelta kResumeTokenLifetime = 2h;

@@ -30,7 +30,7 @@ void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
   const Timestamp now = host_.context.scheduler.GetNow();
   const bool is_token_old = now - token_time_ > kResumeTokenLifetime / 4;
   if (!session_ || (!has_membership_changed && !is_token_old)) return;
-  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, host_.turn, host_.context);
+  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, host_.context);
   if (!is_token_old && resume.standbys == standbys_) return;
   standbys_ = resume.standbys;
   token_time_ = now;
@@ -96,11 +96,13 @@ Status ClientConnection::Join(const JoinMessage& join) {
   const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.transport);
   if (!answer_sdp) return answer_sdp.GetError();
 
-  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, host_.turn, context);
+  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, context);
   standbys_ = resume.standbys;
   token_time_ = context.scheduler.GetNow();
-  web_socket_->SendMessage(
-      FormatJoined(admission_.participant.id, admission_.participant.edge_node.id, *answer_sdp, resume));
+  const std::vector<IceServer> ice_servers = CreateIceServers(
+      host_.turn, std::to_string(ToInteger(admission_.participant.id)), context.scheduler.GetWallTime());
+  web_socket_->SendMessage(FormatJoined(admission_.participant.id, admission_.participant.edge_node.id,
+                                        *answer_sdp, resume, ice_servers));
   join_timer_.Stop();
   session_ = std::move(session);
   session_->StartReceiving(join);

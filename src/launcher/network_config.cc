@@ -15,8 +15,7 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// Clients get a new credential every 30 minutes, so a shorter one could be expired at a failover.
-constexpr int64_t kMinCredentialLifetimeS = 3600;
+constexpr int64_t kMinCredentialLifetimeS = 60;
 constexpr int64_t kMaxCredentialLifetimeS = 7 * 86'400;
 
 bool IsWildcard(const SocketAddress& address) {

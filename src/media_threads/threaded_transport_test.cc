@@ -4,6 +4,8 @@
 
 #include "bitstream/synthetic_video_stream.h"
 #include "ice/datagram_kind.h"
+#include "launcher/port_reservations.h"
+#include "platform/tcp_test_client.h"
 #include "platform/udp_socket.h"
 #include "webrtc/client_offer.h"
 
@@ -26,8 +28,8 @@ class RemappedSocket : public DatagramSocket {
       : loop_(loop), counters_(counters), socket_(BindLoopbackSocket(loop, counters)) {}
 
   // Repeats the last STUN check from the new address, as a client does that notices the change.
-  void ChangeMapping(const SocketAddress& server) {
-    socket_ = BindLoopbackSocket(loop_, counters_);
+  void ChangeMapping(const SocketAddress& server, std::unique_ptr<DatagramSocket> socket = nullptr) {
+    socket_ = socket ? std::move(socket) : BindLoopbackSocket(loop_, counters_);
     socket_->SetReceiver(receiver_);
     socket_->SendDatagram(server, last_check_);
   }
@@ -66,6 +68,8 @@ class ThreadedTransportTest : public testing::Test {
   // A client, and the server's connection that echoes its camera.
   struct Client {
     RemappedSocket socket;
+    // Replaces `socket` if it is set.
+    std::unique_ptr<DatagramSocket> other_socket;
     SyntheticVideoStream stream{Codec::kVp8, {320, 180, 30, 1, DataRate::FromKbps(300)}, 1};
     std::unique_ptr<MediaConnection> server_connection;
     std::unique_ptr<PeerConnection> connection;
@@ -73,13 +77,14 @@ class ThreadedTransportTest : public testing::Test {
     std::vector<Bytes> echoed_payloads;
   };
 
-  Client& AddClient() {
-    Client& client = *clients_.emplace_back(new Client{{loop_, client_counters_}});
+  Client& AddClient(std::unique_ptr<DatagramSocket> other_socket = nullptr) {
+    Client& client = *clients_.emplace_back(new Client{{loop_, client_counters_}, std::move(other_socket)});
     const ClientOffer offer(loop_, client_context_,
                             {{MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}},
                              {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8}}});
     AnsweredOffer answered = *transport_->AnswerOffer(offer.GetSdp());
-    client.connection = *offer.AcceptAnswer(answered.answer_sdp, client.socket, client_counters_, {},
+    DatagramSocket& socket = client.other_socket ? *client.other_socket : client.socket;
+    client.connection = *offer.AcceptAnswer(answered.answer_sdp, socket, client_counters_, {},
                                             {.on_frame = [&client](const ReceivedFrame& received) {
                                               client.echoed_payloads.push_back(received.frame->payload);
                                             }});
@@ -124,7 +129,9 @@ class ThreadedTransportTest : public testing::Test {
   EventLoop loop_;
   Counters counters_;
   Counters client_counters_;
-  const SocketAddress address_ = BindLoopbackSocket(loop_, counters_)->GetLocalAddress();
+  PortReservations reservations_;
+  // Free for both UDP and TCP.
+  const SocketAddress address_ = *reservations_.ReserveFreeAddress(18000);
   std::unique_ptr<WebRtcTransport> transport_ =
       *ThreadedTransport::Start(loop_, counters_, {{address_}}, kThreadCount);
   DtlsContext client_context_;
@@ -146,6 +153,29 @@ TEST_F(ThreadedTransportTest, ConnectionsEndAtAnyStageWithoutDisturbingOthers) {
   AddClient();
   for (int index = 0; index < 40; ++index) {
     AddClient();
+    loop_.RunUntil(nullptr, 250us * index);
+    clients_.pop_back();
+  }
+  ASSERT_TRUE(WaitUntilConnected());
+  ExpectEcho(5);
+}
+
+TEST_F(ThreadedTransportTest, MovesTcpConnectionsToThreadOfTheirPeerConnection) {
+  for (int index = 0; index < 16; ++index) AddClient();
+  ASSERT_TRUE(WaitUntilConnected());
+  ExpectEcho(5);
+  for (const auto& client : clients_)
+    client->socket.ChangeMapping(address_, std::make_unique<TcpTestClient>(loop_, address_));
+  ExpectEcho(10);
+  EXPECT_TRUE(loop_.RunUntil(
+      [&] { return counters_.GetCounter("media_thread_transferred_tcp_connections") > 0; }, kTimeout));
+  EXPECT_EQ(counters_.GetCounter("media_thread_forwarded_datagrams"), 0);
+}
+
+TEST_F(ThreadedTransportTest, TcpConnectionsEndAtAnyStageWithoutDisturbingOthers) {
+  AddClient(std::make_unique<TcpTestClient>(loop_, address_));
+  for (int index = 0; index < 40; ++index) {
+    AddClient(std::make_unique<TcpTestClient>(loop_, address_));
     loop_.RunUntil(nullptr, 250us * index);
     clients_.pop_back();
   }

@@ -28,8 +28,7 @@ json::object ConvertIceServer(const IceServer& server) {
 
 json::object ConvertResumeInfo(const ResumeInfo& resume) {
   return {{"resume_token", resume.token},
-          {"standbys", json::array(resume.standbys.begin(), resume.standbys.end())},
-          {"ice_servers", ConvertToArray(resume.ice_servers, ConvertIceServer)}};
+          {"standbys", json::array(resume.standbys.begin(), resume.standbys.end())}};
 }
 
 json::object ConvertSlot(const SlotAssignment& slot) {
@@ -51,11 +50,12 @@ json::object ConvertSlot(const SlotAssignment& slot) {
 }  // namespace
 
 std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
-                         const ResumeInfo& resume) {
+                         const ResumeInfo& resume, std::span<const IceServer> ice_servers) {
   json::object fields = ConvertResumeInfo(resume);
   fields["participant_id"] = ToInteger(participant_id);
   fields["node_id"] = ToInteger(node_id);
   fields["sdp"] = sdp;
+  fields["ice_servers"] = ConvertToArray(ice_servers, ConvertIceServer);
   return FormatMessage("joined", std::move(fields));
 }
 

@@ -14,7 +14,6 @@ namespace ronde {
 struct ResumeInfo {
   std::string token;
   std::vector<std::string> standbys;  // WebSocket URLs.
-  std::vector<IceServer> ice_servers;
 };
 
 struct SlotAssignment {
@@ -23,7 +22,7 @@ struct SlotAssignment {
 };
 
 std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
-                         const ResumeInfo& resume);
+                         const ResumeInfo& resume, std::span<const IceServer> ice_servers);
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallState& state);
 std::string FormatRoster(uint32_t offset, const RosterPage& page);

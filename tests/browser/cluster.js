@@ -16,26 +16,26 @@ export class Cluster {
   browsers = [];
   #process;
 
-  static async start(testContext) {
+  static async start(testContext, upArguments = []) {
     const cluster = new Cluster();
     testContext.after(async () => {
       await Promise.all(cluster.browsers.map((browser) => browser.close()));
       await cluster.interrupt();
       rmSync(cluster.directory, { recursive: true });
     });
-    await cluster.runUp();
+    await cluster.runUp(upArguments);
     return cluster;
   }
 
-  async runUp() {
-    this.#process = spawn(RONDE, ["up"], { cwd: this.directory, stdio: ["ignore", "pipe", "inherit"] });
+  async runUp(upArguments = []) {
+    this.#process = spawn(RONDE, ["up", ...upArguments], { cwd: this.directory, stdio: ["ignore", "pipe", "inherit"] });
     let output = "";
     await new Promise((resolve, reject) => {
       this.#process.stdout.on("data", (data) => (output += data).includes("Ctrl-C") && resolve());
       this.#process.on("error", reject);
       this.#process.on("exit", (code) => reject(new Error(`ronde up ended with exit code ${code}`)));
     });
-    this.joinUrls = output.match(/http:\S+/g);
+    this.joinUrls = output.match(/https?:\S+/g);
   }
 
   /** Sends what Ctrl-C sends, and returns the exit code. */

@@ -6,7 +6,9 @@ import { chromium } from "playwright-core";
 
 import { waitUntilPasses } from "./wait.js";
 
-const CHROMIUM = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+export const CHROMIUM = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+// Binds the wildcard address, so that media stays on loopback and needs no other interface.
+const LOOPBACK_ARGUMENTS = ["--webrtc-ip-handling-policy=default_public_interface_only"];
 const CHROMA_BY_COLOR = { red: [90, 240], green: [54, 34], blue: [240, 110] };
 
 /** Writes a 720p camera feed: a moving texture, so that frames span several packets, in one colour. */
@@ -52,19 +54,24 @@ export class Participant {
     this.page = page;
   }
 
-  static async join(cluster, url, color) {
+  static async join(cluster, url, color, launchOptions) {
+    const participant = await Participant.open(cluster, url, color, launchOptions);
+    await participant.page.getByRole("button", { name: "Join the call" }).click();
+    return participant;
+  }
+
+  static async open(cluster, url, color, { executablePath = CHROMIUM, args = LOOPBACK_ARGUMENTS } = {}) {
     const cameraFile = join(cluster.directory, `${color}.y4m`);
     writeCameraFile(cameraFile, color);
     const browser = await chromium.launch({
-      executablePath: CHROMIUM,
+      executablePath,
       args: [
         "--disable-gpu",
         "--disable-quic",
         "--use-fake-ui-for-media-stream",
         "--use-fake-device-for-media-stream",
         `--use-file-for-fake-video-capture=${cameraFile}`,
-        // Binds the wildcard address, so that media stays on loopback and needs no other interface.
-        "--webrtc-ip-handling-policy=default_public_interface_only",
+        ...args,
       ],
     });
     cluster.browsers.push(browser);
@@ -72,7 +79,6 @@ export class Participant {
     page.on("pageerror", (error) => assert.fail(error));
     await page.addInitScript(exposePeerConnection);
     await page.goto(url);
-    await page.getByRole("button", { name: "Join the call" }).click();
     return new Participant(page);
   }
 

@@ -14,6 +14,7 @@ import {
 } from "./protocol";
 import { SignallingConnection } from "./signalling_connection";
 import { SilenceDetector } from "./silence_detector";
+import { TransportFallback } from "./transport_fallback";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 const RESUME_ATTEMPT_TIMEOUT_MS = 1000;
@@ -40,6 +41,7 @@ interface Session {
 export class CallClient {
   private session: Session | undefined;
   private resumeInfo: ResumeInfo = { resume_token: "", standbys: [] };
+  private readonly transportFallback = new TransportFallback();
   private generation = 1;
   private view: View = { layout: "grid" };
   private isReconnecting = false;
@@ -78,7 +80,10 @@ export class CallClient {
   }
 
   private async connect(urls: string[], createCredentials: () => Credentials, timeoutMs: number) {
-    const media = new MediaConnection(this.sources, () => this.reconnect());
+    const media = new MediaConnection(this.sources, () => {
+      if (!this.isReconnecting) this.transportFallback.selectNextTransport();
+      this.reconnect();
+    });
     try {
       const sdp = await media.createOffer();
       const signalling = await SignallingConnection.connect(urls, timeoutMs);
@@ -109,7 +114,8 @@ export class CallClient {
       (message) => this.handleMessage(session, message),
       () => this.reconnect(),
     );
-    this.runOrFail(media.acceptAnswer(joined.sdp));
+    const { sdp, configuration } = this.transportFallback.restrict(joined.sdp, joined.ice_servers);
+    this.runOrFail(media.acceptAnswer(sdp, configuration));
     // The user may have changed these while the join was in flight.
     this.setView(this.view);
     for (const { kind, track } of this.sources) this.setTrack(kind, track);

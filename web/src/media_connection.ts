@@ -1,5 +1,6 @@
 import { convertToEncodings, type LocalSource } from "./local_source";
 import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol";
+import { watchTransport } from "./transport_fallback";
 
 const AUDIO_SLOT_COUNT = 3;
 const VIDEO_SLOT_COUNT = 9;
@@ -13,11 +14,14 @@ export class MediaConnection {
   private readonly transceivers = new Map<SourceKind, RTCRtpTransceiver>();
   private readonly slots: RTCRtpTransceiver[] = [];
   private readonly timingsByMid = new Map<string, SlotTiming[]>();
+  private offerSdp = "";
+  /** Of the sources, and then of the slots. */
+  private mids: string[] = [];
   private pendingUpdate = Promise.resolve();
 
   constructor(
     private readonly sources: LocalSource[],
-    onFailed: () => void,
+    private readonly onUnusable: () => void,
   ) {
     for (const { kind, layers, track } of sources) {
       const init: RTCRtpTransceiverInit = {
@@ -31,30 +35,35 @@ export class MediaConnection {
       const mediaKind = index < AUDIO_SLOT_COUNT ? "audio" : "video";
       this.slots.push(this.peerConnection.addTransceiver(mediaKind, { direction: "recvonly" }));
     }
-    this.peerConnection.onconnectionstatechange = () => {
-      if (this.peerConnection.connectionState === "failed") onFailed();
-    };
   }
 
-  /** The node is ICE-lite, so the offer needs no candidates. */
+  /**
+   * The node is ICE-lite, so the offer needs no candidates. Applying the offer starts to gather them, and
+   * therefore waits for the TURN credentials, which come with the answer.
+   */
   async createOffer(): Promise<string> {
-    const offer = await this.peerConnection.createOffer();
-    await this.peerConnection.setLocalDescription(offer);
-    return offer.sdp ?? "";
+    this.offerSdp = (await this.peerConnection.createOffer()).sdp ?? "";
+    this.mids = this.offerSdp.match(/(?<=^a=mid:)\S+/gm) ?? [];
+    return this.offerSdp;
   }
 
   /** Valid after `createOffer`. */
   describeSources(): SourceDeclaration[] {
-    return this.sources.map(({ kind, layers, track }) => ({
+    return this.sources.map(({ kind, layers, track }, index) => ({
       kind,
       layers,
-      mid: this.transceivers.get(kind)?.mid ?? "",
+      mid: this.mids[index] ?? "",
       enabled: track !== null,
     }));
   }
 
-  acceptAnswer(sdp: string): Promise<void> {
-    return this.queueUpdate(() => this.peerConnection.setRemoteDescription({ type: "answer", sdp }));
+  acceptAnswer(sdp: string, configuration: RTCConfiguration): Promise<void> {
+    return this.queueUpdate(async () => {
+      this.peerConnection.setConfiguration({ ...this.peerConnection.getConfiguration(), ...configuration });
+      await this.peerConnection.setLocalDescription({ type: "offer", sdp: this.offerSdp });
+      await this.peerConnection.setRemoteDescription({ type: "answer", sdp });
+      watchTransport(this.peerConnection, this.onUnusable);
+    });
   }
 
   async replaceTrack(kind: SourceKind, track: MediaStreamTrack | null): Promise<void> {
@@ -76,7 +85,7 @@ export class MediaConnection {
   }
 
   getSlotTrack(mid: string): MediaStreamTrack | undefined {
-    return this.slots.find((slot) => slot.mid === mid)?.receiver.track;
+    return this.slots[this.mids.indexOf(mid) - this.sources.length]?.receiver.track;
   }
 
   addSlotTiming(timing: SlotTiming): void {

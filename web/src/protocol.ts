@@ -58,6 +58,7 @@ export interface ResumeInfo {
 export interface Joined extends ResumeInfo {
   node_id: number;
   sdp: string;
+  ice_servers: RTCIceServer[];
 }
 
 export type Credentials =

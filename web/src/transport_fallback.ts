@@ -1,0 +1,92 @@
+const POLL_INTERVAL_MS = 1000;
+const WINDOW_POLL_COUNT = 3;
+// Also covers the time that a browser needs to try TCP and TURN after UDP.
+const CONNECT_TIMEOUT_MS = 8000;
+const MIN_PACKET_COUNT = 20;
+// Retransmission and congestion control cope with less, and TCP would only add delay.
+const MAX_LOSS_RATIO = 0.5;
+
+type Transport = "any" | "tcp" | "relay";
+
+/**
+ * ICE prefers UDP as long as some checks pass. After such a path has proved unusable, this restricts the
+ * next connection to ICE-TCP, then to TURN over TCP or TLS, and then allows everything again.
+ */
+export class TransportFallback {
+  private transport: Transport = "any";
+
+  selectNextTransport(): void {
+    this.transport = ({ any: "tcp", tcp: "relay", relay: "any" } as const)[this.transport];
+  }
+
+  /** Returns the answer and the ICE settings of a new connection. Skips transports that the node lacks. */
+  restrict(sdp: string, iceServers: RTCIceServer[]): { sdp: string; configuration: RTCConfiguration } {
+    if (this.transport === "tcp") {
+      if (sdp.includes(" tcptype passive"))
+        return { sdp: sdp.replace(/^a=candidate:\S+ 1 udp .*\r?\n/gm, ""), configuration: {} };
+      this.selectNextTransport();
+    }
+    if (this.transport === "relay") {
+      const tcpServers = iceServers
+        .map((server) => ({
+          ...server,
+          urls: [server.urls].flat().filter((url) => /^turns:|=tcp$/.test(url)),
+        }))
+        .filter((server) => server.urls.length > 0);
+      if (tcpServers.length > 0)
+        return { sdp, configuration: { iceServers: tcpServers, iceTransportPolicy: "relay" } };
+      this.selectNextTransport();
+    }
+    return { sdp, configuration: { iceServers } };
+  }
+}
+
+interface PacketCounts {
+  total: number;
+  lost: number;
+}
+
+/** Returns the cumulative counts of the downlink and of the uplink. */
+function countPackets(report: RTCStatsReport): PacketCounts[] {
+  const downlink = { total: 0, lost: 0 };
+  const uplink = { total: 0, lost: 0 };
+  report.forEach((entry: RTCReceivedRtpStreamStats & RTCSentRtpStreamStats) => {
+    const { type, packetsReceived = 0, packetsLost = 0, packetsSent = 0 } = entry;
+    if (type === "inbound-rtp") downlink.total += packetsReceived + packetsLost;
+    if (type === "inbound-rtp") downlink.lost += packetsLost;
+    if (type === "outbound-rtp") uplink.total += packetsSent;
+    if (type === "remote-inbound-rtp") uplink.lost += packetsLost;
+  });
+  return [downlink, uplink];
+}
+
+/**
+ * Calls `onUnusable` once if the connection is not established in time, loses its ICE checks, or loses most
+ * packets in one direction. A failed node is detected sooner than that, and its connection is closed.
+ */
+export function watchTransport(peerConnection: RTCPeerConnection, onUnusable: () => void): void {
+  const connectDeadline = performance.now() + CONNECT_TIMEOUT_MS;
+  const samples: PacketCounts[][] = [];
+
+  async function isUnusable(): Promise<boolean> {
+    const state = peerConnection.connectionState;
+    if (state === "disconnected" || state === "failed") return true;
+    if (state !== "connected") return performance.now() > connectDeadline;
+    const newest = countPackets(await peerConnection.getStats());
+    if (samples.push(newest) <= WINDOW_POLL_COUNT) return false;
+    return samples.shift()!.some((oldest, index) => {
+      const { total, lost } = newest[index]!;
+      const packetCount = total - oldest.total;
+      return packetCount >= MIN_PACKET_COUNT && lost - oldest.lost > MAX_LOSS_RATIO * packetCount;
+    });
+  }
+
+  const isClosed = () => peerConnection.signalingState === "closed";
+  async function poll(): Promise<void> {
+    if (isClosed()) return;
+    const hasFailed = await isUnusable().catch(() => false);
+    if (hasFailed && !isClosed()) return onUnusable();
+    setTimeout(poll, POLL_INTERVAL_MS);
+  }
+  setTimeout(poll, POLL_INTERVAL_MS);
+}
