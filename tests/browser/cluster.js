@@ -28,7 +28,10 @@ export class Cluster {
   }
 
   async runUp(upArguments = []) {
-    this.#process = spawn(RONDE, ["up", ...upArguments], { cwd: this.directory, stdio: ["ignore", "pipe", "inherit"] });
+    this.#process = spawn(RONDE, ["up", ...upArguments], {
+      cwd: this.directory,
+      stdio: ["ignore", "pipe", "inherit"],
+    });
     let output = "";
     await new Promise((resolve, reject) => {
       this.#process.stdout.on("data", (data) => (output += data).includes("Ctrl-C") && resolve());

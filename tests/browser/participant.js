@@ -6,7 +6,8 @@ import { chromium } from "playwright-core";
 
 import { waitUntilPasses } from "./wait.js";
 
-export const CHROMIUM = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+export const CHROMIUM =
+  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 // Binds the wildcard address, so that media stays on loopback and needs no other interface.
 const LOOPBACK_ARGUMENTS = ["--webrtc-ip-handling-policy=default_public_interface_only"];
 const CHROMA_BY_COLOR = { red: [90, 240], green: [54, 34], blue: [240, 110] };

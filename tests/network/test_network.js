@@ -97,7 +97,10 @@ export class Site {
   keyFile = join(this.directory, "key.pem");
   #processes = [];
 
-  static async start(testContext, { mediaThreadCount = 2, hasIpv6 = true, hasTurn = false, upArguments } = {}) {
+  static async start(
+    testContext,
+    { mediaThreadCount = 2, hasIpv6 = true, hasTurn = false, upArguments } = {},
+  ) {
     const site = new Site();
     testContext.after(() => {
       for (const process of site.#processes) process.kill("SIGKILL");
@@ -148,7 +151,12 @@ export class Site {
   /** Joins as guest-1 on node 0, or as guest-2 on node 1. */
   join(nodeIndex, host) {
     const color = ["red", "blue"][nodeIndex];
-    return Participant.join(this.cluster, this.cluster.joinUrls[nodeIndex], color, this.getLaunchOptions(host));
+    return Participant.join(
+      this.cluster,
+      this.cluster.joinUrls[nodeIndex],
+      color,
+      this.getLaunchOptions(host),
+    );
   }
 
   createToken(identity) {
@@ -168,8 +176,16 @@ export class Site {
     writeFileSync(secretFile, "0123456789abcdef\n");
     const settings = [
       ...["use-auth-secret", "static-auth-secret=0123456789abcdef", "realm=ronde", "no-tcp-relay"],
-      ...["denied-peer-ip=0.0.0.0-255.255.255.255", "denied-peer-ip=::-ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff"],
-      ...[`allowed-peer-ip=${PRIVATE_IP}`, `listening-ip=${TURN_IP}`, `relay-ip=${TURN_IP}`, "relay-threads=1"],
+      ...[
+        "denied-peer-ip=0.0.0.0-255.255.255.255",
+        "denied-peer-ip=::-ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff",
+      ],
+      ...[
+        `allowed-peer-ip=${PRIVATE_IP}`,
+        `listening-ip=${TURN_IP}`,
+        `relay-ip=${TURN_IP}`,
+        "relay-threads=1",
+      ],
       ...["no-cli", "no-tls", "no-dtls", "log-file=stdout", "pidfile=turn.pid", "db=turn.db"],
     ];
     const options = settings.map((setting) => `--${setting}`);
