@@ -29,9 +29,9 @@ function writeCameraFile(path, color) {
 // Runs in the page before its scripts.
 function exposePeerConnection() {
   window.RTCPeerConnection = class extends RTCPeerConnection {
-    setRemoteDescription(description) {
+    setConfiguration(configuration) {
       window.peerConnection = this;
-      return super.setRemoteDescription(description);
+      return super.setConfiguration(configuration);
     }
   };
 }
@@ -126,7 +126,7 @@ export class Participant {
   async #waitForIncrease(kind, field, minIncrease) {
     const getTotal = async () =>
       (await this.getStats("inbound-rtp", kind)).reduce((sum, entry) => sum + (entry[field] ?? 0), 0);
-    const initialTotal = await getTotal();
+    const initialTotal = await waitUntilPasses(getTotal);
     await waitUntilPasses(async () => {
       const increase = (await getTotal()) - initialTotal;
       assert.ok(increase >= minIncrease, `${field} increased by ${increase}, expected ${minIncrease}`);
