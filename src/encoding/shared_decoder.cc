@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "video/image_decoder.h"
+#include "video/image_pool.h"
 
 namespace ronde {
 namespace {
@@ -25,7 +26,7 @@ class DecoderState {
     }
     if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
     const Result<std::optional<ImageView>> view = decoder_->DecodeFrame(frame.payload);
-    if (view) return *view ? CopyImage(**view, frame.rotation) : nullptr;
+    if (view) return *view ? image_pool_.CopyImage(**view, frame.rotation) : nullptr;
     decoder_.reset();
     return view.GetError();
   }
@@ -33,6 +34,7 @@ class DecoderState {
  private:
   Codec codec_{};
   std::unique_ptr<ImageDecoder> decoder_;
+  ImagePool image_pool_;
 };
 
 struct Consumer {

@@ -4,6 +4,7 @@
 #include "video/canvas.h"
 #include "video/image_decoder.h"
 #include "video/image_encoder.h"
+#include "video/image_pool.h"
 #include "video/test_pattern.h"
 
 namespace ronde {
@@ -93,10 +94,10 @@ class PatternSender {
           rotation % 180 == 0 ? Image(format.width, format.height) : Image(format.height, format.width);
       DrawTestPattern(upright.GetView(), GetPatternIndex(), ToSeconds(now.time_since_epoch()));
       Layer& layer = layers_[index];
-      Frame frame =
-          *layer.encoder->EncodeImage(CopyImage(upright.GetView(), (360 - rotation) % 360)->GetView(),
-                                      {.epoch = Epoch{1}, .capture_time = now.time_since_epoch()},
-                                      std::exchange(layer.needs_keyframe, false));
+      Frame frame = *layer.encoder->EncodeImage(
+          ImagePool().CopyImage(upright.GetView(), (360 - rotation) % 360)->GetView(),
+          {.epoch = Epoch{1}, .capture_time = now.time_since_epoch()},
+          std::exchange(layer.needs_keyframe, false));
       frame.rotation = rotation;
       // The stream's numbering continues when its encoder is replaced.
       reference_chains_[index].LinkFrame(frame, true);
@@ -133,7 +134,7 @@ class SoftwareEncoderTest : public testing::Test {
       if (!decoder && viewed.frame->is_keyframe) decoder = CreateImageDecoder(viewed.frame->codec);
       if (decoder) image = (*decoder->DecodeFrame(viewed.frame->payload)).value();
     }
-    return images_.emplace_back(CopyImage(image))->GetView();
+    return images_.emplace_back(ImagePool().CopyImage(image))->GetView();
   }
 
   int64_t GetCounter(std::string_view name) { return cluster.nodes.GetNode(1).counters.GetCounter(name); }

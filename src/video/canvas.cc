@@ -60,7 +60,7 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
     FillImage(view.Crop(cell), kBlack);
   }
   if (source != nullptr) {
-    ScaleImage(*source, view.Crop(area));
+    scaler_.DrawScaled(*source, view.Crop(area));
   } else {
     FillImage(view.Crop(area), kEmptyTileColor);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "video/image_scaler.h"
 #include "video/scene.h"
 
 namespace ronde {
@@ -33,6 +34,7 @@ class Canvas {
   void DrawLabel(const Image& label, int x, int y);
 
   Image image_;
+  ImageScaler scaler_;
   std::vector<DrawnTile> tiles_;
   ImagePointer recording_indicator_;
 };

@@ -54,7 +54,7 @@ TEST(CanvasTest, FitsImagesWithoutChangingTheAspectRatio) {
   EXPECT_EQ(FitRectangle(cell, 1, 16000).width, 2);
 }
 
-TEST(ImageTest, EnlargesPatternWithoutDistortion) {
+TEST(ImageScalerTest, EnlargesPatternWithoutDistortion) {
   const Image source(322, 180);
   DrawTestPattern(source.GetView(), 0, 0.3);
   for (const int width : {426, 644, 1278}) {
@@ -64,7 +64,7 @@ TEST(ImageTest, EnlargesPatternWithoutDistortion) {
     const ImageView& view = expected.GetView();
     libyuv::ScalePlane(planes[0], strides[0], source_width, source_height, view.planes[0], view.strides[0],
                        width, 240, libyuv::kFilterBilinear);
-    ScaleImage(source.GetView(), actual.GetView());
+    ImageScaler().DrawScaled(source.GetView(), actual.GetView());
     EXPECT_GT(libyuv::CalcFramePsnr(view.planes[0], view.strides[0], actual.GetView().planes[0],
                                     view.strides[0], width, 240),
               50);

@@ -44,8 +44,6 @@ class Image {
 // Nobody writes to such an image, so threads share it.
 using ImagePointer = std::shared_ptr<const Image>;
 
-// Returns a copy of `source`, rotated clockwise by 0, 90, 180 or 270 degrees.
-ImagePointer CopyImage(const ImageView& source, int rotation_degrees = 0);
 void FillImage(const ImageView& destination, Color color);
 // Fills all of `destination`, whatever the aspect ratios.
 void ScaleImage(const ImageView& source, const ImageView& destination);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "bitstream/h264_bitstream.h"
+#include "video/image_pool.h"
 
 namespace ronde {
 namespace {
@@ -84,7 +85,7 @@ TEST_P(ImageDecoderTest, ReportsCorruptFramesOrReturnsReadableImages) {
         ++error_count;
         break;
       }
-      if (*image) CopyImage(**image, 90);
+      if (*image) ImagePool().CopyImage(**image, 90);
     }
   }
   EXPECT_GT(error_count, 0);

@@ -9,6 +9,7 @@
 
 #include "bitstream/h264_bitstream.h"
 #include "video/image_decoder.h"
+#include "video/image_pool.h"
 #include "video/test_pattern.h"
 
 namespace ronde {
@@ -67,7 +68,7 @@ TEST_P(ImageEncoderTest, DecodesEachTemporalSubsetToTheSameImages) {
       const auto image = decoder->DecodeFrame(frame.payload);
       ASSERT_TRUE(image) << image.GetError().message;
       ASSERT_TRUE(image->has_value());
-      if (expected_images.size() == index) expected_images.push_back(CopyImage(**image));
+      if (expected_images.size() == index) expected_images.push_back(ImagePool().CopyImage(**image));
       EXPECT_GT(ComputeLumaPsnr(**image, clip.images[index]->GetView()), 25);
       EXPECT_EQ(ComputeLumaPsnr(**image, expected_images[index]->GetView()), libyuv::kMaxPsnr);
     }

@@ -58,7 +58,7 @@ ImagePointer RenderLabel(std::string_view text, int height, int max_width, Color
                    .pixel_mode = FT_PIXEL_MODE_GRAY};
   pango_ft2_render_layout(&bitmap, layout.get(), padding - extents.x, (height - extents.height) / 2);
 
-  const ImagePointer image = std::make_shared<Image>(width, height);
+  ImagePointer image = std::make_shared<Image>(width, height);
   const ImageView& view = image->GetView();
   FillImage(view, background);
   for (int y = 0; y < height; ++y) {
