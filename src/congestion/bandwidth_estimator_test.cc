@@ -133,6 +133,33 @@ TEST_P(BandwidthEstimatorTest, RecoversWhileNoMediaIsSent) {
   EXPECT_TRUE(simulation.HasBestQuality());
 }
 
+TEST_P(BandwidthEstimatorTest, KeepsAudioBelowLowestLayerAndRecoversVideo) {
+  DownlinkSimulation simulation = ReachBestQuality(kBrowserLink, kOneTile);
+  simulation.GetConditions().rate_kbps = 90;
+  simulation.RunFor(3s);
+  const DownlinkStatistics pause = simulation.RunFor(17s);
+  EXPECT_EQ(simulation.GetQualityIndex(), -1);
+  EXPECT_EQ(pause.switch_count, 0);
+  EXPECT_EQ(pause.queue_drop_count, 0);
+  EXPECT_GT(pause.probe_byte_count, 0);
+  simulation.GetConditions().rate_kbps = 2'000;
+  simulation.RunFor(5s);
+  EXPECT_GE(simulation.GetQualityIndex(), 4);
+}
+
+TEST_P(BandwidthEstimatorTest, StaysOnLowerLayerForFiveMinutesBetweenTwoLayers) {
+  for (const int rate_kbps : {700, 1'100, 1'550}) {
+    SCOPED_TRACE(testing::Message() << "rate_kbps=" << rate_kbps);
+    DownlinkSimulation simulation = StartSimulation({.rate_kbps = rate_kbps, .round_trip_time = 30ms},
+                                                    {{1, 150, 30}, {1, 500, 30}, {1, 1500, 30}});
+    simulation.RunFor(5s);
+    const DownlinkStatistics statistics = simulation.RunFor(300s);
+    EXPECT_EQ(simulation.GetQualityIndex(), 1);
+    EXPECT_EQ(statistics.switch_count, 0);
+    EXPECT_EQ(statistics.queue_drop_count, 0);
+  }
+}
+
 TEST_P(BandwidthEstimatorTest, KeepsQualityUnderImpairmentsThatAreNotCongestion) {
   const std::function<void(DownlinkConditions&)> impairments[] = {
       [](DownlinkConditions& link) { link.loss_share = link.feedback_loss_share = 0.02; },

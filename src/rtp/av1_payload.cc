@@ -64,26 +64,16 @@ size_t FindObuEnd(ByteView payload, size_t offset) {
   return payload.size() - reader.GetRemaining().size();
 }
 
-// Returns the offset of the first OBU after `offset` that belongs to another spatial layer, or the end.
-size_t FindLayerEnd(ByteView payload, size_t offset) {
-  std::optional<uint8_t> layer;
-  ByteReader reader(payload.subspan(offset));
-  while (const std::optional<Obu> obu = ReadObu(reader)) {
-    if (!layer) layer = GetSpatialLayer(*obu);
-    if (GetSpatialLayer(*obu).value_or(layer.value_or(0)) != layer.value_or(0)) return offset;
-    offset = payload.size() - reader.GetRemaining().size();
-  }
-  return payload.size();
-}
+}  // namespace
 
-// Splits the OBUs from `offset` to the end of `payload`. A fragment's prefix holds the aggregation header and
-// the end offset of its first OBU.
-//
-// Without a dependency descriptor, libwebrtc ends a frame at each packet that ends with a whole OBU, and
-// fails to decode a frame that is only a sequence header. So only the last packet ends with a whole OBU.
-void SplitLayer(ByteView payload, size_t offset, size_t max_size, std::vector<PayloadFragment>& fragments) {
+// A fragment's prefix holds the aggregation header and the end offset of its first OBU.
+void Av1Packetizer::SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) {
+  const ByteView payload = frame.payload;
+  size_t offset =
+      AsText(payload).starts_with(AsText(kAv1TemporalDelimiter)) ? kAv1TemporalDelimiter.size() : 0;
   size_t obu_end = FindObuEnd(payload, offset);
-  for (bool is_first = true; offset < payload.size(); is_first = false) {
+  for (uint8_t header = frame.is_keyframe ? kNewSequenceBit : 0; offset < payload.size();
+       header = kContinuesObuBit) {
     PayloadFragment& fragment =
         fragments.emplace_back(PayloadFragment{.offset = static_cast<uint32_t>(offset)});
     StoreBigEndian<uint32_t>(&fragment.prefix[1], obu_end);
@@ -95,24 +85,8 @@ void SplitLayer(ByteView payload, size_t offset, size_t max_size, std::vector<Pa
     }
     offset += std::min(capacity, obu_end - offset - (obu_end < payload.size() ? 1 : 0));
     fragment.size = offset - fragment.offset;
-    fragment.prefix[0] = (is_first ? 0 : kContinuesObuBit) | (offset < payload.size() ? kObuContinuesBit : 0);
+    fragment.prefix[0] = header | (offset < payload.size() ? kObuContinuesBit : 0);
   }
-}
-
-}  // namespace
-
-void Av1Packetizer::SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) {
-  const ByteView payload = frame.payload;
-  const size_t first_index = fragments.size();
-  size_t offset =
-      AsText(payload).starts_with(AsText(kAv1TemporalDelimiter)) ? kAv1TemporalDelimiter.size() : 0;
-  while (offset < payload.size()) {
-    const size_t layer_end = FindLayerEnd(payload, offset);
-    SplitLayer(payload.first(layer_end), offset, max_size, fragments);
-    offset = layer_end;
-  }
-  if (frame.is_keyframe && fragments.size() > first_index)
-    fragments[first_index].prefix[0] |= kNewSequenceBit;
 }
 
 ByteView Av1Packetizer::WritePayload(const Frame& frame, const PayloadFragment& fragment,

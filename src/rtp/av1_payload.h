@@ -13,7 +13,9 @@ namespace ronde {
 // The OBU that starts each temporal unit. It is not transmitted.
 inline constexpr std::array<uint8_t, 2> kAv1TemporalDelimiter = {0x12, 0x00};
 
-// Starts a packet for each spatial layer. OBUs keep their size fields.
+// OBUs keep their size fields. Only the last packet of a temporal unit ends with a whole OBU: without
+// dependency descriptors, Chromium decodes nothing otherwise. So a packet may hold OBUs of two spatial
+// layers.
 class Av1Packetizer : public Packetizer {
  public:
   void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;

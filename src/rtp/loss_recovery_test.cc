@@ -76,6 +76,32 @@ TEST_P(CodecLossTest, ResumesAfterLongOutage) {
   EXPECT_GE(pair.received_frames.size(), 10 + 10);
 }
 
+// With RTX the sender repeats its last packet. Without it, its report reveals the loss, as a browser's does.
+TEST(LossRecoveryTest, RecoversWhollyLostFrameBeforePause) {
+  for (const bool has_rtx : {true, false}) {
+    for (int picture_count = 20; picture_count < 50; picture_count += 3) {
+      SCOPED_TRACE(testing::Message() << "has_rtx=" << has_rtx << " picture_count=" << picture_count);
+      SessionPair pair({.has_rtx = has_rtx});
+      pair.SendPictures(picture_count);
+      auto keep_packet = std::exchange(pair.impair_rtp, [](const auto&) { return std::nullopt; });
+      pair.SendPictures(1);
+      pair.impair_rtp = std::move(keep_packet);
+      pair.RunFor(1450ms);
+      EXPECT_EQ(pair.received_frames.size(), picture_count + 1);
+      EXPECT_EQ(pair.FindDeliveryError(), "");
+      EXPECT_EQ(pair.keyframe_request_count, 0);
+    }
+  }
+}
+
+TEST(LossRecoveryTest, RequestsNothingInPauseWithoutLoss) {
+  SessionPair pair({});
+  pair.SendPictures(40);
+  pair.RunFor(10s);
+  EXPECT_EQ(pair.GetCounter("rtp_nacked_packets"), 0);
+  EXPECT_LE(pair.GetCounter("rtp_retransmitted_packets"), 1);
+}
+
 TEST(LossRecoveryTest, SkipsUnrecoverableFrameOfTopTemporalLayer) {
   SessionPair pair({});
   pair.SendPictures(9);

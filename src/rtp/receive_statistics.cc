@@ -28,9 +28,11 @@ bool ReceiveStatistics::RecordPacket(const RtpHeader& header, Timestamp arrival_
   return true;
 }
 
-void ReceiveStatistics::RecordSenderReport(const SenderReport& report, Timestamp arrival_time) {
+int32_t ReceiveStatistics::RecordSenderReport(const SenderReport& report, Timestamp arrival_time) {
   sender_report_ntp_ = GetCompactNtp(report.ntp_time);
   sender_report_time_ = arrival_time;
+  const auto missing_count = static_cast<uint32_t>(report.packet_count - received_count_);
+  return static_cast<int32_t>(missing_count - std::exchange(missing_count_, missing_count));
 }
 
 std::optional<ReportBlock> ReceiveStatistics::CreateReportBlock(uint32_t ssrc, Timestamp now) {

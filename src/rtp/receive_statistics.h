@@ -13,7 +13,8 @@ class ReceiveStatistics {
 
   // Returns true if the packet has the highest sequence number so far.
   bool RecordPacket(const RtpHeader& header, Timestamp arrival_time);
-  void RecordSenderReport(const SenderReport& report, Timestamp arrival_time);
+  // Returns how many more packets were sent than received since the previous report. May be negative.
+  int32_t RecordSenderReport(const SenderReport& report, Timestamp arrival_time);
 
   // Returns nothing if no packet arrived since the previous block.
   std::optional<ReportBlock> CreateReportBlock(uint32_t ssrc, Timestamp now);
@@ -28,6 +29,7 @@ class ReceiveStatistics {
   uint32_t last_rtp_timestamp_ = 0;
   Timestamp last_arrival_time_;
   double jitter_ticks_ = 0;
+  uint32_t missing_count_ = 0;  // At the latest sender report.
   uint32_t sender_report_ntp_ = 0;
   Timestamp sender_report_time_;
 };

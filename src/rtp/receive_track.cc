@@ -74,7 +74,9 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
 }
 
 void ReceiveTrack::ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time) {
-  layers_[layer_index].statistics->RecordSenderReport(report, arrival_time);
+  Layer& layer = layers_[layer_index];
+  const int32_t missing_count = layer.statistics->RecordSenderReport(report, arrival_time);
+  if (missing_count > 0 && layer.video) layer.video->SuspectTailLoss(missing_count, arrival_time);
   capture_clock_.RecordSenderReport(layer_index, report, arrival_time);
 }
 

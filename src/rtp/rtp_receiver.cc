@@ -65,7 +65,10 @@ void RtpReceiver::ReceiveSenderReport(const SenderReport& report, Timestamp arri
   const auto entry = routes_.find(report.ssrc);
   if (entry == routes_.end()) return unrouted_reports_.push_back({report, arrival_time});
   const Route& route = entry->second;
-  if (!route.is_rtx) tracks_[route.track_index]->ReceiveSenderReport(route.layer_index, report, arrival_time);
+  if (route.is_rtx) return;
+  ReceiveTrack& track = *tracks_[route.track_index];
+  track.ReceiveSenderReport(route.layer_index, report, arrival_time);
+  deadline_ = GetEarlierDeadline(deadline_, track.GetNextDeadline());
 }
 
 std::vector<ReportBlock> RtpReceiver::CreateReportBlocks(Timestamp now) {

@@ -117,7 +117,7 @@ void RtpSender::HandleTransportFeedback(const TransportFeedback& feedback) {
 std::optional<TimeDelta> RtpSender::HandleReportBlock(const ReportBlock& block, Timestamp now) {
   SendStream* stream = FindStream(block.ssrc);
   if (!stream) return std::nullopt;
-  stream->MarkSsrcAcknowledged();
+  stream->RecordReportBlock(block);
   // Looking the send time up keeps the result independent of steps of the wall clock.
   const auto report = std::ranges::find(sent_reports_, block.last_sender_report, &SentReport::compact_ntp);
   if (block.last_sender_report == 0 || report == sent_reports_.end()) return std::nullopt;
@@ -128,10 +128,15 @@ std::optional<TimeDelta> RtpSender::HandleReportBlock(const ReportBlock& block, 
 void RtpSender::WriteSenderReports(Timestamp now) {
   const uint64_t ntp_time = ConvertToNtp(options_.get_wall_time());
   for (Track& track : tracks_) {
-    for (SendStream& stream : track.streams) stream.PruneHistory(now);
+    for (SendStream& stream : track.streams) {
+      stream.PruneHistory(now);
+      if (const auto sequence_number = stream.FindUnreportedLastPacket(now))
+        PushGrowing(retransmission_queue_, {&stream, *sequence_number});
+    }
     if (track.last_frame_time && now - *track.last_frame_time < kActiveTrackTimeout)
       WriteTrackReports(track, ntp_time, now);
   }
+  SendQueuedPackets(now);
 }
 
 std::optional<Timestamp> RtpSender::GetNextDeadline() const {

@@ -27,7 +27,8 @@ class RtpSender {
   // Returns the round-trip time if `block` answers a recent sender report.
   std::optional<TimeDelta> HandleReportBlock(const ReportBlock& block, Timestamp now);
 
-  // Adds reports for the recently active tracks, and releases the expired history of all.
+  // Adds reports for the recently active tracks, releases the expired history of all, and repeats the last
+  // packet of each paused stream that the peer has not reported.
   void WriteSenderReports(Timestamp now);
 
   std::optional<Timestamp> GetNextDeadline() const;

@@ -20,6 +20,8 @@ constexpr size_t kMaxHistoryPackets = 4096;
 // faulty receiver cannot multiply the stream's rate.
 constexpr TimeDelta kRetransmissionWindow = 1s;
 constexpr size_t kMinRetransmissionBudget = 6000;
+// Exceeds the frame interval of a stream at 5 frames/s.
+constexpr TimeDelta kMinPauseDuration = 250ms;
 constexpr int64_t kMaxPaddingSize = 255;
 constexpr size_t kMaxProbeIpSize = 1250;
 
@@ -62,7 +64,7 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
 }
 
 size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
-  RtpHeader header = CreateHeader(packet, !is_ssrc_acknowledged_);
+  RtpHeader header = CreateHeader(packet, !reported_sequence_number_);
   Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
   const size_t empty_ip_size = batch.GetCurrentIpSize();
   const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
@@ -71,7 +73,7 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
   if (track_.kind == MediaKind::kVideo) {
     history_byte_count_ += packet.fragment.size;
     PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
-                           !is_ssrc_acknowledged_});
+                           !reported_sequence_number_});
   }
   return ip_size;
 }
@@ -129,6 +131,13 @@ bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_t
   retransmitted_byte_count_ += entry->packet.fragment.size;
   entry->retransmission_time = now;
   return true;
+}
+
+std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) const {
+  if (history_.empty() || !layer_.rtx_ssrc || now - history_.back().send_time < kMinPauseDuration)
+    return std::nullopt;
+  const uint16_t sequence_number = history_.back().packet.sequence_number;
+  return sequence_number != reported_sequence_number_ ? std::optional(sequence_number) : std::nullopt;
 }
 
 bool SendStream::CanSendPadding() const { return layer_.rtx_ssrc && FindRtxFormat(); }

@@ -49,7 +49,12 @@ class SendStream {
   void PruneHistory(Timestamp now);
 
   // The peer has reported on this SSRC, so packets need no MID and RID any more.
-  void MarkSsrcAcknowledged() { is_ssrc_acknowledged_ = true; }
+  void RecordReportBlock(const ReportBlock& block) {
+    reported_sequence_number_ = block.highest_sequence_number;
+  }
+  // Returns the last packet of a stream that has paused, unless the peer has reported it. No later packet
+  // would reveal its loss.
+  std::optional<uint16_t> FindUnreportedLastPacket(Timestamp now) const;
   // Returns false for the repetition of a FIR.
   bool AcceptKeyframeRequest(const KeyframeRequest& request);
 
@@ -83,7 +88,7 @@ class SendStream {
   uint16_t next_sequence_number_;
   uint16_t next_rtx_sequence_number_;
   uint16_t last_rotation_ = 0;
-  bool is_ssrc_acknowledged_ = false;
+  std::optional<uint16_t> reported_sequence_number_;  // The highest that the peer has received.
   std::optional<uint8_t> last_fir_sequence_number_;
 
   RingQueue<HistoryEntry> history_;  // Consecutive sequence numbers.

@@ -14,6 +14,8 @@ constexpr TimeDelta kGapCheckInterval = 15ms;
 // No later packet reveals the loss of a frame's last packets if the stream then pauses, as a static screen
 // does.
 constexpr TimeDelta kTailLossDelay = 150ms;
+// A sender's packet count may include retransmissions and padding, so it can overstate a loss.
+constexpr int kMaxSuspectedPackets = 64;
 constexpr TimeDelta kKeyframeNeededInterval = 500ms;
 
 // Allows four retransmissions before frames of the higher temporal layers are given up.
@@ -29,6 +31,7 @@ TimeDelta GetKeyframeDelay(TimeDelta round_trip_time) {
 }  // namespace
 
 void VideoReceiveStream::AddPacket(VideoPacket packet, FrameAssembler::Output& output) {
+  suspected_loss_time_.reset();
   const bool is_first_packet = !highest_sequence_number_;
   if (is_first_packet) highest_sequence_number_ = packet.sequence_number;
   packet.sequence_number = UnwrapNear<16>(packet.sequence_number, *highest_sequence_number_);
@@ -50,13 +53,25 @@ void VideoReceiveStream::AddPacket(VideoPacket packet, FrameAssembler::Output& o
   UpdateDeadline(packet.arrival_time, kReorderDelay);
 }
 
+void VideoReceiveStream::SuspectTailLoss(int packet_count, Timestamp now) {
+  suspected_packet_count_ = std::min(packet_count, kMaxSuspectedPackets);
+  suspected_loss_time_ = now;
+  UpdateDeadline(now, kGapCheckInterval);
+}
+
+std::optional<Timestamp> VideoReceiveStream::GetTailLossTime() const {
+  const std::optional<Timestamp> incomplete_time = assembler_.GetIncompleteFrameTime();
+  return incomplete_time ? incomplete_time : suspected_loss_time_;
+}
+
 std::vector<uint16_t> VideoReceiveStream::HandleTimeout(Timestamp now, FrameAssembler::Output& output) {
   assembler_.SkipGaps(now, GetSkipDelay(round_trip_.GetValue()), output);
   const int64_t next_number = assembler_.GetNextSequenceNumber();
   nack_generator_.RemovePacketsBefore(next_number);
-  const std::optional<Timestamp> incomplete_time = assembler_.GetIncompleteFrameTime();
-  if (incomplete_time && now - *incomplete_time >= kTailLossDelay)
-    nack_generator_.AddMissingRange(next_number, next_number + 1);
+  const std::optional<Timestamp> loss_time = GetTailLossTime();
+  if (loss_time && now - *loss_time >= kTailLossDelay)
+    nack_generator_.AddMissingRange(next_number,
+                                    next_number + (suspected_loss_time_ ? suspected_packet_count_ : 1));
   deadline_.reset();
   UpdateDeadline(now, kGapCheckInterval);
   return nack_generator_.PollDueRequests(now, round_trip_.GetValue());
@@ -77,10 +92,10 @@ void VideoReceiveStream::UpdateDeadline(Timestamp now, TimeDelta gap_check_delay
     deadline_ = GetEarlierDeadline(deadline_, now + gap_check_delay);
     return;
   }
-  const std::optional<Timestamp> incomplete_time = assembler_.GetIncompleteFrameTime();
+  const std::optional<Timestamp> loss_time = GetTailLossTime();
   deadline_.reset();
-  if (incomplete_time && now - *incomplete_time < FrameAssembler::kMaxGapDuration)
-    deadline_ = std::max(*incomplete_time + kTailLossDelay, now + kGapCheckInterval);
+  if (loss_time && now - *loss_time < FrameAssembler::kMaxGapDuration)
+    deadline_ = std::max(*loss_time + kTailLossDelay, now + kGapCheckInterval);
 }
 
 }  // namespace ronde

@@ -23,6 +23,10 @@ class VideoReceiveStream {
   // `packet.sequence_number` is the 16-bit value.
   void AddPacket(VideoPacket packet, FrameAssembler::Output& output);
 
+  // For evidence that `packet_count` packets are missing. If the stream stays silent, they are requested as
+  // its next packets, because a whole frame may have been lost before a pause.
+  void SuspectTailLoss(int packet_count, Timestamp now);
+
   std::optional<Timestamp> GetNextDeadline() const { return deadline_; }
   // Returns the sequence numbers to request.
   std::vector<uint16_t> HandleTimeout(Timestamp now, FrameAssembler::Output& output);
@@ -32,6 +36,8 @@ class VideoReceiveStream {
   bool IsReceivingKeyframe() const { return assembler_.IsReceivingKeyframe(); }
 
  private:
+  // Since when packets after the highest received one may be missing.
+  std::optional<Timestamp> GetTailLossTime() const;
   void UpdateDeadline(Timestamp now, TimeDelta gap_check_delay);
 
   RoundTripEstimate& round_trip_;
@@ -39,6 +45,8 @@ class VideoReceiveStream {
   NackGenerator nack_generator_;
   std::optional<int64_t> highest_sequence_number_;
   std::optional<Timestamp> deadline_;
+  std::optional<Timestamp> suspected_loss_time_;  // Reset by any packet.
+  int suspected_packet_count_ = 0;
   std::optional<Timestamp> last_keyframe_needed_time_;
 };
 

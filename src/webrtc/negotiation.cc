@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "rtp/rtp_packet.h"
 #include "sdp/sdp_document.h"
 
 namespace ronde {
@@ -62,6 +63,11 @@ NegotiatedSession NegotiateOffer(const SessionDescription& offer, SessionDescrip
   for (MediaDescription& section : answer.sections) {
     if (!section.track) continue;
     ConvertToAnswer(section, used_ssrcs, scheduler);
+    if (section.track->kind == MediaKind::kVideo && section.track->direction == TrackDirection::kSend) {
+      session.has_transport_feedback &=
+          section.feedback_types.contains(kTransportFeedback) &&
+          IsSendableExtensionId(section.track->extension_ids.transport_sequence_number);
+    }
     session.rtp_parameters.tracks.push_back(*section.track);
   }
   return session;

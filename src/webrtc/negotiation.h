@@ -13,6 +13,8 @@ struct NegotiatedSession {
   RtpParameters rtp_parameters;
   DtlsRole dtls_role = DtlsRole::kServer;
   CertificateFingerprint remote_fingerprint;
+  // False if the peer receives video and sends no transport-wide feedback on it.
+  bool has_transport_feedback = true;
 };
 
 // Returns the session of the answerer and sets the sections and the roles of `answer`.

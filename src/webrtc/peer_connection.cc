@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "congestion/bandwidth_estimator.h"
+#include "congestion/loss_based_limit.h"
 #include "crypto/aes_gcm.h"
 #include "ice/datagram_kind.h"
 #include "ice/ice_agent.h"
@@ -14,6 +15,12 @@
 #include "webrtc/negotiation.h"
 
 namespace ronde {
+namespace {
+
+// Assumed for a peer without transport-wide feedback until it reports loss. It carries any one view.
+constexpr DataRate kUnmeasuredRate = DataRate::FromKbps(4000);
+
+}  // namespace
 
 class PeerConnection::Implementation : private PacketSink {
  public:
@@ -30,14 +37,22 @@ class PeerConnection::Implementation : private PacketSink {
         last_receive_time_(GetNow()),
         expiry_time_(GetNow() + kConnectTimeout),
         timer_(environment.scheduler, [this] { HandleTimeout(); }) {
-    if (options.estimates_bandwidth) estimator_ = std::make_unique<BandwidthEstimator>();
+    if (options.estimates_bandwidth && session.has_transport_feedback) {
+      estimator_ = std::make_unique<BandwidthEstimator>();
+    } else if (options.estimates_bandwidth) {
+      loss_limit_.emplace();
+    }
     ScheduleTimer();
   }
 
   RtpSession& GetRtpSession() { return rtp_session_; }
-  BandwidthEstimator& GetEstimator() {
-    RONDE_CHECK(estimator_ != nullptr);
-    return *estimator_;
+  DataRate GetEstimate() const { return estimate_; }
+  void SetDesiredRate(DataRate rate) {
+    if (estimator_) estimator_->SetDesiredRate(rate);
+  }
+  // Counts no packet headers, which leaves the limit a margin.
+  void RecordSentFrame(const Frame& frame) {
+    if (loss_limit_) loss_limit_->RecordSentBytes(std::ssize(frame.payload), GetNow());
   }
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
   Timestamp GetLastReceiveTime() const { return last_receive_time_; }
@@ -91,7 +106,8 @@ class PeerConnection::Implementation : private PacketSink {
             .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
             .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
             .on_packet_results = [this](std::span<const PacketResult> results) { UpdateEstimate(results); },
-            .on_frame_sent = std::move(callbacks_.on_frame_sent)};
+            .on_frame_sent = std::move(callbacks_.on_frame_sent),
+            .on_loss_report = std::bind_front(&Implementation::HandleLossReport, this)};
   }
 
   const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
@@ -147,18 +163,38 @@ class PeerConnection::Implementation : private PacketSink {
     last_receive_time_ = GetNow();
     expiry_time_ = GetNow() + kConsentTimeout;
     ScheduleTimer();
+    ApplyLossLimit();
     // The callback may destroy this object.
     if (const auto on_connected = std::move(callbacks_.on_connected)) on_connected();
   }
 
   void UpdateEstimate(std::span<const PacketResult> results) {
     if (!estimator_) return;
-    const DataRate previous_estimate = estimator_->GetEstimate();
     estimator_->HandlePacketResults(results, GetNow());
     ScheduleTimer();
-    if (estimator_->GetEstimate() != previous_estimate && callbacks_.on_estimate_changed) {
-      callbacks_.on_estimate_changed(estimator_->GetEstimate());
-    }
+    SetEstimate(estimator_->GetEstimate());
+  }
+
+  void HandleLossReport(uint32_t ssrc, double loss_share) {
+    if (!loss_limit_) return;
+    // Audio has too few packets per report.
+    const auto is_reported_video = [ssrc](const TrackParameters& track) {
+      return track.kind == MediaKind::kVideo && track.layers[0].ssrc == ssrc;
+    };
+    if (std::ranges::none_of(rtp_session_.GetParameters().tracks, is_reported_video)) return;
+    loss_limit_->HandleReport(loss_share, GetNow());
+    ApplyLossLimit();
+  }
+
+  void ApplyLossLimit() {
+    if (!loss_limit_) return;
+    SetEstimate(std::clamp(loss_limit_->GetLimit(GetNow()).value_or(kUnmeasuredRate),
+                           BandwidthEstimator::kMinEstimate, kUnmeasuredRate));
+  }
+
+  void SetEstimate(DataRate estimate) {
+    if (std::exchange(estimate_, estimate) != estimate && callbacks_.on_estimate_changed)
+      callbacks_.on_estimate_changed(estimate);
   }
 
   // Defers `on_closed` to the timer, so that the owner never destroys a socket that is delivering input.
@@ -197,6 +233,7 @@ class PeerConnection::Implementation : private PacketSink {
         rtp_session_.SendPadding(probe->packet_count, probe->packet_size, probe->id, now);
       }
       if (rtp_session_.GetNextDeadline().value_or(Timestamp::max()) <= now) rtp_session_.HandleTimeout(now);
+      ApplyLossLimit();
     }
     ScheduleTimer();
   }
@@ -211,7 +248,10 @@ class PeerConnection::Implementation : private PacketSink {
   std::optional<SrtpSender> srtp_sender_;
   std::optional<SrtpReceiver> srtp_receiver_;
   RtpSession rtp_session_;
+  // At most one of the two is present.
   std::unique_ptr<BandwidthEstimator> estimator_;
+  std::optional<LossBasedLimit> loss_limit_;
+  DataRate estimate_ = BandwidthEstimator::kInitialEstimate;
   Timestamp last_receive_time_;
   Timestamp expiry_time_;  // Of the connection attempt, and then of the peer's consent.
   Timer timer_;
@@ -242,6 +282,7 @@ bool PeerConnection::SendFrame(int track_index, int layer_index, const FramePoin
   const bool was_sent =
       IsConnected() && implementation_->GetRtpSession().SendFrame(
                            track_index, layer_index, frame, rtp_timestamp, csrc, implementation_->GetNow());
+  if (was_sent) implementation_->RecordSentFrame(*frame);
   implementation_->ScheduleMediaTimer();
   return was_sent;
 }
@@ -258,12 +299,10 @@ void PeerConnection::SetPacingRate(DataRate rate) {
   implementation_->ScheduleMediaTimer();
 }
 
-DataRate PeerConnection::GetBandwidthEstimate() const {
-  return implementation_->GetEstimator().GetEstimate();
-}
+DataRate PeerConnection::GetBandwidthEstimate() const { return implementation_->GetEstimate(); }
 
 void PeerConnection::SetDesiredRate(DataRate rate) {
-  implementation_->GetEstimator().SetDesiredRate(rate);
+  implementation_->SetDesiredRate(rate);
   implementation_->ScheduleTimer();
 }
 

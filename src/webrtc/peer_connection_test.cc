@@ -107,6 +107,33 @@ class PeerConnectionTest : public testing::Test {
   uint32_t rtp_timestamp = 0;
 };
 
+TEST_F(PeerConnectionTest, LimitsPeerWithoutTransportFeedbackByItsLossReports) {
+  Negotiate(" transport-cc", " goog-remb");
+  ASSERT_TRUE(WaitUntilConnected());
+  const DataRate initial_estimate = node.connection->GetBandwidthEstimate();
+  EXPECT_GE(initial_estimate.GetKbps(), 2500);
+  SendVideo(node, kSlotTrack, 0, Codec::kVp8, 60);
+  EXPECT_EQ(node.connection->GetBandwidthEstimate(), initial_estimate);
+
+  world.GetNetwork().SetDefaultConditions({.delay = 15ms, .loss_probability = 0.3});
+  SendVideo(node, kSlotTrack, 0, Codec::kVp8, 120);
+  EXPECT_LT(node.connection->GetBandwidthEstimate().GetKbps(), 1500);
+
+  world.GetNetwork().SetDefaultConditions({.delay = 15ms});
+  world.RunFor(6s);
+  EXPECT_EQ(node.connection->GetBandwidthEstimate(), initial_estimate);
+}
+
+TEST_F(PeerConnectionTest, CarriesRotationToPeerButDeclinesItFromPeerByDefault) {
+  const std::string offer = boost::replace_all_copy(
+      CreateOffer().GetSdp(), "a=rtcp-mux\r\n", "a=rtcp-mux\r\na=extmap:13 urn:3gpp:video-orientation\r\n");
+  for (const bool accepts_orientation : {false, true}) {
+    const RtpParameters parameters = server.AnswerOffer(offer, accepts_orientation)->session.rtp_parameters;
+    EXPECT_EQ(parameters.tracks[kCameraTrack].extension_ids.video_orientation, accepts_orientation ? 13 : 0);
+    EXPECT_EQ(parameters.tracks[kSlotTrack].extension_ids.video_orientation, 13);
+  }
+}
+
 TEST_F(PeerConnectionTest, ConnectsInThreeRoundTrips) {
   Negotiate();
   EXPECT_FALSE(client.connection->SendFrame(

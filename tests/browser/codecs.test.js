@@ -61,7 +61,10 @@ async function selectLayer(page, height, frameRate = FULL_RATE) {
 
 async function assertIntactPictures(page) {
   const numbers = await page.evaluate(() => viewer.pictures.map((picture) => picture.number));
-  assert.ok(!numbers.includes(null), `picture ${numbers.indexOf(null)} of ${numbers.length} is damaged`);
+  const pictures = await page.evaluate(() =>
+    viewer.pictures.map(({ number, height }) => `${number}@${height}`),
+  );
+  assert.ok(!numbers.includes(null), `damaged pictures are null in: ${pictures.join(" ")}`);
   assert.deepEqual(
     numbers,
     numbers.toSorted((first, second) => first - second),

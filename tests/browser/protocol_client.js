@@ -4,17 +4,22 @@ const [WIDTH, HEIGHT, FRAME_RATE] = [1024, 576, 20];
 const BIT_COUNT = 16;
 const BITRATES_KBPS = [120, 350, 900];
 
-/** Each picture has a moving texture, its number in binary, and the inverse of that number. */
+/** Each picture has moving stripes, its number in binary, and the inverse of that number. */
 function createCameraTrack() {
   const canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
   const context = canvas.getContext("2d");
   const cellWidth = WIDTH / BIT_COUNT;
   let pictureNumber = 0;
-  setInterval(() => {
+  const drawPicture = () => {
     ++pictureNumber;
-    for (let x = 0; x < WIDTH; x += 8) {
-      context.fillStyle = `hsl(${(((x + 6 * pictureNumber) ** 2) >> 7) % 360} 70% 50%)`;
-      context.fillRect(x, 0, 8, HEIGHT);
+    for (let index = 0; index <= BIT_COUNT; ++index) {
+      context.fillStyle = `hsl(${20 * index} 70% 50%)`;
+      context.fillRect(
+        ((index * cellWidth + 4 * pictureNumber) % (WIDTH + cellWidth)) - cellWidth,
+        0,
+        cellWidth,
+        HEIGHT,
+      );
     }
     for (let bit = 0; bit < BIT_COUNT; ++bit) {
       for (const row of [0, 1]) {
@@ -22,7 +27,9 @@ function createCameraTrack() {
         context.fillRect(bit * cellWidth, (row * HEIGHT) / 4, cellWidth, HEIGHT / 4);
       }
     }
-  }, 1000 / FRAME_RATE);
+  };
+  drawPicture();
+  setInterval(drawPicture, 1000 / FRAME_RATE);
   return canvas.captureStream().getVideoTracks()[0];
 }
 
