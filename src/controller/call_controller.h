@@ -20,6 +20,7 @@ class CallController {
   EdgeReportResponse HandleReport(NodeIdentity edge_node, EdgeReport report);
   void HandleSpeakerClaim(ParticipantId participant_id);
   void HandleNodeRevoked(NodeIdentity node);
+  void HandleLeaseChange() { ScheduleUpdate(); }
   // Reads the call's active recording from the metadata store, until that succeeds.
   void RefreshRecording();
   RosterPage GetRosterPage(uint32_t offset) const;

@@ -48,6 +48,10 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
        .on_node_revoked =
            [this](const NodeIdentity& node) {
              for (auto& [call_id, controller] : controllers_) controller.HandleNodeRevoked(node);
+           },
+       .on_lease_changed =
+           [this](bool) {
+             for (auto& [call_id, controller] : controllers_) controller.HandleLeaseChange();
            }}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }

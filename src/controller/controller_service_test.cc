@@ -167,6 +167,17 @@ TEST_F(ControllerServiceTest, RefusesWithinReserveAndServesOnceSlotIsFree) {
   EXPECT_TRUE(GetRenditions().at(0).location);
 }
 
+TEST_F(ControllerServiceTest, StartsRenditionAsSoonAsLeaseArrives) {
+  GetNode(0).node.membership->SetLease(false);
+  GetNode(1).AddParticipant(1);
+  GetNode(1).demands = {kMainComposite};
+  world_.RunFor(100ms);
+  ASSERT_EQ(encoders_.start_count, 0);
+  GetNode(0).node.membership->SetLease(true);
+  world_.RunFor(50ms);
+  EXPECT_EQ(encoders_.start_count, 1);
+}
+
 TEST_F(ControllerServiceTest, CapsRenditionsOfOneCall) {
   for (uint64_t id = 1; id <= kMaxExtraRenditionsPerCall + 2; ++id) {
     GetNode(1).AddParticipant(id);

@@ -71,6 +71,11 @@ void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_gener
 }
 
 void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported) {
+  // Edges may offer states of different ages. The order must come from the same state as the active speaker,
+  // who claims the first position only while another participant is the active speaker.
+  for (auto& [participant_id, entry] : entries_) {
+    if (entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
+  }
   uint64_t speaker_rank = kMaxAnnouncedPublishers;
   for (const Participant& publisher : state.publishers) {
     if (!entries_.contains(publisher.id) && !has_reported(publisher.edge_node) &&

@@ -71,6 +71,20 @@ TEST(RosterTest, SuccessorKeepsSpeakerOrderAndTrustsReportsOverAdoptedState) {
   EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 3));
 }
 
+TEST(RosterTest, AdoptsOrderAndActiveSpeakerFromOneState) {
+  Roster predecessor;
+  predecessor.ApplyReport(
+      kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
+  Roster successor;
+  for (const uint64_t speaker_id : {1, 2}) {
+    predecessor.SetActiveSpeaker(ParticipantId{speaker_id});
+    CallState state;
+    predecessor.FillState(state);
+    successor.AdoptState(state, [](NodeIdentity) { return false; });
+  }
+  EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 1));
+}
+
 TEST(RosterTest, AnnouncesBoundedPublishersIncludingScreenSharer) {
   std::vector<Participant> participants;
   for (uint64_t id = 1; id <= 100; ++id) participants.push_back(CreateParticipant(id, kFirstEdge));
