@@ -92,18 +92,24 @@ bool LosesAllEdges(const RunHistory& history, const ClusterTimeline& cluster, co
 std::vector<CallChange> ListLostSpeakerOrders(const RunHistory& history, const LinkTimeline& links,
                                               const ClusterTimeline& cluster, const PlannedCall& call) {
   std::vector<CallChange> changes;
+  std::vector<RunTime> loss_times;
+  for (const NodeEventRecord& event : history.node_events) {
+    if (!LosesAllEdges(history, cluster, call, event.apply_time)) continue;
+    loss_times.push_back(event.apply_time);
+    changes.push_back({event.apply_time, ChangeType::kForgetPreviousSpeaker});
+  }
   for (const SpeakerTurn& turn : call.speaker_turns) {
     const auto is_disturbed = [&](RunTime time) {
       const RunTime start = time - kResumeDeadline;
       return cluster.HasFault(start, time + 1s) ||
              links.IsImpaired(turn.client_index, LinkSide::kUplink, start, time + 1s);
     };
-    if (is_disturbed(turn.start_time) && is_disturbed(turn.end_time - 1s))
+    const bool is_start_lost =
+        is_disturbed(turn.start_time) || std::ranges::any_of(loss_times, [&](RunTime time) {
+          return turn.start_time <= time && time <= turn.end_time;
+        });
+    if (is_start_lost && is_disturbed(turn.end_time - 1s))
       changes.push_back({turn.end_time, ChangeType::kForgetSpeakers});
-  }
-  for (const NodeEventRecord& event : history.node_events) {
-    if (LosesAllEdges(history, cluster, call, event.apply_time))
-      changes.push_back({event.apply_time, ChangeType::kForgetPreviousSpeaker});
   }
   return changes;
 }

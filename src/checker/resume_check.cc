@@ -18,10 +18,16 @@ bool ChangesPath(const FrameGap& gap) {
            gap.next_frame->stream->epoch != gap.previous_frame->stream->epoch));
 }
 
+// Where faults may overlap, an impaired link is one more fault, and no deadline holds until it has recovered.
+bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
+                       RunTime end) {
+  return viewer.call.plan.workload.has_overlapping_faults &&
+         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, end);
+}
+
 bool IsExplainedByLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
+  if (OverlapsLinkFault(viewer, source, gap.start, gap.end)) return true;
   if (!viewer.IsPathImpaired(source, gap.start, gap.end)) return false;
-  // The impairment is one more fault during the recovery, and no deadline holds until it ends.
-  if (viewer.call.plan.workload.has_overlapping_faults) return true;
   const auto is_dropped = [&](ClientIndex index, LinkSide side) {
     return viewer.call.links.GetMinCapacity(index, side, gap.start, gap.end) == DataRate();
   };
@@ -59,6 +65,7 @@ std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, const FrameGap
   if (gap.next_frame) return gap.end;
   for (const DemandedSubscription& successor : viewer.subscriptions) {
     if (successor.GetStart() != gap.end) continue;
+    if (OverlapsLinkFault(viewer, successor.source, gap.end, gap.end + kResumeDeadline)) break;
     const std::span<const DecodedFrame> frames =
         viewer.FindDecodedFrames(successor.source, gap.start, successor.GetEnd());
     if (!frames.empty()) return std::max(frames.front().delivery_time, gap.end);

@@ -9,7 +9,6 @@
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kLinkRecoveryAllowance = 5s;
 constexpr double kClientPacingShare = 0.8;
 
 // Returns the IP rate of the smallest existing layer that meets `period`, or of its rung if that is lower.

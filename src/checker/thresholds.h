@@ -13,6 +13,7 @@ inline constexpr TimeDelta kStartupAllowance = 2s;
 // Media captured this shortly before a subscription ends may still be on a link, so it is not demanded.
 inline constexpr TimeDelta kInFlightAllowance = 500ms;
 inline constexpr TimeDelta kResumeDeadline = 3s;
+inline constexpr TimeDelta kLinkRecoveryAllowance = 5s;
 // A request is served or answered within this time, a failover included.
 inline constexpr TimeDelta kAnswerDeadline = kStartupAllowance + kResumeDeadline;
 inline constexpr TimeDelta kTileDeadline = 200ms;

@@ -98,6 +98,18 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
     return record;
   }
 
+  // Hosts that are down belong to the zone too, and are cut off when they return.
+  if (event.action == EventAction::kPartitionZone) {
+    const int zone =
+        CreateRandomOrder(std::min(cluster.zone_count, cluster.node_count), plan.workload.seed, event_index)
+            .front();
+    for (int index = zone; index < cluster.node_count; index += cluster.zone_count)
+      record.node_ids.push_back(static_cast<NodeId>(index));
+    for (int index = zone; index < kWorkloadControlHostCount; index += cluster.zone_count)
+      record.control_host_indexes.push_back(index);
+    return record;
+  }
+
   TargetCandidates candidates{CreateRandomOrder(cluster.node_count, plan.workload.seed, event_index),
                               callbacks_.get_node_statuses(), cluster.zone_count};
   std::erase_if(candidates.node_indexes, [&](int node_index) {
@@ -116,8 +128,7 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
   }
   for (const int node_index : node_indexes) record.node_ids.push_back(static_cast<NodeId>(node_index));
 
-  const bool affects_control_hosts = StopsNode(&event) || event.action == EventAction::kPartitionNode ||
-                                     event.action == EventAction::kPartitionZone;
+  const bool affects_control_hosts = StopsNode(&event) || event.action == EventAction::kPartitionNode;
   if (event.target == EventTarget::kZone && affects_control_hosts && !node_indexes.empty()) {
     for (const int host_index : host_indexes) {
       if (host_index % cluster.zone_count == node_indexes.front() % cluster.zone_count) {
