@@ -67,6 +67,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
+  frame->is_delayed = layer.transit_window.AddFrame(frame->position, context_.scheduler.GetNow());
   layer.publication->SendFrame(frame);
 }
 

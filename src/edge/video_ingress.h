@@ -4,6 +4,7 @@
 
 #include "edge/edge_context.h"
 #include "io/timer.h"
+#include "media/transit_window.h"
 #include "relay/keyframe_request_limiter.h"
 #include "rtp/media_connection.h"
 
@@ -31,6 +32,7 @@ class VideoIngress {
   struct Layer {
     std::unique_ptr<Publication> publication;
     KeyframeRequestLimiter limiter;
+    TransitWindow transit_window;
     bool is_active = true;
     // When the layer last delivered a frame or was resumed.
     Timestamp activity_time;

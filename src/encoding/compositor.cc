@@ -77,7 +77,7 @@ void Compositor::HandleFrame(TileState& state, const Frame& frame, const ImagePo
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   last_input_time_ = environment_.scheduler.GetNow();
-  state.AddFrame(frame.position, *capture_time, last_input_time_, image);
+  state.AddFrame(frame, *capture_time, last_input_time_, image);
 }
 
 // A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that

@@ -11,7 +11,8 @@ constexpr TimeDelta kFrameInterval = 40ms;
 class TileStateTest : public testing::Test {
  protected:
   void AddFrame(TimeDelta capture_time, TimeDelta arrival_time, uint32_t generation = 1) {
-    tile_.AddFrame({generation, CaptureTime(capture_time + 1h)}, capture_time, Timestamp(arrival_time));
+    tile_.AddFrame({.position = {generation, CaptureTime(capture_time + 1h)}}, capture_time,
+                   Timestamp(arrival_time));
   }
   std::optional<TileStamp> SelectFrame(TimeDelta now) {
     return tile_.SelectFrame(kFrameInterval, Timestamp(now));
@@ -19,6 +20,11 @@ class TileStateTest : public testing::Test {
 
   TileState tile_{kSource};
 };
+
+TEST_F(TileStateTest, FlagsFirstFrameIfIngressFoundItDelayed) {
+  tile_.AddFrame({.is_delayed = true}, 0s, Timestamp(1s));
+  EXPECT_TRUE(tile_.SelectFrame(40ms, Timestamp(1s))->is_late);
+}
 
 TEST_F(TileStateTest, ShowsNothingBeforeFirstFrame) { EXPECT_EQ(SelectFrame(10s), std::nullopt); }
 

@@ -73,6 +73,10 @@ struct Frame {
   uint8_t requested_keyframe_layers = 0;
   uint8_t incoming_keyframe_layers = 0;
 
+  // Late by its transit time to the ingress node, which has watched the source for longer than a new
+  // compositor.
+  bool is_delayed = false;
+
   uint8_t audio_level = kSilentAudioLevel;
 
   // An Opus packet, a VP8 frame or VP9 superframe without payload descriptors, an H.264 access unit in Annex
@@ -81,7 +85,7 @@ struct Frame {
 
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
-                  audio_level, payload)
+                  is_delayed, audio_level, payload)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;
