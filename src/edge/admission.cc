@@ -12,7 +12,9 @@ namespace {
 
 constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
 constexpr size_t kStandbyCount = 4;
-constexpr uint8_t kResumeTokenVersion = 1;
+constexpr uint8_t kResumeTokenVersion = 2;
+// The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
+constexpr TimeDelta kCompositeTimeAllowance = 10s;
 
 Result<Admission> AdmitNewClient(const std::string& token, std::string_view token_key, Scheduler& scheduler) {
   const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
@@ -77,6 +79,19 @@ std::vector<const NodeRecord*> RankStandbys(const Membership& membership, Partic
     (zones.insert(node->zone).second ? standbys : remaining).push_back(node);
   standbys.insert(standbys.end(), remaining.begin(), remaining.end());
   return standbys;
+}
+
+SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit) {
+  for (auto& [source, position] : positions) {
+    if (source == kCompositeSource) position = {.capture_time = std::min(position.capture_time, limit)};
+  }
+  return positions;
+}
+
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
+  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit) return false;
+  admission.composite_time_limit = capture_time + kCompositeTimeAllowance;
+  return true;
 }
 
 Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,

@@ -12,14 +12,22 @@ namespace ronde {
 struct Admission {
   CallId call_id;
   Participant participant;  // Without sources.
+  // No composite frame that the client has received under this token is later.
+  CaptureTime composite_time_limit;
 
-  RONDE_SERIALIZE(call_id, participant)
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant)
 };
 
 Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
 
 // Returns the other live nodes in the order of preference, which starts with one of each other zone.
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id);
+
+// A client's composite position moves the timeline that all viewers and the recording share, so it counts
+// only up to `limit`.
+SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
+// Call for each composite frame that the client is sent. Returns true if the client needs a new token.
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
 
 // Verifies the join token or the resume token of `join`.
 Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,

@@ -70,7 +70,7 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
   if (const auto* view = std::get_if<ViewMessage>(&message)) {
     session_->GetEgress().SetView(view->view);
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
-    session_->GetEgress().AdvancePositions(positions->positions);
+    AdvancePositions(positions->positions);
   } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
     session_->SendRosterPage(roster->offset);
   } else if (std::holds_alternative<LeaveMessage>(message)) {
@@ -88,6 +88,8 @@ Status ClientConnection::Join(const JoinMessage& join) {
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
+  resumed_time_limit_ = std::max(admission_.composite_time_limit,
+                                 CaptureTime(context.scheduler.GetWallTime().time_since_epoch()));
 
   auto session = std::make_unique<ParticipantSession>(
       context, host_.get_call(admission_.call_id), admission_.participant,
@@ -105,11 +107,22 @@ Status ClientConnection::Join(const JoinMessage& join) {
                                         *answer_sdp, resume, ice_servers));
   join_timer_.Stop();
   session_ = std::move(session);
+  session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
+  if (join.resume) AdvancePositions(join.resume->positions);
   session_->StartReceiving(join);
   context.counters.Increment(join.resume ? "edge_resumes" : "edge_joins");
   spdlog::debug("participant joined call_id={} participant_id={} generation={}", admission_.call_id,
                 ToInteger(admission_.participant.id), admission_.participant.generation);
   return kOk;
+}
+
+void ClientConnection::AdvancePositions(const SourcePositions& positions) {
+  session_->GetEgress().AdvancePositions(LimitPositions(positions, resumed_time_limit_));
+}
+
+void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
+  if (!RaiseCompositeTimeLimit(admission_, capture_time)) return;
+  web_socket_->SendMessage(FormatResumeToken(CreateResumeInfo(admission_, host_.token_key, host_.context)));
 }
 
 void ClientConnection::CloseWithError(const Error& error) {

@@ -29,12 +29,17 @@ class ClientConnection {
   bool ConsumeRateLimit();
   Status Join(const JoinMessage& join);
   Status DispatchMessage(const ClientMessage& message);
+  void AdvancePositions(const SourcePositions& positions);
+  void HandleCompositeTime(CaptureTime capture_time);
   void CloseWithError(const Error& error);
   void Close();
 
   const Host& host_;
   std::unique_ptr<WebSocket> web_socket_;
   Admission admission_;
+  // Of the frames of earlier connections. It is fixed, so that repeated reports cannot move a timeline
+  // further.
+  CaptureTime resumed_time_limit_;
   std::unique_ptr<ParticipantSession> session_;
   std::vector<std::string> standbys_;
   Timestamp token_time_;

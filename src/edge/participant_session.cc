@@ -70,7 +70,6 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
 
 void ParticipantSession::StartReceiving(const JoinMessage& join) {
   if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
-  if (join.resume) egress_->AdvancePositions(join.resume->positions);
   egress_->SetView(join.view);
 }
 

@@ -11,7 +11,7 @@ namespace {
 constexpr TimeDelta kMeasurementTime = 1s;
 // While a view is not served in full, the budget can rise without a new estimate.
 constexpr TimeDelta kUpgradeCheckInterval = 250ms;
-// A later position would move a shared composite's timeline by that much.
+// Keeps arithmetic on a camera's position in range. The caller limits a composite's; see `LimitPositions`.
 constexpr TimeDelta kMaxPositionLead = 24h;
 constexpr size_t kMaxRememberedPositions = 256;
 
@@ -29,7 +29,10 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
       client_{connection,
               std::move(send_to_client),
               {},
-              [this](const FramePointer& frame) { SendLateTiles(frame); }},
+              [this](const FramePointer& frame) {
+                if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
+                SendLateTiles(frame);
+              }},
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
@@ -59,7 +62,8 @@ void VideoEgress::SetView(View view) {
 void VideoEgress::AdvancePositions(const SourcePositions& positions) {
   const CaptureTime latest_time(context_.scheduler.GetWallTime().time_since_epoch() + kMaxPositionLead);
   for (const auto& [source, position] : positions) {
-    if (position.capture_time > latest_time || client_.positions.size() >= 2 * kMaxRememberedPositions)
+    if ((source != kCompositeSource && position.capture_time > latest_time) ||
+        client_.positions.size() >= 2 * kMaxRememberedPositions)
       continue;
     FramePosition& known_position = client_.positions.try_emplace(source, position).first->second;
     known_position = std::max(known_position, position);

@@ -22,6 +22,10 @@ class VideoEgress {
   // For a client without the signalling protocol: `observer` gets each new decision of the first slot, and no
   // camera replaces a refused composite.
   void ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer);
+  // `observer` gets the capture time of each composite frame before the client does.
+  void ObserveCompositeTime(std::function<void(CaptureTime)> observer) {
+    composite_time_observer_ = std::move(observer);
+  }
   void SetView(View view);
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
@@ -53,6 +57,7 @@ class VideoEgress {
   std::optional<Timestamp> connect_time_;
   std::vector<SourceId> late_tiles_;
   std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
+  std::function<void(CaptureTime)> composite_time_observer_;
   Timer update_timer_;
 };
 

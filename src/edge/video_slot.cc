@@ -49,12 +49,12 @@ void VideoSlot::HandleKeyframeRequest() {
 }
 
 void VideoSlot::SendFrame(const FramePointer& frame) {
+  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, frame->position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
     client_.send_message(FormatSlotTiming(GetMid(), source_, frame->position, tick.rtp_timestamp));
   client_.positions[source_] = frame->position;
   client_.connection.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
-  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
 }
 
 }  // namespace ronde
