@@ -35,14 +35,14 @@ void SrtpSender::SendRtpPackets(const SocketAddress& destination, std::span<cons
   QueueSegments(destination, std::span(segments).first(segment_count), message_size);
 }
 
-void SrtpSender::SendRtcpPacket(const SocketAddress& destination, ByteView packet) {
+void SrtpSender::SendRtcpPacket(DatagramSocket& socket, const SocketAddress& destination, ByteView packet) {
   if (next_rtcp_index_ == kSrtcpEncryptedFlag) {
     ++refused_packet_count_;
     return;
   }
   const uint32_t index = next_rtcp_index_++;
   const size_t size = packet.size() + cipher_->GetTagSize() + kSrtcpIndexSize;
-  const MutableByteView output = socket_.QueueMessage(destination, size, size);
+  const MutableByteView output = socket.QueueMessage(destination, size, size);
   std::copy(packet.begin(), packet.end(), output.begin());
   cipher_->EncryptRtcp({LoadBigEndian<uint32_t>(&packet[kSrtcpSsrcOffset]), index}, output);
 }

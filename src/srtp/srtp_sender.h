@@ -20,7 +20,11 @@ class SrtpSender {
   // Drops and counts a packet whose sequence number does not advance, which would reuse a key stream, unless
   // it is marked as a duplicate.
   void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
-  void SendRtcpPacket(const SocketAddress& destination, ByteView packet);
+  void SendRtcpPacket(const SocketAddress& destination, ByteView packet) {
+    SendRtcpPacket(socket_, destination, packet);
+  }
+  // For RTCP that has a port of its own.
+  void SendRtcpPacket(DatagramSocket& socket, const SocketAddress& destination, ByteView packet);
 
  private:
   struct Stream {

@@ -1,0 +1,1 @@
+ronde_add_module(room DEPENDS ronde_edge ronde_sip)

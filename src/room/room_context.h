@@ -1,0 +1,17 @@
+#pragma once
+
+#include "edge/edge_service.h"
+#include "room/room_network.h"
+#include "sip/sip_endpoint.h"
+
+namespace ronde {
+
+// What the rooms of one incarnation share. Everything in it outlives them.
+struct RoomContext : EdgeContext {
+  EdgeService& edge;
+  MetadataStore& metadata_store;
+  const RoomNetwork& network;
+  SipEndpoint& endpoint;
+};
+
+}  // namespace ronde

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "room/room_session.h"
+#include "room/room_standby.h"
+
+namespace ronde {
+
+// Serves the SIP rooms of one incarnation: admits their calls, and stands by for those of other nodes.
+class RoomService {
+ public:
+  // The references must outlive this object.
+  RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
+              std::string token_key);
+
+  size_t GetSessionCount() const { return sessions_.size(); }
+  size_t GetStandbyRecordCount() const { return standby_.GetRecordCount(); }
+
+ private:
+  // Call-ID and the room's tag.
+  using SessionKey = std::pair<std::string, std::string>;
+
+  void HandleRequest(const SipMessage& request, const SipPeer& peer);
+  // Both return the response if there is no session to send it.
+  std::optional<SipMessage> HandleRequestOutsideDialog(const SipMessage& request, const SipPeer& peer,
+                                                       bool has_session);
+  std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
+                                        std::string_view refusal_tag);
+  // Returns null if the dialog has a session already.
+  RoomSession* CreateSession(RoomRecord record);
+
+  const std::string token_key_;
+  const RoomContext context_;
+  SipEndpoint endpoint_;
+  std::map<SessionKey, RoomSession> sessions_;
+  RoomStandby standby_;
+};
+
+}  // namespace ronde
