@@ -10,7 +10,8 @@ class LocalClusterDriver : public ClusterDriver {
  public:
   // `cluster` must outlive this object.
   explicit LocalClusterDriver(LocalCluster& cluster)
-      : cluster_(cluster), endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys()} {}
+      : cluster_(cluster),
+        endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys(), cluster.GetSipAddresses()} {}
 
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override { cluster_.KillNode(node_index); }

@@ -15,6 +15,7 @@ void SetCommandHandler(CLI::App& subcommand, std::function<Result<int>()> handle
 void AddUpCommand(CLI::App& app);
 void AddNodeCommand(CLI::App& app);
 void AddMonitorCommand(CLI::App& app);
+void AddSipCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddCallCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);

@@ -33,6 +33,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddNodeCommand(app);
   AddMonitorCommand(app);
   AddTokenCommand(app);
+  AddSipCommand(app);
   AddCallCommand(app);
   AddCheckCommand(app);
   AddBenchCommand(app);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/sip_listeners.h"
 #include "cli/web_files.h"
 #include "io/timer.h"
 #include "launcher/process_config.h"
@@ -76,6 +77,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
   if (!peer_socket) return peer_socket.GetError();
+  const auto sip = SipListeners::Bind(loop, counters, *config);
+  if (!sip) return sip.GetError();
   std::unique_ptr<MetadataStore> metadata_store =
       std::make_unique<EtcdStore>(loop, config->cluster.etcd_addresses);
   if (const FaultInjector* injector = fault_injector->get()) {
@@ -86,7 +89,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
   Node node(config->node, *keys,
-            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles()});
+            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
+             *sip ? &(*sip)->network : nullptr});
   return ServeUntilSignal(loop, *config, node);
 }
 

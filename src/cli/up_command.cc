@@ -10,6 +10,7 @@
 #include "launcher/local_cluster.h"
 #include "launcher/process_config.h"
 #include "platform/signals.h"
+#include "sip/sip_credentials.h"
 
 namespace ronde {
 namespace {
@@ -31,6 +32,11 @@ Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& opt
   }
   fmt::print("\nMore participants: ronde token create --url --call {} --identity NAME\n", kDemoCallId);
   fmt::print("Generated participants: ronde call join --publish-demo\n");
+  SocketAddress sip_address = cluster.GetSipAddresses().front();
+  if (!options.network.ips.empty()) sip_address.ip = options.network.ips.front().ip;
+  fmt::print("Room systems: sip:{}*{}@{}\n", kDemoCallId,
+             CreateSipPin(CallId(kDemoCallId), now + kDemoTokenLifetime, cluster.GetKeys().token_key),
+             sip_address.ToString());
   if (options.network.ips.empty())
     fmt::print(
         "Firefox does not send media to 127.0.0.1. For it, add --ip with an address of this machine.\n");

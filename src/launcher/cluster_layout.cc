@@ -20,7 +20,7 @@ struct PortList {
   bool is_per_node;
 };
 
-constexpr std::array<PortList, 7> kPortLists = {{
+constexpr std::array<PortList, 9> kPortLists = {{
     {"http_ports", &ClusterLayout::http_addresses, true},
     {"media_ports", &ClusterLayout::media_addresses, true},
     {"peer_ports", &ClusterLayout::peer_addresses, true},
@@ -28,6 +28,8 @@ constexpr std::array<PortList, 7> kPortLists = {{
     {"etcd_peer_ports", &ClusterLayout::etcd_peer_addresses, false},
     {"monitor_ports", &ClusterLayout::monitor_addresses, false},
     {"https_ports", &ClusterLayout::https_addresses, true},
+    {"sip_ports", &ClusterLayout::sip_addresses, true},
+    {"sip_tls_ports", &ClusterLayout::sip_tls_addresses, true},
 }};
 
 }  // namespace

@@ -21,6 +21,8 @@ struct ClusterLayout {
   std::vector<SocketAddress> media_addresses;
   std::vector<SocketAddress> peer_addresses;
   std::vector<SocketAddress> https_addresses;
+  std::vector<SocketAddress> sip_addresses;
+  std::vector<SocketAddress> sip_tls_addresses;
 };
 
 Result<ClusterLayout> LoadClusterLayout(const std::filesystem::path& data_directory);

@@ -33,12 +33,17 @@ std::string FormatNetworkConfig(const LocalNetworkOptions& options, const Cluste
   if (media_addresses.empty()) media_addresses = {layout.media_addresses[node_index]};
   for (SocketAddress& address : media_addresses) address.port = layout.media_addresses[node_index].port;
   std::string text = fmt::format("media_address = {}\n", FormatAddresses(media_addresses));
+  const auto format_sip_address = [&](const std::vector<SocketAddress>& addresses) {
+    return SocketAddress{media_addresses.front().ip, addresses[node_index].port}.ToString();
+  };
+  text += fmt::format("sip_address = \"{}\"\n", format_sip_address(layout.sip_addresses));
   if (!options.external_ip.empty()) text += fmt::format("external_ip = {}\n", quote(options.external_ip));
   if (!options.tls_certificate_file.empty()) {
     const SocketAddress address{media_addresses.front().ip, layout.https_addresses[node_index].port};
     text += fmt::format("https_address = \"{}\"\ntls_certificate_file = {}\ntls_key_file = {}\n",
                         address.ToString(), quote_path(options.tls_certificate_file),
                         quote_path(options.tls_key_file));
+    text += fmt::format("sip_tls_address = \"{}\"\n", format_sip_address(layout.sip_tls_addresses));
     if (!options.host_name.empty())
       text += fmt::format("public_url = {}\n",
                           quote(fmt::format("https://{}:{}", options.host_name, address.port)));

@@ -41,6 +41,7 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.node_id = static_cast<NodeId>(reader->ReadInteger("node_id", 0, INT32_MAX));
   node.zone = ReadNonEmptyString(*reader, "zone");
   config.network = ReadNetworkConfig(*reader, path.parent_path());
+  config.sip = ReadSipConfig(*reader, config.network, path.parent_path());
   node.public_url = config.network.public_url;
   node.turn = config.network.turn;
   node.peer_address = ReadAddress(*reader, "peer_address");

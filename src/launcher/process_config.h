@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "auth/cluster_keys.h"
-#include "launcher/network_config.h"
+#include "launcher/sip_config.h"
 #include "node/node_config.h"
 
 // The configuration files of `ronde node` and `ronde monitor` (docs/configuration.md). Loading resolves
@@ -24,6 +24,7 @@ struct NodeProcessConfig {
   ClusterAccess cluster;
   std::filesystem::path data_directory;
   NetworkConfig network;
+  std::optional<SipConfig> sip;
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
   std::filesystem::path fault_file;  // Empty disables fault injection.

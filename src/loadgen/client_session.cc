@@ -19,8 +19,6 @@ constexpr TimeDelta kJoinTimeout = 1s;
 constexpr TimeDelta kSilenceBeforePing = 300ms;
 constexpr TimeDelta kPongTimeout = 500ms;
 
-constexpr double kPacingShare = 0.8;
-
 // Throws, for `ReadJson`, if the field's text did not parse.
 template <typename Parsed>
 auto RequireValue(const Parsed& parsed, std::string_view key) {
@@ -106,12 +104,8 @@ void ClientSession::RequestKeyframes() {
   }
 }
 
-DataRate ClientSession::GetPacingRate() const {
-  return client_.link.uplink.GetConditions().rate * kPacingShare;
-}
-
 void ClientSession::UpdatePacingRate() {
-  if (connection_) connection_->SetPacingRate(GetPacingRate());
+  if (connection_) connection_->SetPacingRate(client_.link.GetPacingRate());
 }
 
 void ClientSession::HandleMessage(const json::value& message) {
@@ -154,7 +148,8 @@ void ClientSession::HandleJoined(const json::value& message) {
   GetRecord().participant_id = ParticipantId{GetInteger<uint64_t>(message, "participant_id")};
   HandleResumeToken(message);
   Result<std::unique_ptr<PeerConnection>> connection = offer_.AcceptAnswer(
-      GetString(message, "sdp"), *socket_, environment.counters, {.pacing_rate = GetPacingRate()},
+      GetString(message, "sdp"), *socket_, environment.counters,
+      {.pacing_rate = client_.link.GetPacingRate()},
       {.on_connected =
            [this] {
              GetRecord().connected_time = client_.environment.clock.GetNow();

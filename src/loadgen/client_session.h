@@ -45,7 +45,6 @@ class ClientSession {
 
  private:
   ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
-  DataRate GetPacingRate() const;
   void HandleMessage(const boost::json::value& message);
   void HandleJoined(const boost::json::value& message);
   void HandleResumeToken(const boost::json::value& message);

@@ -55,6 +55,9 @@ class LinkModel {
 
 // Both directions of a client's access link. All of the client's connections share it.
 struct AccessLink {
+  // Clients pace at 80% of their uplink's rate.
+  DataRate GetPacingRate() const { return uplink.GetConditions().rate * 0.8; }
+
   LinkModel uplink;
   LinkModel downlink;
 };

@@ -16,6 +16,7 @@
 
 namespace ronde {
 
+struct RoomNetwork;
 class WebRtcTransport;
 
 // The node's view of its machine, real or simulated. Everything in it outlives the node.
@@ -29,6 +30,7 @@ struct NodeEnvironment {
   Counters& counters;
   // Served without authorisation, by path: the meeting page.
   std::map<std::string, HttpResponse> static_files;
+  const RoomNetwork* room_network = nullptr;  // Null disables SIP.
 };
 
 class MembershipAgent;

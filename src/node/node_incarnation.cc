@@ -41,6 +41,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
       edge_({environment.scheduler, messenger, membership, stream_router_, environment.counters},
             environment.webrtc_transport, keys.token_key, config.turn),
       http_router_(keys.api_key) {
+  if (environment.room_network != nullptr)
+    rooms_.emplace(edge_, environment.metadata_store, *environment.room_network, keys.token_key);
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
@@ -84,6 +86,8 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"slots_total", self.encoder_slots},
           {"slots_used", rendition_host_.GetUsedSlotCount()},
           {"participant_count", edge_.CountParticipants()},
+          {"sip_dialog_count", rooms_ ? rooms_->GetSessionCount() : 0},
+          {"sip_standby_count", rooms_ ? rooms_->GetStandbyRecordCount() : 0},
           {"encoder_cpu_us", environment_.worker_pool.GetBurnedCpuTime().count()},
           {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
           {"live_nodes", std::move(live_nodes)},

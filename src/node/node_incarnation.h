@@ -9,6 +9,7 @@
 #include "edge/edge_service.h"
 #include "encoding/rendition_host.h"
 #include "node/node.h"
+#include "room/room_service.h"
 #include "whip/whip_service.h"
 
 namespace ronde {
@@ -34,6 +35,7 @@ class NodeIncarnation {
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;
+  std::optional<RoomService> rooms_;
   HttpRouter http_router_;
 };
 

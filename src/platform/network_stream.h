@@ -5,6 +5,8 @@
 #include <boost/beast/websocket/teardown.hpp>
 #include <memory>
 
+#include "base/check.h"
+
 namespace ronde {
 
 // A TCP connection with or without TLS, so that one instantiation of the HTTP and WebSocket code serves
@@ -22,6 +24,14 @@ class NetworkStream {
   void AcceptTls(boost::asio::ssl::context& context, Handler handler) {
     tls_stream_ = std::make_unique<TlsStream>(*tcp_stream_, context);
     tls_stream_->async_handshake(boost::asio::ssl::stream_base::server, std::move(handler));
+  }
+
+  // Runs the client's handshake. The server's certificate must name `ip`.
+  template <typename Handler>
+  void ConnectTls(boost::asio::ssl::context& context, const std::string& ip, Handler handler) {
+    tls_stream_ = std::make_unique<TlsStream>(*tcp_stream_, context);
+    RONDE_CHECK(X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), ip.c_str()) == 1);
+    tls_stream_->async_handshake(boost::asio::ssl::stream_base::client, std::move(handler));
   }
 
   executor_type get_executor() { return tcp_stream_->get_executor(); }

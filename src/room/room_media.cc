@@ -90,8 +90,8 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
 // Random ports keep the stream of a call that has ended out of a new one.
 Result<RtpSockets> RoomMedia::BindSockets() const {
   const RoomNetwork& network = context_.network;
-  const int first_pair = (network.first_rtp_port + 1) / 2;
-  const int pair_count = (network.last_rtp_port + 1) / 2 - first_pair;
+  const int first_pair = (network.rtp_ports.first + 1) / 2;
+  const int pair_count = (network.rtp_ports.last + 1) / 2 - first_pair;
   Error error;
   for (int attempt = 0; attempt < kMaxBindAttempts; ++attempt) {
     const auto port =
@@ -102,8 +102,8 @@ Result<RtpSockets> RoomMedia::BindSockets() const {
     error = rtcp.GetError();
   }
   return Error{ErrorCode::kUnavailable,
-               fmt::format("no free RTP port from {} to {}: {}", network.first_rtp_port,
-                           network.last_rtp_port, error.message)};
+               fmt::format("no free RTP port from {} to {}: {}", network.rtp_ports.first,
+                           network.rtp_ports.last, error.message)};
 }
 
 SipStream RoomMedia::CreateLocalStream(MediaKind kind, const SipStream& remote) const {

@@ -49,6 +49,8 @@ class SimulatedNetwork {
   Registration ServeHttp(SimulatedHost& host, uint16_t port, HttpService& service);
   HttpService* FindHttpService(const SocketAddress& address) const;
 
+  bool IsDatagramPortBound(const SocketAddress& address) const { return sockets_.contains(address); }
+
  private:
   class Socket;
   struct Link {

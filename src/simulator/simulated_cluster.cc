@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint16_t kHttpPort = 7000;
 constexpr uint16_t kMediaPort = 7001;
+constexpr uint16_t kSipPort = 5060;
 constexpr uint16_t kPeerPort = 7002;
 // etcd draws its election timeout from 300 to 600 ms.
 constexpr TimeDelta kElectionDuration = 450ms;
@@ -35,6 +36,7 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
   for (int node_index = 0; node_index < config.node_count; ++node_index) {
     nodes_.push_back({world.AddHost()});
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
+    endpoints_.sip_addresses.push_back(nodes_.back().host.GetAddress(kSipPort));
   }
   std::vector<SimulatedHost*> hosts;
   hosts.reserve(nodes_.size() + control_hosts_.size());
@@ -81,18 +83,32 @@ void SimulatedCluster::StartNode(int node_index) {
   process.media_socket = host.BindDatagramSocket(kMediaPort);
   process.peer_socket = host.BindDatagramSocket(kPeerPort);
   process.webrtc_server.emplace(host, *process.media_socket, std::vector<SocketAddress>(), node.counters);
-  process.node.emplace(
-      NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                 .zone = fmt::format("zone-{}", node_index % config_.zone_count),
-                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-                 .peer_address = host.GetAddress(kPeerPort),
-                 .monitor_addresses = monitor_addresses_,
-                 .encoder_slots = config_.encoder_slots,
-                 .encoder_kind = EncoderKind::kSynthetic,
-                 .burn_ns_per_pixel = config_.burn_ns_per_pixel},
-      endpoints_.keys,
-      NodeEnvironment{host, *process.webrtc_server, *process.peer_socket, host.GetMetadataStore(),
-                      host.GetDisk(), host.GetWorkerPool(), node.counters});
+  process.sip_socket = host.BindDatagramSocket(kSipPort);
+  process.room_network = {
+      .listeners = {.udp = process.sip_socket.get(), .address = host.GetAddress(kSipPort)},
+      .bind_rtp_port = [&host](uint16_t port) -> Result<std::unique_ptr<DatagramSocket>> {
+        if (host.GetWorld().GetNetwork().IsDatagramPortBound(host.GetAddress(port)))
+          return Error{ErrorCode::kConflict, fmt::format("port={} is in use", port)};
+        return host.BindDatagramSocket(port);
+      }};
+  process.node.emplace(NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
+                                  .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+                                  .peer_address = host.GetAddress(kPeerPort),
+                                  .monitor_addresses = monitor_addresses_,
+                                  .encoder_slots = config_.encoder_slots,
+                                  .encoder_kind = EncoderKind::kSynthetic,
+                                  .burn_ns_per_pixel = config_.burn_ns_per_pixel},
+                       endpoints_.keys,
+                       NodeEnvironment{host,
+                                       *process.webrtc_server,
+                                       *process.peer_socket,
+                                       host.GetMetadataStore(),
+                                       host.GetDisk(),
+                                       host.GetWorkerPool(),
+                                       node.counters,
+                                       {},
+                                       &process.room_network});
   process.http_service = host.ServeHttp(kHttpPort, *process.node);
 }
 

@@ -7,6 +7,7 @@
 #include "io/timer.h"
 #include "loadgen/cluster_driver.h"
 #include "node/node.h"
+#include "room/room_network.h"
 #include "simulator/cluster_conditions.h"
 #include "webrtc/webrtc_server.h"
 
@@ -54,6 +55,8 @@ class SimulatedCluster : public ClusterDriver {
     std::unique_ptr<DatagramSocket> media_socket;
     std::unique_ptr<DatagramSocket> peer_socket;
     std::optional<WebRtcServer> webrtc_server;
+    std::unique_ptr<DatagramSocket> sip_socket;
+    RoomNetwork room_network;
     std::optional<Node> node;
     Registration http_service;
   };

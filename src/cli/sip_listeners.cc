@@ -1,0 +1,46 @@
+#include "cli/sip_listeners.h"
+
+#include "platform/message_stream_server.h"
+#include "platform/udp_socket.h"
+
+namespace ronde {
+namespace {
+
+// Holds a few keyframes.
+constexpr int kRtpBufferSize = 1 << 20;
+
+}  // namespace
+
+Result<std::unique_ptr<SipListeners>> SipListeners::Bind(EventLoop& loop, Counters& counters,
+                                                         const NodeProcessConfig& config) {
+  if (!config.sip) return std::unique_ptr<SipListeners>();
+  const SipConfig& sip = *config.sip;
+  // GRO also selects the receive buffers that fit a large offer.
+  auto udp =
+      CreateUdpSocket(loop, counters, sip.address, {.enable_gro = true, .kernel_buffer_size = 4 << 20});
+  if (!udp) return udp.GetError();
+  auto tcp = ListenForMessageStreams(loop, {sip.address, MeasureSipMessage});
+  if (!tcp) return tcp.GetError();
+  auto tls = sip.tls_address ? ListenForMessageStreams(loop, {*sip.tls_address, MeasureSipMessage,
+                                                              sip.tls_files, sip.tls_authority_file})
+                             : std::unique_ptr<MessageStreams>();
+  if (!tls) return tls.GetError();
+
+  const auto get_announced_address = [&external_ip =
+                                          config.network.media.external_ip](const SocketAddress& address) {
+    return external_ip && external_ip->IsIpv4() == address.IsIpv4()
+               ? SocketAddress{external_ip->ip, address.port}
+               : address;
+  };
+  RoomNetwork network{{udp->get(), tcp->get(), tls->get(), get_announced_address(sip.address),
+                       get_announced_address(sip.tls_address.value_or(sip.address))},
+                      sip.rtp_ports,
+                      [&loop, &counters, ip = sip.address.ip](uint16_t port) {
+                        return CreateUdpSocket(loop, counters, {ip, port},
+                                               {.kernel_buffer_size = kRtpBufferSize});
+                      }};
+  return std::make_unique<SipListeners>(
+      SipListeners{*std::move(udp), *std::move(tcp), *std::move(tls), std::move(network)});
+}
+
+}  // namespace ronde

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "launcher/process_config.h"
+#include "platform/event_loop.h"
+#include "room/room_network.h"
+
+namespace ronde {
+
+// The SIP sockets of `ronde node`.
+struct SipListeners {
+  // Returns null if `config` has no SIP address. `loop` and `counters` must outlive the result.
+  static Result<std::unique_ptr<SipListeners>> Bind(EventLoop& loop, Counters& counters,
+                                                    const NodeProcessConfig& config);
+
+  std::unique_ptr<DatagramSocket> udp;
+  std::unique_ptr<MessageStreams> tcp;
+  std::unique_ptr<MessageStreams> tls;
+  RoomNetwork network;
+};
+
+}  // namespace ronde
