@@ -44,7 +44,7 @@ void AddSipCommand(CLI::App& app) {
       "credentials", "Print the digest credentials with which one room dials sip:CALL@NODE");
   CLI::App& scope = *credentials.add_option_group("scope")->require_option(1);
   scope.add_option("--call", options->claims.call_id, "Call ID");
-  scope.add_flag("--any-call", "Admit the room to every call");
+  scope.add_flag("--any-call")->description("Admit the room to every call");
   credentials.add_option("--identity", options->claims.identity, "Identity of the room")->required();
   credentials.add_option("--layout", options->claims.layout, "Layout of the call's composite")
       ->transform(CLI::IsMember({"grid", "speaker"}, CLI::ignore_case))
