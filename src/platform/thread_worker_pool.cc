@@ -5,7 +5,9 @@
 namespace ronde {
 namespace {
 
-constexpr int kNiceness = 19;
+// A third of the scheduler weight of a forwarding thread. At 19, which has 1.5% of it, any busy process on
+// the same cores lowers the frame rate of running renditions; see journal/fault_scenarios.md.
+constexpr int kNiceness = 5;
 
 std::chrono::nanoseconds ReadThreadCpuTime() {
   timespec time{};

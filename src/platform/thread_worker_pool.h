@@ -8,7 +8,7 @@
 
 namespace ronde {
 
-// A WorkerPool of threads at the lowest priority. Destruction skips the items that have not started.
+// A WorkerPool of threads at a lowered priority. Destruction skips the items that have not started.
 class ThreadWorkerPool final : public WorkerPool {
  public:
   ThreadWorkerPool(EventLoop& loop, int thread_count);
