@@ -86,6 +86,7 @@ struct UnservedFindings {
 struct SecondFindings {
   int64_t participant_count = 0;
   ShareCounter served;
+  ShareCounter admitted_served;  // Without the windows that were denied for lack of a slot.
   int64_t slots_used = 0;
   int64_t keyframe_request_count = 0;
   int64_t late_source_count = 0;  // Sources that a composite flagged late.

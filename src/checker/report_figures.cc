@@ -87,6 +87,7 @@ json::array CreateTimeline(const RunFindings& findings) {
     timeline.push_back(json::object{{"time_s", timeline.size()},
                                     {"participants", second.participant_count},
                                     {"served_share", ToJson(second.served)},
+                                    {"admitted_served_share", ToJson(second.admitted_served)},
                                     {"slots_used", second.slots_used},
                                     {"keyframe_requests", second.keyframe_request_count},
                                     {"late_sources", second.late_source_count}});

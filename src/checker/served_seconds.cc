@@ -66,6 +66,7 @@ class SubscriptionInspector {
     for (; time + 1s <= period.end - kInFlightAllowance; time += 1s) {
       const std::string_view cause = FindUnservedCause(period, time, time + 1s);
       findings_.timeline.at(time / 1s).served.AddCase(cause.empty());
+      if (cause != "encoder_budget") findings_.timeline.at(time / 1s).admitted_served.AddCase(cause.empty());
       CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;
       CountSecond(cause.empty());
