@@ -53,12 +53,13 @@ At a load average of 35, niceness 19 and 5 both passed, so the comparison needed
 | 19 | 187, 153, 150 | 300, 267, 269 | 5.6, 5.6, 4.3 |
 | 5 | 0, 0, 0 | 55, 40, 48 | 8.6, 4.3, 5.1 |
 
-Encoders now run at 5. The effect on the forwarding delay of `peak_mix` was not measured.
+Encoders now run at 5, and the 18 scenarios then passed at a load average of 44 to 75.
+The effect on the forwarding delay of `peak_mix` was not measured.
 
 ## Bug: the checker demanded a main view that no node could know
 
 `cluster_restart` at full size had 19 `resume` violations, with phones that seemed to get no video for up to 20 s. A run with 60
 calls of mostly phones reproduced it in seconds. The main view is the camera of the latest speaker who has one. When all of a call's
 nodes fail, the checker forgot the previous speaker but kept that one, although the cluster can detect it again only if it is still
-speaking. The phones had video from another camera. The checker now keeps the speaker only if the turn outlasts the failover, and
+speaking. The phones had video from another camera. The checker now keeps the speaker only if the turn is still in progress, and
 otherwise demands the camera that the cluster names. `tests/faults/lost_speaker_order.toml` is the regression test.

@@ -96,7 +96,13 @@ std::vector<CallChange> ListLostSpeakerOrders(const RunHistory& history, const L
   for (const NodeEventRecord& event : history.node_events) {
     if (!LosesAllEdges(history, cluster, call, event.apply_time)) continue;
     loss_times.push_back(event.apply_time);
-    changes.push_back({event.apply_time, ChangeType::kForgetPreviousSpeaker});
+    // The cluster can detect the latest speaker with a camera again only if that turn is still in progress.
+    const bool is_speaking = std::ranges::any_of(call.speaker_turns, [&](const SpeakerTurn& turn) {
+      return history.plan.clients[turn.client_index].has_camera && turn.start_time <= event.apply_time &&
+             event.apply_time <= turn.end_time;
+    });
+    changes.push_back(
+        {event.apply_time, is_speaking ? ChangeType::kForgetPreviousSpeaker : ChangeType::kForgetSpeakers});
   }
   for (const SpeakerTurn& turn : call.speaker_turns) {
     const auto is_disturbed = [&](RunTime time) {
