@@ -88,6 +88,7 @@ void ParticipantSession::AddSource(const SourceDeclaration& declaration, int tra
   for (const VideoFormat& format : declaration.formats) video.layers.push_back({format});
   source.ingress = std::make_unique<VideoIngress>(context_, std::move(video), *connection_, track_index,
                                                   send_to_client_, [this] { AnnounceSources(); });
+  if (declaration.is_measured) source.ingress->MeasureFormats();
 }
 
 void ParticipantSession::AnnounceSources() {

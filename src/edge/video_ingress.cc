@@ -61,6 +61,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     layer.activity_time = context_.scheduler.GetNow();
     SetLayerAvailable(layer_index, true);
   }
+  if (layer.meter && layer.meter->UpdateFormat(*frame, source_.layers[layer_index].format))
+    on_source_changed_();
   if (frame->is_keyframe) {
     layers_[GetEncodingIndex(layer_index)].limiter.ClearRequest();
     requested_keyframe_layers_ &= ~(1 << layer_index);
@@ -82,6 +84,10 @@ bool VideoIngress::HasSubscribers(int encoding_index) const {
   const auto has_subscribers = [](const Layer& layer) { return layer.publication->HasSubscribers(); };
   return has_spatial_layers_ ? std::ranges::any_of(layers_, has_subscribers)
                              : has_subscribers(layers_[encoding_index]);
+}
+
+void VideoIngress::MeasureFormats() {
+  for (Layer& layer : layers_) layer.meter.emplace();
 }
 
 void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height) {

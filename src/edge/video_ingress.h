@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "edge/edge_context.h"
+#include "forwarding/format_meter.h"
 #include "io/timer.h"
 #include "media/transit_window.h"
 #include "relay/keyframe_request_limiter.h"
@@ -23,6 +24,8 @@ class VideoIngress {
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame);
   void RequestKeyframe(int layer_index);
 
+  // Replaces the declared formats by measured ones from now on.
+  void MeasureFormats();
   // For a sender that declares no picture size.
   void SetLayerSize(int layer_index, uint16_t width, uint16_t height);
 
@@ -33,6 +36,7 @@ class VideoIngress {
     std::unique_ptr<Publication> publication;
     KeyframeRequestLimiter limiter;
     TransitWindow transit_window;
+    std::optional<FormatMeter> meter;
     bool is_active = true;
     // When the layer last delivered a frame or was resumed.
     Timestamp activity_time;

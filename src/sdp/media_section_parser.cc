@@ -11,12 +11,13 @@ namespace ronde {
 namespace {
 
 // Requires packetization mode 1 and the Constrained Baseline profile (RFC 6184, table 5).
-bool IsUsableH264(std::string_view parameters) {
+// With `allows_baseline`, Baseline passes too.
+bool IsUsableH264(std::string_view parameters, bool allows_baseline) {
   const uint32_t profile_level_id =
       ParseSdpInteger<uint32_t>(FindFormatParameter(parameters, "profile-level-id"), 16).value_or(0);
   const uint32_t profile = profile_level_id >> 16;
   const uint32_t constraints = (profile_level_id >> 8) & 0xFF;
-  const bool is_constrained_baseline = (profile == 0x42 && (constraints & 0x40) != 0) ||
+  const bool is_constrained_baseline = (profile == 0x42 && (allows_baseline || (constraints & 0x40) != 0)) ||
                                        (profile == 0x4D && (constraints & 0x80) != 0) ||
                                        (profile == 0x58 && (constraints & 0xC0) == 0xC0);
   return is_constrained_baseline && FindFormatParameter(parameters, "packetization-mode") == "1";
@@ -28,18 +29,20 @@ bool HasDefaultProfile(std::string_view parameters, std::string_view name) {
   return profile.empty() || profile == "0";
 }
 
-std::optional<Codec> IdentifyCodec(MediaKind kind, std::string_view encoding, std::string_view parameters) {
+std::optional<Codec> IdentifyCodec(MediaKind kind, std::string_view encoding, std::string_view parameters,
+                                   bool allows_baseline) {
   const auto has_encoding = [&](Codec codec) { return EqualsIgnoringCase(encoding, GetRtpEncoding(codec)); };
   if (kind == MediaKind::kAudio)
     return has_encoding(Codec::kOpus) ? std::optional(Codec::kOpus) : std::nullopt;
   if (has_encoding(Codec::kVp8)) return Codec::kVp8;
   if (has_encoding(Codec::kVp9) && HasDefaultProfile(parameters, "profile-id")) return Codec::kVp9;
   if (has_encoding(Codec::kAv1) && HasDefaultProfile(parameters, "profile")) return Codec::kAv1;
-  if (has_encoding(Codec::kH264) && IsUsableH264(parameters)) return Codec::kH264;
+  if (has_encoding(Codec::kH264) && IsUsableH264(parameters, allows_baseline)) return Codec::kH264;
   return std::nullopt;
 }
 
-std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKind kind) {
+std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKind kind,
+                                        bool allows_baseline) {
   const PayloadTypeValues encodings = IndexByPayloadType(section.attributes, "rtpmap");
   const PayloadTypeValues parameters = IndexByPayloadType(section.attributes, "fmtp");
   std::vector<uint8_t> payload_types;
@@ -52,7 +55,8 @@ std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKin
 
   std::vector<PayloadFormat> formats;
   for (const uint8_t payload_type : payload_types) {
-    const auto codec = IdentifyCodec(kind, encodings[payload_type], parameters[payload_type]);
+    const auto codec =
+        IdentifyCodec(kind, encodings[payload_type], parameters[payload_type], allows_baseline);
     if (codec && std::ranges::count(formats, *codec, &PayloadFormat::codec) == 0) {
       formats.push_back({.codec = *codec, .payload_type = payload_type});
     }
@@ -163,7 +167,9 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
       .mid = description.mid,
       .kind = is_audio ? MediaKind::kAudio : MediaKind::kVideo,
       .direction = direction == "recvonly" ? TrackDirection::kReceive : TrackDirection::kSend};
-  track.formats = ParseFormats(section, track.kind);
+  track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/false);
+  // FFmpeg announces its Constrained Baseline stream without the constraint flags, and offers nothing else.
+  if (track.formats.empty()) track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/true);
   if (track.formats.empty()) return description;
   ParseExtensionIds(session_attributes, track.extension_ids);
   ParseExtensionIds(attributes, track.extension_ids);

@@ -52,6 +52,7 @@ SourceDeclaration ReadSourceDeclaration(const JsonReader& reader) {
   SourceDeclaration source{ReadSourceKind(reader), reader.ReadString("mid"),
                            reader.ReadBoolean("enabled", true)};
   if (source.kind == SourceKind::kMicrophone) return source;
+  source.is_measured = reader.ReadBoolean("measure", false);
   for (const JsonReader& layer : reader.ReadObjects("layers", kMaxSimulcastLayers)) {
     source.rids.push_back(layer.ReadString("rid", ""));
     source.formats.push_back(

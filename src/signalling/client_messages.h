@@ -25,6 +25,8 @@ struct SourceDeclaration {
   // Parallel, smallest layer first. Empty for a microphone.
   std::vector<std::string> rids;
   std::vector<VideoFormat> formats;
+  // `formats` are only a first guess.
+  bool is_measured = false;
 };
 
 struct ResumeRequest {

@@ -42,25 +42,18 @@ Result<std::vector<std::string_view>> ReadRids(const TrackParameters& track, std
                            fmt::join(track.layers | std::views::transform(&LayerParameters::rid), ","))};
 }
 
-// Each layer has half the width and height of the next, and a third of its bitrate.
-Result<json::array> DescribeLayers(const TrackParameters& track, const Parameters& parameters) {
-  const Result<std::vector<std::string_view>> rids = ReadRids(track, parameters.at("rids"));
+// The formats apply until the edge has measured the first frames.
+Result<json::array> DescribeLayers(const TrackParameters& track, std::string_view rids_text) {
+  const Result<std::vector<std::string_view>> rids = ReadRids(track, rids_text);
   if (!rids) return rids.GetError();
-  constexpr std::array<std::pair<const char*, uint32_t>, 4> kDivisors = {
-      {{"width", 2}, {"height", 2}, {"frame_rate", 1}, {"bitrate_kbps", 3}}};
   json::array layers;
-  for (const std::string_view rid : *rids) layers.push_back(json::object{{"rid", rid}});
-  for (const auto& [name, divisor] : kDivisors) {
-    std::optional<uint32_t> value = ParseSdpInteger<uint32_t>(parameters.at(name));
-    if (!value) {
-      return Error{
-          ErrorCode::kInvalidArgument,
-          fmt::format("query parameter {}={:?} is not a positive integer", name, parameters.at(name))};
-    }
-    for (json::value& layer : layers | std::views::reverse) {
-      layer.as_object()[name] = *value;
-      *value /= divisor;
-    }
+  for (const std::string_view rid : *rids) {
+    const size_t scale = size_t{1} << (rids->size() - 1 - layers.size());
+    layers.push_back(json::object{{"rid", rid},
+                                  {"width", 1280 / scale},
+                                  {"height", 720 / scale},
+                                  {"frame_rate", 30},
+                                  {"bitrate_kbps", 1500 / scale / scale}});
   }
   return layers;
 }
@@ -81,7 +74,7 @@ Result<std::vector<TrackParameters>> ParseTracks(std::string_view sdp, TrackDire
   if (!offer) return offer.GetError();
   std::vector<TrackParameters> tracks;
   for (const MediaDescription& section : offer->sections) {
-    // RFC 9725, section 4.4.3: without an error, an encoder would publish only its audio and not notice.
+    // RFC 9725, section 4.4: without an error, an encoder would publish only its audio and not notice.
     if (!section.track && section.media != "application") {
       return MakeSdpError(fmt::format("section mid={} is inactive, or has no supported codec and profile",
                                       QuoteSdpText(section.mid)));
@@ -99,12 +92,7 @@ Result<std::vector<TrackParameters>> ParseTracks(std::string_view sdp, TrackDire
 }  // namespace
 
 Result<std::string> CreateWhipJoinMessage(const ApiRequest& request) {
-  const Result<Parameters> parameters = ReadParameters(request, {{"kind", "camera"},
-                                                                 {"width", "1280"},
-                                                                 {"height", "720"},
-                                                                 {"frame_rate", "30"},
-                                                                 {"bitrate_kbps", "1500"},
-                                                                 {"rids", ""}});
+  const Result<Parameters> parameters = ReadParameters(request, {{"kind", "camera"}, {"rids", ""}});
   if (!parameters) return parameters.GetError();
   const auto tracks = ParseTracks(request.body, TrackDirection::kSend);
   if (!tracks) return tracks.GetError();
@@ -112,9 +100,10 @@ Result<std::string> CreateWhipJoinMessage(const ApiRequest& request) {
   for (const TrackParameters& track : *tracks) {
     json::object source = {{"kind", "microphone"}, {"mid", track.mid}};
     if (track.kind == MediaKind::kVideo) {
-      Result<json::array> layers = DescribeLayers(track, *parameters);
+      Result<json::array> layers = DescribeLayers(track, parameters->at("rids"));
       if (!layers) return layers.GetError();
       source["kind"] = boost::to_lower_copy(parameters->at("kind"));
+      source["measure"] = true;
       source["layers"] = *std::move(layers);
     }
     sources.push_back(std::move(source));

@@ -5,7 +5,7 @@
 #include "api/http_router.h"
 
 // Translates the POST requests of WHIP and WHEP to `join` messages (docs/protocol.md). The edge validates
-// the token and the ranges of the values.
+// the token and the values.
 namespace ronde {
 
 // The offer's audio section becomes the microphone, and its video section the camera or screen.

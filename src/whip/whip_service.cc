@@ -143,7 +143,8 @@ HttpResponse WhipService::EndSession(const std::string& session_id) {
   if (entry == sessions_by_id_.end())
     return MakeErrorResponse({ErrorCode::kNotFound, "the session has ended, or belongs to another node"});
   entry->second->SendToEdge(R"({"type": "leave"})");
-  return {.content_type = "text/plain"};
+  // FFmpeg reports an empty body as an error.
+  return MakeJsonResponse(json::object());
 }
 
 }  // namespace ronde

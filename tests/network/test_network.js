@@ -14,11 +14,11 @@ export const PRIVATE_IP = "10.0.0.2";
 export const EXTERNAL_IP = "203.0.113.2";
 export const IPV6 = "2001:db8::2";
 export const TURN_IP = "10.0.0.5";
-export const TURN_PORT = 3478;
+const TURN_PORT = 3478;
 /** Those of two nodes in an otherwise unused namespace. */
 export const MEDIA_PORTS = "20002-20003";
 
-function runShell(script, commandPrefix = []) {
+export function runShell(script, commandPrefix = []) {
   const [command, ...commandArguments] = [...commandPrefix, "sh", "-ec", script];
   execFileSync(command, commandArguments, { stdio: "inherit" });
 }

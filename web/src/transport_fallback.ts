@@ -1,8 +1,10 @@
 const POLL_INTERVAL_MS = 1000;
-const WINDOW_POLL_COUNT = 3;
+// A single outage, as after a change of the NAT mapping, is reported in at most two polls.
+const MAX_LOSSY_POLL_COUNT = 2;
+const WINDOW_POLL_COUNT = 5;
 // Also covers the time that a browser needs to try TCP and TURN after UDP.
 const CONNECT_TIMEOUT_MS = 8000;
-const MIN_PACKET_COUNT = 20;
+const MIN_PACKET_COUNT = 10;
 // Retransmission and congestion control cope with less, and TCP would only add delay.
 const MAX_LOSS_RATIO = 0.5;
 
@@ -61,24 +63,27 @@ function countPackets(report: RTCStatsReport): PacketCounts[] {
 }
 
 /**
- * Calls `onUnusable` once if the connection is not established in time, loses its ICE checks, or loses most
- * packets in one direction. A failed node is detected sooner than that, and its connection is closed.
+ * Calls `onUnusable` once if the connection is not established in time, loses its ICE checks, or keeps losing
+ * most packets in one direction. A failed node is detected sooner than that, and its connection is closed.
  */
 export function watchTransport(peerConnection: RTCPeerConnection, onUnusable: () => void): void {
   const connectDeadline = performance.now() + CONNECT_TIMEOUT_MS;
-  const samples: PacketCounts[][] = [];
+  let previousCounts: PacketCounts[] = [];
+  let arePollsLossy: boolean[] = [];
 
   async function isUnusable(): Promise<boolean> {
     const state = peerConnection.connectionState;
     if (state === "disconnected" || state === "failed") return true;
     if (state !== "connected") return performance.now() > connectDeadline;
-    const newest = countPackets(await peerConnection.getStats());
-    if (samples.push(newest) <= WINDOW_POLL_COUNT) return false;
-    return samples.shift()!.some((oldest, index) => {
-      const { total, lost } = newest[index]!;
-      const packetCount = total - oldest.total;
-      return packetCount >= MIN_PACKET_COUNT && lost - oldest.lost > MAX_LOSS_RATIO * packetCount;
+    const counts = countPackets(await peerConnection.getStats());
+    const isLossy = previousCounts.some((previous, index) => {
+      const { total, lost } = counts[index]!;
+      const packetCount = total - previous.total;
+      return packetCount >= MIN_PACKET_COUNT && lost - previous.lost > MAX_LOSS_RATIO * packetCount;
     });
+    previousCounts = counts;
+    arePollsLossy = [...arePollsLossy, isLossy].slice(-WINDOW_POLL_COUNT);
+    return arePollsLossy.filter(Boolean).length > MAX_LOSSY_POLL_COUNT;
   }
 
   const isClosed = () => peerConnection.signalingState === "closed";
