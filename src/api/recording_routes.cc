@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/json/array.hpp>
-#include <charconv>
+
+#include "api/integer_parameter.h"
 
 namespace ronde {
 namespace {
@@ -117,14 +118,6 @@ auto RespondWithJson(HttpResponder responder) {
   return [responder = std::move(responder)](const auto& result) {
     responder(result ? MakeJsonResponse(ToJson(*result)) : MakeErrorResponse(result.GetError()));
   };
-}
-
-template <typename Integer>
-Result<Integer> ParseInteger(std::string_view name, std::string_view text) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error == std::errc() && end == text.data() + text.size()) return value;
-  return Error{ErrorCode::kInvalidArgument, fmt::format("{}={:?} is not a valid integer", name, text)};
 }
 
 Result<CallId> ParseStartRequest(const ApiRequest& request) {

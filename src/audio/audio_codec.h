@@ -5,12 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "media/audio_packet.h"
 #include "media/frame.h"
 
 namespace ronde {
-
-// Every audio packet between nodes, in a mix and in a recording lasts this long.
-inline constexpr TimeDelta kAudioPacketDuration = 20ms;
 
 // Mono, linear.
 using Samples = std::vector<int16_t>;

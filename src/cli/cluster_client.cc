@@ -15,16 +15,22 @@ namespace {
 
 namespace json = boost::json;
 
-Result<json::value> ParseApiResponse(const HttpResponse& response, const SocketAddress& server) {
+Error ParseErrorResponse(const HttpResponse& response, const SocketAddress& server) {
   json::error_code error;
-  json::value body = json::parse(response.body, error);
-  if (!error && response.status / 100 == 2) return {std::move(body)};
+  const json::value body = json::parse(response.body, error);
   const json::value* message = body.find_pointer("/error/message", error);
   return Error{ErrorCode::kUnavailable,
                message && message->is_string()
                    ? std::string(message->get_string())
                    : fmt::format("{} sent HTTP status {} with a body that is not Ronde's", server.ToString(),
                                  response.status)};
+}
+
+Result<json::value> ParseApiResponse(const HttpResponse& response, const SocketAddress& server) {
+  json::error_code error;
+  json::value body = json::parse(response.body, error);
+  if (!error && response.status / 100 == 2) return {std::move(body)};
+  return ParseErrorResponse(response, server);
 }
 
 Error AddClusterHint(const Error& error, std::string_view option) {
@@ -89,6 +95,29 @@ Result<json::value> ClusterClient::SendApiRequest(const std::string& method, con
   }
   return Error{ErrorCode::kUnavailable,
                fmt::format("no node accepted a connection. Is the cluster running? {}", last_problem)};
+}
+
+Result<ClusterClient::Downloader> ClusterClient::CreateDownloader() const {
+  constexpr TimeDelta kDownloadTimeout = 30s;
+  const Result<ClusterKeys> keys = LoadKeys();
+  if (!keys) return keys.GetError();
+  const Result<std::vector<SocketAddress>> addresses = LoadServerAddresses();
+  if (!addresses) return addresses.GetError();
+  return Downloader([authorization = "Bearer " + keys->api_key,
+                     servers = *addresses](const std::string& target) mutable -> Result<std::string> {
+    EventLoop loop;
+    HttpClient client(loop);
+    Error error{ErrorCode::kUnavailable, "the cluster has no node"};
+    for (size_t attempt = 0; attempt < servers.size(); ++attempt) {
+      Result<HttpResponse> response =
+          client.SendRequestAndWait(servers.front(), {"GET", target, authorization}, kDownloadTimeout);
+      if (response && response->status == 200) return std::move(response->body);
+      error = response ? ParseErrorResponse(*response, servers.front()) : response.GetError();
+      if (response && response->status < 500) break;
+      std::ranges::rotate(servers, servers.begin() + 1);
+    }
+    return error;
+  });
 }
 
 }  // namespace ronde

@@ -2,6 +2,7 @@
 
 #include <boost/json/value.hpp>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,11 @@ class ClusterClient {
   Result<boost::json::value> SendApiRequest(const std::string& method, const std::string& target,
                                             const boost::json::value& body = nullptr,
                                             TimeDelta timeout = 60s) const;
+
+  // Returns the body of a GET request. It tries each node in turn after a timeout, a lost connection or a
+  // server error, and stays with the node that answered.
+  using Downloader = std::function<Result<std::string>(const std::string& target)>;
+  Result<Downloader> CreateDownloader() const;
 
  private:
   std::string data_directory_{kDefaultDataDirectory};

@@ -5,6 +5,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
+#include "cli/recording_export.h"
 #include "recording/recording_id.h"
 
 namespace ronde {
@@ -19,6 +20,8 @@ struct RecordingOptions {
   ClusterClient client;
   std::string id;  // Of a call or of a recording, depending on the subcommand.
   bool print_json = false;
+  std::string output_path;
+  bool overwrite = false;
 };
 
 std::string_view GetText(const json::value& object, std::string_view key) {
@@ -101,11 +104,53 @@ Result<int> VerifyRecording(const RecordingOptions& options) {
   return is_intact ? 0 : 1;
 }
 
+Result<int> DeleteRecording(const RecordingOptions& options) {
+  if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
+  const Result<json::value> response =
+      options.client.SendApiRequest("DELETE", "/v1/recordings/" + options.id);
+  if (!response) return response.GetError();
+  PrintResponse(options, *response, options.id + " deleted");
+  return 0;
+}
+
+Result<int> ExportToFile(const RecordingOptions& options) {
+  if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
+  std::error_code error;
+  if (const auto status = std::filesystem::status(options.output_path, error);
+      exists(status) && !(options.overwrite && is_regular_file(status))) {
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("--output={:?} exists; --overwrite replaces a regular file", options.output_path)};
+  }
+  const Result<json::value> timeline = ExportRecording(options.client, options.id, options.output_path);
+  if (!timeline) return timeline.GetError();
+
+  const json::array& segments = timeline->at("segments").as_array();
+  const json::array& gaps = timeline->at("gaps").as_array();
+  const auto get_time = [](const json::value& entry, std::string_view key) {
+    return TimeDelta(entry.at(key).to_number<int64_t>());
+  };
+  TimeDelta origin = TimeDelta::max();
+  for (const json::array* entries : {&segments, &gaps}) {
+    if (!entries->empty()) origin = std::min(origin, get_time(entries->front(), "start_us"));
+  }
+  std::string text = fmt::format("wrote {} (state: {})", options.output_path, GetText(*timeline, "state"));
+  bool lacks_saved_segments = false;
+  for (const json::value& gap : gaps) {
+    text += fmt::format("\ngap from {:.1f} s to {:.1f} s: {}", ToSeconds(get_time(gap, "start_us") - origin),
+                        ToSeconds(get_time(gap, "end_us") - origin), GetText(gap, "reason"));
+    lacks_saved_segments |= GetText(gap, "reason") == "no_readable_copy";
+  }
+  PrintResponse(options, *timeline, text);
+  return lacks_saved_segments ? 1 : 0;
+}
+
 }  // namespace
 
 void AddRecordingCommand(CLI::App& app) {
   CLI::App& recording =
-      *app.add_subcommand("recording", "Start, stop, list and verify recordings")->require_subcommand(1);
+      *app.add_subcommand("recording", "Start, stop, list, verify, export and delete recordings")
+           ->require_subcommand(1);
   const auto options = std::make_shared<RecordingOptions>();
   const auto add_subcommand = [&](const char* name, const char* description,
                                   Result<int> (*handler)(const RecordingOptions&)) {
@@ -125,6 +170,14 @@ void AddRecordingCommand(CLI::App& app) {
       ->add_option("--call", options->id, "List only the recordings of this call");
   add_subcommand("verify", "Read every copy; exit with 1 unless each segment has three intact copies",
                  VerifyRecording)
+      ->add_option("recording", options->id, "Recording ID")
+      ->required();
+  CLI::App* export_command = add_subcommand(
+      "export", "Write a recording as MP4; exit with 1 if a saved segment is unreadable", ExportToFile);
+  export_command->add_option("recording", options->id, "Recording ID")->required();
+  export_command->add_option("-o,--output", options->output_path, "MP4 file")->required();
+  export_command->add_flag("--overwrite", options->overwrite, "Replace an existing file");
+  add_subcommand("delete", "Delete every copy of a stopped recording", DeleteRecording)
       ->add_option("recording", options->id, "Recording ID")
       ->required();
 }

@@ -171,6 +171,7 @@ void CallController::UpdateState() {
 RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   RenditionDemand demand{.sources = state.ListSources(),
                          .recording_id = recording_id_,
+                         .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
                          .is_recovering = has_resumed_participant_ && IsYoung()};
   for (const auto& [node, edge] : edges_)

@@ -84,9 +84,11 @@ void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
   }
   for (const auto& [key, entry] : entries_) {
     const CompositeTiles content = *SelectContent(key, demand);
+    const bool is_recorded = key == kMainComposite && demand.recording_id;
     entry.supervisor->SetSpecification(
         {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),
-         key == kMainComposite ? demand.recording_id : std::nullopt, demand.preferred_node,
+         is_recorded ? demand.recording_id : std::nullopt,
+         is_recorded ? demand.audio_locations : std::vector<StreamLocation>(), demand.preferred_node,
          demand.audience_size});
   }
 }

@@ -15,6 +15,7 @@ struct RenditionDemand {
   CompositeLayout layout = CompositeLayout::kGrid;
   std::map<ParticipantId, std::string> names;  // Of the sources' participants.
   std::optional<std::string> recording_id;
+  std::vector<StreamLocation> audio_locations;
   std::optional<NodeId> preferred_node;
   size_t audience_size = 0;
   // The call is recovering from the loss of a node, so a rendition that is unknown here probably ran before.

@@ -45,7 +45,8 @@ RenditionSupervisor::RenditionSupervisor(const ControllerContext& context, const
 void RenditionSupervisor::SetSpecification(RenditionSpecification specification) {
   const bool has_changed = !specification_ || specification_->content != specification.content ||
                            specification_->overlay != specification.overlay ||
-                           specification_->recording_id != specification.recording_id;
+                           specification_->recording_id != specification.recording_id ||
+                           specification_->audio_locations != specification.audio_locations;
   specification_ = std::move(specification);
   if (!has_changed) return;
   has_unsent_changes_ = true;
@@ -118,6 +119,7 @@ void RenditionSupervisor::SendRequest(NodeId node_id) {
       .tiles = specification_->content.tiles,
       .overlay = specification_->overlay,
       .recording_id = specification_->recording_id,
+      .audio_locations = specification_->audio_locations,
       .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
   context_.messenger.Call(node_id, request, kRequestTimeout,
                           guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));

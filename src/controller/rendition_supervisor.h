@@ -16,6 +16,7 @@ struct RenditionSpecification {
   CompositeTiles content;
   CompositeOverlay overlay;
   std::optional<std::string> recording_id;
+  std::vector<StreamLocation> audio_locations;  // Empty without a recording.
   std::optional<NodeId> preferred_node;
   size_t audience_size = 0;
 };

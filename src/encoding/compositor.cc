@@ -23,10 +23,14 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
       format_(output.GetKey().GetFormat()),
       clock_offset_(environment.scheduler.GetWallTime().time_since_epoch() -
                     environment.scheduler.GetNow().time_since_epoch()),
-      frame_timer_(environment.scheduler, [this] {
-        if (std::exchange(is_picture_due_, true))
-          environment_.counters.Increment("encoding_pictures_skipped");
-        ComposeDuePicture();
+      frame_timer_(environment.scheduler,
+                   [this] {
+                     if (std::exchange(is_picture_due_, true))
+                       environment_.counters.Increment("encoding_pictures_skipped");
+                     ComposeDuePicture();
+                   }),
+      recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
+        output_.WriteRecordingAudio(GetCaptureTime(time), packet);
       }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
                        .on_position_reported = [this](FramePosition position) { AdvanceClock(position); }});
@@ -35,6 +39,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
 
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
+  recording_audio_.SetLocations(request.audio_locations);
   const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_);
   const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
   for (const VideoSource& source : request.tiles) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "encoding/picture_producer.h"
+#include "encoding/recording_audio.h"
 #include "encoding/rendition_output.h"
 #include "encoding/tile_state.h"
 
@@ -52,6 +53,7 @@ class Compositor : public PictureProducer {
   bool is_recording_ = false;
   bool is_picture_due_ = false;
   Timer frame_timer_;
+  RecordingAudio recording_audio_;
 };
 
 }  // namespace ronde

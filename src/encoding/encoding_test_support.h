@@ -55,6 +55,7 @@ struct TestRecording {
   std::string recording_id;
   Epoch epoch{};
   std::vector<FramePointer> frames;
+  std::vector<std::pair<CaptureTime, FramePointer>> audio;
   bool is_finished = false;
 };
 

@@ -43,10 +43,13 @@ struct StartRenditionRequest {
   CompositeOverlay overlay;
   // The recording that an H.264 composite feeds.
   std::optional<std::string> recording_id;
+  // The audio of the call, for the recording.
+  std::vector<StreamLocation> audio_locations;
   // A request with a lower version than the previous one from the same node only refreshes.
   uint64_t version = 0;
 
-  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, version)
+  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
+                  version)
 };
 
 // Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.

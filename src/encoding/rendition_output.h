@@ -29,6 +29,9 @@ class RenditionOutput {
   bool IsReady() const { return !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
+  void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
+    if (recording_sink_) recording_sink_->WriteAudio(time, packet);
+  }
   void RequestKeyframe() { keyframe_limiter_.AddRequest(); }
 
   const RenditionKey& GetKey() const { return key_; }

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "media/audio_packet.h"
+
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kPacketDuration = 20ms;
 // A slot is free once its speaker has sent nothing for this long.
 constexpr TimeDelta kIdleTimeout = 100ms;
 // A speaker replaces a quieter one only by this margin, in dB. Lower values switch speakers mid-word.
@@ -36,7 +37,7 @@ std::optional<AudioAssignment> AudioSelector::AssignPacket(const Frame& packet, 
     slot->loudness = std::max(loudness, std::lerp(slot->loudness, loudness, kDecayWeight));
   } else {
     slot->media_time +=
-        kPacketDuration * std::max<int64_t>(1, (now - slot->last_packet_time) / kPacketDuration);
+        kAudioPacketDuration * std::max<int64_t>(1, (now - slot->last_packet_time) / kAudioPacketDuration);
     slot->loudness = loudness;
   }
   slot->speaker = packet.participant_id;

@@ -50,6 +50,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.encoder_kind = static_cast<EncoderKind>(reader->ReadChoice(
       "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
+  if (reader->HasKey("recording_retention_days"))
+    node.recording_retention = 24h * reader->ReadInteger("recording_retention_days", 1, 36'500);
   config.media_threads =
       static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
   if (reader->HasKey("fault_file"))

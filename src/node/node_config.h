@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct NodeConfig {
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
   TurnConfig turn;
+  std::optional<TimeDelta> recording_retention;
 };
 
 }  // namespace ronde

@@ -1,5 +1,6 @@
 #include "node/node_incarnation.h"
 
+#include "api/playback_routes.h"
 #include "api/recording_routes.h"
 #include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
@@ -27,7 +28,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_(
           {environment.scheduler, environment.metadata_store, environment.disk, messenger, membership,
-           environment.counters},
+           environment.counters, config.recording_retention},
           [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
       rendition_host_({environment.scheduler, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
@@ -45,6 +46,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
     rooms_.emplace(edge_, environment.metadata_store, *environment.room_network, keys.token_key);
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
+  AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));
   });

@@ -101,8 +101,8 @@ Task<Result<RecordingTimeline>> ReadTimeline(RecordingContext& context, Recordin
   co_return CreateTimeline(recording_id, *record, listings, context.scheduler.GetWallTime());
 }
 
-Task<Result<Bytes>> ReadSegmentVideo(RecordingContext& context, RecordingId recording_id,
-                                     uint64_t segment_index) {
+Task<Result<Segment>> ReadSavedSegment(RecordingContext& context, RecordingId recording_id,
+                                       uint64_t segment_index) {
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
   if (!stored) co_return stored.GetError();
   // A sealed segment does not depend on the writer or on recovery.
@@ -117,9 +117,7 @@ Task<Result<Bytes>> ReadSegmentVideo(RecordingContext& context, RecordingId reco
   }
   const ReadSegmentRequest request{record->GetLedgerId(recording_id, segment_index / kMaxLedgerSegments),
                                    static_cast<uint32_t>(segment_index % kMaxLedgerSegments)};
-  const Result<Segment> segment = co_await FetchSegment(context, request, fragment->nodes);
-  if (!segment) co_return segment.GetError();
-  co_return ExtractVideo(segment->data);
+  co_return co_await FetchSegment(context, request, fragment->nodes);
 }
 
 Task<Result<VerificationReport>> VerifyCopies(RecordingContext& context, RecordingId recording_id) {

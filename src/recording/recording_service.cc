@@ -2,11 +2,11 @@
 
 #include "recording/recording_control.h"
 #include "recording/recording_reader.h"
+#include "recording/recording_sweeper.h"
 #include "recording/repair_scheduler.h"
 #include "recording/scrubber.h"
 #include "recording/segment_store.h"
 #include "recording/timeline.h"
-#include "recording/tombstone_sweeper.h"
 #include "recording/writer_host.h"
 
 namespace ronde {
@@ -23,7 +23,7 @@ struct RecordingService::Components {
                .on_corruption_found = CreateCheckCallback()}),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler)),
         tasks(environment.scheduler) {
-    tasks.AddTask(SweepTombstones(context));
+    tasks.AddTask(SweepRecordings(context, environment.retention));
     tasks.AddTask(ScrubSegments(context, files, store, CreateCheckCallback()));
   }
 
@@ -101,7 +101,15 @@ void RecordingService::GetRecording(const RecordingId& recording_id, Callback<Re
 
 void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,
                                    Callback<Bytes> callback) {
-  components_->tasks.AddTask(ReadSegmentVideo(components_->context, recording_id, segment_index),
+  ReadStoredSegment(recording_id, segment_index,
+                    [callback = std::move(callback)](const Result<Segment>& segment) {
+                      callback(segment ? ExtractVideo(segment->data) : segment.GetError());
+                    });
+}
+
+void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
+                                         Callback<Segment> callback) {
+  components_->tasks.AddTask(ReadSavedSegment(components_->context, recording_id, segment_index),
                              std::move(callback));
 }
 

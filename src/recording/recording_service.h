@@ -10,6 +10,7 @@
 #include "io/scheduler.h"
 #include "media/recording_sink.h"
 #include "recording/recording_types.h"
+#include "recording/segment.h"
 
 namespace ronde {
 
@@ -24,6 +25,8 @@ struct RecordingEnvironment {
   Messenger& messenger;
   Membership& membership;
   Counters& counters;
+  // A recording is deleted this long after its stop. Without it, only a request deletes one.
+  std::optional<TimeDelta> retention;
 };
 
 // One node's part in recording: it writes ledgers, stores and repairs replicas, and answers for any
@@ -71,6 +74,8 @@ class RecordingService {
   void GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
   // Returns a saved segment as an H.264 Annex B stream that starts with a keyframe.
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
+  // Returns a saved segment with all its tracks.
+  void ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Segment> callback);
   // Reads every copy of every saved segment. Damaged copies are then repaired in the background.
   void VerifyRecording(const RecordingId& recording_id, Callback<VerificationReport> callback);
 

@@ -27,6 +27,7 @@ class RecordingWriter {
 
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
+  void AddAudio(CaptureTime time, const FramePointer& packet) { assembler_.AddAudio(time, packet); }
   // Takes no more frames, saves the buffered ones and closes the ledger.
   void FinishLedger();
   uint32_t GetSavedCount() const { return saved_count_; }

@@ -10,25 +10,9 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 
-struct Sample {
-  CaptureTime time;
-  uint32_t size = 0;
-  bool is_keyframe = false;
-
-  RONDE_SERIALIZE(time, size, is_keyframe)
-};
-
-struct Track {
-  Codec codec = Codec::kH264;
-  std::vector<Sample> samples;
-  Bytes payloads;
-
-  RONDE_SERIALIZE(codec, samples, payloads)
-};
-
 struct SegmentBody {
   uint8_t version = kFormatVersion;
-  std::vector<Track> tracks;
+  std::vector<SegmentTrack> tracks;
 
   RONDE_SERIALIZE(version, tracks)
 };
@@ -37,18 +21,22 @@ struct SegmentBody {
 
 bool Segment::IsIntact() const { return data.size() == info.size && ComputeHash(data) == info.checksum; }
 
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time) {
+void SegmentTrack::AddSample(CaptureTime time, ByteView payload, bool is_keyframe) {
+  samples.push_back({time, static_cast<uint32_t>(payload.size()), is_keyframe});
+  AppendBytes(payloads, payload);
+}
+
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentTrack audio) {
   RONDE_CHECK(!frames.empty() && frames.front()->is_keyframe);
   SegmentBody body;
-  Track& video = body.tracks.emplace_back();
+  body.tracks.resize(2);
+  SegmentTrack& video = body.tracks.front();
+  body.tracks.back() = std::move(audio);
   size_t payload_size = 0;
   for (const FramePointer& frame : frames) payload_size += frame->payload.size();
   video.payloads.reserve(payload_size);
-  for (const FramePointer& frame : frames) {
-    video.samples.push_back(
-        {frame->position.capture_time, static_cast<uint32_t>(frame->payload.size()), frame->is_keyframe});
-    AppendBytes(video.payloads, frame->payload);
-  }
+  for (const FramePointer& frame : frames)
+    video.AddSample(frame->position.capture_time, frame->payload, frame->is_keyframe);
   Bytes data = Serialize(body);
   const SegmentInfo info{.size = static_cast<uint32_t>(data.size()),
                          .start_time = video.samples.front().time,
@@ -59,17 +47,23 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
   return {info, std::move(data)};
 }
 
-Result<Bytes> ExtractVideo(ByteView data) {
+Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data) {
   if (!data.empty() && data.front() != kFormatVersion) {
     return Error{ErrorCode::kInternal,
                  fmt::format("segment has format version={}, expected {}", data.front(), kFormatVersion)};
   }
   Result<SegmentBody> body = Deserialize<SegmentBody>(data);
   if (!body) return body.GetError();
-  for (Track& track : body->tracks) {
-    if (track.codec == Codec::kH264) return std::move(track.payloads);
-  }
-  return Error{ErrorCode::kDataCorrupted, "segment has no H.264 track"};
+  if (body->tracks.empty() || body->tracks.front().codec != Codec::kH264 ||
+      body->tracks.front().samples.empty())
+    return Error{ErrorCode::kDataCorrupted, "segment has no H.264 track"};
+  return std::move(body->tracks);
+}
+
+Result<Bytes> ExtractVideo(ByteView data) {
+  Result<std::vector<SegmentTrack>> tracks = DecodeTracks(data);
+  if (!tracks) return tracks.GetError();
+  return std::move(tracks->front().payloads);
 }
 
 }  // namespace ronde

@@ -32,10 +32,34 @@ struct Segment {
   RONDE_SERIALIZE(info, data)
 };
 
+struct SegmentSample {
+  CaptureTime time;
+  uint32_t size = 0;
+  bool is_keyframe = false;
+
+  RONDE_SERIALIZE(time, size, is_keyframe)
+};
+
+struct SegmentTrack {
+  Codec codec = Codec::kH264;
+  std::vector<SegmentSample> samples;
+  Bytes payloads;
+
+  void AddSample(CaptureTime time, ByteView payload, bool is_keyframe);
+  RONDE_SERIALIZE(codec, samples, payloads)
+};
+
+// A segment holds the audio from this long before its start to this long before its end, so that completing
+// it never waits for a packet. A packet that is delayed more than this across a segment boundary is lost.
+inline constexpr TimeDelta kSegmentAudioLag = 120ms;
+
 // `frames` are H.264 access units in order, of which the first is a keyframe. Leaves the segment's position
 // in its ledger (`index`, `file_offset` and `follows_dropped_frames`) to the caller.
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time);
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time,
+                      SegmentTrack audio = {Codec::kOpus});
 
+// Returns the tracks in a segment's `data`. The first is the video, which has at least one sample.
+Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data);
 // Returns the H.264 Annex B stream in a segment's `data`.
 Result<Bytes> ExtractVideo(ByteView data);
 

@@ -79,7 +79,8 @@ void SegmentAssembler::CompleteSegment(CaptureTime end_time) {
   if (queued_bytes_ + frame_bytes_ > kMaxQueuedBytes || next_index_ == kMaxLedgerSegments) {
     DropFrames(frames_.size());
   } else {
-    auto segment = std::make_shared<Segment>(EncodeSegment(frames_, end_time));
+    auto segment = std::make_shared<Segment>(
+        EncodeSegment(frames_, end_time, audio_.TakeTrack(frames_.front()->position.capture_time, end_time)));
     segment->info.index = next_index_++;
     segment->info.file_offset = next_file_offset_;
     segment->info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);

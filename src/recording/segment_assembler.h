@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "recording/audio_buffer.h"
 #include "recording/segment.h"
 
 namespace ronde {
@@ -19,6 +20,7 @@ class SegmentAssembler {
 
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
+  void AddAudio(CaptureTime time, const FramePointer& packet) { audio_.AddPacket(time, packet); }
   // Completes the segment in progress.
   void FlushSegment();
 
@@ -35,6 +37,7 @@ class SegmentAssembler {
   void DropFrames(size_t frame_count);
 
   std::vector<FramePointer> frames_;
+  AudioBuffer audio_;
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
   std::optional<CaptureTime> keyframe_request_time_;

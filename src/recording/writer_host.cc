@@ -17,6 +17,10 @@ class WriterSink : public RecordingSink {
     if (writer && writer->AddFrame(frame)) request_keyframe_();
   }
 
+  void WriteAudio(CaptureTime time, const FramePointer& packet) override {
+    if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
+  }
+
  private:
   const std::weak_ptr<RecordingWriter> writer_;
   const std::function<void()> request_keyframe_;

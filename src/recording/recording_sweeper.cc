@@ -1,5 +1,8 @@
-#include "recording/tombstone_sweeper.h"
+#include "recording/recording_sweeper.h"
 
+#include <spdlog/spdlog.h>
+
+#include "recording/recording_control.h"
 #include "recording/replica_client.h"
 
 namespace ronde {
@@ -20,9 +23,21 @@ Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone)
   co_return true;
 }
 
+bool HasExpired(const RecordingRecord& record, std::optional<TimeDelta> retention, WallTime now) {
+  return retention && !record.deletion_time && record.stop_time && now - *record.stop_time >= *retention;
+}
+
+Task<Status> DeleteExpiredRecording(RecordingContext& context, RecordingId recording_id) {
+  Status status = co_await DeleteRecording(context, recording_id);
+  if (!status) co_return status;
+  spdlog::info("event=recording_expired recording_id={}", recording_id);
+  context.counters.Increment("recording_expirations");
+  co_return kOk;
+}
+
 }  // namespace
 
-Task<Status> SweepTombstones(RecordingContext& context) {
+Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta> retention) {
   const std::optional<CallId> any_call;
   std::optional<RecordingId> start_after;
   while (true) {
@@ -36,6 +51,9 @@ Task<Status> SweepTombstones(RecordingContext& context) {
     if (page->size() == kPageSize) start_after = page->back().id;
 
     for (const StoredRecording& stored : *page) {
+      // The next pass retries after an error.
+      if (HasExpired(stored.record, retention, context.scheduler.GetWallTime()))
+        std::ignore = co_await DeleteExpiredRecording(context, stored.id);
       const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
       if (!deletion_time || context.scheduler.GetWallTime() - *deletion_time < kMinTombstoneAge) continue;
       const bool are_files_deleted = co_await AreFilesDeleted(context, stored);

@@ -1,0 +1,1 @@
+ronde_add_module(playback DEPENDS ronde_recording ronde_rtp ronde_video)
