@@ -1,10 +1,13 @@
 #include "api/recording_routes.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/json/parse.hpp>
 
+#include "api/playback_routes.h"
 #include "cluster_testing/fake_cluster.h"
+#include "playback/playlist.h"
 
 namespace ronde {
 namespace {
@@ -19,6 +22,7 @@ class RecordingRoutesTest : public testing::Test {
                             [](const CallId&) {});
     }
     AddRecordingRoutes(router, services[0]);
+    AddPlaybackRoutes(router, services[0], cluster.GetNode(0).host.GetWorkerPool());
   }
 
   HttpResponse SendRequest(std::string method, const std::string& suffix, std::string body = "") {
@@ -54,6 +58,10 @@ TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
   EXPECT_EQ(RequestJson("GET", "/" + id).at_pointer("/segments/0/epoch"), 7);
   EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/0").body, "ab");
   EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/1").status, 404);
+  const std::string playlist = SendRequest("GET", "/" + id + "/hls/live.m3u8").body;
+  EXPECT_THAT(playlist, testing::EndsWith("/0/media.m4s\n#EXT-X-ENDLIST\n"));
+  for (const std::string& uri : ListPlaylistUris(playlist))
+    EXPECT_EQ(SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).content_type, "video/mp4");
   EXPECT_EQ(RequestJson("POST", "/" + id + "/verify").at("intact_copies"), 3);
 
   EXPECT_EQ(SendRequest("DELETE", "/" + id).status, 200);
@@ -65,8 +73,10 @@ TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
   for (const char* body : {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})"}) {
     EXPECT_EQ(SendRequest("POST", "", body).status, 400) << body;
   }
-  for (const char* suffix : {"?limit=0", "?limit=x", "?calls=a", "?start_after=a", "/standup",
-                             "/a-0000000000000000/segments/-1"}) {
+  for (const char* suffix :
+       {"?limit=0", "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
+        "/standup/hls/live.m3u8", "/a-0000000000000000/hls/segments/-1/0/media.m4s",
+        "/a-0000000000000000/hls/gaps/0/0/media.m4s", "/a-0000000000000000/hls/gaps/0/4000001/media.m4s"}) {
     EXPECT_EQ(SendRequest("GET", suffix).status, 400) << suffix;
   }
 }

@@ -1,6 +1,7 @@
 #include "audio/audio_codec.h"
 
 #include <opus.h>
+#define SPANDSP_EXPOSE_INTERNAL_STRUCTURES
 #include <spandsp.h>
 
 #include <algorithm>
@@ -105,15 +106,19 @@ class G722Decoder : public AudioDecoder {
 
 class G722Encoder : public AudioEncoder {
  public:
+  G722Encoder() { g722_encode_init(&state_, kG722Bitrate, 0); }
+
   Bytes EncodePacket(SampleView samples) override {
     Bytes payload(samples.size() / 2);
-    g722_encode(state_.get(), payload.data(), samples.data(), static_cast<int>(samples.size()));
+    g722_encode(&state_, payload.data(), samples.data(), static_cast<int>(samples.size()));
     return payload;
   }
 
+  // A decoder adapts its predictor as the encoder does, and distorts the signal while the two differ.
+  std::unique_ptr<AudioEncoder> CloneState() const override { return std::make_unique<G722Encoder>(*this); }
+
  private:
-  const std::unique_ptr<g722_encode_state_t, StateDeleter<g722_encode_free>> state_{
-      g722_encode_init(nullptr, kG722Bitrate, 0)};
+  g722_encode_state_t state_{};
 };
 
 }  // namespace

@@ -38,6 +38,8 @@ class AudioEncoder {
   virtual ~AudioEncoder() = default;
   // `samples` last kAudioPacketDuration.
   virtual Bytes EncodePacket(SampleView samples) = 0;
+  // Returns an encoder that continues this one's stream, or null if a new encoder does that well enough.
+  virtual std::unique_ptr<AudioEncoder> CloneState() const { return nullptr; }
 };
 
 // `codec` is an audio codec. `sample_rate` is `GetSampleRate` of it or, for Opus, of any audio codec.

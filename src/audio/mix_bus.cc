@@ -45,6 +45,7 @@ void MixBus::CopyState(const MixBus& other) {
   channels_ = other.channels_;
   reference_ = other.reference_;
   end_time_ = other.end_time_;
+  encoder_ = other.encoder_ ? other.encoder_->CloneState() : nullptr;
   UpdateTimer();
 }
 

@@ -40,7 +40,7 @@ class MixBus {
   MixBus(Scheduler& scheduler, Counters& counters, Codec codec,
          std::function<void(const MixOutput&)> on_output);
 
-  // Continues from the queues and the timeline of `other`.
+  // Continues from the queues, the timeline and the encoder of `other`.
   void CopyState(const MixBus& other);
   // Call it when another speaker takes the channel.
   void ClearChannel(size_t channel_index);

@@ -70,8 +70,8 @@ void TestEncoder::WriteFrame() {
   sink_->WriteFrame(CreateTestFrame(epoch_, ++frame_count_, time, is_keyframe));
 }
 
-RecordingCluster::RecordingCluster(size_t node_count, uint64_t seed)
-    : world_(seed), cluster_(world_, node_count), services_(node_count) {
+RecordingCluster::RecordingCluster(size_t node_count, uint64_t seed, std::optional<TimeDelta> retention)
+    : retention_(retention), world_(seed), cluster_(world_, node_count), services_(node_count) {
   spdlog::set_level(spdlog::level::err);
   for (size_t index = 0; index < node_count; ++index) StartService(index);
 }
@@ -169,7 +169,7 @@ void RecordingCluster::StartService(size_t index) {
   FakeNode& node = GetNode(index);
   services_[index] = std::make_unique<RecordingService>(
       RecordingEnvironment{node.host, node.host.GetMetadataStore(), node.host.GetDisk(), *node.messenger,
-                           *node.membership, node.counters},
+                           *node.membership, node.counters, retention_},
       [](const CallId&) {});
 }
 

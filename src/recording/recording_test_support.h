@@ -35,7 +35,7 @@ class TestEncoder {
 // Simulated nodes that each run a RecordingService.
 class RecordingCluster {
  public:
-  explicit RecordingCluster(size_t node_count, uint64_t seed = 1);
+  explicit RecordingCluster(size_t node_count, uint64_t seed = 1, std::optional<TimeDelta> retention = {});
 
   SimulatedWorld& GetWorld() { return world_; }
   FakeNode& GetNode(size_t index) { return cluster_.GetNode(index); }
@@ -79,6 +79,7 @@ class RecordingCluster {
  private:
   void StartService(size_t index);
 
+  const std::optional<TimeDelta> retention_;
   SimulatedWorld world_;
   FakeCluster cluster_;
   std::vector<std::unique_ptr<RecordingService>> services_;
