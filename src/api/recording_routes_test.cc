@@ -59,9 +59,10 @@ TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
   EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/0").body, "ab");
   EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/1").status, 404);
   const std::string playlist = SendRequest("GET", "/" + id + "/hls/live.m3u8").body;
-  EXPECT_THAT(playlist, testing::EndsWith("/0/media.m4s\n#EXT-X-ENDLIST\n"));
+  EXPECT_THAT(playlist, testing::EndsWith("/media.m4s\n#EXT-X-ENDLIST\n"));
   for (const std::string& uri : ListPlaylistUris(playlist))
     EXPECT_EQ(SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).content_type, "video/mp4");
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/hls/segments/0/0/0/0/media.m4s").status, 400);
   EXPECT_EQ(RequestJson("POST", "/" + id + "/verify").at("intact_copies"), 3);
 
   EXPECT_EQ(SendRequest("DELETE", "/" + id).status, 200);
@@ -75,8 +76,9 @@ TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
   }
   for (const char* suffix :
        {"?limit=0", "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
-        "/standup/hls/live.m3u8", "/a-0000000000000000/hls/segments/-1/0/media.m4s",
-        "/a-0000000000000000/hls/gaps/0/0/media.m4s", "/a-0000000000000000/hls/gaps/0/4000001/media.m4s"}) {
+        "/standup/hls/live.m3u8", "/a-0000000000000000/hls/segments/0/-1/0/1/media.m4s",
+        "/a-0000000000000000/hls/gaps/1000/0/0/18001/media.m4s",
+        "/a-0000000000000000/hls/gaps/4000001/0/0/1/media.m4s"}) {
     EXPECT_EQ(SendRequest("GET", suffix).status, 400) << suffix;
   }
 }

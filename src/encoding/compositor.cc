@@ -13,7 +13,10 @@ constexpr TimeDelta kMinCaptureInterval = 1ms;
 // Removed tiles are kept for their transit times.
 constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 
-TimeDelta GetFrameInterval(const VideoFormat& format) { return TimeDelta(1s) / format.frame_rate; }
+// Rounded up, so that a recording never has more frames than its playback has ticks.
+TimeDelta GetFrameInterval(const VideoFormat& format) {
+  return (TimeDelta(1s) - 1us) / format.frame_rate + 1us;
+}
 
 }  // namespace
 

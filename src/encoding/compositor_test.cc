@@ -157,7 +157,7 @@ TEST(CompositorTest, IgnoresStepsOfTheWallClock) {
   cluster.nodes.GetNode(1).host.StepWallClock(-10s);
   cluster.world.RunFor(500ms);
   EXPECT_EQ(viewer.frames.back().stamp.capture_time - viewer.frames.front().stamp.capture_time,
-            29 * 33'333us);
+            29 * 33'334us);
 }
 
 TEST(CompositorTest, LimitsKeyframesOfFaultySubscriber) {

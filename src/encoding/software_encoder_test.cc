@@ -184,7 +184,7 @@ TEST_F(SoftwareEncoderTest, KeepsFrameRateWhileTilesAreAddedAndRemoved) {
   EXPECT_THAT(FindColor(image, senders[1].GetColor()), IsAbout(0, 0, 640, 360));
   for (size_t index = 1; index < viewer.frames.size(); ++index) {
     EXPECT_EQ(viewer.frames[index].stamp.capture_time - viewer.frames[index - 1].stamp.capture_time,
-              TimeDelta(1s) / 30);
+              33'334us);
   }
 }
 

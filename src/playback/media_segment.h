@@ -1,5 +1,6 @@
 #pragma once
 
+#include "playback/video_ticks.h"
 #include "recording/segment.h"
 
 namespace ronde {
@@ -8,9 +9,9 @@ namespace ronde {
 // The first call for an initialization segment or a gap encodes a picture, so run them on a worker thread.
 
 Bytes CreateInitializationSegment();
-// Silence fills the time for which the segment has no audio packet.
-Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time);
-// Silence, and a picture that names the gap. `duration` is positive.
-Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration);
+// Silence fills the time for which the segment has no audio packet. Fails if it has more frames than ticks.
+Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks);
+// Silence, and a picture that names the gap.
+Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks);
 
 }  // namespace ronde

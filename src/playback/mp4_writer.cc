@@ -14,6 +14,7 @@ struct TrackDescription {
   std::string_view handler;
 
   int64_t ToTicks(TimeDelta time) const { return ConvertToRtpTicks(time, timescale); }
+  int64_t ToTicks(VideoTicks time) const { return time.count() * timescale / VideoTicks::period::den; }
 };
 constexpr TrackDescription kVideoTrack{1, 90'000, "vide"};
 constexpr TrackDescription kAudioTrack{2, 48'000, "soun"};
@@ -172,7 +173,8 @@ TrackRun CreateVideoRun(const Mp4Fragment& fragment) {
       AppendBigEndian<uint32_t>(run.data, unit.size());
       AppendBytes(run.data, unit);
     }
-    const TimeDelta end_time = index + 1 < samples.size() ? samples[index + 1].time : fragment.video_end_time;
+    const VideoTicks end_time =
+        index + 1 < samples.size() ? samples[index + 1].time : fragment.video_end_time;
     run.entries.push_back(
         {static_cast<uint32_t>(kVideoTrack.ToTicks(end_time) - kVideoTrack.ToTicks(samples[index].time)),
          static_cast<uint32_t>(run.data.size() - offset),
@@ -243,7 +245,7 @@ Bytes WriteMp4InitializationSegment(ByteView keyframe) {
 
 Bytes WriteMp4MediaSegment(const Mp4Fragment& fragment) {
   std::vector<TrackRun> runs;
-  runs.push_back(CreateVideoRun(fragment));
+  if (!fragment.video_samples.empty()) runs.push_back(CreateVideoRun(fragment));
   if (!fragment.audio_packets.empty()) runs.push_back(CreateAudioRun(fragment));
   BoxWriter writer;
   std::vector<size_t> data_offset_positions;

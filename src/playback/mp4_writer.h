@@ -1,9 +1,10 @@
 #pragma once
 
-#include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "playback/video_ticks.h"
 
 namespace ronde {
 
@@ -11,7 +12,7 @@ namespace ronde {
 // followed by media segments.
 
 struct Mp4VideoSample {
-  TimeDelta time{};
+  VideoTicks time{};
   ByteView access_unit;  // Annex B. A keyframe includes its parameter sets.
   bool is_keyframe = false;
 };
@@ -21,7 +22,7 @@ struct Mp4Fragment {
   uint32_t sequence_number = 0;
   // In increasing time. The last one lasts until `video_end_time`.
   std::vector<Mp4VideoSample> video_samples;
-  TimeDelta video_end_time{};
+  VideoTicks video_end_time{};
   TimeDelta audio_start_time{};
   // Consecutive, and kAudioPacketDuration each.
   std::vector<ByteView> audio_packets;

@@ -18,7 +18,7 @@ namespace {
 
 // Not a multiple of the audio packet duration.
 constexpr CaptureTime kStartTime(1'799'360'001'007'123us);
-constexpr TimeDelta kFrameInterval = 33'333us;
+constexpr TimeDelta kFrameInterval = 33'334us;
 
 std::string RunCommand(const std::string& command) {
   const std::unique_ptr<FILE, decltype(&pclose)> pipe(popen((command + " 2>&1").c_str(), "r"),
@@ -28,14 +28,15 @@ std::string RunCommand(const std::string& command) {
   return output;
 }
 
-// Records 50 s with speech in the first and the last 10 s, and no video from 20 s to 26 s.
+// Records 50 s of jittered frames, with speech in the first and the last 10 s, and no video from 20 s to 26
+// s.
 std::vector<Segment> RecordCall() {
   SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
   const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
   SegmentAssembler assembler;
   TimeDelta audio_time{};
   for (int frame_index = 0; frame_index < 1500; ++frame_index) {
-    const TimeDelta time = frame_index * kFrameInterval;
+    const TimeDelta time = frame_index * kFrameInterval + (frame_index % 7 == 3 ? 30ms : 0ms);
     // The audio arrives 60 ms after the video of the same time.
     for (; audio_time + 60ms <= time; audio_time += kAudioPacketDuration) {
       const bool is_speech = audio_time < 10s || audio_time >= 40s;
@@ -61,13 +62,15 @@ void WriteMp4File(const std::vector<Segment>& segments, const std::string& path)
   for (const Segment& segment : segments)
     timeline.segments.push_back({.index = segment.info.index,
                                  .start_time = segment.info.start_time,
-                                 .end_time = segment.info.end_time});
+                                 .end_time = segment.info.end_time,
+                                 .frame_count = segment.info.frame_count});
   std::ofstream file(path);
   file << AsText(CreateInitializationSegment());
   for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries) {
-    file << AsText(entry.segment_index
-                       ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time)
-                       : CreateGapSegment(entry.start_time, entry.duration));
+    file << AsText(
+        entry.segment_index
+            ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time, entry.video_ticks)
+            : CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks));
   }
 }
 
@@ -75,6 +78,8 @@ TEST(PlaybackTest, FfmpegDecodesSpeechSilenceAndGapAtTheirTimes) {
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath() / "call.mp4";
   WriteMp4File(RecordCall(), path);
+
+  EXPECT_EQ(RunCommand(fmt::format("ffmpeg -v error -i {} -f null -", path)), "");
 
   // One byte per frame with its mean luma, at 10 frames a second; an error message would add bytes.
   const std::string lumas = RunCommand(fmt::format(

@@ -11,8 +11,9 @@ namespace ronde {
 namespace {
 
 using std::chrono::ceil;
+using std::chrono::floor;
 
-// A shorter entry would not advance the video's timestamp, or the fragment's sequence number.
+// A shorter entry would not advance the fragment's sequence number.
 constexpr TimeDelta kMinEntryDuration = 1ms;
 constexpr std::string_view kMapPrefix = "#EXT-X-MAP:URI=\"";
 
@@ -21,10 +22,18 @@ TimeDelta GetEndTime(const Playlist& playlist) {
                                   : playlist.entries.back().start_time + playlist.entries.back().duration;
 }
 
+void AppendEntry(Playlist& playlist, PlaylistEntry entry, uint32_t frame_count) {
+  TickRange& ticks = entry.video_ticks;
+  if (!playlist.entries.empty()) ticks.begin = playlist.entries.back().video_ticks.end;
+  ticks.end =
+      std::max(ticks.begin + VideoTicks(frame_count), floor<VideoTicks>(entry.start_time + entry.duration));
+  playlist.entries.push_back(entry);
+}
+
 void AppendGap(Playlist& playlist, TimeDelta end_time) {
   for (TimeDelta time = GetEndTime(playlist); end_time - time >= kMinEntryDuration;
        time = GetEndTime(playlist))
-    playlist.entries.push_back({std::nullopt, time, std::min(end_time - time, kMaxGapEntryDuration)});
+    AppendEntry(playlist, {std::nullopt, time, std::min(end_time - time, kMaxGapEntryDuration)}, 0);
 }
 
 CaptureTime GetStartTime(const RecordingTimeline& timeline) {
@@ -39,7 +48,7 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   Playlist playlist{.has_ended = kind == PlaylistKind::kSnapshot ||
                                  timeline.summary.state == RecordingState::kStopped};
   if (timeline.segments.empty() && timeline.gaps.empty()) return playlist;
-  const CaptureTime origin = std::chrono::floor<AudioPacketCount>(GetStartTime(timeline));
+  const CaptureTime origin = floor<AudioPacketCount>(GetStartTime(timeline));
   const auto recovering_gap = std::ranges::find(timeline.gaps, GapReason::kRecovering, &TimelineGap::reason);
 
   for (const TimelineSegment& segment : timeline.segments) {
@@ -51,7 +60,8 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
         segment.start_time - origin - segment.time_offset + ceil<AudioPacketCount>(segment.time_offset);
     start_time += ceil<AudioPacketCount>(std::max(0us, GetEndTime(playlist) - start_time));
     if (segment.start_time != GetStartTime(timeline)) AppendGap(playlist, start_time);
-    playlist.entries.push_back({segment.index, start_time, segment.end_time - segment.start_time});
+    AppendEntry(playlist, {segment.index, start_time, segment.end_time - segment.start_time},
+                segment.frame_count);
   }
   const bool ends_with_gap =
       !timeline.gaps.empty() &&
@@ -68,10 +78,11 @@ std::string FormatPlaylist(const Playlist& playlist) {
       "#EXT-X-INDEPENDENT-SEGMENTS\n{}init.mp4\"\n",
       ceil<std::chrono::seconds>(max_duration).count(), kMapPrefix);
   for (const PlaylistEntry& entry : playlist.entries) {
-    const int64_t start_us = entry.start_time.count();
-    text += fmt::format("#EXTINF:{:.6f},\n{}/media.m4s\n", ToSeconds(entry.duration),
-                        entry.segment_index ? fmt::format("segments/{}/{}", start_us, *entry.segment_index)
-                                            : fmt::format("gaps/{}/{}", start_us, entry.duration.count()));
+    const std::string content = entry.segment_index ? fmt::format("segments/{}", *entry.segment_index)
+                                                    : fmt::format("gaps/{}", entry.duration.count());
+    const auto [begin_tick, end_tick] = entry.video_ticks;
+    text += fmt::format("#EXTINF:{:.6f},\n{}/{}/{}/{}/media.m4s\n", ToSeconds(entry.duration), content,
+                        entry.start_time.count(), begin_tick.count(), (end_tick - begin_tick).count());
   }
   if (playlist.has_ended) text += "#EXT-X-ENDLIST\n";
   return text;

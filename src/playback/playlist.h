@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "playback/video_ticks.h"
 #include "recording/recording_types.h"
 
 namespace ronde {
@@ -15,6 +16,8 @@ struct PlaylistEntry {
   std::optional<uint64_t> segment_index;
   TimeDelta start_time{};
   TimeDelta duration{};
+  // Starts where that of the previous entry ends, and has a tick for each frame.
+  TickRange video_ticks;
 };
 
 struct Playlist {
