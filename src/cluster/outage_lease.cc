@@ -11,6 +11,9 @@ constexpr TimeDelta kProbeInterval = 50ms;
 constexpr TimeDelta kOutageWindow = kRenewalLead - kClockMargin;
 // Once a peer's renewal time is known this well it is kept, since the clocks drift during a long outage.
 constexpr TimeDelta kRenewalTimePrecision = 20ms;
+// A revoked node counts as a silent peer for this long. It may return on the other side of a partition, and a
+// zone that has become the majority of a shrunken view would otherwise keep its leases and its clients.
+constexpr TimeDelta kRevokedPeerRetention = 30s;
 
 }  // namespace
 
@@ -35,6 +38,7 @@ OutageLease::OutageLease(const Membership& membership, MonitorClient& monitor_cl
       messenger_(messenger),
       on_extended_(std::move(on_extended)),
       start_time_(scheduler.GetNow()),
+      view_size_(membership.GetLiveNodes().size()),
       probe_handler_(
           messenger.RegisterHandler<OutageProbe>(std::bind_front(&OutageLease::HandleProbe, this))),
       report_handler_(
@@ -43,6 +47,15 @@ OutageLease::OutageLease(const Membership& membership, MonitorClient& monitor_cl
 
 void OutageLease::HandleRenewal() {
   probe_timer_.StartAt(*monitor_client_.GetRenewalTime() + kMonitorLossTimeout);
+}
+
+void OutageLease::HandleViewChange() {
+  sample_.clear();
+  const size_t previous_size = std::exchange(view_size_, membership_.GetLiveNodes().size());
+  if (view_size_ >= previous_size) return;
+  const Timestamp now = scheduler_.GetNow();
+  peak_view_size_ = std::max(previous_size, shrink_time_ > now - kRevokedPeerRetention ? peak_view_size_ : 0);
+  shrink_time_ = now;
 }
 
 void OutageLease::SendProbes() {
@@ -91,9 +104,11 @@ Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
     if (is_in_window(outage.min_renewal_time, outage.max_renewal_time))
       send_times.push_back(outage.probe_send_time);
   }
-  // The local node completes the majority.
-  const size_t required_count = sample_.size() / 2;
   const Timestamp renewal_time = *monitor_client_.GetRenewalTime();
+  const size_t recent_size =
+      shrink_time_ > renewal_time - kRevokedPeerRetention ? std::min(peak_view_size_, kPeerSampleSize) : 0;
+  // The local node completes the majority.
+  const size_t required_count = std::max(sample_.size(), recent_size) / 2;
   if (send_times.size() < required_count || !is_in_window(renewal_time, renewal_time))
     return Timestamp::min();
   std::ranges::sort(send_times, std::greater());

@@ -22,7 +22,7 @@ class OutageLease {
 
   Timestamp GetExpiryTime() const { return expiry_time_; }
   void HandleRenewal();
-  void HandleViewChange() { sample_.clear(); }
+  void HandleViewChange();
 
  private:
   struct PeerOutage {
@@ -49,6 +49,10 @@ class OutageLease {
   const Timestamp start_time_;
   // Empty until the first probe after a change of the view.
   std::vector<NodeIdentity> sample_;
+  size_t view_size_;
+  // The largest recent size of the view, and when the view last shrank.
+  size_t peak_view_size_ = 0;
+  Timestamp shrink_time_ = Timestamp::min();
   std::map<NodeIdentity, PeerOutage> reports_;
   Timestamp expiry_time_ = Timestamp::min();
   Registration probe_handler_;

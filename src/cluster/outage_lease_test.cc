@@ -33,6 +33,18 @@ TEST(PeerSampleTest, IsBalancedAndGivesNoMajorityToZoneOfAtMostHalfTheNodes) {
   }));
 }
 
+TEST(OutageLeaseTest, CountsRecentlyRevokedNodesAsSilentPeers) {
+  for (const TimeDelta delay : {1s, 31s}) {
+    MembershipTestCluster cluster(5);
+    for (const size_t index : {3, 4}) cluster.nodes[index].host.Pause();
+    cluster.RunFor(delay + 1s);
+    cluster.nodes[2].host.Pause();
+    cluster.SetControlPlaneRunning(false);
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.HasLease(0), delay > 30s);
+  }
+}
+
 TEST(OutageLeaseTest, KeepsEveryLeaseThroughControlPlaneOutageAndRestart) {
   uint64_t seed = 0;
   for (const size_t node_count : {2, 3, 5, 5, 5, 6, 10, 25}) {
