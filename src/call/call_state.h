@@ -48,6 +48,8 @@ struct CallState {
   std::vector<NodeIdentity> audio_nodes;
   std::vector<RenditionStatus> renditions;
   std::optional<std::string> recording_id;
+  // Continues across controllers, so that a successor can tell which of two speaker orders is newer.
+  uint64_t speaker_change_count = 0;
 
   // Returns the publishers' sources, in order.
   std::vector<VideoSource> ListSources() const;
@@ -55,7 +57,7 @@ struct CallState {
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
-                  recording_id)
+                  recording_id, speaker_change_count)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -73,8 +73,10 @@ void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_gener
 void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported) {
   // Edges may offer states of different ages. The order must come from the same state as the active speaker,
   // who claims the first position only while another participant is the active speaker.
+  const bool is_newest = state.speaker_change_count >= adopted_change_count_;
+  if (is_newest) adopted_change_count_ = state.speaker_change_count;
   for (auto& [participant_id, entry] : entries_) {
-    if (entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
+    if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
   }
   uint64_t speaker_rank = kMaxAnnouncedPublishers;
   for (const Participant& publisher : state.publishers) {
@@ -83,10 +85,11 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
       InsertParticipant(publisher, {});
     }
     const auto entry = entries_.find(publisher.id);
-    if (entry != entries_.end() && entry->second.speaker_rank == 0) entry->second.speaker_rank = speaker_rank;
+    if (is_newest && entry != entries_.end() && entry->second.speaker_rank == 0)
+      entry->second.speaker_rank = speaker_rank;
     if (speaker_rank > 0) --speaker_rank;
   }
-  if (last_speaker_rank_ == kMaxAnnouncedPublishers) active_speaker_ = state.active_speaker;
+  if (is_newest && last_speaker_rank_ == kMaxAnnouncedPublishers) active_speaker_ = state.active_speaker;
 }
 
 void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
@@ -130,6 +133,7 @@ void Roster::FillState(CallState& state) const {
   std::ranges::sort(publishers, {}, get_speaker_order);
 
   state.active_speaker = active_speaker_;
+  state.speaker_change_count = adopted_change_count_ + last_speaker_rank_ - kMaxAnnouncedPublishers;
   state.audio_nodes.assign(audio_nodes.begin(), audio_nodes.end());
   state.publishers.clear();
   for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);

@@ -52,6 +52,7 @@ class Roster {
   std::map<std::string, ParticipantId> participant_ids_by_identity_;
   std::map<ParticipantId, Tombstone> tombstones_;
   std::optional<ParticipantId> active_speaker_;
+  uint64_t adopted_change_count_ = 0;
   // Ranks up to kMaxAnnouncedPublishers are reserved for an adopted order.
   uint64_t last_speaker_rank_ = kMaxAnnouncedPublishers;
 };

@@ -71,18 +71,21 @@ TEST(RosterTest, SuccessorKeepsSpeakerOrderAndTrustsReportsOverAdoptedState) {
   EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 3));
 }
 
-TEST(RosterTest, AdoptsOrderAndActiveSpeakerFromOneState) {
+TEST(RosterTest, AdoptsOrderAndActiveSpeakerFromNewestState) {
   Roster predecessor;
   predecessor.ApplyReport(
       kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
-  Roster successor;
+  std::array<CallState, 2> states;
   for (const uint64_t speaker_id : {1, 2}) {
     predecessor.SetActiveSpeaker(ParticipantId{speaker_id});
-    CallState state;
-    predecessor.FillState(state);
-    successor.AdoptState(state, [](NodeIdentity) { return false; });
+    predecessor.FillState(states[speaker_id - 1]);
   }
-  EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 1));
+  for (const size_t first_index : {0, 1}) {
+    Roster successor;
+    for (const size_t index : {first_index, 1 - first_index})
+      successor.AdoptState(states[index], [](NodeIdentity) { return false; });
+    EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 1));
+  }
 }
 
 TEST(RosterTest, AnnouncesBoundedPublishersIncludingScreenSharer) {
