@@ -29,8 +29,10 @@ class WorkloadGenerator {
   std::string GenerateText() {
     AddCluster();
     AddCalls();
-    const bool has_overlapping_faults = random_.GenerateBoolean(0.6);
-    AddFaults(has_overlapping_faults);
+    const bool is_staggered = random_.GenerateBoolean(0.6);
+    AddFaults(is_staggered);
+    // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
+    const bool has_overlapping_faults = is_staggered || has_link_fault_;
     return fmt::format(
         "name = \"random\"\nseed = {}\nduration_s = {}\nwarmup_s = 4\nrecovered_by_s = "
         "{}\noverlapping_faults = {}\n{}",
@@ -80,17 +82,17 @@ class WorkloadGenerator {
     if (random_.GenerateBoolean(0.5)) AddKey("length_s", "[6, 10]");
   }
 
-  // Faults that do not overlap in time start together, so that the deadline of each recovery applies as
+  // Faults that are not staggered start together, so that the deadline of each recovery applies as
   // stated.
-  void AddFaults(bool has_overlapping_faults) {
+  void AddFaults(bool is_staggered) {
     // A few actions per seed, repeated, reach states that a uniform mix of all actions rarely does.
     std::vector<EventAction> actions(DrawInteger(1, 5));
     std::ranges::generate(actions, [this] { return DrawAction(); });
-    const int fault_count = has_overlapping_faults ? DrawInteger(2, 8) : DrawInteger(1, 2);
-    int time = DrawInteger(has_overlapping_faults ? 100 : 1500, 6000);
+    const int fault_count = is_staggered ? DrawInteger(2, 8) : DrawInteger(1, 2);
+    int time = DrawInteger(is_staggered ? 100 : 1500, 6000);
     for (int index = 0; index < fault_count && time <= kLastFaultTime; ++index) {
       AddFault(actions[random_.GenerateBelow(actions.size())], time);
-      if (has_overlapping_faults) time += DrawInteger(0, DrawChoice({0, 100, 1000, 3000}));
+      if (is_staggered) time += DrawInteger(0, DrawChoice({0, 100, 1000, 3000}));
     }
   }
 
@@ -105,6 +107,7 @@ class WorkloadGenerator {
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
+    has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
     fault_end_time_ = std::max(fault_end_time_, time + duration);
     text_ += "\n[[events]]\n";
     AddKey("at_s", ToFileSeconds(time));
@@ -230,6 +233,7 @@ class WorkloadGenerator {
   int node_count_ = 0;
   int lost_disk_count_ = 0;
   int fault_end_time_ = 0;
+  bool has_link_fault_ = false;
 };
 
 }  // namespace
