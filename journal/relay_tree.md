@@ -28,6 +28,8 @@ Fan-out, simulated with 600 nodes, 1 ms per hop and 5 kB frames at 30 frames/s:
 
 ## Detecting an unreachable parent
 
+The detour of this section has since moved [into the transport](peer_detours.md).
+
 Timeouts are counted in 200 ms ticks, because a periodic timer skips the ticks that a stalled node missed: the node reads its queued input
 before it blames a peer. With a response timeout of 2 ticks, the test that stalls a parent for 550 ms fails with needless moves; with 4 it passes.
 
