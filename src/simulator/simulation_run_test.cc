@@ -80,7 +80,14 @@ TEST(SimulationRunTest, MarksFramesThatLossyUplinkRetransmits) {
       "[[events]]\nat_s = 6\naction = 'impair_link'\nkind = 'room'\ndirection = 'up'\nloss_percent = 5");
   for (size_t index = 0; index < history.clients.size(); ++index) {
     const std::vector<SentFrameRecord>& frames = history.clients[index].sent_frames;
-    EXPECT_EQ(std::ranges::any_of(frames, &SentFrameRecord::was_retransmitted),
+    // On any link, a sender repeats the last packet before a layer pauses.
+    const auto was_repaired = [&](const SentFrameRecord& frame) {
+      return frame.was_retransmitted && std::ranges::any_of(frames, [&](const SentFrameRecord& next) {
+               const TimeDelta distance = next.capture_time - frame.capture_time;
+               return next.layer_index == frame.layer_index && distance > 0s && distance < 100ms;
+             });
+    };
+    EXPECT_EQ(std::ranges::any_of(frames, was_repaired),
               history.plan.clients[index].kind == ClientKind::kRoom);
     for (const SentFrameRecord& frame : frames) {
       if (frame.capture_time < 6s) {
