@@ -11,6 +11,8 @@ namespace {
 constexpr TimeDelta kPauseDelay = 1500ms;
 // Longer than the wait for a rate-limited keyframe after a loss.
 constexpr TimeDelta kLayerTimeout = 1300ms;
+// For a layer's first packet, from the first frame of any layer. A new viewer has no picture until then.
+constexpr TimeDelta kLayerStartTimeout = 300ms;
 constexpr TimeDelta kLayerCheckInterval = 250ms;
 // A sender starts with a keyframe, so an earlier request would only use up the rate limit.
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
@@ -56,6 +58,8 @@ void VideoIngress::HandleConnected() {
 void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame) {
   if (layer_index >= std::ssize(layers_)) return;
   Layer& layer = layers_[layer_index];
+  if (!first_frame_time_) first_frame_time_ = context_.scheduler.GetNow();
+  started_layers_ |= 1 << layer_index | frame->incoming_keyframe_layers;
   // A lower spatial layer substitutes for one that the sender does not deliver.
   if (!has_spatial_layers_ || frame->spatial_layer >= layer_index) {
     layer.activity_time = context_.scheduler.GetNow();
@@ -118,9 +122,11 @@ void VideoIngress::UpdateLayerStates() {
   bool is_needed_by_upper_layer = false;
   for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
     Layer& layer = layers_[index];
+    const bool has_missed_start = (started_layers_ >> index & 1) == 0 && first_frame_time_ &&
+                                  now - *first_frame_time_ > kLayerStartTimeout;
     // The smallest layer is the fallback, and a static screen sends nothing for seconds.
     if (index > 0 && source_.id.kind == SourceKind::kCamera && layer.is_active &&
-        now - layer.activity_time > kLayerTimeout) {
+        (has_missed_start || now - layer.activity_time > kLayerTimeout)) {
       SetLayerAvailable(index, false);
     }
     // An unavailable layer has no subscribers. It stays active so that its return is noticed.

@@ -60,6 +60,8 @@ class VideoIngress {
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
   uint8_t requested_keyframe_layers_ = 0;
+  uint8_t started_layers_ = 0;
+  std::optional<Timestamp> first_frame_time_;
   std::optional<Timestamp> first_request_time_;
   Timer keyframe_timer_;
   Timer layer_timer_;

@@ -9,7 +9,7 @@
 
 namespace ronde {
 
-inline constexpr HeaderExtensionIds kTestExtensionIds{1, 2, 3, 4, 5};
+inline constexpr HeaderExtensionIds kTestExtensionIds{1, 2, 3, 4, 5, 6};
 inline constexpr int kVideoTrack = 0;
 inline constexpr int kAudioTrack = 1;
 inline constexpr TimeDelta kTestFrameInterval = 33'333us;

@@ -24,7 +24,8 @@ function createCameraTrack() {
     for (let bit = 0; bit < BIT_COUNT; ++bit) {
       for (const row of [0, 1]) {
         context.fillStyle = ((pictureNumber >> bit) & 1) === row ? "black" : "white";
-        context.fillRect(bit * cellWidth, (row * HEIGHT) / 4, cellWidth, HEIGHT / 4);
+        // Without the margin, the AV1 encoder sometimes leaves a uniform block unchanged.
+        context.fillRect(bit * cellWidth + 10, (row * HEIGHT) / 4 + 10, cellWidth - 20, HEIGHT / 4 - 20);
       }
     }
   };
@@ -40,7 +41,7 @@ function readPictureNumber(video) {
   let pictureNumber = 0;
   for (let bit = 0; bit < BIT_COUNT; ++bit) {
     const [first, second] = [1, 4].map((y) => context.getImageData(3 * bit + 1, y, 1, 1).data[1]);
-    if (Math.abs(first - second) < 160) return null;
+    if (Math.abs(first - second) < 128) return null;
     if (first > second) pictureNumber |= 1 << bit;
   }
   return pictureNumber;
@@ -147,7 +148,8 @@ class Viewer extends ProtocolClient {
     const video = document.body.appendChild(document.createElement("video"));
     Object.assign(video, { autoplay: true, muted: true, srcObject: new MediaStream([slot.receiver.track]) });
     const recordPicture = (_, { height }) => {
-      this.pictures.push({ number: readPictureNumber(video), height });
+      if (video.readyState >= video.HAVE_CURRENT_DATA)
+        this.pictures.push({ number: readPictureNumber(video), height });
       video.requestVideoFrameCallback(recordPicture);
     };
     video.requestVideoFrameCallback(recordPicture);
