@@ -140,6 +140,8 @@ void ParticipantSession::HandleConnected() {
 void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !entry->second.is_enabled) return;
+  if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
+    return context_.counters.Increment("edge_rate_limited_frames");
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   received.frame->epoch = Epoch{participant_.generation};

@@ -4,6 +4,7 @@
 
 #include "audio/audio_ingress.h"
 #include "edge/admission.h"
+#include "edge/frame_rate_limiter.h"
 #include "edge/video_egress.h"
 #include "edge/video_ingress.h"
 #include "webrtc/webrtc_transport.h"
@@ -54,6 +55,7 @@ class ParticipantSession : public EdgeCall::Member {
   bool has_left_ = false;
   std::unique_ptr<MediaConnection> connection_;
   std::map<int, Source> sources_by_track_;
+  FrameRateLimiter frame_limiter_;
   std::unique_ptr<VideoEgress> egress_;
   Registration audio_listener_;
   CallbackGuard guard_;

@@ -148,11 +148,11 @@ class Viewer extends ProtocolClient {
     const video = document.body.appendChild(document.createElement("video"));
     Object.assign(video, { autoplay: true, muted: true, srcObject: new MediaStream([slot.receiver.track]) });
     const recordPicture = (_, { height }) => {
-      if (video.readyState >= video.HAVE_CURRENT_DATA)
-        this.pictures.push({ number: readPictureNumber(video), height });
+      this.pictures.push({ number: readPictureNumber(video), height });
       video.requestVideoFrameCallback(recordPicture);
     };
-    video.requestVideoFrameCallback(recordPicture);
+    // In the first callback, `drawImage` may still draw nothing.
+    video.requestVideoFrameCallback(() => video.requestVideoFrameCallback(recordPicture));
     this.audioElement = Object.assign(new Audio(), {
       autoplay: true,
       srcObject: new MediaStream([audio.receiver.track]),
