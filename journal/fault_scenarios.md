@@ -53,7 +53,8 @@ At a load average of 35, niceness 19 and 5 both passed, so the comparison needed
 | 19 | 187, 153, 150 | 300, 267, 269 | 5.6, 5.6, 4.3 |
 | 5 | 0, 0, 0 | 55, 40, 48 | 8.6, 4.3, 5.1 |
 
-Encoders now run at 5, and the 18 scenarios then passed at a load average of 44 to 75.
+Encoders now run at 5, and the 18 scenarios then passed at a load average of 44 to 75. In a later run at 82, one of 19 missed a
+threshold: composites on three nodes delivered 25 or 26 frames in the same second. Real-process scenarios still need free cores.
 The effect on the forwarding delay of `peak_mix` was not measured.
 
 ## Bug: the checker demanded a main view that no node could know
@@ -63,3 +64,19 @@ calls of mostly phones reproduced it in seconds. The main view is the camera of 
 nodes fail, the checker forgot the previous speaker but kept that one, although the cluster can detect it again only if it is still
 speaking. The phones had video from another camera. The checker now keeps the speaker only if the turn is still in progress, and
 otherwise demands the camera that the cluster names. `tests/faults/lost_speaker_order.toml` is the regression test.
+
+## Results at full size, in simulation
+
+Run on several builds during this work, one seed each. The role pairs of the controller and of the media nodes were run only small.
+
+| Scenario | Result |
+|---|---|
+| `tower_dip` | Served 1.0 in every group, audio 1.0, at most 25 slots for 23 calls |
+| `slow_tile` | One source flagged during the jitter; resume within 1,261 ms after the pause |
+| `encoder_role_pairs` | Resume within 1,899 ms |
+| `node_with_etcd_leader`, `isolated_node`, `zone_loss` | Resume within 1,279, 1,459 and 1,397 ms |
+| `replica_repair` | 457 segments, all with three copies after 9 s |
+| `control_plane_outage` | No interruption, no gap, 8 explicit refusals |
+| `budget_exhausted`, `budget_exhausted_in_failover` | 43 and 58 explicit refusals |
+| `cluster_restart` | No violation once the checker was corrected |
+| `encoder_crash` | Resume p99 1170 ms and max 1182 ms; at most 2 keyframe request(s) per sender and second; no segment lost |

@@ -55,9 +55,9 @@ add_mutation_test(old_disk_append recording_test RecordingFaultTest.RestartedSto
 add_mutation_test(order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)" "true")
 add_mutation_test(tile_silence_deadline encoding_test CompositorTest.FlagsTileOfPausedNodeAndOmitsTileWithoutFrames
-  encoding/tile_state.cc "now - arrivals_.back().time > source_frame_interval + kDeadline" "false")
+  encoding/tile_state.cc "now - arrival_time_ > source_frame_interval + kDeadline" "false")
 add_mutation_test(tile_transit_deadline encoding_test CompositorTest.KeepsFrameRateAndFlagsOnlyTheTileWithJitter
-  encoding/tile_state.cc "arrivals_.back().transit_time - arrivals_.front().transit_time > kDeadline" "false")
+  media/transit_window.cc "transit_time - arrivals_.front().transit_time > kMaxExcess" "false")
 add_mutation_test(slot_limit encoding_test RenditionHostTest.RefusesBeyondSlotCountUntilSlotIsFreed
   encoding/rendition_host.cc "GetUsedSlotCount() >= membership.GetSelf().encoder_slots" "false")
 add_mutation_test(writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
