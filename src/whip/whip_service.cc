@@ -91,7 +91,7 @@ class WhipService::Session final : public WebSocket {
   // After the answer, HTTP has no way to pass a message on.
   void SendMessage(std::string text) override {
     if (!responder_) return;
-    const json::value message = json::parse(text);
+    const json::value message = json::parse(text, {}, {.allow_invalid_utf8 = true});
     const std::string type = GetString(message, "type");
     if (type == "joined") std::exchange(responder_, nullptr)(ConvertJoined(message, url_));
     if (type == "error") std::exchange(responder_, nullptr)(ConvertError(message));
@@ -143,8 +143,7 @@ HttpResponse WhipService::EndSession(const std::string& session_id) {
   if (entry == sessions_by_id_.end())
     return MakeErrorResponse({ErrorCode::kNotFound, "the session has ended, or belongs to another node"});
   entry->second->SendToEdge(R"({"type": "leave"})");
-  // FFmpeg reports an empty body as an error.
-  return MakeJsonResponse(json::object());
+  return {.content_type = "text/plain"};
 }
 
 }  // namespace ronde

@@ -100,8 +100,9 @@ test(
 
     ffmpeg.stdin.write("q");
     assert.deepEqual(await once(ffmpeg, "exit"), [0, null]);
-    assert.equal((await site.getNodeStatus(0)).counters.webrtc_failed_connections, undefined);
     await waitForParticipantCount(site, 0, 0);
+    // The DELETE request has ended the session, not a timeout.
+    assert.equal((await site.getNodeStatus(0)).counters.webrtc_failed_connections, undefined);
   },
 );
 
