@@ -81,9 +81,10 @@ void AddNetworkOptions(CLI::App& up, LocalNetworkOptions& network) {
     for (const std::string& text : texts) network.ips.push_back(*SocketAddress::FromIp(text, 0));
   };
   up.option_defaults()->always_capture_default(false)->group("Network (docs/network.md)");
-  CLI::Option* ip = up.add_option_function<std::vector<std::string>>(
-                          "--ip", set_ips, "Address of this machine for media and HTTPS; one per IP version")
-                        ->check(is_ip);
+  CLI::Option* ip =
+      up.add_option_function<std::vector<std::string>>(
+            "--ip", set_ips, "Address of this machine for media, SIP and HTTPS; one per IP version")
+          ->check(is_ip);
   up.add_option("--external-ip", network.external_ip, "Address that one-to-one NAT maps to --ip")
       ->check(is_ip)
       ->needs(ip);
