@@ -76,7 +76,7 @@ void TcpDatagramSocket::AcceptConnections(Listener& listener) {
   }
 }
 
-void TcpDatagramSocket::AttachConnection(std::shared_ptr<Connection> connection) {
+void TcpDatagramSocket::AttachConnection(const std::shared_ptr<Connection>& connection) {
   connections_.erase(connection->remote_address);
   if (!connection->is_answered) {
     if (unanswered_addresses_.size() == kMaxUnansweredConnections) CloseOldestUnansweredConnection();

@@ -61,7 +61,7 @@ class TcpDatagramSocket final : public DatagramSocket {
   // Called by the receiver, which has left its datagram unchanged: removes the connection that delivers it.
   // `AttachConnection` delivers that datagram again.
   std::shared_ptr<Connection> DetachCurrentConnection();
-  void AttachConnection(std::shared_ptr<Connection> connection);
+  void AttachConnection(const std::shared_ptr<Connection>& connection);
 
  private:
   struct Listener {

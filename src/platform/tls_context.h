@@ -7,7 +7,7 @@
 #include "base/units.h"
 
 namespace boost::asio::ssl {
-class context;
+class context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace ronde {
