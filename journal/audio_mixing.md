@@ -40,7 +40,7 @@ settings by listening.
 - The first version added a second speaker once two of its packets were queued. A single packet at the end of a turn would then have
   stayed queued until the next speaker finished. The rule is now the waiting time of the first packet.
 - We assumed that a G.722 decoder follows a change of encoder within milliseconds. With steady tones it did not: a listener that moved
-  to its own bus measured a -20 dBov tone at -17 dBov over 2 s. The new bus now copies the shared encoder's state. The move back has no
+  to its own bus measured a -20 dBov tone at -17.9 dBov over 2 s. The new bus now copies the shared encoder's state. The move back has no
   such fix short of one encoder per listener.
 - Test tones of 400, 800 and 1,200 Hz showed a listener's "own voice" at -47 dBov in Opus. That is the difference tone of the other two,
   and it went away with unrelated frequencies.

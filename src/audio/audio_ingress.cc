@@ -7,21 +7,45 @@ namespace {
 constexpr size_t kMaxDtxPacketSize = 2;
 // The lowest rate decodes fastest, and keeps nearly all the energy of speech.
 constexpr int kLevelSampleRate = 8'000;
+// G.711 and G.722 both have 64 kbps.
+constexpr TimeDelta kTelephonyByteDuration = 125us;
+// A packet of two bytes can stand for 120 ms of codec work, so audio is limited by its duration: to this
+// multiple of real time, after a burst that exceeds any backlog worth playing.
+constexpr int kMaxSpeed = 2;
+constexpr TimeDelta kMaxBurstDuration = 5s;
+
+// Returns zero for a malformed packet.
+TimeDelta GetDuration(const Frame& packet) {
+  if (packet.codec != Codec::kOpus) return std::ssize(packet.payload) * kTelephonyByteDuration;
+  return GetOpusDuration(packet.payload).value_or(0us);
+}
 
 }  // namespace
 
-AudioIngress::AudioIngress(bool has_audio_level, Counters& counters, PacketCallback on_packet)
-    : has_audio_level_(has_audio_level), counters_(counters), on_packet_(std::move(on_packet)) {}
+AudioIngress::AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
+                           PacketCallback on_packet)
+    : has_audio_level_(has_audio_level),
+      scheduler_(scheduler),
+      counters_(counters),
+      on_packet_(std::move(on_packet)) {}
 
 void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet) {
-  if (packet->codec != Codec::kOpus || GetOpusDuration(packet->payload) != kAudioPacketDuration)
-    return TranscodePacket(*packet);
+  const TimeDelta duration = GetDuration(*packet);
+  if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
+  if (packet->codec != Codec::kOpus || duration != kAudioPacketDuration) return TranscodePacket(*packet);
   if (!has_audio_level_) {
     packet->audio_level = packet->payload.size() <= kMaxDtxPacketSize
                               ? kSilentAudioLevel
                               : ComputeAudioLevel(DecodePacket(*packet, kLevelSampleRate));
   }
   on_packet_(packet);
+}
+
+bool AudioIngress::AdmitAudio(TimeDelta duration) {
+  const Timestamp now = scheduler_.GetNow();
+  if (admitted_until_ >= now + kMaxBurstDuration / kMaxSpeed) return false;
+  admitted_until_ = std::max(admitted_until_, now) + duration / kMaxSpeed;
+  return true;
 }
 
 Samples AudioIngress::DecodePacket(const Frame& packet, int sample_rate) {

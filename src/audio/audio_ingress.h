@@ -4,6 +4,7 @@
 
 #include "audio/audio_codec.h"
 #include "base/counters.h"
+#include "io/scheduler.h"
 
 namespace ronde {
 
@@ -15,17 +16,21 @@ class AudioIngress {
   using PacketCallback = std::function<void(const std::shared_ptr<Frame>& packet)>;
 
   // `has_audio_level` is true if the sender negotiated the RFC 6464 header extension.
-  AudioIngress(bool has_audio_level, Counters& counters, PacketCallback on_packet);
+  AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
+               PacketCallback on_packet);
 
-  // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet.
+  // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet, and audio that
+  // arrives at more than twice its real-time rate.
   void AddPacket(const std::shared_ptr<Frame>& packet);
 
  private:
+  bool AdmitAudio(TimeDelta duration);
   // Counts a malformed packet, for which it returns no samples.
   Samples DecodePacket(const Frame& packet, int sample_rate);
   void TranscodePacket(const Frame& packet);
 
   const bool has_audio_level_;
+  const Scheduler& scheduler_;
   Counters& counters_;
   const PacketCallback on_packet_;
   // The codec and the rate that `decoder_`, `encoder_` and `pending_samples_` are for.
@@ -35,6 +40,8 @@ class AudioIngress {
   // Less than one output packet, starting at `pending_time_`.
   Samples pending_samples_;
   CaptureTime pending_time_;
+  // When the admitted audio would have finished arriving at the maximum rate.
+  Timestamp admitted_until_;
 };
 
 }  // namespace ronde

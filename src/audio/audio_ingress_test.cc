@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "audio/audio_test_support.h"
+#include "simulation/simulated_world.h"
 
 namespace ronde {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 class Microphone {
  public:
   explicit Microphone(bool has_audio_level)
-      : ingress_(has_audio_level, counters,
+      : ingress_(has_audio_level, world.AddHost(), counters,
                  [this](const FramePointer& packet) { packets.push_back(packet); }) {}
 
   std::shared_ptr<Frame> SendPacket(Codec codec, TimeDelta time, Bytes payload) {
@@ -23,6 +24,7 @@ class Microphone {
     return packet;
   }
 
+  SimulatedWorld world;
   Counters counters;
   std::vector<FramePointer> packets;
 
@@ -83,6 +85,18 @@ TEST(AudioIngressTest, KeepsCaptureTimesAcrossLoss) {
   microphone.SendPacket(Codec::kPcmu, 90ms, payload);
   ASSERT_EQ(microphone.packets.size(), 2);
   EXPECT_EQ(microphone.packets[1]->position.capture_time, CaptureTime(90ms));
+}
+
+TEST(AudioIngressTest, LimitsAudioToTwiceRealTimeAfterBurst) {
+  for (const int packets_per_interval : {2, 50}) {
+    Microphone microphone(true);
+    for (int interval = 0; interval < 500; ++interval) {
+      for (int count = 0; count < packets_per_interval; ++count)
+        microphone.SendPacket(Codec::kOpus, 0s, {15 << 3});
+      microphone.world.RunFor(20ms);
+    }
+    EXPECT_EQ(microphone.packets.size(), packets_per_interval == 2 ? 1000 : 1248);
+  }
 }
 
 RC_GTEST_PROP(AudioIngressTest, EmitsOnlyOpusOfTheClusterDuration, (const std::vector<Bytes>& payloads)) {

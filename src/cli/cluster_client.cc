@@ -15,6 +15,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr TimeDelta kDownloadTimeout = 30s;
+
 Error ParseErrorResponse(const HttpResponse& response, const SocketAddress& server) {
   json::error_code error;
   const json::value body = json::parse(response.body, error);
@@ -98,7 +100,6 @@ Result<json::value> ClusterClient::SendApiRequest(const std::string& method, con
 }
 
 Result<ClusterClient::Downloader> ClusterClient::CreateDownloader() const {
-  constexpr TimeDelta kDownloadTimeout = 30s;
   const Result<ClusterKeys> keys = LoadKeys();
   if (!keys) return keys.GetError();
   const Result<std::vector<SocketAddress>> addresses = LoadServerAddresses();

@@ -77,8 +77,8 @@ void ParticipantSession::AddSource(const SourceDeclaration& declaration, int tra
   Source& source = sources_by_track_[track_index] = {declaration.kind, declaration.is_enabled};
   if (declaration.kind == SourceKind::kMicrophone) {
     source.audio_ingress = std::make_unique<AudioIngress>(
-        connection_->GetParameters().tracks[track_index].extension_ids.audio_level != 0, context_.counters,
-        std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
+        connection_->GetParameters().tracks[track_index].extension_ids.audio_level != 0, context_.scheduler,
+        context_.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
     return;
   }
   VideoSource video{{participant_.id, declaration.kind},

@@ -29,7 +29,7 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
               *this, SipMediaConnection::kVideoReceiveTrack, DiscardMessage, [this] { AnnounceSources(); }),
       microphone_(
           GetParameters().tracks[SipMediaConnection::kAudioReceiveTrack].extension_ids.audio_level != 0,
-          context.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio())),
+          context.scheduler, context.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio())),
       egress_(context, call_, participant_.id, *this, DiscardMessage),
       keyframe_timer_(context.scheduler, [this] { HandleKeyframeRequest(); }) {
   egress_.ObserveComposite(callbacks_.on_decision);
