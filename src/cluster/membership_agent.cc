@@ -61,8 +61,26 @@ void MembershipAgent::HandleProbeReply(const MessageSender& sender, const Heartb
   replying_monitors_.insert(sender.address);
   if (2 * replying_monitors_.size() <= config_.monitor_addresses.size()) return;
   probe_reply_handler_ = {};
+  // Each probe round reads again, since a request during an election is not answered before its timeout.
+  metadata_store_.ExecuteTransaction(
+      {.reads = {{std::string(kGenerationKey)}, {GetNodeKey(config_.self.identity.id)}}},
+      guard_.Bind(std::bind_front(&MembershipAgent::HandleKeyRead, this)));
+}
+
+void MembershipAgent::HandleKeyRead(Result<MetadataResponse> response) {
+  // The timer is stopped while a write is under way.
+  if (state_ != State::kRegistering || !registration_timer_.IsRunning()) return;
+  if (!response) return ReportRegistrationFailure(response.GetError());
+  probe_reply_handler_ = {};
   registration_timer_.Stop();
-  Register(0, 0, 0);
+  response->conditions_held = false;
+  HandleRegistrationResponse(0, response);
+}
+
+void MembershipAgent::ReportRegistrationFailure(const Error& error) {
+  counters_.Increment("membership_registration_failures");
+  spdlog::warn("registration of node_id={} failed and is retried: {}", ToInteger(config_.self.identity.id),
+               error.message);
 }
 
 void MembershipAgent::Register(uint32_t generation, Revision generation_key_revision,
@@ -92,9 +110,7 @@ void MembershipAgent::HandleRegistrationResponse(uint32_t generation,
     return Register(*current_generation, GetKeyRevision(response->reads[0]),
                     GetKeyRevision(response->reads[1]));
   }
-  counters_.Increment("membership_registration_failures");
-  spdlog::warn("registration of node_id={} failed and is retried: {}", ToInteger(config_.self.identity.id),
-               current_generation.GetError().message);
+  ReportRegistrationFailure(current_generation.GetError());
   registration_timer_.StartAfter(kRegistrationRetryInterval);
 }
 

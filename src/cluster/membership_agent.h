@@ -55,6 +55,8 @@ class MembershipAgent : public Membership {
   // answers.
   void ProbeMonitors();
   void HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply);
+  void HandleKeyRead(Result<MetadataResponse> response);
+  void ReportRegistrationFailure(const Error& error);
   // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
   // one.
   void Register(uint32_t generation, Revision generation_key_revision, Revision node_key_revision);

@@ -148,6 +148,16 @@ TEST(MembershipAgentTest, StaysUnregisteredWhileItReachesOnlyTheMetadataStore) {
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 1s));
 }
 
+TEST(MembershipAgentTest, RegistersAfterElectionWithoutWaitingForTimeout) {
+  MembershipTestCluster cluster(3);
+  cluster.CrashProcess(cluster.nodes[0]);
+  cluster.world.GetMetadataService().SetAvailable(false);
+  cluster.StartNode(0);
+  cluster.RunFor(450ms);
+  cluster.world.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.HasLease(0); }, 300ms));
+}
+
 TEST(MembershipAgentTest, DoesNotRegisterUnderMalformedGeneration) {
   MembershipTestCluster cluster(3);
   ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(
