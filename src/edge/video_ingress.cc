@@ -55,7 +55,7 @@ void VideoIngress::HandleConnected() {
   layer_timer_.StartPeriodic(kLayerCheckInterval);
 }
 
-void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame) {
+void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time) {
   if (layer_index >= std::ssize(layers_)) return;
   Layer& layer = layers_[layer_index];
   if (!first_frame_time_) first_frame_time_ = context_.scheduler.GetNow();
@@ -73,7 +73,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
-  frame->is_delayed = layer.transit_window.AddFrame(frame->position, context_.scheduler.GetNow());
+  // A frame that waited for the repair of an earlier one still shows how fast the path is.
+  frame->is_delayed = layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);
 }
 

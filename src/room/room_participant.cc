@@ -78,7 +78,7 @@ void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
   }
   has_received_video_ = true;
   if (frame.is_keyframe) camera_.SetLayerSize(0, frame.width, frame.height);
-  camera_.HandleFrame(0, received.frame);
+  camera_.HandleFrame(0, received.frame, received.arrival_time);
 }
 
 void RoomParticipant::HandleKeyframeNeeded() {
