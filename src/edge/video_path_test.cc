@@ -107,7 +107,7 @@ class VideoPathTest : public testing::Test {
                                                          .is_keyframe = (keyframe_layers >> index & 1) != 0,
                                                          .height = static_cast<uint16_t>(180 << index)});
         chains_[index].LinkFrame(*frame, false);
-        ingress_->HandleFrame(index, frame);
+        ingress_->HandleFrame(index, frame, world_.GetNow());
       }
     }
     world_.RunFor(0ms);
