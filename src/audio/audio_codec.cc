@@ -31,6 +31,7 @@ class OpusPacketDecoder : public AudioDecoder {
   }
 
   Samples DecodePacket(ByteView payload) override {
+    if (payload.empty()) return {};
     const auto size = static_cast<opus_int32>(payload.size());
     const int sample_count = opus_decoder_get_nb_samples(state_.get(), payload.data(), size);
     if (sample_count <= 0) return {};
@@ -142,6 +143,7 @@ Samples GenerateTone(int frequency_hz, int level, int sample_rate) {
 }
 
 std::optional<TimeDelta> GetOpusDuration(ByteView payload) {
+  if (payload.empty()) return std::nullopt;
   constexpr int kSampleRate = GetSampleRate(Codec::kOpus);
   const int sample_count =
       opus_packet_get_nb_samples(payload.data(), static_cast<opus_int32>(payload.size()), kSampleRate);
