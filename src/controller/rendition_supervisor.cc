@@ -58,8 +58,7 @@ void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
   if (awaited_node_ && awaited_node_ != node.id) return;
   guard_.CancelCallbacks();
   awaited_node_.reset();
-  timer_.StartAfter(GetFailoverDelay(key_.IsComposite(), specification_->recording_id.has_value(),
-                                     specification_->audience_size));
+  timer_.StartAfter({});
 }
 
 void RenditionSupervisor::StopRendition() {
@@ -87,6 +86,12 @@ void RenditionSupervisor::Advance() {
 void RenditionSupervisor::PlaceRendition() {
   if (!context_.membership.IsControlPlaneReachable()) return Refuse(DeliveryReason::kControlPlaneUnavailable);
   is_failover_ |= location_.has_value();
+  // The delay applies here, so that neither a new controller nor a change of the tiles skips it.
+  const Timestamp now = context_.scheduler.GetNow();
+  if (is_failover_ && !failover_time_)
+    failover_time_ = now + GetFailoverDelay(key_.IsComposite(), specification_->recording_id.has_value(),
+                                            specification_->audience_size);
+  if (failover_time_ > now) return timer_.StartAt(*failover_time_);
   const AdmissionPriority priority = is_failover_         ? AdmissionPriority::kFailover
                                      : key_.IsComposite() ? AdmissionPriority::kComposite
                                                           : AdmissionPriority::kTranscode;
@@ -156,6 +161,7 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
   location_ = location;
+  failover_time_.reset();
   refusal_.reset();
   on_status_changed_();
 }

@@ -63,6 +63,8 @@ class RenditionSupervisor {
   std::vector<NodeId> candidates_;
   std::optional<NodeId> awaited_node_;
   bool has_unsent_changes_ = false;
+  // When a failover may place the rendition, after those of a higher priority.
+  std::optional<Timestamp> failover_time_;
   Timer timer_;
   CallbackGuard guard_;
 };
