@@ -41,7 +41,7 @@ class DeliveryPlanner {
       return {
           {request, DeliveryMode::kPending, DeliveryReason::kEstimatingBandwidth}, {}, forward.desired_rate};
     }
-    return SelectRendition(std::move(transcode), budget, is_first);
+    return SelectRendition(std::move(transcode), budget, is_first || !is_supported);
   }
 
  private:
