@@ -96,11 +96,9 @@ void RoomCall::HandleInviteResponse(const SipMessage& response) {
   if (response.status == 401 && !response.digests.empty() && dialog_.local_sequence_number == 1)
     return SendInvite(response.digests.front());
   RecordVideoStatus(response);
-  // A 503 without a video status is about the node, so the next one may accept.
-  const bool is_node_unavailable = response.status == 503 && response.FindHeader(kVideoStatusHeader).empty();
   if (!response.IsSuccess())
     return EndCall(fmt::format("status {}: {}", response.status, response.warning),
-                   is_node_unavailable ? 0ms : kRefusedRedialDelay);
+                   response.status == 503 ? 0ms : kRefusedRedialDelay);
   connection_.emplace(
       scheduler_, room_.environment.counters, rtp_sockets_,
       RtpChannel::Options{.cname = "room", .pacing_rate = room_.link.GetPacingRate()},

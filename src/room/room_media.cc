@@ -26,6 +26,8 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
 }
 
 Status RoomMedia::Initialize() {
+  if (Result<SipDescription> predecessor = ParseSipDescription(record_.local_sdp))
+    local_ = *std::move(predecessor);
   if (record_.remote_sdp.empty()) {
     const bool is_secure = record_.dialog.next_hop.protocol == SipProtocol::kTls;
     return Negotiate(
@@ -80,6 +82,7 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
     participant_->HandleKeyframeRequest();
   local_ = std::move(local);
   remote_ = std::move(remote);
+  record_.local_sdp = WriteSipDescription(local_, record_.origin);
   connection_.Negotiate(local_, remote_);
   if (!participant_)
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);

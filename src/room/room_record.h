@@ -27,6 +27,8 @@ struct RoomRecord {
   std::vector<NodeIdentity> standbys;
 
   std::string remote_sdp;  // With the room's keys. Empty until the room has sent one.
+  // With this side's keys. A successor keeps them, under new SSRCs, because some rooms ignore a new key.
+  std::string local_sdp;
   SdpOrigin origin;
   std::vector<SocketAddress> peer_addresses;  // See RtpChannel::Options.
   SessionTimer session_timer;
@@ -35,8 +37,8 @@ struct RoomRecord {
   std::optional<CaptureTime> composite_time;
 
   ParticipantId GetId() const { return admission.participant.id; }
-  RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, origin, peer_addresses,
-                  session_timer, srtp_indexes, composite_time)
+  RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
+                  peer_addresses, session_timer, srtp_indexes, composite_time)
 };
 
 struct StoreRoomRequest {

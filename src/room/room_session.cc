@@ -88,13 +88,12 @@ void RoomSession::ReportAdmission() {
     return SendInfo(std::move(info));
   }
   if (media_.IsReceivingVideo() && !has_video_status) return;
-  if (has_video_status && decision_->mode == DeliveryMode::kRefuse) {
-    const bool is_budget = decision_->reason == DeliveryReason::kEncoderBudgetExhausted;
-    SipMessage response =
-        CreateRefusal(pending_invite_->request,
-                      {is_budget ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
-                       fmt::format("the call's composite was refused: {}", GetName(decision_->reason))},
-                      GetLocalTag());
+  // While the control plane is unavailable, no node could do better, so the room gets audio until it returns.
+  if (has_video_status && decision_->mode == DeliveryMode::kRefuse &&
+      decision_->reason == DeliveryReason::kEncoderBudgetExhausted) {
+    SipMessage response = CreateRefusal(
+        pending_invite_->request,
+        {ErrorCode::kResourceExhausted, "no encoder slot is free for the call's composite"}, GetLocalTag());
     response.AddHeader(kVideoStatusHeader, FormatVideoStatus());
     return RefuseInvite(std::move(response));
   }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "congestion/loss_based_limit.h"
 #include "rtp/media_connection.h"
-#include "sip/loss_based_limit.h"
 #include "sip/rtp_channel.h"
 
 namespace ronde {
