@@ -39,3 +39,6 @@ These were compared on paper; only the second was built.
 | H.264 simulcast (no temporal switches) | 54 | 5 | 0 |
 
 With an earlier pattern that overloaded the VP9 encoder, two runs had one and two freezes.
+
+Firefox ESR 153 as the viewer of L3T3_KEY, in one run per codec that is not part of the suite, decoded 207 frames of VP9 and 207 of AV1 over
+all three layers, with no PLI and no damaged picture.

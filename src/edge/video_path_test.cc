@@ -199,6 +199,7 @@ INSTANTIATE_TEST_SUITE_P(ViewerNodeCounts, KeyframeRateTest, testing::Values(1, 
 TEST_P(KeyframeRateTest, LimitsRequestsToOnePerSecond) {
   StartSender(SourceKind::kCamera, GetParam() + 1);
   std::vector<std::unique_ptr<Subscription>> subscriptions;
+  subscriptions.reserve(routers_.size());
   for (StreamRouter& router : routers_)
     subscriptions.push_back(
         router.Subscribe(ingress_->GetSource().GetLayerLocation(2), {[](const auto&) {}}));

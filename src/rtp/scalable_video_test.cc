@@ -68,6 +68,8 @@ class ScalableReceiver {
     }
   }
 
+  void SkipSequenceNumbers(int count) { sequence_number_ += count; }
+
   SpatialLayerSplitter splitter;
   std::vector<std::vector<Frame>> streams;
 
@@ -178,6 +180,19 @@ TEST(Av1Test, SelectsLayersByDependencyDescriptor) {
   EXPECT_EQ(receiver.streams[1][0].height, 288);
   EXPECT_THAT(receiver.streams[0].at(1).payload, ElementsAre(0x12, 0, 0x36, 0x00, 1, 0xc0));
   EXPECT_THAT(receiver.streams[1].at(1).payload, ElementsAre(0x12, 0, 0x36, 0x08, 1, 0xc1));
+}
+
+TEST(Av1Test, ReadsDescriptorOfPacketThatArrivesBeforeItsStructure) {
+  ScalableReceiver receiver(Codec::kAv1, 2);
+  receiver.AddPacket({}, false);
+  receiver.SkipSequenceNumbers(1);
+  receiver.AddPacket({0x10, 0x34, 0x08, 0xb1}, false, {0xc7, 0, 2});
+  receiver.SkipSequenceNumbers(-2);
+  receiver.AddPacket({0x28, 2, 0x08, 0xaa, 0x34, 0x00, 0xb0}, false, PackBits(kStructureBits));
+  receiver.SkipSequenceNumbers(1);
+  receiver.AddPacket({0x10, 0x34, 0x08, 0xb2}, true, {0x47, 0, 2});
+  EXPECT_EQ(receiver.streams[0].at(0).payload.back(), 0xb0);
+  EXPECT_EQ(receiver.streams[1].at(0).payload.size(), receiver.streams[0][0].payload.size() + 8);
 }
 
 TEST(Av1Test, KeepsAllLowerLayersWithoutDependencyDescriptor) {

@@ -91,7 +91,7 @@ using FrameSizes = boost::container::static_vector<uint32_t, kMaxLayerFrames>;
 // them.
 FrameSizes ReadLayerSizes(const Frame& frame) {
   const Bytes& payload = frame.payload;
-  const FrameSizes whole_payload = {static_cast<uint32_t>(payload.size())};
+  FrameSizes whole_payload = {static_cast<uint32_t>(payload.size())};
   const uint8_t marker = payload.back();
   const size_t frame_count = (marker & 7) + 1;
   const size_t field_size = (marker >> 3 & 3) + 1;

@@ -10,7 +10,8 @@ void RunFuzzInput(ByteView input) {
   const std::string_view text = AsText(input);
   if (const Result<size_t> size = MeasureSipMessage(text)) RONDE_CHECK(*size <= text.size());
   const Result<SipMessage> message = SipMessage::Parse(text, {});
-  if (message && message->IsRequest()) RONDE_CHECK(!CreateSipResponse(*message, 200, "tag").ToString().empty());
+  if (message && message->IsRequest())
+    RONDE_CHECK(!CreateSipResponse(*message, 200, "tag").ToString().empty());
   if (const Result<SipDescription> description = ParseSipDescription(message ? message->body : text))
     RONDE_CHECK(!WriteSipDescription(*description, {}).empty());
 }
