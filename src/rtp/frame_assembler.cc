@@ -72,7 +72,7 @@ std::optional<Timestamp> FrameAssembler::GetIncompleteFrameTime() const {
 }
 
 Depacketizer& FrameAssembler::GetDepacketizer(Codec codec) {
-  std::unique_ptr<Depacketizer>& depacketizer = depacketizers_[codec];
+  std::unique_ptr<Depacketizer>& depacketizer = depacketizers_.at(ToInteger(codec));
   if (!depacketizer) depacketizer = CreateDepacketizer(codec);
   return *depacketizer;
 }

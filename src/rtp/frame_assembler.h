@@ -82,7 +82,7 @@ class FrameAssembler {
   std::optional<int64_t> FindDecodableFrame(bool is_keyframe_required) const;
 
   RtpCounters& counters_;
-  std::map<Codec, std::unique_ptr<Depacketizer>> depacketizers_;
+  std::array<std::unique_ptr<Depacketizer>, ToInteger(Codec::kAv1) + 1> depacketizers_;  // By video codec.
   std::optional<int64_t> next_sequence_number_;
   std::map<int64_t, BufferedPacket> buffered_packets_;
   size_t buffered_byte_count_ = 0;
