@@ -19,6 +19,7 @@ The hand-written fault tests all passed, and each had one fault at a fixed time.
 | Registration, start marker, frozen tile, first corrections of the checker | 1 to 4,000 | 14 |
 | Speaker order, lease stall, delayed tiles | 3,000 to 7,000 | 7 |
 | Revoked nodes as silent peers | 1 to 10,000 | 5 |
+| Registration reads, arrival times | 1 to 10,000 | 4 |
 
 A seed's history changes with the code, so the seeds below identify the finding only. Each fix has a unit test.
 
@@ -67,3 +68,12 @@ start, so the checker missed two outages (980, 1129).
 Seed 8906 paused three of six nodes at once. A phone joined another node only after 2 s, apparently because its first two standbys were paused
 too and it waited 1 s for them, and video resumed after 3,006 ms. Later changes gave that seed another history, but nothing addressed the cause.
 Starting further attempts before the first two time out should.
+
+The last run of 10,000 seeds had these failures. All are late or missing video; none is a wrong frame or a lost segment.
+
+| Seed | Violation | Faults |
+|---|---|---|
+| 3624 | Resume after 3,373 ms | Two monitors are down and a node is cut from a third, so it has no lease and cannot be revoked. |
+| 9194 | Resume after 5,207 ms | Two of five nodes are cut off, and a third is cut from both others but not from the monitors. No detour exists, and nothing tells its clients to move. |
+| 8041 | Resume after 3,364 ms | Drains during and after an outage of four control hosts. Not diagnosed. |
+| 6989 | A composite at 23.5 frames/s for 3.2 s | Two zones are killed in turn while etcd loses requests. Not diagnosed. |
