@@ -42,3 +42,16 @@ With an earlier pattern that overloaded the VP9 encoder, two runs had one and tw
 
 Firefox ESR 153 as the viewer of L3T3_KEY, in one run per codec that is not part of the suite, decoded 207 frames of VP9 and 207 of AV1 over
 all three layers, with no PLI and no damaged picture.
+
+With a proxy that lost 5% of the packets and added 15 ms in each direction on both links, also outside the suite, the four L3T3 senders gave
+155 to 160 decoded frames, no PLI, no damaged picture and 0 to 3 freezes.
+
+## Cost for other codecs
+
+Callgrind counted the instructions for 600 frames in about 3,700 packets, in `RtpSession`:
+
+| | Receive VP8 | Receive H.264 | Send VP8 | Send H.264 |
+|---|---|---|---|---|
+| Before | 8.054 M | 9.672 M | 2.986 M | 4.560 M |
+| With VP9, AV1, orientation and the recovery of lost frames | 8.242 M | 9.854 M | 2.993 M | 4.567 M |
+| With depacketizers in an array, not a map | 8.059 M | 9.672 M | | |
