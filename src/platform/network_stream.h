@@ -1,66 +1,76 @@
 #pragma once
 
 #include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/ssl/ssl_stream.hpp>
 #include <boost/beast/websocket/teardown.hpp>
+#include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
-#include "base/check.h"
+namespace boost::asio::ssl {
+class context;  // NOLINT(readability-identifier-naming)
+}
 
 namespace ronde {
 
-// A TCP connection with or without TLS, so that one instantiation of the HTTP and WebSocket code serves
-// both. The lower-case names are those that Asio and Beast require of a stream.
+// A TCP connection with or without TLS, for an I/O context with one thread. It erases the types of buffers
+// and handlers, because instantiating TLS for each operation of Beast doubles the compile time.
+//
+// The lower-case names are those that Asio and Beast require of a stream.
 // NOLINTBEGIN(readability-identifier-naming, misc-no-recursion)
 class NetworkStream {
  public:
   using executor_type = boost::beast::tcp_stream::executor_type;
 
-  explicit NetworkStream(boost::beast::tcp_stream stream)
-      : tcp_stream_(std::make_unique<boost::beast::tcp_stream>(std::move(stream))) {}
+  explicit NetworkStream(boost::beast::tcp_stream stream);
+  NetworkStream(NetworkStream&& other) noexcept;
+  ~NetworkStream();
 
   // Runs the server's handshake. All later reads and writes are encrypted.
-  template <typename Handler>
-  void AcceptTls(boost::asio::ssl::context& context, Handler handler) {
-    tls_stream_ = std::make_unique<TlsStream>(*tcp_stream_, context);
-    tls_stream_->async_handshake(boost::asio::ssl::stream_base::server, std::move(handler));
-  }
-
+  void AcceptTls(boost::asio::ssl::context& context, std::function<void(boost::beast::error_code)> callback);
   // Runs the client's handshake. The server's certificate must name `ip`.
-  template <typename Handler>
-  void ConnectTls(boost::asio::ssl::context& context, const std::string& ip, Handler handler) {
-    tls_stream_ = std::make_unique<TlsStream>(*tcp_stream_, context);
-    RONDE_CHECK(X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls_stream_->native_handle()), ip.c_str()) == 1);
-    tls_stream_->async_handshake(boost::asio::ssl::stream_base::client, std::move(handler));
-  }
+  void ConnectTls(boost::asio::ssl::context& context, const std::string& ip,
+                  std::function<void(boost::beast::error_code)> callback);
 
-  executor_type get_executor() { return tcp_stream_->get_executor(); }
-  boost::beast::tcp_stream& next_layer() { return *tcp_stream_; }
+  executor_type get_executor() { return next_layer().get_executor(); }
+  boost::beast::tcp_stream& next_layer();
 
   template <typename Buffers, typename Handler>
-  void async_read_some(const Buffers& buffers, Handler&& handler) {
-    if (tls_stream_) return tls_stream_->async_read_some(buffers, std::forward<Handler>(handler));
-    tcp_stream_->async_read_some(buffers, std::forward<Handler>(handler));
+  void async_read_some(const Buffers& buffers, Handler handler) {
+    ReadSome(std::vector<boost::asio::mutable_buffer>(boost::asio::buffer_sequence_begin(buffers),
+                                                      boost::asio::buffer_sequence_end(buffers)),
+             EraseType(std::move(handler)));
   }
 
   template <typename Buffers, typename Handler>
-  void async_write_some(const Buffers& buffers, Handler&& handler) {
-    if (tls_stream_) return tls_stream_->async_write_some(buffers, std::forward<Handler>(handler));
-    tcp_stream_->async_write_some(buffers, std::forward<Handler>(handler));
+  void async_write_some(const Buffers& buffers, Handler handler) {
+    WriteSome(std::vector<boost::asio::const_buffer>(boost::asio::buffer_sequence_begin(buffers),
+                                                     boost::asio::buffer_sequence_end(buffers)),
+              EraseType(std::move(handler)));
   }
 
   // Sends no TLS close_notify: the WebSocket close frame has marked the end of the data.
   template <typename Handler>
   friend void async_teardown(boost::beast::role_type role, NetworkStream& stream, Handler&& handler) {
-    boost::beast::websocket::async_teardown(role, stream.tcp_stream_->socket(),
+    boost::beast::websocket::async_teardown(role, stream.next_layer().socket(),
                                             std::forward<Handler>(handler));
   }
 
  private:
-  using TlsStream = boost::beast::ssl_stream<boost::beast::tcp_stream&>;
+  struct Layers;
+  using Callback = std::function<void(boost::beast::error_code error, size_t size)>;
 
-  std::unique_ptr<boost::beast::tcp_stream> tcp_stream_;
-  std::unique_ptr<TlsStream> tls_stream_;
+  // std::function needs a copyable object.
+  template <typename Handler>
+  static Callback EraseType(Handler handler) {
+    return [shared_handler = std::make_shared<Handler>(std::move(handler))](
+               boost::beast::error_code error, size_t size) { (*shared_handler)(error, size); };
+  }
+
+  void ReadSome(const std::vector<boost::asio::mutable_buffer>& buffers, Callback callback);
+  void WriteSome(const std::vector<boost::asio::const_buffer>& buffers, Callback callback);
+
+  std::unique_ptr<Layers> layers_;
 };
 // NOLINTEND(readability-identifier-naming, misc-no-recursion)
 
