@@ -14,7 +14,7 @@
 namespace ronde {
 namespace {
 
-constexpr size_t kClientsPerThread = 150;  // See journal/load_generator.md.
+constexpr size_t kClientsPerThread = 90;  // See journal/media_threads.md.
 // For the threads to start and generate their DTLS keys.
 constexpr TimeDelta kStartDelay = 300ms;
 

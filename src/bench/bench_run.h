@@ -11,7 +11,7 @@ namespace ronde {
 struct BenchOptions {
   // Keeps the cluster's logs and data; must be absent or empty. By default they are temporary.
   std::optional<std::filesystem::path> data_directory;
-  // By default one per 150 clients, up to half of the cores.
+  // By default one per 90 clients, up to half of the cores.
   std::optional<int> client_thread_count;
   // See LocalClusterOptions.
   std::optional<int> media_threads;

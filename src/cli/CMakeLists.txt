@@ -2,6 +2,10 @@ ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_dem
 
 add_executable(ronde main.cc)
 target_link_libraries(ronde PRIVATE ronde_cli)
+# Frames are freed on other threads than they were allocated on. Sanitizers bring their own allocator.
+if(NOT RONDE_SANITIZERS)
+  target_link_libraries(ronde PRIVATE mimalloc)
+endif()
 target_compile_definitions(ronde PRIVATE RONDE_VERSION="${PROJECT_VERSION}")
 
 find_program(ESBUILD esbuild REQUIRED)

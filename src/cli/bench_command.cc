@@ -25,7 +25,7 @@ void AddBenchCommand(CLI::App& app) {
                    "Keep the cluster's logs and data in this new directory");
   bench
       .add_option("--client-threads", options->client_thread_count,
-                  "Default: one per 150 clients, up to half of the cores")
+                  "Default: one per 90 clients, up to half of the cores")
       ->check(CLI::Range(1, 1024));
   bench.add_option("--media-threads", options->media_threads, "Of each node, besides its main thread")
       ->check(CLI::Range(0, 64));

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "platform/network_thread.h"
+#include "platform/time_slice.h"
 
 namespace ronde {
 namespace {
@@ -92,6 +93,7 @@ NetworkThread& EventLoop::GetNetworkThread() {
 bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp deadline) {
   RONDE_CHECK(!is_running_);
   is_running_ = true;
+  RequestShortTimeSlice();
   UpdateNow();
   bool is_satisfied = false;
   while (true) {
@@ -167,6 +169,9 @@ void EventLoop::RunDueTasks() {
   const Timestamp yield_time = now_ + kMaxTaskPhaseDuration;
   while (const std::function<void()> task = tasks_.PopDueTask(due_time_)) {
     task();
+    // Each polled socket belongs to one client, so waiting batches nothing, and delays its packets beyond
+    // the send times that it records.
+    if (polled_descriptor_count_ > 0) RunFlushCallbacks();
     UpdateNow();
     if (now_ >= yield_time) return SkipNextSleep();
   }

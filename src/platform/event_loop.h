@@ -56,7 +56,7 @@ class EventLoop final : public Scheduler {
   Registration WatchReadable(int descriptor, std::function<void()> callback, bool is_polled = false);
   // While set, the callback of the watched `descriptor` also runs when the descriptor is writable.
   void SetWriteInterest(int descriptor, bool is_set);
-  // Calls `callback` once, after the due tasks of this iteration and before the thread sleeps. It only
+  // Calls `callback` once, at the latest before the thread sleeps. It only
   // writes queued output, and does not call this method.
   void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }
   // Starts the next iteration without a delay. For a reader that left input unread.
