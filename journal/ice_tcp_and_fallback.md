@@ -54,3 +54,9 @@ offer before it applies it. Chromium and Firefox both accept `setConfiguration` 
 Firefox does not pair with a 127.0.0.1 candidate. Setting `media.peerconnection.ice.loopback` alone did not make it connect. Binding
 a network address by default would open ports that the user did not ask for, so it is the option `--ip`, and plain HTTP stays on
 loopback with it.
+
+## TLS and compile time
+
+The first `NetworkStream` forwarded Beast's handler types to both the TCP and the TLS stream. `web_socket_connection.cc` then took
+344 s to compile with AddressSanitizer, against 170 s before TLS. With the handlers in a `std::function` it takes 67 s, plus 28 s for
+`network_stream.cc`, at the cost of a few allocations per signalling read or write. These are single runs under different loads.
