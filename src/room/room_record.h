@@ -32,13 +32,14 @@ struct RoomRecord {
   SdpOrigin origin;
   std::vector<SocketAddress> peer_addresses;  // See RtpChannel::Options.
   SessionTimer session_timer;
+  std::string reported_video_status;
   std::map<MediaKind, std::map<uint32_t, uint64_t>> srtp_indexes;
   // Of the last composite frame that was sent. A room cannot report it, as a resuming browser does.
   std::optional<CaptureTime> composite_time;
 
   ParticipantId GetId() const { return admission.participant.id; }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
-                  peer_addresses, session_timer, srtp_indexes, composite_time)
+                  peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time)
 };
 
 struct StoreRoomRequest {

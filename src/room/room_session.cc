@@ -81,10 +81,10 @@ void RoomSession::ReportAdmission() {
   const bool has_video_status = decision_ && decision_->mode != DeliveryMode::kPending;
   if (!pending_invite_) {
     if (!is_established_ || !has_video_status ||
-        std::exchange(reported_video_status_, FormatVideoStatus()) == FormatVideoStatus())
+        std::exchange(record_.reported_video_status, FormatVideoStatus()) == FormatVideoStatus())
       return;
     SipMessage info = record_.dialog.CreateRequest("INFO");
-    info.AddHeader(kVideoStatusHeader, reported_video_status_);
+    info.AddHeader(kVideoStatusHeader, record_.reported_video_status);
     return SendInfo(std::move(info));
   }
   if (media_.IsReceivingVideo() && !has_video_status) return;
@@ -100,8 +100,10 @@ void RoomSession::ReportAdmission() {
   if (!replicator_.IsReplicated()) return;
   const PendingInvite invite = *std::exchange(pending_invite_, std::nullopt);
   SipMessage response = CreateAcceptance(invite.request);
-  if (has_video_status) response.AddHeader(kVideoStatusHeader, reported_video_status_ = FormatVideoStatus());
+  if (has_video_status)
+    response.AddHeader(kVideoStatusHeader, record_.reported_video_status = FormatVideoStatus());
   context_.endpoint.SendResponse(response, invite.peer);
+  ReplicateRecord();
   context_.counters.Increment("sip_calls_answered");
 }
 

@@ -69,7 +69,6 @@ class RoomSession {
   bool is_superseded_ = false;
   Timestamp refresh_time_;
   std::optional<DeliveryDecision> decision_;
-  std::string reported_video_status_;
   Timer admission_timer_;
   Timer reinvite_timer_;
   Timer maintenance_timer_;

@@ -169,9 +169,13 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
   const bool is_trusted =
       !addresses.empty() && (srtp_receiver_ || source.ip == remote_.rtp_address.ip ||
                              std::ranges::count(addresses, source.ip, &SocketAddress::ip) > 0);
+  const SocketAddress previous_destination = rtp_latch_.GetAddress();
   if (!latch.AcceptSource(source, is_trusted, arrival_time))
     return counters_.Increment("sip_foreign_rtp_packets");
   last_receive_time_ = arrival_time;
+  // The frames so far went to an address where the peer may not be.
+  if (rtp_latch_.GetAddress() != previous_destination && callbacks_.on_keyframe_requested)
+    callbacks_.on_keyframe_requested(kSendTrack, 0);
   kind == DatagramKind::kRtp ? session_->ReceiveRtpPacket(*packet, arrival_time)
                              : session_->ReceiveRtcpPacket(*packet, arrival_time);
   ScheduleTimer();

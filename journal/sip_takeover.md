@@ -1,0 +1,37 @@
+# SIP rooms and their takeover
+
+## Problem
+
+A room system cannot reconnect by itself, so another node must continue its dialog, and only one may. The logic also has to run in the
+simulator, where the random fault seeds are.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| SIP stack | Sofia-SIP's `nta` layer; only its parser | The parser. `nta` owns its sockets and timers, so it cannot run in virtual time. Transactions are about 130 lines. |
+| Which standby | A fixed order, where the second waits until the first is revoked; a claim in etcd | The claim. The fixed order needs every standby's list to be current, and a store request that timed out may have been applied. The claim costs one write per takeover and none per call. The fixed order was reasoned about, not built. |
+| CSeq, SDP version, generation | Replicate before each use; one range per takeover | Ranges. A copy that is a second old is then still safe, and no request waits for the standbys. |
+| RTP ports | One shared port; two pairs per room | Per room. Without ICE, two rooms behind one NAT cannot be told apart on a shared port. |
+| PIN guessing | Short PIN with a lock-out; 12 MAC digits | The long PIN. A forged UDP source could trigger a lock-out. |
+
+## What failed
+
+- **New SRTP keys in the takeover's re-INVITE.** baresip 1.0.0 answered 200 and kept the old key: every packet failed authentication, and
+  the room was still frozen when the 4 s measurement ended. With the key in the record, and new SSRCs so that no key stream repeats, the freeze
+  was 0.74 to 0.76 s. The other direction needs the room's rollover counter, so the record carries that too.
+- **503 while the control hosts are down.** In the control plane outage scenario, `audio_served_share` fell to 0.9685: no node could do better, so
+  refusing only took the audio away. Only an exhausted budget refuses now.
+- **The first keyframe went to the private SDP address** of a room behind NAT, and a room without PLI never recovered. Learning a new address
+  now requests a keyframe.
+- **A recording lost its slot to an unrecorded call** (`saved_share` 0.75 in the scenario with an exhausted budget) once rooms used SIP. The first
+  guess was the slower takeover. The log showed the unrecorded composite placed 5 ms after the revocation: only one of the paths into a placement
+  applied the failover delay. The placement applies it now.
+- **Firefox got a VP8 rendition of only one of two rooms**, because only a subscriber's first request could start one.
+- Wrong guesses in the tests: a room did not hear the fourth of four continuous tones, which is the limit of three speakers; and it seemed deaf after
+  a hold, because baresip drops its file-writing filter then.
+
+## Open
+
+The loss-based limit backs off to 32 s, so a room can stay on a low rung for longer than the 5 s that the workloads allow after a link recovers:
+1 of 200 random fault seeds with SIP rooms failed on that. A shorter back-off would congest a permanently slow room every few seconds.

@@ -1,0 +1,164 @@
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+
+import { waitUntilPasses } from "../browser/wait.js";
+import { findFileColors, findTones, TONES_HZ } from "./media_analysis.js";
+import { SITE_IP } from "./test_site.js";
+
+const MODULES = "g711 g722 opus aufile aubridge sndfile avcodec avformat fakevideo snapshot srtp".split(" ");
+const WAV_HEADER_SIZE = 44;
+let roomCount = 0;
+
+/** A headless baresip with a one-colour camera and that colour's tone. */
+export class BaresipRoom {
+  #port = 5100 + 10 * roomCount++;
+  #process;
+  #socket;
+  #responseHandlers = [];
+
+  /** `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest. */
+  static async dial(
+    site,
+    nodeId,
+    color,
+    { transport = "udp", audioCodec, usesPin, usesSrtp, certificateFile },
+  ) {
+    const room = new BaresipRoom();
+    room.directory = join(site.cluster.directory, color);
+    mkdirSync(room.directory);
+    const runSipCommand = (...commandArguments) =>
+      site.cluster.runCommand("sip", ...commandArguments, "--call=demo");
+    const [, username, password] = runSipCommand("credentials", `--identity=${color}`).match(
+      /: (.*)\n.*: (.*)/,
+    );
+    room.#writeConfiguration(color, certificateFile);
+    writeFileSync(
+      join(room.directory, "accounts"),
+      `"Room ${color}" <sip:${color}@${SITE_IP}:${room.#port}>;regint=0;video_codecs=H264;audio_codecs=${audioCodec}` +
+        `${usesPin ? "" : `;auth_user=${username};auth_pass=${password}`}${usesSrtp ? ";mediaenc=srtp-mand" : ""}\n`,
+    );
+    room.#process = spawn("baresip", ["-4", "-f", room.directory], {
+      cwd: room.directory,
+      stdio: ["ignore", process.env.BARESIP_LOG ? "inherit" : "ignore", "ignore"],
+    });
+    site.cluster.browsers.push(room);
+    await room.#connectControlSocket();
+    const user = usesPin ? `demo*${runSipCommand("pin")}` : "demo";
+    await room.runCommand(
+      "dial",
+      `sip:${user}@${site.getSipAddress(nodeId, transport)};transport=${transport}`,
+    );
+    return room;
+  }
+
+  #writeConfiguration(color, certificateFile) {
+    execFileSync("ffmpeg", [
+      "-v",
+      "error",
+      "-f",
+      "lavfi",
+      "-i",
+      `sine=${TONES_HZ[color]}:r=48000:d=300`,
+      "-ac",
+      "2",
+      join(this.directory, "tone.wav"),
+    ]);
+    const settings = {
+      sip_listen: `${SITE_IP}:${this.#port}`,
+      net_interface: SITE_IP,
+      dns_server: "127.0.0.1:53",
+      ctrl_tcp_listen: `127.0.0.1:${this.#port + 5}`,
+      rtp_ports: "6000-9000",
+      module_path: "/usr/lib/baresip/modules",
+      audio_source: "aufile,tone.wav",
+      audio_player: "aubridge,speaker",
+      audio_alert: "aubridge,alert",
+      ausrc_srate: 48000,
+      ausrc_channels: 2,
+      // The noise gives the frames a realistic size.
+      video_source: `avformat,lavfi,color=${color}:size=640x360:rate=25,noise=c0s=12:c0f=t`,
+      video_display: "fakevideo,nil",
+      video_size: "640x360",
+      video_fps: 25,
+      video_bitrate: 800_000,
+      ...(certificateFile && { sip_certificate: certificateFile, sip_cafile: certificateFile }),
+    };
+    const lines = [
+      ...Object.entries(settings).map((setting) => setting.join(" ")),
+      ...MODULES.map((name) => `module ${name}.so`),
+      "module_tmp account.so",
+      "module_app menu.so",
+      "module_app ctrl_tcp.so",
+    ];
+    writeFileSync(join(this.directory, "config"), `${lines.join("\n")}\n`);
+  }
+
+  // The control protocol is JSON in netstrings.
+  async #connectControlSocket() {
+    await waitUntilPasses(() => once((this.#socket = connect(this.#port + 5, "127.0.0.1")), "connect"));
+    let input = "";
+    this.#socket
+      .setEncoding("latin1")
+      .on("error", () => {})
+      .on("data", (data) => {
+        input += data;
+        for (let start; (start = input.indexOf(":") + 1) > 0 && input.length > start + parseInt(input);) {
+          const end = start + parseInt(input);
+          const message = JSON.parse(input.slice(start, end));
+          input = input.slice(end + 1);
+          if (message.response) this.#responseHandlers.shift()(message.data);
+        }
+      });
+  }
+
+  runCommand(command, params) {
+    const text = JSON.stringify({ command, params });
+    this.#socket.write(`${text.length}:${text},`);
+    return new Promise((resolve) => this.#responseHandlers.push(resolve));
+  }
+
+  async close() {
+    if (this.#process.kill("SIGKILL")) await once(this.#process, "exit");
+  }
+
+  #listFiles(pattern) {
+    return readdirSync(this.directory)
+      .filter((name) => pattern.test(name))
+      .sort()
+      .map((name) => join(this.directory, name));
+  }
+
+  /** Returns the colours in the next decoded picture. */
+  async findColors() {
+    for (const path of this.#listFiles(/^snapshot/)) rmSync(path);
+    await this.runCommand("snapshot");
+    await setTimeout(300);
+    return findFileColors(this.#listFiles(/^snapshot-recv/)[0]);
+  }
+
+  /** Returns the colours whose tones are in the audio that is decoded in the next 500 ms. */
+  async findTones() {
+    const path = this.#listFiles(/-dec\.wav$/).at(-1);
+    const start = Math.max(readFileSync(path).length, WAV_HEADER_SIZE);
+    await setTimeout(500);
+    const file = readFileSync(path);
+    const frameSize = 2 * file.readUInt16LE(22);
+    const samples = Array.from(
+      { length: (file.length - start) / frameSize },
+      (_, index) => file.readInt16LE(start + index * frameSize) / 32768,
+    );
+    return findTones(samples, file.readUInt32LE(24));
+  }
+
+  async getDecodedAudioSeconds() {
+    return Number((await this.runCommand("audio_debug")).match(/ rx: .*?time = ([\d.]+)/s)[1]);
+  }
+
+  async countDecodedFrames() {
+    return Number((await this.runCommand("video_debug")).match(/vidisp: .* frames=(\d+)/)[1]);
+  }
+}

@@ -1,0 +1,128 @@
+import { execFileSync } from "node:child_process";
+import puppeteer from "puppeteer-core";
+
+import { CHROMIUM } from "../browser/participant.js";
+import { findColors, findTones, TONES_HZ } from "./media_analysis.js";
+
+const LAUNCH_OPTIONS = {
+  chromium: {
+    executablePath: CHROMIUM,
+    args: ["--no-sandbox", "--disable-gpu", "--disable-quic", "--autoplay-policy=no-user-gesture-required"],
+  },
+  firefox: {
+    browser: "firefox",
+    executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
+    extraPrefsFirefox: {
+      "media.autoplay.default": 0,
+      "media.gmp-manager.updateEnabled": false,
+      "media.navigator.permission.disabled": true,
+      "media.navigator.streams.fake": true,
+      "media.peerconnection.ice.obfuscate_host_addresses": false,
+      "network.manage-offline-status": false,
+    },
+  },
+};
+
+// Runs in the page before its scripts. Firefox runs no AudioContext without a sound device, so it uses its own
+// fake microphone.
+function installTestDevices(color, frequency, hasFakeMicrophone) {
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(configuration) {
+      super(configuration);
+      this.addEventListener("track", () => (window.peerConnection = this));
+    }
+  };
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = async ({ video }) => {
+    if (video) {
+      const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
+      const context = Object.assign(canvas.getContext("2d"), { fillStyle: color });
+      setInterval(() => context.fillRect(0, 0, canvas.width, canvas.height), 66);
+      return canvas.captureStream();
+    }
+    if (hasFakeMicrophone) return getUserMedia({ audio: true });
+    const audioContext = new AudioContext();
+    const oscillator = new OscillatorNode(audioContext, { frequency });
+    oscillator.start();
+    return oscillator
+      .connect(new GainNode(audioContext, { gain: 0.1 }))
+      .connect(audioContext.createMediaStreamDestination()).stream;
+  };
+}
+
+// Runs in the page. Returns the next 500 ms of each audio slot, at 8 kHz. An unused slot records nothing.
+function recordAudioSlots() {
+  const recordTrack = async ({ track }) => {
+    const recorder = new MediaRecorder(new MediaStream([track]));
+    recorder.start();
+    setTimeout(() => recorder.stop(), 500);
+    const { data } = await new Promise((resolve) => (recorder.ondataavailable = resolve));
+    const decoding = new OfflineAudioContext(1, 1, 8000).decodeAudioData(await data.arrayBuffer());
+    return decoding.then(
+      (buffer) => [...buffer.getChannelData(0)],
+      () => [],
+    );
+  };
+  return Promise.all(
+    peerConnection
+      .getReceivers()
+      .filter(({ track }) => track.kind === "audio")
+      .map(recordTrack),
+  );
+}
+
+// Runs in the page.
+function readTiles() {
+  return [...document.querySelectorAll("#tiles video")].map((video) => {
+    const context = new OffscreenCanvas(4, 4).getContext("2d");
+    context.drawImage(video, 0, 0, 4, 4);
+    return { pixels: [...context.getImageData(0, 0, 4, 4).data], height: video.videoHeight };
+  });
+}
+
+/** Chromium or Firefox on the meeting page, with a one-colour camera and that colour's tone. */
+export class BrowserParticipant {
+  static async join(site, nodeId, color, browserName) {
+    const options = LAUNCH_OPTIONS[browserName];
+    const browser = await puppeteer.launch({
+      ...options,
+      extraPrefsFirefox: {
+        ...options.extraPrefsFirefox,
+        "media.navigator.audio.fake_frequency": TONES_HZ[color],
+      },
+    });
+    site.cluster.browsers.push(browser);
+    const participant = new BrowserParticipant();
+    participant.page = await browser.newPage();
+    await participant.page.evaluateOnNewDocument(
+      installTestDevices,
+      color,
+      TONES_HZ[color],
+      browserName === "firefox",
+    );
+    await participant.page.goto(site.createJoinUrl(nodeId, color));
+    await participant.page.locator("#join").click();
+    return participant;
+  }
+
+  /** Returns `{ color, height }` of each tile. */
+  async describeTiles() {
+    return (await this.page.evaluate(readTiles)).map(({ pixels, height }) => ({
+      color: findColors(pixels, 4)[0],
+      height,
+    }));
+  }
+
+  async findColors() {
+    return (await this.describeTiles()).map(({ color }) => color).sort();
+  }
+
+  async findTones() {
+    const slots = await this.page.evaluate(recordAudioSlots);
+    return slots.flatMap((samples) => findTones(samples, 8000)).sort();
+  }
+
+  getStats() {
+    return this.page.evaluate(async () => [...(await peerConnection.getStats()).values()]);
+  }
+}
