@@ -17,7 +17,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kMaxJoinTokenSize = 8192;
-constexpr size_t kMaxNameSize = 256;
 constexpr double kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
 // Tolerates an issuer whose clock is ahead when it sets "nbf" to its current time.
 constexpr TimeDelta kNotBeforeLeeway = 60s;
@@ -83,6 +82,12 @@ class ClaimReader {
     return std::nullopt;
   }
 
+  bool ReadFlag(std::string_view name) {
+    const json::value& value = claims_[name];
+    if (!value.is_bool() && !value.is_null()) ReportProblem(name, "true or false");
+    return value == true;
+  }
+
   const std::string& GetProblem() const { return problem_; }
 
  private:
@@ -120,6 +125,7 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
   if (!claims.name.empty()) payload["name"] = claims.name;
   if (claims.layout != JoinClaims().layout) payload["layout"] = claims.layout;
   if (claims.encoder_node) payload["encoder_node"] = ToInteger(*claims.encoder_node);
+  if (claims.can_record) payload["can_record"] = true;
   return SignToken(EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})"), json::serialize(payload), token_key);
 }
 
@@ -145,6 +151,7 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, std::string_view toke
   if (const std::optional<double> node_id = reader.ReadNumber("encoder_node", UINT32_MAX, false)) {
     claims.encoder_node = NodeId{static_cast<uint32_t>(*node_id)};
   }
+  claims.can_record = reader.ReadFlag("can_record");
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
   if (const Status status = ValidateJoinClaims(claims); !status)

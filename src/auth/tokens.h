@@ -11,6 +11,9 @@
 
 namespace ronde {
 
+// Of an identity or a name, in bytes.
+inline constexpr size_t kMaxNameSize = 256;
+
 // The claims of a join token (docs/protocol.md).
 struct JoinClaims {
   CallId call_id;
@@ -19,6 +22,7 @@ struct JoinClaims {
   std::string layout = "grid";  // Or "speaker".
   std::optional<NodeId> encoder_node;
   WallTime expiry_time;  // Stored in whole seconds.
+  bool can_record = false;
 
   bool operator==(const JoinClaims&) const = default;
 };

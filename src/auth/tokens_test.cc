@@ -37,7 +37,8 @@ JoinClaims MakeClaims() {
           .name = "Alice \"A\"",
           .layout = "speaker",
           .encoder_node = NodeId{0},
-          .expiry_time = kNow + 60s};
+          .expiry_time = kNow + 60s,
+          .can_record = true};
 }
 
 std::string GetRejection(std::string_view token, std::string_view key = kKey, WallTime now = kNow) {

@@ -64,6 +64,17 @@ struct RecordingChangeNotice {
   RONDE_SERIALIZE(call_id)
 };
 
+// A participant with the grant starts or stops the call's recording.
+struct SetRecordingRequest {
+  static constexpr MessageType kType{"call.set_recording", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  bool is_enabled = false;
+
+  RONDE_SERIALIZE(call_id, is_enabled)
+};
+
 struct RosterPage {
   uint32_t participant_count = 0;
   std::vector<Participant> participants;

@@ -1,5 +1,7 @@
 #include "call/call_state.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 
 namespace ronde {
@@ -9,6 +11,16 @@ namespace {
 constexpr uint64_t kAudioStreamBit = uint64_t{1} << 62;
 
 }  // namespace
+
+std::vector<const Participant*> CallState::ListParticipants() const {
+  std::vector<const Participant*> participants;
+  for (const Participant& publisher : publishers) participants.push_back(&publisher);
+  if (attendees) {
+    for (const Participant& attendee : *attendees) participants.push_back(&attendee);
+  }
+  std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
+  return participants;
+}
 
 std::vector<VideoSource> CallState::ListSources() const {
   std::vector<VideoSource> sources;

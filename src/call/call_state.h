@@ -14,6 +14,8 @@ inline constexpr TimeDelta kResumeGracePeriod = 5s;
 
 // Bounds `CallState::publishers`, and so the size of the state, whatever the size of the call.
 inline constexpr size_t kMaxAnnouncedPublishers = 32;
+// Likewise for `CallState::attendees`, apart from the active speaker.
+inline constexpr size_t kMaxListedParticipants = 100;
 
 struct Participant {
   ParticipantId id{};
@@ -27,10 +29,13 @@ struct Participant {
   std::vector<VideoSource> sources;
   CompositeLayout composite_layout = CompositeLayout::kGrid;
   std::optional<NodeId> encoder_node_hint;
+  // Its client asked for `participants` messages.
+  bool needs_participant_list = false;
 
+  std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
-                  composite_layout, encoder_node_hint)
+                  composite_layout, encoder_node_hint, needs_participant_list)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next
@@ -50,14 +55,19 @@ struct CallState {
   std::optional<std::string> recording_id;
   // Continues across controllers, so that a successor can tell which of two speaker orders is newer.
   uint64_t speaker_change_count = 0;
+  // The earliest participants and the active speaker, except `publishers`, in order of joining and without
+  // sources. Absent while no participant needs the list.
+  std::optional<std::vector<Participant>> attendees;
 
+  // Returns the publishers and the attendees, in order of joining.
+  std::vector<const Participant*> ListParticipants() const;
   // Returns the publishers' sources, in order.
   std::vector<VideoSource> ListSources() const;
   std::vector<StreamLocation> ListAudioLocations(const CallId& call_id) const;
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
-                  recording_id, speaker_change_count)
+                  recording_id, speaker_change_count, attendees)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -9,10 +9,10 @@ endif()
 target_compile_definitions(ronde PRIVATE RONDE_VERSION="${PROJECT_VERSION}")
 
 find_program(ESBUILD esbuild REQUIRED)
-set(web_directory ${PROJECT_SOURCE_DIR}/web)
-file(GLOB page_sources CONFIGURE_DEPENDS ${web_directory}/src/*.ts)
+set(web_directory ${PROJECT_SOURCE_DIR}/web/page)
+file(GLOB page_sources CONFIGURE_DEPENDS ${web_directory}/*.ts ${PROJECT_SOURCE_DIR}/web/sdk/src/*.ts)
 add_custom_command(OUTPUT page.js DEPENDS ${page_sources}
-  COMMAND ${ESBUILD} ${web_directory}/src/page.ts --bundle --format=esm --log-level=warning --outfile=page.js)
+  COMMAND ${ESBUILD} ${web_directory}/page.ts --bundle --format=esm --log-level=warning --outfile=page.js)
 set_source_files_properties(web_files.cc PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR}"
   OBJECT_DEPENDS "${web_directory}/index.html;${web_directory}/page.css;${CMAKE_CURRENT_BINARY_DIR}/page.js")

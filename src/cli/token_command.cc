@@ -47,6 +47,8 @@ void AddTokenCommand(CLI::App& app) {
   create.add_option("--lifetime", options->lifetime_s, "Seconds until the token expires")
       ->check(CLI::Range(1, INT32_MAX))
       ->capture_default_str();
+  create.add_flag("--can-record", options->claims.can_record,
+                  "Allow the participant to start and stop recording");
   create.add_flag("--url", options->print_url, "Print the URL of the meeting page with the token");
   options->client.AddOptions(create);
   SetCommandHandler(create, [options] { return PrintToken(*options); });

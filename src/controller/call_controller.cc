@@ -49,7 +49,8 @@ EdgeReportResponse CallController::HandleReport(NodeIdentity edge_node, EdgeRepo
     if (report.participants.empty()) edge.expiry_time = now;
     ScheduleUpdate();
   }
-  if (state_.version != 0 && state_.version != report.state_version) response.state = state_;
+  if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
+    response.state = state_;
   return response;
 }
 
@@ -58,12 +59,14 @@ void CallController::AdoptState(const CallState& state) {
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsYoung()) return;
   const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
-  for (const Participant& publisher : state.publishers) edges_.try_emplace(publisher.edge_node, adopted_edge);
+  for (const Participant* participant : state.ListParticipants())
+    edges_.try_emplace(participant->edge_node, adopted_edge);
   for (const NodeIdentity& node : state.audio_nodes) {
     Edge& edge = edges_.try_emplace(node, adopted_edge).first->second;
     edge.has_adopted_audio = !edge.report_time;
   }
   roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
+  is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   renditions_.AdoptRenditions(state.renditions);
   if (recording_knowledge_ != RecordingKnowledge::kRead) {
     recording_id_ = state.recording_id;
@@ -77,6 +80,13 @@ void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
   speaker_change_time_ = now;
   roster_.SetActiveSpeaker(participant_id);
   ScheduleUpdate();
+}
+
+Status CallController::PublishData(const DataMessage& message) {
+  Status status =
+      data_limiter_.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
+  if (status) context_.messenger.SendToMany(ListReportingEdges(), DataDelivery{call_id_, message});
+  return status;
 }
 
 void CallController::HandleNodeRevoked(NodeIdentity node) {
@@ -139,6 +149,7 @@ void CallController::ScheduleUpdate() {
 void CallController::UpdateState() {
   CallState state = state_;
   roster_.FillState(state);
+  is_adoption_pending_ = false;
   for (const auto& [node, edge] : edges_) {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
@@ -192,11 +203,15 @@ void CallController::PublishState(CallState state) {
   // The monotonic clock keeps versions increasing across the controllers that this incarnation runs.
   state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
   state_ = std::move(state);
+  context_.messenger.SendToMany(ListReportingEdges(), CallStateUpdate{call_id_, state_});
+}
+
+std::vector<NodeId> CallController::ListReportingEdges() const {
   std::vector<NodeId> destinations;
   for (const auto& [node, edge] : edges_) {
     if (edge.report_time && !context_.membership.IsRevoked(node)) destinations.push_back(node.id);
   }
-  context_.messenger.SendToMany(destinations, CallStateUpdate{call_id_, state_});
+  return destinations;
 }
 
 }  // namespace ronde

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "call/call_messages.h"
+#include "call/data_message.h"
 #include "controller/rendition_set.h"
 #include "controller/roster.h"
 #include "recording/recording_service.h"
@@ -19,6 +20,8 @@ class CallController {
 
   EdgeReportResponse HandleReport(NodeIdentity edge_node, EdgeReport report);
   void HandleSpeakerClaim(ParticipantId participant_id);
+  // Sends the message to every edge of the call.
+  Status PublishData(const DataMessage& message);
   void HandleNodeRevoked(NodeIdentity node);
   void HandleLeaseChange() { ScheduleUpdate(); }
   // Reads the call's active recording from the metadata store, until that succeeds.
@@ -43,6 +46,7 @@ class CallController {
   void UpdateState();
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
+  std::vector<NodeId> ListReportingEdges() const;
   void EndCall();
 
   const ControllerContext& context_;
@@ -54,6 +58,10 @@ class CallController {
   RenditionSet renditions_;
   CallState state_;
   bool has_resumed_participant_ = false;
+  bool has_adopted_state_ = false;
+  // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
+  bool is_adoption_pending_ = false;
+  DataLimiter data_limiter_;
 
   std::optional<std::string> recording_id_;
   // Renditions are left alone while kUnknown, because a request without the recording would end its writer.

@@ -40,6 +40,17 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         const CallController* controller = FindController(request.call_id);
         responder(controller != nullptr ? controller->GetRosterPage(request.offset) : RosterPage{});
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<PublishDataRequest>(
+      [this](const MessageSender&, const PublishDataRequest& request, const auto& responder) {
+        if (CallController* controller = FindController(request.call_id))
+          return responder(controller->PublishData(request.message));
+        responder(Error{ErrorCode::kUnavailable,
+                        fmt::format("the controller of call_id={} is moving", request.call_id)});
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
+      [this](const MessageSender&, const SetRecordingRequest& request, const auto& responder) {
+        SetRecording(request, responder);
+      }));
   registrations_.push_back(context_.membership.AddObserver(
       {.on_node_added =
            [this](const NodeRecord&) {
@@ -88,6 +99,20 @@ Result<EdgeReportResponse> ControllerService::HandleReport(NodeIdentity edge_nod
         &controllers_.try_emplace(report.call_id, context_, recording_service_, report.call_id).first->second;
   }
   return controller->HandleReport(edge_node, std::move(report));
+}
+
+void ControllerService::SetRecording(const SetRecordingRequest& request,
+                                     const std::function<void(Status)>& responder) {
+  const auto respond = [responder](const Result<RecordingSummary>& summary) {
+    responder(summary ? Status(kOk) : summary.GetError());
+  };
+  if (request.is_enabled) return recording_service_.StartRecording(request.call_id, respond);
+  recording_service_.FindActiveRecording(
+      request.call_id, guard_.Bind([this, responder, respond](const Result<std::optional<RecordingId>>& id) {
+        if (!id) return responder(id.GetError());
+        if (!*id) return responder(kOk);
+        recording_service_.StopRecording(**id, respond);
+      }));
 }
 
 void ControllerService::SendRecordingNotice(const CallId& call_id, int attempt_index) {

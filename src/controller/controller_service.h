@@ -23,6 +23,7 @@ class ControllerService {
   CallController* FindController(const CallId& call_id);
   Result<EdgeReportResponse> HandleReport(NodeIdentity edge_node, EdgeReport report);
   void SendRecordingNotice(const CallId& call_id, int attempt_index);
+  void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
 
   const ControllerContext context_;

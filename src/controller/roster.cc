@@ -78,12 +78,14 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
   for (auto& [participant_id, entry] : entries_) {
     if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
   }
+  for (const Participant* participant : state.ListParticipants()) {
+    if (!entries_.contains(participant->id) && !has_reported(participant->edge_node) &&
+        !participant_ids_by_identity_.contains(participant->identity)) {
+      InsertParticipant(*participant, {});
+    }
+  }
   uint64_t speaker_rank = kMaxAnnouncedPublishers;
   for (const Participant& publisher : state.publishers) {
-    if (!entries_.contains(publisher.id) && !has_reported(publisher.edge_node) &&
-        !participant_ids_by_identity_.contains(publisher.identity)) {
-      InsertParticipant(publisher, {});
-    }
     const auto entry = entries_.find(publisher.id);
     if (is_newest && entry != entries_.end() && entry->second.speaker_rank == 0)
       entry->second.speaker_rank = speaker_rank;
@@ -115,10 +117,30 @@ std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_coun
   return page;
 }
 
+std::vector<Participant> Roster::ListAttendees(std::span<const Participant> publishers) const {
+  std::vector<const Participant*> listed;
+  listed.reserve(entries_.size());
+  for (const auto& [participant_id, entry] : entries_) listed.push_back(&entry.participant);
+  const size_t listed_count = std::min(listed.size(), kMaxListedParticipants);
+  std::ranges::partial_sort(listed, listed.begin() + static_cast<ptrdiff_t>(listed_count), {},
+                            &Participant::GetJoinOrder);
+  std::vector<Participant> attendees;
+  for (size_t index = 0; index < listed.size(); ++index) {
+    const Participant& participant = *listed[index];
+    if ((index < listed_count || participant.id == active_speaker_) &&
+        std::ranges::find(publishers, participant.id, &Participant::id) == publishers.end()) {
+      attendees.emplace_back(participant).sources.clear();
+    }
+  }
+  return attendees;
+}
+
 void Roster::FillState(CallState& state) const {
   std::vector<const Entry*> publishers;
   std::set<NodeIdentity> audio_nodes;
+  bool needs_attendees = false;
   for (const auto& [participant_id, entry] : entries_) {
+    needs_attendees |= entry.participant.needs_participant_list;
     if (!entry.participant.sources.empty()) publishers.push_back(&entry);
     if (entry.participant.has_microphone) audio_nodes.insert(entry.participant.edge_node);
   }
@@ -137,6 +159,7 @@ void Roster::FillState(CallState& state) const {
   state.audio_nodes.assign(audio_nodes.begin(), audio_nodes.end());
   state.publishers.clear();
   for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
+  state.attendees = needs_attendees ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
 }
 
 }  // namespace ronde

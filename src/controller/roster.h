@@ -17,7 +17,7 @@ class Roster {
 
   // Replaces the participants of `edge_node`. Returns those that are superseded, which it must disconnect.
   Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now);
-  // Adds the publishers and the speaker order of an earlier controller, except where newer facts exist.
+  // Adds the participants and the speaker order of an earlier controller, except where newer facts exist.
   // `has_reported` tells whether an edge node has reported to this roster.
   void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
   void RemoveEdge(NodeIdentity edge_node, Timestamp now);
@@ -30,7 +30,7 @@ class Roster {
   const Participant* FindEarliestParticipant() const;
   // In order of participant ID.
   std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
-  // Sets the active speaker, the publishers and the audio nodes.
+  // Sets the active speaker, the publishers, the attendees and the audio nodes.
   void FillState(CallState& state) const;
 
  private:
@@ -45,6 +45,7 @@ class Roster {
     Timestamp expiry_time;
   };
 
+  std::vector<Participant> ListAttendees(std::span<const Participant> publishers) const;
   bool InsertParticipant(const Participant& participant, Timestamp now);
   void RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now);
 

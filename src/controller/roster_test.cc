@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "policy/source_test_support.h"
 
 namespace ronde {
@@ -27,6 +29,35 @@ std::vector<uint64_t> ListPublisherIds(const Roster& roster) {
   ids.reserve(state.publishers.size());
   for (const Participant& publisher : state.publishers) ids.push_back(ToInteger(publisher.id));
   return ids;
+}
+
+TEST(RosterTest, ListsEarliestParticipantsPublishersAndActiveSpeakerOnlyOnRequest) {
+  std::vector<Participant> report;
+  for (uint64_t id = 1; id <= 200; ++id) {
+    report.push_back(CreateParticipant(id, kFirstEdge));
+    if (id != 2 && id != 150) report.back().sources.clear();
+  }
+  Roster roster;
+  CallState state;
+  roster.ApplyReport(kFirstEdge, report, kNow);
+  roster.SetActiveSpeaker(ParticipantId{170});
+  roster.FillState(state);
+  EXPECT_FALSE(state.attendees);
+
+  report.back().needs_participant_list = true;
+  roster.ApplyReport(kFirstEdge, report, kNow);
+  roster.FillState(state);
+  std::vector<uint64_t> expected_ids(kMaxListedParticipants);
+  std::iota(expected_ids.begin(), expected_ids.end(), 1);
+  expected_ids.insert(expected_ids.end(), {150, 170});
+  std::vector<uint64_t> actual_ids;
+  for (const Participant* participant : state.ListParticipants())
+    actual_ids.push_back(ToInteger(participant->id));
+  EXPECT_EQ(actual_ids, expected_ids);
+
+  Roster successor;
+  successor.AdoptState(state, [](NodeIdentity) { return false; });
+  EXPECT_EQ(successor.GetParticipantCount(), expected_ids.size());
 }
 
 TEST(RosterTest, ResumedParticipantSupersedesReportOfOldEdge) {

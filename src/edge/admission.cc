@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
 constexpr size_t kStandbyCount = 4;
-constexpr uint8_t kResumeTokenVersion = 2;
+constexpr uint8_t kResumeTokenVersion = 3;
 // The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
 constexpr TimeDelta kCompositeTimeAllowance = 10s;
 
@@ -64,7 +64,9 @@ Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
        .name = claims.name,
        .join_time = scheduler.GetWallTime(),
        .composite_layout = claims.layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
-       .encoder_node_hint = claims.encoder_node}};
+       .encoder_node_hint = claims.encoder_node},
+      {},
+      claims.can_record};
 }
 
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id) {
@@ -99,7 +101,9 @@ Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_ke
   Result<Admission> admission =
       join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
                   : AdmitNewClient(join.token, token_key, context.scheduler);
-  if (admission) admission->participant.edge_node = context.membership.GetSelf().identity;
+  if (!admission) return admission;
+  admission->participant.edge_node = context.membership.GetSelf().identity;
+  admission->participant.needs_participant_list = join.needs_participant_list;
   return admission;
 }
 

@@ -14,8 +14,9 @@ struct Admission {
   Participant participant;  // Without sources.
   // No composite frame that the client has received under this token is later.
   CaptureTime composite_time_limit;
+  bool can_record = false;
 
-  RONDE_SERIALIZE(composite_time_limit, call_id, participant)
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record)
 };
 
 Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);

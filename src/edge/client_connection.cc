@@ -72,7 +72,11 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
     AdvancePositions(positions->positions);
   } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
-    session_->SendRosterPage(roster->offset);
+    session_->SendRosterPage(*roster);
+  } else if (const auto* data = std::get_if<PublishDataMessage>(&message)) {
+    session_->PublishData(*data);
+  } else if (const auto* recording = std::get_if<RecordingMessage>(&message)) {
+    SetRecording(*recording);
   } else if (std::holds_alternative<LeaveMessage>(message)) {
     session_->MarkAsLeft();
     Close();
@@ -103,8 +107,8 @@ Status ClientConnection::Join(const JoinMessage& join) {
   token_time_ = context.scheduler.GetNow();
   const std::vector<IceServer> ice_servers = CreateIceServers(
       host_.turn, std::to_string(ToInteger(admission_.participant.id)), context.scheduler.GetWallTime());
-  web_socket_->SendMessage(FormatJoined(admission_.participant.id, admission_.participant.edge_node.id,
-                                        *answer_sdp, resume, ice_servers));
+  web_socket_->SendMessage(
+      FormatJoined(admission_.participant, admission_.can_record, *answer_sdp, resume, ice_servers));
   join_timer_.Stop();
   session_ = std::move(session);
   session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
@@ -114,6 +118,13 @@ Status ClientConnection::Join(const JoinMessage& join) {
   spdlog::debug("participant joined call_id={} participant_id={} generation={}", admission_.call_id,
                 ToInteger(admission_.participant.id), admission_.participant.generation);
   return kOk;
+}
+
+void ClientConnection::SetRecording(const RecordingMessage& request) {
+  if (admission_.can_record) return session_->SetRecording(request);
+  web_socket_->SendMessage(FormatResponse(
+      request.request_id,
+      Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"}));
 }
 
 void ClientConnection::AdvancePositions(const SourcePositions& positions) {

@@ -29,6 +29,7 @@ class ClientConnection {
   bool ConsumeRateLimit();
   Status Join(const JoinMessage& join);
   Status DispatchMessage(const ClientMessage& message);
+  void SetRecording(const RecordingMessage& request);
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
   void CloseWithError(const Error& error);

@@ -11,6 +11,7 @@ namespace {
 // that the joins of a large call cost a bounded number of messages.
 constexpr TimeDelta kCountDelayPerParticipant = 10ms;
 constexpr TimeDelta kMaxCountDelay = 2s;
+constexpr TimeDelta kDataTimeout = 2s;
 
 }  // namespace
 
@@ -75,6 +76,24 @@ void EdgeCall::RemoveRenditionDemand(const RenditionKey& key) {
   controller_link_.ScheduleReport();
 }
 
+void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)>& callback) {
+  const Status status = data_limiter_.AdmitMessage(message, controller_link_.GetState().participant_count,
+                                                   context_.scheduler.GetNow());
+  if (!status) return callback(status);
+  context_.messenger.Call(controller_link_.GetControllerId(),
+                          PublishDataRequest{call_id_, std::move(message)}, kDataTimeout, callback);
+}
+
+void EdgeCall::DeliverData(const DataMessage& message) {
+  const std::string text = FormatData(message);
+  for (const auto& [participant_id, local] : participants_) {
+    const bool is_recipient =
+        message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
+    if (is_recipient && local.member != nullptr && participant_id != message.sender_id)
+      local.member->SendMessage(text);
+  }
+}
+
 void EdgeCall::FillReport(EdgeReport& report) {
   std::erase_if(participants_, [&](const auto& entry) {
     return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
@@ -89,6 +108,8 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
 
   const bool has_media_changed =
       state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
+  if (state.publishers != previous_state.publishers || state.attendees != previous_state.attendees)
+    BroadcastParticipantsMessage();
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
       state.recording_id != previous_state.recording_id) {
@@ -112,6 +133,16 @@ void EdgeCall::BroadcastCallMessage() {
   call_message_ = std::move(message);
   for (const auto& [participant_id, local] : participants_) {
     if (local.member != nullptr) local.member->SendMessage(call_message_);
+  }
+}
+
+void EdgeCall::BroadcastParticipantsMessage() {
+  const CallState& state = controller_link_.GetState();
+  std::string message = state.attendees ? FormatParticipants(state) : "";
+  if (std::exchange(participants_message_, message) == message || message.empty()) return;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr && local.participant.needs_participant_list)
+      local.member->SendMessage(message);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "call/controller_link.h"
+#include "call/data_message.h"
 #include "edge/call_audio.h"
 #include "policy/delivery_policy.h"
 
@@ -33,10 +34,17 @@ class EdgeCall {
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
 
+  // `callback` gets the controller's answer, or runs at once if this node refuses the message.
+  void PublishData(DataMessage message, const std::function<void(Status)>& callback);
+  // Sends the message to its local recipients.
+  void DeliverData(const DataMessage& message);
+
   const CallId& GetCallId() const { return call_id_; }
   CallMedia GetMedia() const { return {sources_, controller_link_.GetState().renditions}; }
   // The latest `call` message; empty until the controller has answered.
   const std::string& GetCallMessage() const { return call_message_; }
+  // Likewise for `participants`.
+  const std::string& GetParticipantsMessage() const { return participants_message_; }
   CallAudio& GetAudio() { return audio_; }
   ControllerLink& GetControllerLink() { return controller_link_; }
   // Parses each frame's stamp once for all local viewers.
@@ -59,6 +67,7 @@ class EdgeCall {
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void BroadcastCallMessage();
+  void BroadcastParticipantsMessage();
 
   const EdgeContext& context_;
   const CallId call_id_;
@@ -68,7 +77,9 @@ class EdgeCall {
   CallAudio audio_;
   std::vector<VideoSource> sources_;
   std::string call_message_;
+  std::string participants_message_;
   Timer call_message_timer_;
+  DataLimiter data_limiter_;
   FramePointer last_composite_frame_;
   std::vector<SourceId> late_tiles_;
 };

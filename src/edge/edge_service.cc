@@ -18,6 +18,11 @@ EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport,
             const auto call = calls_.find(update.call_id);
             if (call != calls_.end()) call->second.GetControllerLink().HandleState(std::move(update.state));
           })),
+      data_handler_(context.messenger.RegisterHandler<DataDelivery>(
+          [this](const MessageSender&, const DataDelivery& delivery) {
+            const auto call = calls_.find(delivery.call_id);
+            if (call != calls_.end()) call->second.DeliverData(delivery.message);
+          })),
       membership_observer_(
           context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
                                           [this](const NodeIdentity&) { HandleMembershipChange(); },

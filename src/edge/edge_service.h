@@ -33,6 +33,7 @@ class EdgeService {
   bool has_membership_changed_ = false;
   Timer maintenance_timer_;
   Registration state_handler_;
+  Registration data_handler_;
   Registration membership_observer_;
 };
 

@@ -6,6 +6,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kRosterTimeout = 1s;
+// Stopping a recording takes up to 10 s if its writer has failed.
+constexpr TimeDelta kRecordingTimeout = 15s;
 
 // Returns the index of the track that carries the source, and orders its layers as declared.
 Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
@@ -69,6 +71,8 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
 }
 
 void ParticipantSession::StartReceiving(const JoinMessage& join) {
+  if (join.needs_participant_list && !call_.GetParticipantsMessage().empty())
+    send_to_client_(call_.GetParticipantsMessage());
   if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
   egress_->SetView(join.view);
 }
@@ -116,12 +120,31 @@ Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
                fmt::format("the join message declared no source with kind={}", GetName(kind))};
 }
 
-void ParticipantSession::SendRosterPage(uint32_t offset) {
-  context_.messenger.Call(
-      call_.GetControllerLink().GetControllerId(), RosterRequest{call_.GetCallId(), offset}, kRosterTimeout,
-      guard_.Bind([this, offset](const Result<RosterPage>& page) {
-        send_to_client_(page ? FormatRoster(offset, *page) : FormatError(page.GetError()));
-      }));
+void ParticipantSession::SendRosterPage(const RosterMessage& request) {
+  context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
+                          RosterRequest{call_.GetCallId(), request.offset}, kRosterTimeout,
+                          guard_.Bind([this, request](const Result<RosterPage>& page) {
+                            send_to_client_(page ? FormatRoster(request.request_id, request.offset, *page)
+                                                 : FormatResponse(request.request_id, page.GetError()));
+                          }));
+}
+
+void ParticipantSession::PublishData(PublishDataMessage request) {
+  request.data.sender_id = participant_.id;
+  request.data.sender_identity = participant_.identity;
+  request.data.sender_name = participant_.name;
+  call_.PublishData(std::move(request.data), CreateResponder(request.request_id));
+}
+
+void ParticipantSession::SetRecording(const RecordingMessage& request) {
+  context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
+                          SetRecordingRequest{call_.GetCallId(), request.is_enabled}, kRecordingTimeout,
+                          CreateResponder(request.request_id));
+}
+
+std::function<void(Status)> ParticipantSession::CreateResponder(uint32_t request_id) {
+  return guard_.Bind(
+      [this, request_id](const Status& status) { send_to_client_(FormatResponse(request_id, status)); });
 }
 
 void ParticipantSession::HandleSuperseded() {

@@ -26,7 +26,10 @@ class ParticipantSession : public EdgeCall::Member {
 
   VideoEgress& GetEgress() { return *egress_; }
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
-  void SendRosterPage(uint32_t offset);
+  // Each of these answers the client later.
+  void SendRosterPage(const RosterMessage& request);
+  void PublishData(PublishDataMessage request);
+  void SetRecording(const RecordingMessage& request);
   void MarkAsLeft() { has_left_ = true; }
 
   void HandleMediaChange() override { egress_->UpdateSlots(); }
@@ -42,6 +45,7 @@ class ParticipantSession : public EdgeCall::Member {
   };
 
   void AddSource(const SourceDeclaration& declaration, int track_index);
+  std::function<void(Status)> CreateResponder(uint32_t request_id);
   void AnnounceSources();
   void HandleConnected();
   void HandleFrame(const ReceivedFrame& received);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 
+#include "auth/tokens.h"
 #include "signalling/json_reader.h"
 
 namespace ronde {
@@ -95,6 +96,7 @@ JoinMessage ReadJoin(const JsonReader& reader) {
   }
   join.sdp = reader.ReadString("sdp");
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
+  join.needs_participant_list = reader.ReadBoolean("list_participants", false);
   for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
     SourceDeclaration source = ReadSourceDeclaration(entry);
     for (const SourceDeclaration& earlier : join.sources) {
@@ -107,16 +109,39 @@ JoinMessage ReadJoin(const JsonReader& reader) {
   return join;
 }
 
+std::string ReadLimitedString(const JsonReader& reader, std::string_view key, size_t max_size,
+                              std::optional<std::string_view> default_value = {}) {
+  std::string text = reader.ReadString(key, default_value);
+  if (text.size() > max_size)
+    reader.RejectField(key, fmt::format("at most {} bytes, not {}", max_size, text.size()));
+  return text;
+}
+
+DataMessage ReadData(const JsonReader& reader) {
+  DataMessage data{.topic = ReadLimitedString(reader, "topic", DataMessage::kMaxTopicSize, ""),
+                   .payload = ReadLimitedString(reader, "payload", DataMessage::kMaxPayloadSize)};
+  for (const JsonReader& recipient : reader.ReadObjects("recipients", DataMessage::kMaxRecipientCount))
+    data.recipients.push_back(ReadLimitedString(recipient, "identity", kMaxNameSize));
+  // Otherwise a private message whose list is empty by mistake would reach everybody.
+  if (reader.HasField("recipients") && data.recipients.empty())
+    reader.RejectField("recipients", "absent or not empty");
+  return data;
+}
+
 ClientMessage ReadMessage(const JsonReader& reader) {
   const std::string type = reader.ReadString("type");
   if (type == "join") return ReadJoin(reader);
   if (type == "view") return ViewMessage{ReadView(reader.ReadObject("view"))};
   if (type == "source") return SourceMessage{ReadSourceKind(reader), reader.ReadBoolean("enabled")};
   if (type == "positions") return PositionsMessage{ReadPositions(reader)};
+  const auto request_id = static_cast<uint32_t>(reader.ReadInteger("request_id", 0, UINT32_MAX, 0));
   if (type == "roster")
-    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0))};
+    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), request_id};
+  if (type == "data") return PublishDataMessage{ReadData(reader), request_id};
+  if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), request_id};
   if (type == "leave") return LeaveMessage{};
-  if (type != "ping") reader.RejectField("type", "one of join, view, source, positions, roster, ping, leave");
+  if (type != "ping")
+    reader.RejectField("type", "one of join, view, source, positions, roster, data, recording, ping, leave");
   return PingMessage{};
 }
 

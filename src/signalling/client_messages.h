@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "call/data_message.h"
 #include "policy/view_selection.h"
 
 namespace ronde {
@@ -42,6 +43,7 @@ struct JoinMessage {
   std::vector<SourceDeclaration> sources;
   View view;
   bool has_video_orientation = false;
+  bool needs_participant_list = false;
 };
 
 struct ViewMessage {
@@ -59,13 +61,24 @@ struct PositionsMessage {
 
 struct RosterMessage {
   uint32_t offset = 0;
+  uint32_t request_id = 0;
+};
+
+struct PublishDataMessage {
+  DataMessage data;  // Without the sender.
+  uint32_t request_id = 0;
+};
+
+struct RecordingMessage {
+  bool is_enabled = false;
+  uint32_t request_id = 0;
 };
 
 struct PingMessage {};
 struct LeaveMessage {};
 
 using ClientMessage = std::variant<JoinMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
-                                   PingMessage, LeaveMessage>;
+                                   PublishDataMessage, RecordingMessage, PingMessage, LeaveMessage>;
 
 // Fails with kInvalidArgument and a message that names the field.
 Result<ClientMessage> ParseClientMessage(std::string_view text);

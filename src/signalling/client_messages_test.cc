@@ -30,6 +30,9 @@ TEST(ClientMessagesTest, ErrorNamesCause) {
       {R"({"type": "join", "version": 2})", "message.version"},
       {R"({"type": "view", "view": {"layout": 3}})", "message.view.layout"},
       {R"({"type": "positions", "positions": [{"source": "x"}]})", "message.positions[0].source"},
+      {R"({"type": "data", "payload": ")" + std::string(4097, 'x') + R"("})", "at most 4096 bytes, not 4097"},
+      {R"({"type": "data", "payload": "private", "recipients": []})", "message.recipients"},
+      {R"({"type": "recording"})", "message.enabled"},
       {std::string(kMaxSignallingMessageSize + 1, ' '), "more than the limit"}};
   for (const auto& [text, expected_cause] : cases) {
     const Result<ClientMessage> message = ParseClientMessage(text);

@@ -31,6 +31,25 @@ json::object ConvertResumeInfo(const ResumeInfo& resume) {
           {"standbys", json::array(resume.standbys.begin(), resume.standbys.end())}};
 }
 
+json::object ConvertParticipant(const Participant& participant) {
+  return {{"participant_id", ToInteger(participant.id)},
+          {"identity", participant.identity},
+          {"name", participant.name}};
+}
+
+json::object ConvertListedParticipant(const Participant* participant) {
+  json::array kinds =
+      ConvertToArray(participant->sources, [](const VideoSource& source) { return GetName(source.id.kind); });
+  if (participant->has_microphone) kinds.emplace_back(GetName(SourceKind::kMicrophone));
+  json::object fields = ConvertParticipant(*participant);
+  fields["sources"] = std::move(kinds);
+  return fields;
+}
+
+json::object ConvertError(const Error& error) {
+  return {{"code", GetName(error.code)}, {"message", error.message}};
+}
+
 json::object ConvertSlot(const SlotAssignment& slot) {
   const DeliveryDecision& decision = *slot.decision;
   json::object fields = {{"mid", slot.mid},
@@ -49,11 +68,12 @@ json::object ConvertSlot(const SlotAssignment& slot) {
 
 }  // namespace
 
-std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
+std::string FormatJoined(const Participant& participant, bool can_record, std::string_view sdp,
                          const ResumeInfo& resume, std::span<const IceServer> ice_servers) {
   json::object fields = ConvertResumeInfo(resume);
-  fields["participant_id"] = ToInteger(participant_id);
-  fields["node_id"] = ToInteger(node_id);
+  for (const auto& [key, value] : ConvertParticipant(participant)) fields[key] = value;
+  fields["node_id"] = ToInteger(participant.edge_node.id);
+  fields["can_record"] = can_record;
   fields["sdp"] = sdp;
   fields["ice_servers"] = ConvertToArray(ice_servers, ConvertIceServer);
   return FormatMessage("joined", std::move(fields));
@@ -79,15 +99,30 @@ std::string FormatCall(const CallState& state) {
                                 {"sources", std::move(sources)}});
 }
 
-std::string FormatRoster(uint32_t offset, const RosterPage& page) {
-  const auto convert = [](const Participant& participant) {
-    return json::object{{"participant_id", ToInteger(participant.id)},
-                        {"identity", participant.identity},
-                        {"name", participant.name}};
-  };
-  return FormatMessage("roster", {{"offset", offset},
+std::string FormatParticipants(const CallState& state) {
+  return FormatMessage(
+      "participants", {{"participants", ConvertToArray(state.ListParticipants(), ConvertListedParticipant)}});
+}
+
+std::string FormatData(const DataMessage& message) {
+  const Participant sender{
+      .id = message.sender_id, .identity = message.sender_identity, .name = message.sender_name};
+  return FormatMessage(
+      "data",
+      {{"sender", ConvertParticipant(sender)}, {"topic", message.topic}, {"payload", message.payload}});
+}
+
+std::string FormatResponse(uint32_t request_id, const Status& status) {
+  json::object fields = status ? json::object() : ConvertError(status.GetError());
+  fields["request_id"] = request_id;
+  return FormatMessage(status ? "done" : "error", std::move(fields));
+}
+
+std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page) {
+  return FormatMessage("roster", {{"request_id", request_id},
+                                  {"offset", offset},
                                   {"participant_count", page.participant_count},
-                                  {"participants", ConvertToArray(page.participants, convert)}});
+                                  {"participants", ConvertToArray(page.participants, ConvertParticipant)}});
 }
 
 std::string FormatSlots(std::span<const SlotAssignment> slots) {
@@ -119,9 +154,7 @@ std::string FormatReconnect(std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}});
 }
 
-std::string FormatError(const Error& error) {
-  return FormatMessage("error", {{"code", GetName(error.code)}, {"message", error.message}});
-}
+std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }
 
 std::string FormatPong() { return FormatMessage("pong", {}); }
 

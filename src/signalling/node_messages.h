@@ -8,6 +8,7 @@
 
 #include "auth/turn_credentials.h"
 #include "call/call_messages.h"
+#include "call/data_message.h"
 
 namespace ronde {
 
@@ -21,11 +22,15 @@ struct SlotAssignment {
   const DeliveryDecision* decision = nullptr;
 };
 
-std::string FormatJoined(ParticipantId participant_id, NodeId node_id, std::string_view sdp,
+std::string FormatJoined(const Participant& participant, bool can_record, std::string_view sdp,
                          const ResumeInfo& resume, std::span<const IceServer> ice_servers);
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallState& state);
-std::string FormatRoster(uint32_t offset, const RosterPage& page);
+std::string FormatParticipants(const CallState& state);
+std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page);
+std::string FormatData(const DataMessage& message);
+// Returns a `done` or an `error` message.
+std::string FormatResponse(uint32_t request_id, const Status& status);
 std::string FormatSlots(std::span<const SlotAssignment> slots);
 std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
                              uint32_t rtp_timestamp);

@@ -21,12 +21,12 @@ test("browsers on different nodes see and hear each other, and switch simulcast 
   const { red, blue } = await startCall(context);
   await Promise.all([red.waitForTiles([BLUE_TILE]), blue.waitForTiles([RED_TILE])]);
 
-  await blue.page.getByLabel("Layout").selectOption("main");
+  await blue.page.setViewportSize({ width: 375, height: 667 });
   await blue.waitForTiles([{ ...RED_TILE, height: 180 }]);
   await red.waitForActiveLayers(["q"]);
   await blue.waitForMedia();
 
-  await blue.page.getByLabel("Layout").selectOption("grid");
+  await blue.page.setViewportSize({ width: 1280, height: 720 });
   await blue.waitForTiles([RED_TILE]);
   await blue.waitForMedia();
 });
@@ -39,22 +39,45 @@ test("tiles follow participants who join, turn their camera off and leave", asyn
   const greenTile = { caption: name, color: "green", height: 360 };
   await red.waitForTiles([greenTile, { ...BLUE_TILE, height: 360 }]);
 
-  await blue.page.getByLabel("Camera").uncheck();
+  await red.page.getByLabel("Layout").selectOption("speaker");
+  await blue.clickButton("Camera");
+  await blue.clickButton("Microphone");
+  await red.page.locator("figure.muted:not(.has-video)", { hasText: "guest-2" }).waitFor();
   await red.waitForTiles([{ ...greenTile, height: 720 }]);
-  await green.page.getByRole("button", { name: "Leave" }).click();
+  await green.clickButton("Leave");
   await red.waitForTiles([]);
-  await blue.page.getByLabel("Camera").click();
+  await blue.clickButton("Camera");
   await red.waitForTiles([BLUE_TILE]);
 });
 
 test("a screen share becomes the main view", async (context) => {
   const { red, blue } = await startCall(context);
-  await red.page.getByLabel("Share screen").click();
+  await red.clickButton("Share screen");
   // Chromium's fake screen is green.
-  const screenTile = { caption: "guest-1", color: "green", height: 1080 };
+  const screenTile = { caption: "guest-1 (screen)", color: "green", height: 1080 };
   await blue.waitForTiles([screenTile, { ...RED_TILE, height: 180 }]);
-  await red.page.getByLabel("Share screen").click();
+  await red.clickButton("Share screen");
   await blue.waitForTiles([RED_TILE]);
+});
+
+test("the page records, chats, and shows how each tile is delivered", async (context) => {
+  const { cluster, red, blue } = await startCall(context);
+  await red.clickButton("Record");
+  await blue.page.getByText("Recording", { exact: true }).waitFor();
+
+  for (const participant of [red, blue]) await participant.clickButton("People and chat");
+  await red.page.getByLabel("Message").fill("<i>Hello</i>");
+  await red.page.keyboard.press("Enter");
+  await blue.page.locator("#messages li", { hasText: "guest-1<i>Hello</i>" }).waitFor();
+
+  await blue.clickButton("Delivery details");
+  await blue.page.getByText(/Forwarded \d+p/).waitFor();
+  await blue.page.getByLabel("Layout").selectOption("composite");
+  await blue.page.getByText(/Transcoded \d+p/).waitFor();
+
+  await blue.clickButton("Record");
+  await red.page.getByText("Recording", { exact: true }).waitFor({ state: "hidden" });
+  await waitUntilPasses(() => assert.match(cluster.runCommand("recording", "list"), /stopped/));
 });
 
 for (const signal of ["SIGKILL", "SIGSTOP"]) {

@@ -38,14 +38,14 @@ function exposePeerConnection() {
 
 // Runs in the page.
 function describeTiles() {
-  return [...document.querySelectorAll("#tiles figure")].map((tile) => {
+  return [...document.querySelectorAll("#tiles figure.has-video:not(.local)")].map((tile) => {
     const video = tile.querySelector("video");
     const context = new OffscreenCanvas(1, 1).getContext("2d");
     context.drawImage(video, 0, 0, 1, 1);
     const channels = context.getImageData(0, 0, 1, 1).data.slice(0, 3);
     const sum = channels.reduce((total, value) => total + value);
     const color = ["red", "green", "blue"][channels.findIndex((value) => value > sum / 2)];
-    return { caption: tile.textContent, color, height: video.videoHeight };
+    return { caption: tile.querySelector("figcaption").textContent.trim(), color, height: video.videoHeight };
   });
 }
 
@@ -57,7 +57,7 @@ export class Participant {
 
   static async join(cluster, url, color, launchOptions) {
     const participant = await Participant.open(cluster, url, color, launchOptions);
-    await participant.page.getByRole("button", { name: "Join the call" }).click();
+    await participant.clickButton("Join the call");
     return participant;
   }
 
@@ -81,6 +81,10 @@ export class Participant {
     await page.addInitScript(exposePeerConnection);
     await page.goto(url);
     return new Participant(page);
+  }
+
+  clickButton(name) {
+    return this.page.getByRole("button", { name, exact: true }).click();
   }
 
   async getStats(type, kind) {

@@ -1,4 +1,5 @@
-import { type ClientMessage, type Joined, type NodeMessage, SignallingError } from "./protocol";
+import { RondeError } from "./error.js";
+import type { ClientMessage, Joined, NodeMessage } from "./protocol.js";
 
 /** One WebSocket to one node. */
 export class SignallingConnection {
@@ -17,20 +18,24 @@ export class SignallingConnection {
     );
     const firstSocket = await Promise.any(handshakes).catch(() => undefined);
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
-    if (!firstSocket) throw new SignallingError("unavailable", `cannot connect to ${urls.join(" or ")}`);
+    if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
     return new SignallingConnection(firstSocket);
+  }
+
+  get url(): string {
+    return this.socket.url;
   }
 
   /** Sends `message` and returns the node's answer. Closes the connection on failure. */
   join(message: ClientMessage, timeoutMs: number): Promise<Joined> {
     return new Promise<Joined>((resolve, reject) => {
       const rejectAsUnavailable = (problem: string) =>
-        reject(new SignallingError("unavailable", `${this.socket.url} ${problem}`));
+        reject(new RondeError("unavailable", `${this.url} ${problem}`));
       setTimeout(rejectAsUnavailable, timeoutMs, `did not answer within ${timeoutMs} ms`);
       this.setHandlers(
         (answer) => {
           if (answer.type === "joined") resolve(answer);
-          if (answer.type === "error") reject(new SignallingError(answer.code, answer.message));
+          if (answer.type === "error") reject(new RondeError(answer.code, answer.message));
         },
         () => rejectAsUnavailable("closed the connection"),
       );

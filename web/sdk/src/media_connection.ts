@@ -1,9 +1,8 @@
-import { convertToEncodings, type LocalSource } from "./local_source";
-import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol";
-import { watchTransport } from "./transport_fallback";
+import { convertToEncodings, type LocalSource, preferCodecs, RECEIVE_CODECS } from "./local_source.js";
+import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol.js";
+import { watchTransport } from "./transport_fallback.js";
 
 const AUDIO_SLOT_COUNT = 3;
-const VIDEO_SLOT_COUNT = 9;
 const VIDEO_CLOCK_RATE = 90_000;
 // Older timings describe frames that have left the jitter buffer.
 const MAX_TIMINGS_PER_SLOT = 4;
@@ -19,21 +18,31 @@ export class MediaConnection {
   private mids: string[] = [];
   private pendingUpdate = Promise.resolve();
 
+  /** As they were declared. */
+  readonly sources: LocalSource[];
+
   constructor(
-    private readonly sources: LocalSource[],
+    sources: LocalSource[],
+    videoSlotCount: number,
     private readonly onUnusable: () => void,
   ) {
-    for (const { kind, layers, track } of sources) {
+    this.sources = sources.map((source) => ({ ...source }));
+    for (const source of sources) {
+      const { kind, codec, track } = source;
       const init: RTCRtpTransceiverInit = {
         direction: "sendonly",
-        sendEncodings: convertToEncodings(layers),
+        sendEncodings: convertToEncodings(source),
       };
       const mediaKind = kind === "microphone" ? "audio" : "video";
-      this.transceivers.set(kind, this.peerConnection.addTransceiver(track ?? mediaKind, init));
+      const transceiver = this.peerConnection.addTransceiver(track ?? mediaKind, init);
+      preferCodecs(transceiver, [codec]);
+      this.transceivers.set(kind, transceiver);
     }
-    for (let index = 0; index < AUDIO_SLOT_COUNT + VIDEO_SLOT_COUNT; ++index) {
+    for (let index = 0; index < AUDIO_SLOT_COUNT + videoSlotCount; ++index) {
       const mediaKind = index < AUDIO_SLOT_COUNT ? "audio" : "video";
-      this.slots.push(this.peerConnection.addTransceiver(mediaKind, { direction: "recvonly" }));
+      const slot = this.peerConnection.addTransceiver(mediaKind, { direction: "recvonly" });
+      preferCodecs(slot, RECEIVE_CODECS);
+      this.slots.push(slot);
     }
   }
 
@@ -84,8 +93,17 @@ export class MediaConnection {
     return this.slots.slice(0, AUDIO_SLOT_COUNT).map((slot) => slot.receiver.track);
   }
 
-  getSlotTrack(mid: string): MediaStreamTrack | undefined {
-    return this.slots[this.mids.indexOf(mid) - this.sources.length]?.receiver.track;
+  /** Returns undefined while the slot may still show the source that it carried before. */
+  getSlotTrack(mid: string, source: string): MediaStreamTrack | undefined {
+    const slot = this.slots[this.mids.indexOf(mid) - this.sources.length];
+    const isUnshared = (this.timingsByMid.get(mid) ?? []).every((timing) => timing.source === source);
+    return slot && (isUnshared || this.getPosition(slot)?.source === source)
+      ? slot.receiver.track
+      : undefined;
+  }
+
+  getStats(): Promise<RTCStatsReport> {
+    return this.peerConnection.getStats();
   }
 
   addSlotTiming(timing: SlotTiming): void {
@@ -100,23 +118,25 @@ export class MediaConnection {
 
   /** Returns the last frame that each video slot delivered. */
   getPositions(): Position[] {
-    return this.slots.flatMap((slot) => {
-      const rtpTimestamp = slot.receiver.getSynchronizationSources()[0]?.rtpTimestamp;
-      if (rtpTimestamp === undefined) return [];
-      for (const timing of this.timingsByMid.get(slot.mid ?? "") ?? []) {
-        const tickCount = (rtpTimestamp - timing.rtp_timestamp) | 0;
-        if (tickCount < 0) continue;
-        // The extra tick covers the rounding of the RTP timestamp, so the node never repeats this frame.
-        const elapsedUs = Math.ceil(((tickCount + 1) * 1e6) / VIDEO_CLOCK_RATE);
-        const { source, generation } = timing;
-        return [{ source, generation, capture_time_us: timing.capture_time_us + elapsedUs }];
-      }
-      return [];
-    });
+    return this.slots.flatMap((slot) => this.getPosition(slot) ?? []);
   }
 
   close(): void {
     this.peerConnection.close();
+  }
+
+  private getPosition(slot: RTCRtpTransceiver): Position | undefined {
+    const rtpTimestamp = slot.receiver.getSynchronizationSources()[0]?.rtpTimestamp;
+    if (rtpTimestamp === undefined) return undefined;
+    for (const timing of this.timingsByMid.get(slot.mid ?? "") ?? []) {
+      const tickCount = (rtpTimestamp - timing.rtp_timestamp) | 0;
+      if (tickCount < 0) continue;
+      // The extra tick covers the rounding of the RTP timestamp, so the node never repeats this frame.
+      const elapsedUs = Math.ceil(((tickCount + 1) * 1e6) / VIDEO_CLOCK_RATE);
+      const { source, generation } = timing;
+      return { source, generation, capture_time_us: timing.capture_time_us + elapsedUs };
+    }
+    return undefined;
   }
 
   // `setParameters` fails if it overlaps with another change of the connection.

@@ -1,0 +1,277 @@
+import { RondeError } from "./error.js";
+import type { LocalSource, VideoCodec } from "./local_source.js";
+import { MediaConnection } from "./media_connection.js";
+import {
+  type CallMessage,
+  type Credentials,
+  type Joined,
+  type NodeMessage,
+  PROTOCOL_VERSION,
+  type ResumeInfo,
+  type Slot,
+  type View,
+} from "./protocol.js";
+import { RequestQueue } from "./request_queue.js";
+import { SignallingConnection } from "./signalling_connection.js";
+import { SilenceDetector } from "./silence_detector.js";
+import { TransportFallback } from "./transport_fallback.js";
+
+const FIRST_JOIN_TIMEOUT_MS = 10_000;
+// The timeout of an attempt grows from the first value to the second, so that a slow link succeeds too.
+const MIN_RESUME_TIMEOUT_MS = 1000;
+const MAX_RESUME_TIMEOUT_MS = 4000;
+const MIN_RETRY_DELAY_MS = 100;
+const MAX_RETRY_DELAY_MS = 1000;
+const BACKOFF_FACTOR = 1.25;
+
+/** A join token, or a function that fetches a fresh one whenever the SDK needs it. */
+export type TokenSource = string | (() => string | Promise<string>);
+
+export interface ConnectOptions {
+  /** Of the camera. Default: "vp8", which is also used if the browser cannot send the given codec. */
+  videoCodec?: VideoCodec;
+  /** The most remote tracks that play at once, up to 25. Default: 9. */
+  maxVideoTracks?: number;
+  /** How long to try to reconnect. Default: 120,000. */
+  reconnectTimeoutMs?: number;
+}
+
+export interface CallListener {
+  /** Called after the first join and after each failover, which replaces all remote tracks. */
+  onConnected(joined: Joined, media: MediaConnection): void;
+  onReconnecting(): void;
+  onMessage(message: CallMessage): void;
+  onSlots(slots: Slot[], media: MediaConnection): void;
+  /** The client has left the call because of `error`. */
+  onFailed(error: RondeError): void;
+}
+
+interface Session {
+  signalling: SignallingConnection;
+  media: MediaConnection;
+  silenceDetector: SilenceDetector;
+}
+
+/** Accepts the HTTP or WebSocket URL of a node or a load balancer, with or without the signalling path. */
+function convertToSignallingUrl(text: string): string {
+  const url = new URL(text);
+  url.protocol = url.protocol.replace("http", "ws");
+  url.pathname = url.pathname.replace(/(\/v1\/signal)?\/*$/, "/v1/signal");
+  url.hash = "";
+  return url.href;
+}
+
+/** One participant's connection. It joins through any node, and moves to a standby when that node fails. */
+export class CallClient {
+  readonly requests = new RequestQueue();
+  private readonly url: string;
+  private readonly transportFallback = new TransportFallback();
+  private session: Session | undefined;
+  private resumeInfo: ResumeInfo = { resume_token: "", standbys: [] };
+  private generation = 1;
+  private view: View = { layout: "manual", subscriptions: [] };
+  private isReconnecting = false;
+  private hasLeft = false;
+
+  constructor(
+    url: string,
+    private readonly token: TokenSource,
+    private readonly options: Required<ConnectOptions>,
+    private readonly sources: LocalSource[],
+    private readonly listener: CallListener,
+  ) {
+    this.url = convertToSignallingUrl(url);
+  }
+
+  async join(): Promise<void> {
+    const token = await this.fetchToken();
+    this.startSession(...(await this.connect([this.url], () => ({ token }), FIRST_JOIN_TIMEOUT_MS)));
+    if (this.hasLeft) throw new RondeError("cancelled", "disconnect was called before the join completed");
+  }
+
+  leave(): void {
+    this.hasLeft = true;
+    this.session?.signalling.send({ type: "leave" });
+    this.closeSession();
+    this.requests.close();
+  }
+
+  setView(view: View): void {
+    this.view = view;
+    this.session?.signalling.send({ type: "view", view });
+  }
+
+  /** Call after the track or the layers of `source` have changed. */
+  updateSource({ kind, layers, track }: LocalSource): void {
+    const session = this.session;
+    const declared = session?.media.sources.find((source) => source.kind === kind);
+    if (!session || !declared) return;
+    // Layers are declared once per connection, so a camera with another format needs a new one.
+    if (track && JSON.stringify(layers) !== JSON.stringify(declared.layers))
+      return this.reconnect(session.signalling.url);
+    if ((track === null) !== (declared.track === null))
+      session.signalling.send({ type: "source", kind, enabled: track !== null });
+    if (track !== declared.track) this.runOrFail(session, session.media.replaceTrack(kind, track));
+    declared.track = track;
+  }
+
+  getStats(): Promise<RTCStatsReport> | undefined {
+    return this.session?.media.getStats();
+  }
+
+  private async connect(urls: string[], createCredentials: () => Credentials, timeoutMs: number) {
+    const media = new MediaConnection(this.sources, this.options.maxVideoTracks, () => {
+      if (!this.isReconnecting) this.transportFallback.selectNextTransport();
+      this.reconnect();
+    });
+    try {
+      const [signalling, sdp] = await Promise.all([
+        SignallingConnection.connect(urls, timeoutMs),
+        media.createOffer(),
+      ]);
+      const sources = media.describeSources();
+      const joined = await signalling.join(
+        {
+          type: "join",
+          version: PROTOCOL_VERSION,
+          sdp,
+          sources,
+          view: this.view,
+          list_participants: true,
+          ...createCredentials(),
+        },
+        timeoutMs,
+      );
+      return [signalling, media, joined] as const;
+    } catch (error) {
+      media.close();
+      throw error;
+    }
+  }
+
+  private startSession(signalling: SignallingConnection, media: MediaConnection, joined: Joined): void {
+    if (this.session) signalling.send({ type: "positions", positions: this.session.media.getPositions() });
+    this.closeSession();
+    const silenceDetector = new SilenceDetector(
+      () => media.getReceiveProgress(),
+      () => signalling.send({ type: "ping" }),
+      () => this.reconnect(),
+    );
+    const session = (this.session = { signalling, media, silenceDetector });
+    if (this.hasLeft) return this.leave();
+    this.isReconnecting = false;
+    this.resumeInfo = joined;
+    signalling.setHandlers(
+      (message) => this.handleMessage(session, message),
+      () => this.reconnect(),
+    );
+    const { sdp, configuration } = this.transportFallback.restrict(joined.sdp, joined.ice_servers);
+    this.runOrFail(session, media.acceptAnswer(sdp, configuration));
+    this.requests.resume((message) => signalling.send(message));
+    this.listener.onConnected(joined, media);
+    // The application may have changed these while the join was in flight.
+    this.setView(this.view);
+    for (const source of this.sources) this.updateSource(source);
+  }
+
+  private handleMessage(session: Session, message: NodeMessage): void {
+    const { media, silenceDetector } = session;
+    silenceDetector.recordMessage();
+    if ("request_id" in message) return this.requests.handleResponse(message);
+    switch (message.type) {
+      case "resume_token":
+        this.resumeInfo = message;
+        return;
+      case "call":
+      case "participants":
+      case "data":
+      case "late_tiles":
+        return this.listener.onMessage(message);
+      case "slots":
+        return this.listener.onSlots(message.slots, media);
+      case "slot_timing":
+        return media.addSlotTiming(message);
+      case "layers":
+        return this.runOrFail(session, media.setActiveLayers(message.kind, message.active));
+      case "reconnect":
+        return this.reconnect();
+      case "error":
+        if (message.code !== "conflict")
+          return console.warn(`the node reported ${message.code}: ${message.message}`);
+        // A newer connection has replaced this one. During a failover, that is this client's own.
+        if (!this.isReconnecting) this.fail(new RondeError(message.code, message.message));
+    }
+  }
+
+  private reconnect(preferredUrl?: string): void {
+    if (this.isReconnecting || this.hasLeft) return;
+    this.isReconnecting = true;
+    this.requests.pause();
+    this.listener.onReconnecting();
+    this.resumeOnStandby(preferredUrl).catch((error: Error) => this.fail(error));
+  }
+
+  private async resumeOnStandby(preferredUrl?: string): Promise<void> {
+    let joinToken: string | undefined;
+    let isResumable = true;
+    const createCredentials = (): Credentials => {
+      if (joinToken !== undefined) return { token: joinToken };
+      const positions = this.session?.media.getPositions() ?? [];
+      return { resume: { token: this.resumeInfo.resume_token, generation: ++this.generation, positions } };
+    };
+    // A client that uses TLS does not fall back to an unencrypted WebSocket.
+    const isAllowed = (url: string) => url.startsWith("wss:") || !this.url.startsWith("wss:");
+    const urls = [...new Set([...this.resumeInfo.standbys.filter(isAllowed), this.url])];
+    const deadline = performance.now() + this.options.reconnectTimeoutMs;
+    for (let attemptIndex = 0; !this.hasLeft; ++attemptIndex) {
+      const backoff = BACKOFF_FACTOR ** attemptIndex;
+      const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
+      urls.push(...urls.splice(0, attemptUrls.length).reverse());
+      try {
+        if (!isResumable) joinToken = await this.fetchToken();
+        const timeoutMs = Math.min(MIN_RESUME_TIMEOUT_MS * backoff, MAX_RESUME_TIMEOUT_MS);
+        return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs)));
+      } catch (error) {
+        const code = error instanceof RondeError && error.code;
+        // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.
+        if (code === "unauthenticated" && isResumable) isResumable = false;
+        else if (code !== "unavailable" || performance.now() > deadline) throw error;
+      }
+      await waitForRetry(Math.min(MIN_RETRY_DELAY_MS * backoff, MAX_RETRY_DELAY_MS));
+    }
+  }
+
+  private async fetchToken(): Promise<string> {
+    try {
+      return typeof this.token === "string" ? this.token : await this.token();
+    } catch (error) {
+      throw new RondeError("unavailable", `cannot fetch a join token: ${(error as Error).message}`);
+    }
+  }
+
+  private closeSession(): void {
+    this.session?.silenceDetector.stop();
+    this.session?.signalling.close();
+    this.session?.media.close();
+    this.session = undefined;
+  }
+
+  // An operation on a connection that was replaced meanwhile may fail.
+  private runOrFail(session: Session, operation: Promise<void>): void {
+    operation.catch((error: Error) => session === this.session && this.fail(error));
+  }
+
+  private fail(error: Error): void {
+    if (this.hasLeft) return;
+    this.leave();
+    this.listener.onFailed(error instanceof RondeError ? error : new RondeError("internal", error.message));
+  }
+}
+
+/** Resolves after `delayMs`, or as soon as the device gets a network. */
+function waitForRetry(delayMs: number): Promise<unknown> {
+  return new Promise((resolve) => {
+    addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
+    setTimeout(resolve, delayMs);
+  });
+}

@@ -1,0 +1,105 @@
+import { RondeError } from "./error.js";
+import {
+  CAMERA_FORMAT,
+  type LocalSource,
+  SCREEN_LAYER,
+  selectCameraLayers,
+  selectVideoCodec,
+  type VideoCodec,
+} from "./local_source.js";
+import type { SourceKind } from "./protocol.js";
+import type { ParticipantInfo } from "./remote_participant.js";
+import { type LocalVideoTrack, VideoTrack } from "./video_track.js";
+
+async function openDevice(kind: SourceKind, constraints?: MediaTrackConstraints): Promise<MediaStreamTrack> {
+  if (!isSecureContext)
+    throw new RondeError("permission_denied", "the page must be served over HTTPS or from this machine");
+  const { width, height, frame_rate } = SCREEN_LAYER;
+  const stream = await (kind === "screen"
+    ? navigator.mediaDevices.getDisplayMedia({
+        video: { width: { max: width }, height: { max: height }, frameRate: frame_rate, ...constraints },
+      })
+    : navigator.mediaDevices.getUserMedia(
+        kind === "camera" ? { video: { ...CAMERA_FORMAT, ...constraints } } : { audio: constraints ?? true },
+      ));
+  return stream.getTracks()[0]!;
+}
+
+/** The user's own devices. They work before `connect` too, for a preview. */
+export class LocalParticipant implements ParticipantInfo {
+  /** Set by `connect`, like `identity`, `name` and `canRecord`. */
+  id = 0;
+  identity = "";
+  name = "";
+  canRecord = false;
+  readonly camera: LocalVideoTrack = new VideoTrack();
+  readonly screen: LocalVideoTrack = new VideoTrack();
+  /** @internal */
+  readonly sources: Record<SourceKind, LocalSource>;
+  // The latest call per source wins, also over an earlier one that still waits for the user's permission.
+  private readonly changeCounts = { microphone: 0, camera: 0, screen: 0 };
+  private readonly openedTracks = new WeakSet<MediaStreamTrack>();
+
+  /** @internal */
+  constructor(
+    preferredCodec: VideoCodec,
+    private readonly onSourceChanged: (source: LocalSource) => void,
+  ) {
+    const codec = selectVideoCodec(preferredCodec);
+    this.sources = {
+      microphone: { kind: "microphone", codec: "opus", layers: [], track: null },
+      camera: { kind: "camera", codec, layers: selectCameraLayers(codec, {}), track: null },
+      screen: { kind: "screen", codec: "vp8", layers: [SCREEN_LAYER], track: null },
+    };
+  }
+
+  get isMicrophoneEnabled(): boolean {
+    return this.sources.microphone.track !== null;
+  }
+
+  get isCameraEnabled(): boolean {
+    return this.sources.camera.track !== null;
+  }
+
+  get isScreenShareEnabled(): boolean {
+    return this.sources.screen.track !== null;
+  }
+
+  /** Turning a source off releases its device. With `constraints`, such as `deviceId`, it is opened anew. */
+  setMicrophoneEnabled(isEnabled: boolean, constraints?: MediaTrackConstraints): Promise<void> {
+    return this.setSourceEnabled("microphone", isEnabled, constraints);
+  }
+
+  setCameraEnabled(isEnabled: boolean, constraints?: MediaTrackConstraints): Promise<void> {
+    return this.setSourceEnabled("camera", isEnabled, constraints);
+  }
+
+  setScreenShareEnabled(isEnabled: boolean, constraints?: MediaTrackConstraints): Promise<void> {
+    return this.setSourceEnabled("screen", isEnabled, constraints);
+  }
+
+  /** Sends the application's own track, which the SDK never stops, as `kind`. Null turns the source off. */
+  publishTrack(kind: SourceKind, track: MediaStreamTrack | null): void {
+    if (track && (track.kind === "audio") !== (kind === "microphone"))
+      throw new RondeError("invalid_argument", `a track with kind=${track.kind} cannot be the ${kind}`);
+    ++this.changeCounts[kind];
+    const source = this.sources[kind];
+    if (track === source.track) return;
+    if (source.track && this.openedTracks.has(source.track)) source.track.stop();
+    source.track = track;
+    track?.addEventListener("ended", () => track === source.track && this.publishTrack(kind, null));
+    if (track && kind === "camera") source.layers = selectCameraLayers(source.codec, track.getSettings());
+    if (kind !== "microphone") this[kind].setMediaStreamTrack(track);
+    this.onSourceChanged(source);
+  }
+
+  private async setSourceEnabled(kind: SourceKind, isEnabled: boolean, constraints?: MediaTrackConstraints) {
+    if (!isEnabled) return this.publishTrack(kind, null);
+    if (this.sources[kind].track && !constraints) return;
+    const changeCount = ++this.changeCounts[kind];
+    const track = await openDevice(kind, constraints);
+    if (changeCount !== this.changeCounts[kind]) return track.stop();
+    this.openedTracks.add(track);
+    this.publishTrack(kind, track);
+  }
+}

@@ -1,0 +1,85 @@
+import type { Layer, SourceKind } from "./protocol.js";
+
+export type VideoCodec = "vp8" | "h264" | "vp9" | "av1";
+type Codec = VideoCodec | "opus";
+
+/** A source that the client declares when it joins. It may get its track later. */
+export interface LocalSource {
+  readonly kind: SourceKind;
+  readonly codec: Codec;
+  layers: Layer[];
+  track: MediaStreamTrack | null;
+}
+
+export const RECEIVE_CODECS: Codec[] = ["opus", "vp8", "h264", "vp9", "av1"];
+export const CAMERA_FORMAT = { width: 1280, height: 720, frameRate: 30 };
+export const SCREEN_LAYER: Layer = {
+  width: 1920,
+  height: 1080,
+  frame_rate: 5,
+  temporal_layers: 1,
+  bitrate_kbps: 800,
+};
+
+const MIN_LAYER_SIZE = 180;
+
+const hasSpatialLayers = (codec: Codec) => codec === "vp9" || codec === "av1";
+
+function selectBitrateKbps(shorterSide: number): number {
+  if (shorterSide >= 540) return 1500;
+  return shorterSide >= 360 ? 500 : 150;
+}
+
+/** Returns up to three layers, smallest first. Browsers drop the layers below about 180p. */
+export function selectCameraLayers(codec: Codec, settings: MediaTrackSettings): Layer[] {
+  const { width, height, frameRate } = { ...CAMERA_FORMAT, ...settings };
+  const shorterSide = Math.min(width, height);
+  return Object.entries({ q: 4, h: 2, f: 1 })
+    .filter(([, divisor]) => divisor === 1 || shorterSide / divisor >= MIN_LAYER_SIZE)
+    .map(([rid, divisor], _, layers) => ({
+      ...(layers.length > 1 && !hasSpatialLayers(codec) && { rid }),
+      width: Math.floor(width / divisor),
+      height: Math.floor(height / divisor),
+      frame_rate: Math.min(Math.ceil(frameRate) || CAMERA_FORMAT.frameRate, CAMERA_FORMAT.frameRate),
+      temporal_layers: codec === "h264" ? 1 : 3,
+      bitrate_kbps: selectBitrateKbps(shorterSide / divisor),
+    }));
+}
+
+export function convertToEncodings({ codec, layers }: LocalSource): RTCRtpEncodingParameters[] {
+  const largestHeight = Math.max(...layers.map((layer) => layer.height));
+  const encodings = layers.map((layer) => ({
+    ...(layer.rid && { rid: layer.rid }),
+    scaleResolutionDownBy: Math.round(largestHeight / layer.height),
+    maxBitrate: layer.bitrate_kbps * 1000,
+    maxFramerate: layer.frame_rate,
+    scalabilityMode: `L1T${layer.temporal_layers}`,
+  }));
+  if (!hasSpatialLayers(codec) || layers.length < 2) return encodings;
+  const maxBitrate = encodings.reduce((sum, encoding) => sum + encoding.maxBitrate, 0);
+  const encoding = { ...encodings.at(-1), maxBitrate, scalabilityMode: `L${layers.length}T3_KEY` };
+  return [encoding];
+}
+
+function isCodec({ mimeType, sdpFmtpLine = "" }: RTCRtpCodec, codec: Codec | "rtx"): boolean {
+  if (!mimeType.toLowerCase().endsWith(`/${codec}`)) return false;
+  if (codec === "h264")
+    return /profile-level-id=42e0/i.test(sdpFmtpLine) && sdpFmtpLine.includes("packetization-mode=1");
+  return !/\bprofile(-id)?=[1-9]/.test(sdpFmtpLine);
+}
+
+/** Returns `codec`, or VP8 if this browser cannot send all layers with it. Firefox has no spatial layers. */
+export function selectVideoCodec(codec: VideoCodec): VideoCodec {
+  const isSupported = RTCRtpSender.getCapabilities("video")?.codecs.some((entry) => isCodec(entry, codec));
+  return isSupported && !(hasSpatialLayers(codec) && navigator.userAgent.includes("Firefox/"))
+    ? codec
+    : "vp8";
+}
+
+/** Offers one profile of each codec, which also keeps the offer small enough for a failover on a slow link. */
+export function preferCodecs(transceiver: RTCRtpTransceiver, codecs: Codec[]): void {
+  const available = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];
+  transceiver.setCodecPreferences(
+    [...codecs, "rtx" as const].flatMap((codec) => available.find((entry) => isCodec(entry, codec)) ?? []),
+  );
+}

@@ -1,0 +1,144 @@
+// The messages of docs/protocol.md that this client uses.
+
+export const PROTOCOL_VERSION = 1;
+
+export type SourceKind = "microphone" | "camera" | "screen";
+
+export interface Layer {
+  rid?: string;
+  width: number;
+  height: number;
+  frame_rate: number;
+  temporal_layers: number;
+  bitrate_kbps: number;
+}
+
+export interface SourceDeclaration {
+  kind: SourceKind;
+  mid: string;
+  enabled: boolean;
+  layers: Layer[];
+}
+
+export interface Subscription {
+  source: string;
+  height: number;
+  frame_rate: number;
+}
+
+export interface View {
+  layout: "manual";
+  subscriptions: Subscription[];
+}
+
+export interface Position {
+  source: string;
+  generation: number;
+  capture_time_us: number;
+}
+
+export type DeliveryMode = "forward" | "transcode" | "pending" | "downgrade" | "refuse" | "pause";
+
+export type DeliveryReason =
+  | "layer_fits"
+  | "bandwidth_limited"
+  | "composite"
+  | "no_layer_fits"
+  | "codec_unsupported"
+  | "rendition_starting"
+  | "estimating_bandwidth"
+  | "encoder_budget_exhausted"
+  | "control_plane_unavailable";
+
+export interface Slot {
+  mid: string;
+  source: string;
+  substitute?: string;
+  mode: DeliveryMode;
+  reason: DeliveryReason;
+  requested_height: number;
+  height: number;
+  frame_rate: number;
+}
+
+export interface SlotTiming extends Position {
+  mid: string;
+  rtp_timestamp: number;
+}
+
+export interface RosterEntry {
+  participant_id: number;
+  identity: string;
+  name: string;
+}
+
+export interface ListedParticipant extends RosterEntry {
+  sources: SourceKind[];
+}
+
+export interface CallState {
+  participant_count: number;
+  active_speaker: number | null;
+  recording: boolean;
+  sources: { source: string }[];
+}
+
+export interface ResumeInfo {
+  resume_token: string;
+  standbys: string[];
+}
+
+export interface Joined extends ResumeInfo, RosterEntry {
+  node_id: number;
+  can_record: boolean;
+  sdp: string;
+  ice_servers: RTCIceServer[];
+}
+
+export type Credentials =
+  { token: string } | { resume: { token: string; generation: number; positions: Position[] } };
+
+export type Request =
+  | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
+  | { type: "recording"; enabled: boolean }
+  | { type: "roster"; offset: number };
+
+export type Response = { request_id: number } & (
+  | { type: "done" }
+  | { type: "roster"; participant_count: number; participants: RosterEntry[] }
+  | { type: "error"; code: string; message: string }
+);
+
+export type ClientMessage =
+  | (Request & { request_id: number })
+  | ({
+      type: "join";
+      version: number;
+      sdp: string;
+      sources: SourceDeclaration[];
+      view: View;
+      list_participants: true;
+    } & Credentials)
+  | { type: "view"; view: View }
+  | { type: "source"; kind: SourceKind; enabled: boolean }
+  | { type: "positions"; positions: Position[] }
+  | { type: "ping" | "leave" };
+
+/** The messages that describe the call rather than the connection. */
+export type CallMessage =
+  | ({ type: "call" } & CallState)
+  | { type: "participants"; participants: ListedParticipant[] }
+  | { type: "data"; sender: RosterEntry; topic: string; payload: string }
+  | { type: "late_tiles"; sources: string[] };
+
+export type NodeMessage =
+  | CallMessage
+  | Response
+  | ({ type: "joined" } & Joined)
+  | ({ type: "resume_token" } & ResumeInfo)
+  | ({ type: "slot_timing" } & SlotTiming)
+  | { type: "slots"; slots: Slot[] }
+  | { type: "layers"; kind: SourceKind; active: boolean[] }
+  | { type: "reconnect"; reason: string }
+  | { type: "error"; code: string; message: string }
+  | { type: "pong" };

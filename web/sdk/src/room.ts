@@ -1,0 +1,236 @@
+import { CallClient, type ConnectOptions, type TokenSource } from "./call_client.js";
+import { createDataRequest, type DataOptions } from "./data_message.js";
+import { RondeError } from "./error.js";
+import { EventEmitter } from "./event_emitter.js";
+import { LocalParticipant } from "./local_participant.js";
+import type { MediaConnection } from "./media_connection.js";
+import { ParticipantList } from "./participant_list.js";
+import type { CallMessage, CallState, Joined, Request, Response, View } from "./protocol.js";
+import {
+  convertToParticipantInfo,
+  type ParticipantInfo,
+  type RemoteParticipant,
+} from "./remote_participant.js";
+import type { RemoteVideoTrack } from "./remote_video_track.js";
+import type { RoomEvents } from "./room_events.js";
+import { Subscriptions } from "./subscriptions.js";
+
+const MAX_VIDEO_TRACKS = 25;
+
+export type ConnectionState = "new" | "connecting" | "connected" | "reconnecting" | "disconnected";
+
+/** Joins a call. Listeners that are added right after the `await` get events for everybody in it. */
+export async function connect(url: string, token: TokenSource, options?: ConnectOptions): Promise<Room> {
+  const room = new Room(options);
+  await room.connect(url, token);
+  return room;
+}
+
+/** One participation in a call. It plays the call's sound by itself. */
+export class Room extends EventEmitter<RoomEvents> {
+  state: ConnectionState = "new";
+  /** The node that serves this participant. */
+  nodeId: number | undefined;
+  /** Includes this participant, and those beyond the limit of `remoteParticipants`. */
+  participantCount = 0;
+  activeSpeaker: ParticipantInfo | undefined;
+  isRecording = false;
+  readonly localParticipant: LocalParticipant;
+  /** One picture of the whole call. Attaching it starts a shared encode. */
+  readonly composite: RemoteVideoTrack;
+  private readonly options: Required<ConnectOptions>;
+  private readonly subscriptions: Subscriptions;
+  private readonly participants: ParticipantList;
+  private readonly listenerLifetime = new AbortController();
+  private client: CallClient | undefined;
+  private view: View | undefined;
+  private callState: CallState | undefined;
+  private audioElements: HTMLAudioElement[] = [];
+
+  constructor({ videoCodec = "vp8", maxVideoTracks = 9, reconnectTimeoutMs = 120_000 }: ConnectOptions = {}) {
+    super();
+    if (!(Number.isInteger(maxVideoTracks) && maxVideoTracks >= 0 && maxVideoTracks <= MAX_VIDEO_TRACKS))
+      throw new RondeError(
+        "invalid_argument",
+        `maxVideoTracks=${maxVideoTracks} must be from 0 to ${MAX_VIDEO_TRACKS}`,
+      );
+    this.options = { videoCodec, maxVideoTracks, reconnectTimeoutMs };
+    this.subscriptions = new Subscriptions(this, maxVideoTracks, (view) => {
+      this.view = view;
+      this.client?.setView(view);
+    });
+    this.participants = new ParticipantList(this, this.subscriptions);
+    this.composite = this.subscriptions.addTrack("composite");
+    this.localParticipant = new LocalParticipant(videoCodec, (source) => {
+      this.client?.updateSource(source);
+      this.emit("localTrackChanged", source.kind, source.track !== null);
+    });
+  }
+
+  /** By identity, in order of joining: the first 100, up to 32 with video, and the active speaker. */
+  get remoteParticipants(): ReadonlyMap<string, RemoteParticipant> {
+    return this.participants.participantsByIdentity;
+  }
+
+  /** Resolves once a node has accepted the token. After a rejection, it may be called again. */
+  async connect(url: string, token: TokenSource): Promise<void> {
+    if (this.state !== "new")
+      throw new RondeError("conflict", `cannot connect a room with state=${this.state}`);
+    this.client = new CallClient(url, token, this.options, Object.values(this.localParticipant.sources), {
+      onConnected: (joined, media) => this.handleConnected(joined, media),
+      onReconnecting: () => {
+        this.state = "reconnecting";
+        this.emit("reconnecting");
+      },
+      onMessage: (message) => this.handleMessage(message),
+      onSlots: (slots, media) => this.subscriptions.applySlots(slots, media),
+      onFailed: (error) => this.close(error),
+    });
+    if (this.view) this.client.setView(this.view);
+    this.state = "connecting";
+    try {
+      await this.client.join();
+    } catch (error) {
+      this.client.leave();
+      if (this.state === "connecting") this.state = "new";
+      throw error;
+    }
+    const { signal } = this.listenerLifetime;
+    addEventListener("pagehide", () => this.disconnect(), { signal });
+    document.addEventListener("visibilitychange", this.subscriptions.scheduleView, { signal });
+  }
+
+  /** Leaves the call and releases the devices. */
+  disconnect(): void {
+    this.close(undefined);
+  }
+
+  /** Resolves once the message is on its way to every node of the call. */
+  async publishData(payload: string, options: DataOptions = {}): Promise<void> {
+    await this.sendRequest(createDataRequest(payload, options));
+  }
+
+  /** Needs a token with `can_record`. */
+  async setRecordingEnabled(isEnabled: boolean): Promise<void> {
+    await this.sendRequest({ type: "recording", enabled: Boolean(isEnabled) });
+  }
+
+  /** Returns everybody in the call. Those who join or leave meanwhile can make it miss others. */
+  async fetchRoster(): Promise<ParticipantInfo[]> {
+    const participantsByIdentity = new Map<string, ParticipantInfo>();
+    for (let offset = 0; ;) {
+      const page = (await this.sendRequest({ type: "roster", offset })) as Response & { type: "roster" };
+      for (const entry of page.participants)
+        participantsByIdentity.set(entry.identity, convertToParticipantInfo(entry));
+      offset += page.participants.length;
+      if (offset >= page.participant_count) return [...participantsByIdentity.values()];
+    }
+  }
+
+  /** Returns the remote cameras and screens, those of the most recent speakers first. */
+  listTracksBySpeaker(): RemoteVideoTrack[] {
+    const orderedTracks = this.callState?.sources.map(({ source }) =>
+      this.subscriptions.tracksById.get(source),
+    );
+    const tracks = new Set([...(orderedTracks ?? []), ...this.subscriptions.tracksById.values()]);
+    return [...tracks].filter((track): track is RemoteVideoTrack => track?.participant !== undefined);
+  }
+
+  /** Call from a click after `audioPlaybackBlocked`. */
+  async startAudio(): Promise<void> {
+    await Promise.all(this.audioElements.map((element) => element.play()));
+  }
+
+  /** Returns the statistics of the current RTCPeerConnection. */
+  async getStats(): Promise<RTCStatsReport | undefined> {
+    return this.client?.getStats();
+  }
+
+  private sendRequest(request: Request): Promise<Response> {
+    if (!this.client || this.state === "new" || this.state === "disconnected")
+      throw new RondeError(
+        "unavailable",
+        `cannot send a ${request.type} request in a room with state=${this.state}`,
+      );
+    return this.client.requests.addRequest(request);
+  }
+
+  private handleConnected(joined: Joined, media: MediaConnection): void {
+    const isFailover = this.state === "reconnecting";
+    this.state = "connected";
+    this.nodeId = joined.node_id;
+    Object.assign(this.localParticipant, convertToParticipantInfo(joined), { canRecord: joined.can_record });
+    this.playAudio(media.getAudioTracks());
+    if (!isFailover) return;
+    this.participants.delayRemovals();
+    this.subscriptions.applySlots([]);
+    this.emit("reconnected");
+  }
+
+  private playAudio(tracks: MediaStreamTrack[]): void {
+    for (const element of this.audioElements) element.srcObject = null;
+    this.audioElements = tracks.map((track) =>
+      Object.assign(new Audio(), { srcObject: new MediaStream([track]) }),
+    );
+    this.startAudio().catch((error: Error) => {
+      // A later task, so that the caller of `connect` has added its listeners.
+      if (error.name === "NotAllowedError") setTimeout(() => this.emit("audioPlaybackBlocked"));
+    });
+  }
+
+  private handleMessage(message: CallMessage): void {
+    switch (message.type) {
+      case "participants":
+        this.participants.applySnapshot(
+          message.participants.filter(({ identity }) => identity !== this.localParticipant.identity),
+        );
+        return this.updateActiveSpeaker();
+      case "call":
+        return this.applyCallState(message);
+      case "data":
+        return this.emit(
+          "dataReceived",
+          message.payload,
+          convertToParticipantInfo(message.sender),
+          message.topic,
+        );
+      case "late_tiles":
+        return this.emit(
+          "lateTilesChanged",
+          message.sources.flatMap((source) => this.subscriptions.tracksById.get(source) ?? []),
+        );
+    }
+  }
+
+  private applyCallState(state: CallState): void {
+    const { participantCount, isRecording } = this;
+    this.callState = state;
+    this.participantCount = state.participant_count;
+    this.isRecording = state.recording;
+    if (participantCount !== this.participantCount)
+      this.emit("participantCountChanged", this.participantCount);
+    if (isRecording !== this.isRecording) this.emit("recordingChanged", this.isRecording);
+    this.updateActiveSpeaker();
+  }
+
+  private updateActiveSpeaker(): void {
+    const participants = [this.localParticipant, ...this.remoteParticipants.values()];
+    const speaker = participants.find(({ id }) => id === this.callState?.active_speaker);
+    if (speaker === this.activeSpeaker) return;
+    this.activeSpeaker = speaker;
+    this.emit("activeSpeakerChanged", speaker);
+  }
+
+  private close(error: RondeError | undefined): void {
+    if (this.state === "disconnected") return;
+    this.state = "disconnected";
+    this.listenerLifetime.abort();
+    this.client?.leave();
+    for (const { kind } of Object.values(this.localParticipant.sources))
+      this.localParticipant.publishTrack(kind, null);
+    this.playAudio([]);
+    this.subscriptions.applySlots([]);
+    this.participants.removeAll();
+    this.emit("disconnected", error);
+  }
+}

@@ -1,0 +1,32 @@
+import type { RondeError } from "./error.js";
+import type { SourceKind } from "./protocol.js";
+import type { ParticipantInfo, RemoteParticipant } from "./remote_participant.js";
+import type { Delivery, RemoteVideoTrack } from "./remote_video_track.js";
+
+export interface RoomEvents {
+  participantConnected: [participant: RemoteParticipant];
+  participantDisconnected: [participant: RemoteParticipant];
+  participantCountChanged: [participantCount: number];
+  microphoneChanged: [participant: RemoteParticipant];
+  trackPublished: [track: RemoteVideoTrack, participant: RemoteParticipant];
+  trackUnpublished: [track: RemoteVideoTrack, participant: RemoteParticipant];
+  /** Also when the user revokes a device or ends a screen share in the browser. */
+  localTrackChanged: [kind: SourceKind, isEnabled: boolean];
+  activeSpeakerChanged: [speaker: ParticipantInfo | undefined];
+  dataReceived: [payload: string, sender: ParticipantInfo, topic: string];
+  recordingChanged: [isRecording: boolean];
+  /** Any change of `track.delivery`. */
+  deliveryChanged: [track: RemoteVideoTrack];
+  /** The track gets less than it asked for, because of the downlink or the encoder budget. */
+  trackDowngraded: [track: RemoteVideoTrack, delivery: Delivery];
+  /** The track gets no video. Its request stays queued. */
+  trackRefused: [track: RemoteVideoTrack, delivery: Delivery];
+  /** The tracks that are frozen in the composite. */
+  lateTilesChanged: [tracks: RemoteVideoTrack[]];
+  /** The browser refuses to play sound until `startAudio` is called from a click. */
+  audioPlaybackBlocked: [];
+  reconnecting: [];
+  reconnected: [];
+  /** `error` is undefined after `disconnect`. */
+  disconnected: [error: RondeError | undefined];
+}
