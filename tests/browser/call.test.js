@@ -55,7 +55,7 @@ test("a screen share becomes the main view", async (context) => {
   await red.clickButton("Share screen");
   // Chromium's fake screen is green.
   const screenTile = { caption: "guest-1 (screen)", color: "green", height: 1080 };
-  await blue.waitForTiles([screenTile, { ...RED_TILE, height: 180 }]);
+  await blue.waitForTiles([{ ...RED_TILE, height: 180 }, screenTile]);
   await red.clickButton("Share screen");
   await blue.waitForTiles([RED_TILE]);
 });
