@@ -157,11 +157,8 @@ void CallController::UpdateState() {
   if (recording_knowledge_ != RecordingKnowledge::kUnknown && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }
-  if (recording_id_ && recording_id_ != recording_id_with_video_ && !state.publishers.empty()) {
-    recording_id_with_video_ = recording_id_;
-    recording_service_.ReportVideoStart(
-        *recording_id_, std::ranges::min_element(state.publishers, {}, &Participant::join_time)->join_time);
-  }
+  if (recording_id_ && !state.publishers.empty())
+    ReportVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
   const bool is_encoder_missing = recording_id_ && renditions_.IsRefused(kMainComposite);
   if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing) {
     recording_service_.ReportMissingEncoder(*recording_id_);
@@ -177,6 +174,16 @@ void CallController::UpdateState() {
   } else {
     update_timer_.StartNoLaterThan(publish_time_ + kCountUpdateSpacing);
   }
+}
+
+// After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
+void CallController::ReportVideoStart(const Participant& earliest_publisher) {
+  const WallTime time = earliest_publisher.join_time;
+  const bool is_first = std::exchange(recording_id_with_video_, recording_id_) != recording_id_;
+  if (!is_first && !(IsYoung() && earliest_publisher.generation > 1 && time < video_start_time_)) return;
+  recording_service_.ReportVideoStart(*recording_id_, time,
+                                      is_first ? std::nullopt : std::optional(video_start_time_));
+  video_start_time_ = time;
 }
 
 RenditionDemand CallController::ComputeDemand(const CallState& state) const {

@@ -44,6 +44,7 @@ class CallController {
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
   void UpdateState();
+  void ReportVideoStart(const Participant& earliest_publisher);
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
   std::vector<NodeId> ListReportingEdges() const;
@@ -71,6 +72,7 @@ class CallController {
     kRead
   } recording_knowledge_ = RecordingKnowledge::kUnknown;
   std::optional<std::string> recording_id_with_video_;
+  WallTime video_start_time_;  // As last reported.
   bool has_reported_missing_encoder_ = false;
   Timer recording_timer_;
   CallbackGuard recording_guard_;

@@ -62,9 +62,12 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
   co_return kOk;
 }
 
-Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time) {
-  const RecordingCatalog::Mutation set_video_start = [time](RecordingRecord& record) -> Result<Change> {
-    if (record.video_start_time || record.deletion_time) return Change::kNone;
+Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time,
+                            std::optional<WallTime> corrected_time) {
+  const RecordingCatalog::Mutation set_video_start =
+      [time, corrected_time](RecordingRecord& record) -> Result<Change> {
+    if ((record.video_start_time && record.video_start_time != corrected_time) || record.deletion_time)
+      return Change::kNone;
     record.video_start_time = std::max(time, record.start_time);
     return Change::kWrite;
   };

@@ -11,7 +11,8 @@ Task<Result<StoredRecording>> RequestStop(RecordingContext& context, const Recor
 Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
                                                 StoredRecording stopping_recording);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);
-Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time);
+Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time,
+                            std::optional<WallTime> corrected_time);
 Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id);
 
 }  // namespace ronde

@@ -75,8 +75,9 @@ void RecordingService::FindActiveRecording(const CallId& call_id,
   components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id), std::move(callback));
 }
 
-void RecordingService::ReportVideoStart(const RecordingId& recording_id, WallTime time) {
-  components_->tasks.AddTask(MarkVideoStart(components_->context, recording_id, time));
+void RecordingService::ReportVideoStart(const RecordingId& recording_id, WallTime time,
+                                        std::optional<WallTime> corrected_time) {
+  components_->tasks.AddTask(MarkVideoStart(components_->context, recording_id, time, corrected_time));
 }
 
 void RecordingService::ReportMissingEncoder(const RecordingId& recording_id) {

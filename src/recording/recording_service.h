@@ -58,8 +58,10 @@ class RecordingService {
   // costs one metadata read.
   void ReportMissingEncoder(const RecordingId& recording_id);
   // Records that the call has had video since `time`, so that the timeline starts with a gap if no writer
-  // saved that video. The first report counts. It is retried until the metadata store answers.
-  void ReportVideoStart(const RecordingId& recording_id, WallTime time);
+  // saved that video. The first report counts, unless a later one names it as `corrected_time`. It is retried
+  // until the metadata store answers.
+  void ReportVideoStart(const RecordingId& recording_id, WallTime time,
+                        std::optional<WallTime> corrected_time = {});
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the
   // background. `request_keyframe` is called only from inside `RecordingSink::WriteFrame`. The sink may
