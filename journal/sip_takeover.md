@@ -30,8 +30,15 @@ simulator, where the random fault seeds are.
 - **Firefox got a VP8 rendition of only one of two rooms**, because only a subscriber's first request could start one.
 - Wrong guesses in the tests: a room did not hear the fourth of four continuous tones, which is the limit of three speakers; and it seemed deaf after
   a hold, because baresip drops its file-writing filter then.
+- **Loss-based limits alone** back off to 32 s, so a room stayed on 180p for longer than the 5 s that the workloads allow after a link recovers (1 of
+  200 random fault seeds). A shorter back-off would congest a permanently slow room every few seconds. Rooms that offer transport-wide feedback now use
+  the browsers' estimator, and the load generator's rooms offer it. The slow recovery remains for all others, baresip included.
+- **The lease gated frames but not RTCP.** A resumed former owner sent one report, which restarted the room's media timeout and delayed its redial by 2 s.
+  The channel now checks the lease for every packet.
+- **A recording lacked its first gap marker** after all nodes were lost: the room redialled as a new participant before the earlier sender resumed, and
+  its join time became the start of the video. A young controller now corrects its own report.
 
 ## Open
 
-The loss-based limit backs off to 32 s, so a room can stay on a low rung for longer than the 5 s that the workloads allow after a link recovers:
-1 of 200 random fault seeds with SIP rooms failed on that. A shorter back-off would congest a permanently slow room every few seconds.
+When a room loses its owner and both standbys, it recovers only by dialling again. The load generator's rooms do so after 3 s without a packet, so that
+redialling cannot hide a failed takeover. A seed that fails those three nodes together can therefore miss the resume deadline.

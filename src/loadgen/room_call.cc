@@ -27,7 +27,7 @@ SipDescription CreateRoomDescription(const PlannedClient& plan, const PerMediaKi
     stream.is_sending = kind == MediaKind::kAudio ? !plan.is_muted : plan.has_camera;
     stream.encoding.formats.resize(1);
   }
-  description.streams[MediaKind::kAudio]->encoding.audio_level_id = kAudioLevelId;
+  description.streams[MediaKind::kAudio]->encoding.extension_ids.audio_level = kAudioLevelId;
   description.streams[MediaKind::kVideo]->encoding.formats.front().payload.rtx_payload_type = kRtxPayloadType;
   return description;
 }

@@ -16,7 +16,10 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
       record_(record),
       callbacks_(std::move(callbacks)),
       connection_(context.scheduler, context.counters, sockets_,
-                  {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses},
+                  {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses, std::nullopt,
+                   // Without the lease a standby may be sending already, and a room cannot tell two streams
+                   // apart by epoch.
+                   [&context] { return context.membership.HasLease(); }},
                   {.on_frame = [this](const ReceivedFrame& received) { participant_->HandleFrame(received); },
                    .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
                    .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },

@@ -91,12 +91,10 @@ void RoomParticipant::HandleKeyframeRequest() {
   egress_.HandleKeyframeRequest(SipMediaConnection::kVideoSendTrack);
 }
 
-// Without the lease a standby may be sending already, and a room cannot tell two streams apart by epoch.
 bool RoomParticipant::SendFrame(int track_index, int layer_index, const FramePointer& frame,
                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   const auto send_frame = [&] {
-    return context_.membership.HasLease() &&
-           connection_.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc);
+    return connection_.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc);
   };
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
   is_awaiting_keyframe_ = (is_awaiting_keyframe_ && !frame->is_keyframe) || !send_frame();
@@ -121,7 +119,8 @@ bool RoomParticipant::RequestKeyframe(int track_index, int layer_index) {
 
 // The egress subtracts both again, which a stated limit of video alone does not need.
 DataRate RoomParticipant::GetBandwidthEstimate() const {
-  return VideoBudget::AddHeadroom(connection_.GetBandwidthEstimate()) + kNonVideoRate;
+  const DataRate limit = VideoBudget::AddHeadroom(connection_.GetBandwidthEstimate()) + kNonVideoRate;
+  return std::min(limit, connection_.GetMeasuredRate().value_or(limit));
 }
 
 }  // namespace ronde

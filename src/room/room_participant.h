@@ -53,7 +53,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   bool RequestKeyframe(int track_index, int layer_index) override;
   DataRate GetBandwidthEstimate() const override;
   bool IsBandwidthSignalled() const override { return true; }
-  void SetDesiredRate(DataRate /*rate*/) override {}
+  void SetDesiredRate(DataRate rate) override { connection_.SetDesiredRate(rate); }
 
   void AnnounceSources();
 

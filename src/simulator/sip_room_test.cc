@@ -273,12 +273,15 @@ TEST_F(SipRoomTest, ExactlyOneStandbyTakesOverEachTime) {
   ScriptedRoom& room = DialRoom();
   cluster_.SetNodePaused(0, true);
   ASSERT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(2s);
   const SipDialog first_dialog = room.dialog;
   cluster_.SetNodePaused(0, false);
   for (size_t takeover_count = 1; takeover_count <= 3; ++takeover_count) {
     world_.RunFor(2s);
     ASSERT_EQ(room.requests.size(), takeover_count);
     ASSERT_EQ(SumCounter("sip_takeovers"), takeover_count);
+    ASSERT_FALSE(room.counters.GetValues().contains("sip_foreign_rtp_packets"))
+        << "a former owner has sent a packet";
     const int owner = GetOwner(room);
     cluster_.KillNode(owner);
     ASSERT_TRUE(WaitForOwnTile(room));

@@ -75,7 +75,7 @@ void RtpChannel::StartSession(const SipEncoding& local, const SipEncoding& remot
   TrackParameters sent_track{.kind = kind_,
                              .direction = TrackDirection::kSend,
                              .formats = {sent_format},
-                             .extension_ids = {.audio_level = remote.audio_level_id},
+                             .extension_ids = remote.extension_ids,
                              .layers = {{.ssrc = GenerateSsrc()}}};
   if (sent_format.rtx_payload_type) sent_track.layers.front().rtx_ssrc = GenerateSsrc();
   TrackParameters received_track{
@@ -107,13 +107,17 @@ void RtpChannel::ContinueSrtpStreams(const std::map<uint32_t, uint64_t>& indexes
 }
 
 bool RtpChannel::SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
-  if (!session_ || rtp_latch_.GetAddress().port == 0) return false;
+  if (!session_ || rtp_latch_.GetAddress().port == 0 || !options_.may_send()) return false;
   const bool was_sent = session_->SendFrame(kSendTrack, 0, frame, rtp_timestamp, csrc, scheduler_.GetNow());
   ScheduleTimer();
   return was_sent;
 }
 
 bool RtpChannel::RequestKeyframe() { return session_ && session_->RequestKeyframe(kReceiveTrack, 0); }
+
+void RtpChannel::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id) {
+  session_->SendPadding(packet_count, ip_size, probe_id, scheduler_.GetNow());
+}
 
 void RtpChannel::SetPacingRate(DataRate rate) {
   options_.pacing_rate = rate;
@@ -124,7 +128,7 @@ void RtpChannel::SetPacingRate(DataRate rate) {
 
 void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
   const SocketAddress& destination = rtp_latch_.GetAddress();
-  if (destination.port == 0) return;
+  if (destination.port == 0 || !options_.may_send()) return;
   if (srtp_sender_) return srtp_sender_->SendRtpPackets(destination, packets);
   // Each run of equal-sized packets, with at most one shorter packet after it, is one GSO message.
   while (!packets.empty()) {
@@ -151,7 +155,7 @@ void RtpChannel::SendRtcpPacket(ByteView packet) {
   const bool is_multiplexed = !sockets_.rtcp || (local_.has_rtcp_mux && remote_.has_rtcp_mux);
   const SocketAddress& destination = (is_multiplexed ? rtp_latch_ : rtcp_latch_).GetAddress();
   DatagramSocket& socket = is_multiplexed ? *sockets_.rtp : *sockets_.rtcp;
-  if (destination.port == 0) return;
+  if (destination.port == 0 || !options_.may_send()) return;
   srtp_sender_ ? srtp_sender_->SendRtcpPacket(socket, destination, packet)
                : socket.SendDatagram(destination, packet);
 }

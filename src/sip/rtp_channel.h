@@ -47,6 +47,8 @@ class RtpChannel : private PacketSink {
     std::vector<SocketAddress> peer_addresses;
     // In IP bytes.
     std::optional<DataRate> pacing_rate;
+    // Checked before each packet, also of RTCP and of retransmissions.
+    std::function<bool()> may_send = [] { return true; };
   };
 
   // `sockets` must outlive this object.
@@ -66,9 +68,12 @@ class RtpChannel : private PacketSink {
   const RtpParameters& GetParameters() const { return session_->GetParameters(); }
   // Of the last accepted packet, or else the creation time.
   Timestamp GetLastReceiveTime() const { return last_receive_time_; }
-  // Both return false, and send nothing, before `StartSession` or while the peer's address is unknown.
+  // Returns false, and sends nothing, before `StartSession`, unless `may_send`, or while the peer's address
+  // is unknown.
   bool SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc);
   bool RequestKeyframe();
+  // See RtpSession. Requires a session.
+  void SendPadding(int packet_count, size_t ip_size, uint32_t probe_id);
   void SetPacingRate(DataRate rate);
 
  private:

@@ -6,6 +6,8 @@ namespace {
 // Above every rung.
 constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
 
+constexpr TimeDelta kMeasurementTime = 1500ms;
+
 // Adds the headers of 30 frames/s in packets of up to 1,200 bytes.
 DataRate AddPacketOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
 
@@ -50,7 +52,12 @@ void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescrip
     channel->StartSession(local.streams[kind]->encoding, remote.streams[kind]->encoding);
     std::ranges::copy(channel->GetParameters().tracks, tracks);
   }
-  if (is_restart) tmmbr_limit_.reset();
+  if (!is_restart) return;
+  tmmbr_limit_.reset();
+  estimator_.reset();
+  first_frame_time_.reset();
+  measured_rate_.reset();
+  probe_timer_.Stop();
 }
 
 std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
@@ -64,6 +71,7 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
   } else {
     callbacks.on_keyframe_needed = [this](int, int) { callbacks_.on_keyframe_needed(); };
     callbacks.on_keyframe_requested = [this](int, int) { callbacks_.on_keyframe_requested(); };
+    callbacks.on_packet_results = std::bind_front(&SipMediaConnection::HandlePacketResults, this);
     callbacks.on_loss_report = std::bind_front(&SipMediaConnection::HandleLossReport, this);
     callbacks.on_bitrate_limit = [this](uint32_t ssrc, DataRate limit) {
       if (ssrc == GetVideoSsrc() && std::exchange(tmmbr_limit_, limit) != limit)
@@ -74,8 +82,37 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
                                       std::move(callbacks));
 }
 
+void SipMediaConnection::SetDesiredRate(DataRate rate) {
+  const TrackParameters& track = parameters_.tracks[kVideoSendTrack];
+  if (track.extension_ids.transport_sequence_number == 0 || !track.layers.front().rtx_ssrc) return;
+  if (!estimator_) estimator_.emplace();
+  estimator_->SetDesiredRate(rate);
+  ScheduleProbe();
+}
+
+void SipMediaConnection::HandlePacketResults(std::span<const PacketResult> results) {
+  if (!estimator_ || !first_frame_time_) return;
+  estimator_->HandlePacketResults(results, scheduler_.GetNow());
+  ScheduleProbe();
+  if (scheduler_.GetNow() - *first_frame_time_ >= kMeasurementTime &&
+      std::exchange(measured_rate_, estimator_->GetEstimate()) != estimator_->GetEstimate())
+    callbacks_.on_estimate_changed();
+}
+
+void SipMediaConnection::SendDueProbe() {
+  const std::optional<Probe> probe = estimator_->PollProbe(scheduler_.GetNow());
+  if (probe && remote_.streams[MediaKind::kVideo]->is_receiving)
+    channels_[MediaKind::kVideo]->SendPadding(probe->packet_count, probe->packet_size, probe->id);
+  ScheduleProbe();
+}
+
+void SipMediaConnection::ScheduleProbe() {
+  if (const auto deadline = estimator_ && first_frame_time_ ? estimator_->GetNextDeadline() : std::nullopt)
+    probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
+}
+
 void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share) {
-  if (ssrc != GetVideoSsrc()) return;
+  if (ssrc != GetVideoSsrc() || measured_rate_) return;
   const DataRate previous_estimate = GetBandwidthEstimate();
   loss_limit_.HandleReport(loss_share, scheduler_.GetNow());
   if (GetBandwidthEstimate() != previous_estimate) callbacks_.on_estimate_changed();
@@ -94,6 +131,10 @@ bool SipMediaConnection::SendFrame(int track_index, int /*layer_index*/, const F
   const MediaKind kind = parameters_.tracks[track_index].kind;
   if (!channels_[kind] || !remote_.streams[kind]->is_receiving) return false;
   if (kind == MediaKind::kVideo) loss_limit_.RecordSentBytes(std::ssize(frame->payload), scheduler_.GetNow());
+  if (kind == MediaKind::kVideo && !first_frame_time_) {
+    first_frame_time_ = scheduler_.GetNow();
+    ScheduleProbe();
+  }
   return channels_[kind]->SendFrame(frame, rtp_timestamp, csrc);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "congestion/bandwidth_estimator.h"
 #include "congestion/loss_based_limit.h"
 #include "rtp/media_connection.h"
 #include "sip/rtp_channel.h"
@@ -45,10 +46,16 @@ class SipMediaConnection : public MediaConnection {
   // video alone.
   DataRate GetBandwidthEstimate() const override;
   bool IsBandwidthSignalled() const override { return true; }
-  void SetDesiredRate(DataRate /*rate*/) override {}
+  // Enables the measurement of the path, if the peer supports transport-wide feedback and RTX.
+  void SetDesiredRate(DataRate rate) override;
+  // In IP bytes, with audio. Absent until the first probes have finished. It replaces the loss-based limit.
+  std::optional<DataRate> GetMeasuredRate() const { return measured_rate_; }
 
  private:
   std::unique_ptr<RtpChannel> CreateChannel(MediaKind kind);
+  void HandlePacketResults(std::span<const PacketResult> results);
+  void SendDueProbe();
+  void ScheduleProbe();
   void HandleLossReport(uint32_t ssrc, double loss_share);
   uint32_t GetVideoSsrc() const { return *parameters_.tracks[kVideoSendTrack].layers.front().ssrc; }
 
@@ -62,6 +69,10 @@ class SipMediaConnection : public MediaConnection {
   PerMediaKind<std::unique_ptr<RtpChannel>> channels_;
   std::optional<DataRate> tmmbr_limit_;
   LossBasedLimit loss_limit_;
+  std::optional<BandwidthEstimator> estimator_;
+  std::optional<Timestamp> first_frame_time_;
+  std::optional<DataRate> measured_rate_;
+  Timer probe_timer_{scheduler_, [this] { SendDueProbe(); }};
 };
 
 }  // namespace ronde

@@ -25,7 +25,8 @@ struct SipEncoding {
   bool has_pli = false;
   bool has_fir = false;
   bool has_tmmbr = false;
-  uint8_t audio_level_id = 0;
+  bool has_transport_feedback = false;
+  HeaderExtensionIds extension_ids;  // The audio level, or the transport sequence number of video.
 
   bool operator==(const SipEncoding&) const = default;
 };

@@ -43,11 +43,12 @@ struct SipFeedbackType {
   bool SipEncoding::* is_enabled;
 };
 
-inline constexpr std::array<SipFeedbackType, 4> kSipFeedbackTypes = {{
+inline constexpr std::array<SipFeedbackType, 5> kSipFeedbackTypes = {{
     {"nack", &SipEncoding::has_nack},
     {"nack pli", &SipEncoding::has_pli},
     {"ccm fir", &SipEncoding::has_fir},
     {"ccm tmmbr", &SipEncoding::has_tmmbr},
+    {"transport-cc", &SipEncoding::has_transport_feedback},
 }};
 
 constexpr std::string_view GetSdpMediaName(MediaKind kind) {

@@ -198,13 +198,13 @@ std::optional<SipStream> ParseStream(const SdpMediaSection& section, const SdpAt
       !(has_protocol("RTP/AVP") || (has_protocol("RTP/SAVP") && stream.crypto)))
     return std::nullopt;
   ParseTransport(section, session_attributes, stream);
-  if (kind == MediaKind::kVideo) {
-    ParseVideoLimits(attributes, session_attributes, stream);
-  } else {
-    HeaderExtensionIds extension_ids;
-    ParseExtensionIds(attributes, extension_ids);
-    stream.encoding.audio_level_id = extension_ids.audio_level;
-  }
+  HeaderExtensionIds offered_ids;
+  ParseExtensionIds(attributes, offered_ids);
+  HeaderExtensionIds& ids = stream.encoding.extension_ids;
+  if (kind == MediaKind::kVideo) ParseVideoLimits(attributes, session_attributes, stream);
+  if (kind == MediaKind::kAudio) ids.audio_level = offered_ids.audio_level;
+  if (stream.encoding.has_transport_feedback)
+    ids.transport_sequence_number = offered_ids.transport_sequence_number;
   return stream;
 }
 

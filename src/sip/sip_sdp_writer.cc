@@ -57,10 +57,9 @@ std::string FormatStream(const SipSection& section, const SipStream& stream) {
                         stream.max_bitrate->GetBitsPerSecond());
   for (const SipFormat& format : stream.encoding.formats)
     text += FormatPayloadAttributes(format, stream.encoding);
-  if (stream.encoding.audio_level_id != 0) {
-    const auto extension =
-        std::ranges::find(kHeaderExtensions, &HeaderExtensionIds::audio_level, &HeaderExtension::id);
-    text += fmt::format("a=extmap:{} {}\r\n", stream.encoding.audio_level_id, extension->uri);
+  for (const HeaderExtension& extension : kHeaderExtensions) {
+    if (const uint8_t id = stream.encoding.extension_ids.*extension.id; id != 0)
+      text += fmt::format("a=extmap:{} {}\r\n", id, extension.uri);
   }
   if (stream.has_rtcp_mux) text += "a=rtcp-mux\r\n";
   if (stream.crypto) text += FormatCrypto(*stream.crypto);
@@ -108,6 +107,7 @@ SipDescription CreateFullDescription(std::optional<SrtpProfile> srtp_profile) {
   }
   SipEncoding& video = description.streams[MediaKind::kVideo]->encoding;
   for (const SipFeedbackType& type : kSipFeedbackTypes) video.*type.is_enabled = true;
+  video.extension_ids.transport_sequence_number = 2;
   video.formats.front().profile_level_id = kDefaultProfileLevelId;
   SipFormat single_unit_format = video.formats.front();
   ++single_unit_format.payload.payload_type;
