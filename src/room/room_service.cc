@@ -84,7 +84,7 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   return std::nullopt;
 }
 
-RoomSession* RoomService::CreateSession(RoomRecord record) {
+RoomSession* RoomService::CreateSession(RoomRecord&& record) {
   const SessionKey key(record.dialog.call_id, record.dialog.remote.tag);
   const auto [entry, is_new] = sessions_.try_emplace(key, context_, std::move(record),
                                                      [this, key] { sessions_.erase(SessionKey(key)); });

@@ -26,7 +26,7 @@ class RoomService {
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
   // Returns null if the dialog has a session already.
-  RoomSession* CreateSession(RoomRecord record);
+  RoomSession* CreateSession(RoomRecord&& record);
 
   const std::string token_key_;
   const RoomContext context_;

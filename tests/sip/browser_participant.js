@@ -73,7 +73,7 @@ function recordAudioSlots() {
 
 // Runs in the page.
 function readTiles() {
-  return [...document.querySelectorAll("#tiles video")].map((video) => {
+  return [...document.querySelectorAll("#tiles figure.has-video:not(.local) video")].map((video) => {
     const context = new OffscreenCanvas(4, 4).getContext("2d");
     context.drawImage(video, 0, 0, 4, 4);
     return { pixels: [...context.getImageData(0, 0, 4, 4).data], height: video.videoHeight };
