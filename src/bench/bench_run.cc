@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <list>
 
+#include "bench/external_cluster.h"
 #include "bench/local_cluster_driver.h"
-#include "platform/files.h"
+#include "history/external_faults.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
+#include "platform/toml_file.h"
 
 namespace ronde {
 namespace {
@@ -42,9 +44,51 @@ size_t GetDefaultThreadCount(size_t client_count) {
                           std::max(1U, std::thread::hardware_concurrency() / 2));
 }
 
-}  // namespace
+struct SignalWatch {
+  EventLoop loop;
+  bool is_interrupted = false;
+  Registration registration = WatchTerminationSignals(loop, [this] { is_interrupted = true; });
+};
 
-Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
+// `driver` is null for an external cluster.
+Result<BenchResult> RunPlanOnCluster(RunPlan plan, const ClusterEndpoints& endpoints, ClusterDriver* driver,
+                                     SignalWatch& signal_watch, const BenchOptions& options,
+                                     const ProgressCallback& on_progress) {
+  EventLoop& loop = signal_watch.loop;
+  const Result<SocketAddress> local_address = FindLocalAddress(endpoints.http_addresses.front());
+  if (!local_address) return local_address.GetError();
+  BenchResult result{RunHistory(std::move(plan), RunMode::kBench)};
+  RunHistory& history = result.history;
+  const Timestamp start_time = loop.GetNow() + kStartDelay;
+  if (!driver) {
+    history.unix_start_time =
+        std::chrono::floor<TimeDelta>(std::chrono::system_clock::now().time_since_epoch()) + kStartDelay;
+  }
+  const size_t thread_count =
+      options.client_thread_count.value_or(GetDefaultThreadCount(history.clients.size()));
+  std::list<ClientThread> threads;
+  while (threads.size() < thread_count) {
+    threads.emplace_back(start_time, *local_address, endpoints, history, threads.size(), thread_count);
+  }
+  std::this_thread::sleep_until(start_time);
+  {
+    Counters counters;
+    const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
+    const RunCoordinator coordinator =
+        driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
+               : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);
+    while (!loop.RunUntil([&] { return signal_watch.is_interrupted || coordinator.IsFinished(); }, 1h)) {
+    }
+  }
+  for (ClientThread& thread : threads) result.generator_load.Add(thread.Stop());
+  if (signal_watch.is_interrupted)
+    return Error{ErrorCode::kUnavailable, "the run was interrupted by a signal"};
+  history.is_load_generator_saturated = result.generator_load.IsSaturated();
+  return result;
+}
+
+Result<BenchResult> RunOnLocalCluster(RunPlan plan, const BenchOptions& options,
+                                      const ProgressCallback& on_progress) {
   for (const WorkloadEvent& event : plan.workload.events) {
     if (!NeedsSimulation(event.action)) continue;
     return Error{ErrorCode::kInvalidArgument,
@@ -57,35 +101,35 @@ Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const Pr
         ErrorCode::kInvalidArgument,
         fmt::format("data_directory={:?} is not empty: a run starts a new cluster", data_directory.native())};
   }
-  EventLoop loop;
-  bool is_interrupted = false;
-  const Registration signal_watch = WatchTerminationSignals(loop, [&] { is_interrupted = true; });
+  SignalWatch signal_watch;
   const Result<std::unique_ptr<LocalCluster>> cluster =
       LocalCluster::Start(CreateClusterOptions(plan.workload, options, data_directory));
   if (!cluster) return cluster.GetError();
   LocalClusterDriver driver(**cluster);
+  return RunPlanOnCluster(std::move(plan), driver.GetEndpoints(), &driver, signal_watch, options,
+                          on_progress);
+}
 
-  BenchResult result{RunHistory(std::move(plan), RunMode::kBench)};
-  RunHistory& history = result.history;
-  const Timestamp start_time = loop.GetNow() + kStartDelay;
-  const size_t thread_count =
-      options.client_thread_count.value_or(GetDefaultThreadCount(history.clients.size()));
-  std::list<ClientThread> threads;
-  while (threads.size() < thread_count) {
-    threads.emplace_back(start_time, driver.GetEndpoints(), history, threads.size(), thread_count);
+Result<BenchResult> RunOnExternalCluster(RunPlan plan, const BenchOptions& options,
+                                         const ProgressCallback& on_progress) {
+  if (const Status status = ValidateExternalCluster(*options.external_cluster, plan); !status)
+    return status.GetError();
+  MakeCallIdsUnique(plan);
+  SignalWatch signal_watch;
+  Result<BenchResult> result = RunPlanOnCluster(std::move(plan), *options.external_cluster, nullptr,
+                                                signal_watch, options, on_progress);
+  if (!result || !options.faults_path) return result;
+  if (const Status status = SetExternalFaults(LoadTomlFile(*options.faults_path), result->history); !status) {
+    result->history.run_errors.push_back(status.GetError().message);
   }
-  std::this_thread::sleep_until(start_time);
-  {
-    Counters counters;
-    const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
-    const RunCoordinator coordinator(loop, *network, start_time, driver, history, on_progress);
-    while (!loop.RunUntil([&] { return is_interrupted || coordinator.IsFinished(); }, 1h)) {
-    }
-  }
-  for (ClientThread& thread : threads) result.generator_load.Add(thread.Stop());
-  if (is_interrupted) return Error{ErrorCode::kUnavailable, "the run was interrupted by a signal"};
-  history.is_load_generator_saturated = result.generator_load.IsSaturated();
   return result;
+}
+
+}  // namespace
+
+Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
+  return options.external_cluster ? RunOnExternalCluster(std::move(plan), options, on_progress)
+                                  : RunOnLocalCluster(std::move(plan), options, on_progress);
 }
 
 }  // namespace ronde

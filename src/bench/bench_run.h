@@ -15,6 +15,10 @@ struct BenchOptions {
   std::optional<int> client_thread_count;
   // See LocalClusterOptions.
   std::optional<int> media_threads;
+  // A cluster that is already running, instead of a new local one.
+  std::optional<ClusterEndpoints> external_cluster;
+  // The faults that were applied to `external_cluster`. Read after the run; a problem is a run error.
+  std::optional<std::filesystem::path> faults_path;
 };
 
 struct BenchResult {
@@ -22,7 +26,8 @@ struct BenchResult {
   GeneratorLoad generator_load;
 };
 
-// Starts a LocalCluster, runs `plan` on it in real time, and stops it. SIGINT and SIGTERM give an error.
+// Runs `plan` in real time, by default on a LocalCluster that it starts and stops. SIGINT and SIGTERM give an
+// error.
 Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress);
 
 }  // namespace ronde

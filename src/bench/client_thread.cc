@@ -19,10 +19,11 @@ void GeneratorLoad::Add(const GeneratorLoad& other) {
   dropped_datagram_count += other.dropped_datagram_count;
 }
 
-ClientThread::ClientThread(Timestamp start_time, const ClusterEndpoints& endpoints, RunHistory& history,
-                           size_t group_index, size_t group_count)
+ClientThread::ClientThread(Timestamp start_time, const SocketAddress& local_address,
+                           const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index,
+                           size_t group_count)
     : thread_([=, this, &endpoints, &history] {
-        RunClients(start_time, endpoints, history, group_index, group_count);
+        RunClients(start_time, local_address, endpoints, history, group_index, group_count);
       }) {}
 
 GeneratorLoad ClientThread::Stop() {
@@ -31,11 +32,12 @@ GeneratorLoad ClientThread::Stop() {
   return load_;
 }
 
-void ClientThread::RunClients(Timestamp start_time, const ClusterEndpoints& endpoints, RunHistory& history,
-                              size_t group_index, size_t group_count) {
+void ClientThread::RunClients(Timestamp start_time, const SocketAddress& local_address,
+                              const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index,
+                              size_t group_count) {
   pthread_setname_np(pthread_self(), "clients");
   Counters counters;
-  const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop_, counters);
+  const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop_, counters, local_address);
   const ClientGroup group(loop_, *network, counters, start_time, endpoints, history, group_index,
                           group_count);
 

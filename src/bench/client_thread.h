@@ -27,15 +27,15 @@ struct GeneratorLoad {
 class ClientThread {
  public:
   // See ClientGroup. The references must outlive this object.
-  ClientThread(Timestamp start_time, const ClusterEndpoints& endpoints, RunHistory& history,
-               size_t group_index, size_t group_count);
+  ClientThread(Timestamp start_time, const SocketAddress& local_address, const ClusterEndpoints& endpoints,
+               RunHistory& history, size_t group_index, size_t group_count);
 
   // Ends the thread. Must be called once, before destruction.
   GeneratorLoad Stop();
 
  private:
-  void RunClients(Timestamp start_time, const ClusterEndpoints& endpoints, RunHistory& history,
-                  size_t group_index, size_t group_count);
+  void RunClients(Timestamp start_time, const SocketAddress& local_address, const ClusterEndpoints& endpoints,
+                  RunHistory& history, size_t group_index, size_t group_count);
 
   EventLoop loop_;
   GeneratorLoad load_;

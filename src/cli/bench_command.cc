@@ -2,15 +2,74 @@
 
 #include "bench/bench_run.h"
 #include "cli/workload_command.h"
+#include "launcher/process_config.h"
 
 namespace ronde {
+namespace {
+
+struct ExternalClusterArguments {
+  std::vector<std::string> servers;
+  std::vector<std::string> sip_servers;
+  std::string key_file;
+};
+
+Result<std::vector<SocketAddress>> ParseAddresses(std::string_view option,
+                                                  const std::vector<std::string>& texts) {
+  std::vector<SocketAddress> addresses;
+  for (const std::string& text : texts) {
+    const Result<SocketAddress> address = SocketAddress::Parse(text);
+    if (!address)
+      return Error{ErrorCode::kInvalidArgument, fmt::format("{}: {}", option, address.GetError().message)};
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments) {
+  const auto http_addresses = ParseAddresses("--server", arguments.servers);
+  if (!http_addresses) return http_addresses.GetError();
+  const auto sip_addresses = ParseAddresses("--sip-server", arguments.sip_servers);
+  if (!sip_addresses) return sip_addresses.GetError();
+  const Result<ClusterKeys> keys = LoadClusterKeys(arguments.key_file);
+  if (!keys) return keys.GetError();
+  return ClusterEndpoints{*http_addresses, *keys, *sip_addresses};
+}
+
+void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& arguments, BenchOptions& options) {
+  const auto add_address_list = [&](const char* name, std::vector<std::string>& texts,
+                                    const char* description) {
+    return bench.add_option(name, texts, description)
+        ->type_name("IP:PORT,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  };
+  CLI::Option* server = add_address_list("--server", arguments.servers,
+                                         "Use a running cluster: its HTTP addresses, by node ID");
+  server->excludes("--data-directory", "--media-threads");
+  server->needs(
+      bench.add_option("--key-file", arguments.key_file, "Key file of that cluster")->needs(server));
+  add_address_list("--sip-server", arguments.sip_servers, "Its SIP addresses, by node ID, for rooms")
+      ->needs(server);
+  bench
+      .add_option("--faults", options.faults_path,
+                  "File that lists the faults applied to it, read after the run")
+      ->needs(server);
+}
+
+}  // namespace
 
 void AddBenchCommand(CLI::App& app) {
-  CLI::App& bench =
-      *app.add_subcommand("bench", "Run a workload on a new local cluster, and check the result");
+  CLI::App& bench = *app.add_subcommand(
+      "bench", "Run a workload on a new local cluster or a running one, and check the result");
   const auto options = std::make_shared<BenchOptions>();
+  const auto arguments = std::make_shared<ExternalClusterArguments>();
   SetWorkloadHandler(
-      bench, [options](RunPlan plan, const ProgressCallback& on_progress) -> Result<RunHistory> {
+      bench, [options, arguments](RunPlan plan, const ProgressCallback& on_progress) -> Result<RunHistory> {
+        if (!arguments->servers.empty()) {
+          const Result<ClusterEndpoints> endpoints = LoadEndpoints(*arguments);
+          if (!endpoints) return endpoints.GetError();
+          options->external_cluster = *endpoints;
+        }
         Result<BenchResult> result = RunBench(std::move(plan), *options, on_progress);
         if (!result) return result.GetError();
         const GeneratorLoad& load = result->generator_load;
@@ -29,6 +88,7 @@ void AddBenchCommand(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   bench.add_option("--media-threads", options->media_threads, "Of each node, besides its main thread")
       ->check(CLI::Range(0, 64));
+  AddExternalClusterOptions(bench, *arguments, *options);
 }
 
 }  // namespace ronde

@@ -4,8 +4,9 @@
 
 #include "checker/run_report.h"
 #include "cli/command.h"
+#include "history/external_faults.h"
 #include "history/history_file.h"
-#include "platform/files.h"
+#include "platform/toml_file.h"
 
 namespace ronde {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 struct CheckOptions {
   std::filesystem::path history_directory;
   std::filesystem::path report_path;
+  std::filesystem::path faults_path;
   size_t case_count = kDefaultSummaryCaseCount;
 };
 
@@ -22,9 +24,13 @@ Result<int> CheckHistory(const CheckOptions& options) {
   if (!input)
     return Error{ErrorCode::kNotFound,
                  fmt::format("cannot open {}: {}", path.string(), std::strerror(errno))};
-  const Result<RunHistory> history = ReadHistory(input);
+  Result<RunHistory> history = ReadHistory(input);
   if (!history) {
     return Error{history.GetError().code, fmt::format("{}: {}", path.string(), history.GetError().message)};
+  }
+  if (!options.faults_path.empty()) {
+    if (const Status status = SetExternalFaults(LoadTomlFile(options.faults_path), *history); !status)
+      return status.GetError();
   }
   const RunReport report = CreateRunReport(*history, options.case_count);
   fmt::print("{}", report.summary);
@@ -42,6 +48,7 @@ void AddCheckCommand(CLI::App& app) {
   const auto options = std::make_shared<CheckOptions>();
   check.add_option("directory", options->history_directory, "Directory that --history wrote")->required();
   check.add_option("--report", options->report_path, "Write the JSON report to this file");
+  check.add_option("--faults", options->faults_path, "Replace the faults of a run of `bench --server`");
   check.add_option("--cases", options->case_count, "Cases to list for each kind of finding")
       ->check(CLI::Range(size_t{0}, kMaxSummaryCaseCount))
       ->capture_default_str();

@@ -19,7 +19,7 @@ namespace ronde {
 namespace {
 
 // Increase the version with any change to a serialized field of RunHistory.
-constexpr std::string_view kSignature = "ronde history, version 3";
+constexpr std::string_view kSignature = "ronde history, version 4";
 constexpr size_t kBlockHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 
 // Reading in steps bounds the allocation that a corrupt size can cause.

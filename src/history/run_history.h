@@ -75,12 +75,14 @@ struct RunHistory {
   std::vector<NodeSampleRecord> node_samples;
   std::vector<ResourceSampleRecord> resource_samples;  // In time order. Empty in a simulation.
   bool is_load_generator_saturated = false;
+  // The Unix time of run time zero. Set only if the cluster was already running.
+  std::optional<TimeDelta> unix_start_time;
   // Why the run did not finish as planned, for example an event that selected nothing.
   std::vector<std::string> run_errors;
 
   // `clients` is stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
-                  is_load_generator_saturated, run_errors)
+                  is_load_generator_saturated, unix_start_time, run_errors)
 };
 
 }  // namespace ronde

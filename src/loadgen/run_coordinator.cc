@@ -14,16 +14,25 @@ constexpr TimeDelta kFinalDelay = 500ms;
 
 RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
                                ClusterDriver& driver, RunHistory& history, ProgressCallback on_progress)
-    : driver_(driver),
-      history_(history),
+    : RunCoordinator(scheduler, network, start_time, driver.GetEndpoints(), history, std::move(on_progress)) {
+  event_runner_.emplace(
+      scheduler, clock_, driver, history,
+      NodeEventRunner::Callbacks{
+          .get_node_statuses = std::bind_front(&NodeSampler::GetStatuses, &sampler_),
+          .get_recording_replicas = std::bind_front(&RunCoordinator::GetRecordingReplicas, this)});
+  SampleProcesses(driver);
+  process_timer_.emplace(scheduler, [this, &driver] { SampleProcesses(driver); })
+      .StartPeriodic(kProcessSampleInterval);
+}
+
+RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
+                               const ClusterEndpoints& endpoints, RunHistory& history,
+                               ProgressCallback on_progress)
+    : history_(history),
       clock_(scheduler, start_time),
-      sampler_(scheduler, network, clock_, driver.GetEndpoints(), history),
-      api_client_(scheduler, network, driver.GetEndpoints(), sampler_),
-      event_runner_(scheduler, clock_, driver, history,
-                    {.get_node_statuses = std::bind_front(&NodeSampler::GetStatuses, &sampler_),
-                     .get_recording_replicas = std::bind_front(&RunCoordinator::GetRecordingReplicas, this)}),
+      sampler_(scheduler, network, clock_, endpoints, history),
+      api_client_(scheduler, network, endpoints, sampler_),
       on_progress_(std::move(on_progress)),
-      process_timer_(scheduler, [this] { SampleProcesses(); }),
       progress_timer_(scheduler, [this] { on_progress_(GetProgress()); }) {
   for (uint32_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
     if (history.plan.calls[call_index].is_recorded) history.recordings.push_back({.call_index = call_index});
@@ -32,8 +41,6 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
     recordings_by_call_.try_emplace(recording.call_index, scheduler, clock_, api_client_, history.plan,
                                     recording);
   }
-  SampleProcesses();
-  process_timer_.StartPeriodic(kProcessSampleInterval);
   if (on_progress_) progress_timer_.StartPeriodic(kProgressInterval);
 }
 
@@ -43,13 +50,13 @@ bool RunCoordinator::IsFinished() const {
                              [](const auto& entry) { return entry.second.IsFinished(); });
 }
 
-void RunCoordinator::SampleProcesses() {
-  for (std::string& description : driver_.PollUnexpectedExits()) {
+void RunCoordinator::SampleProcesses(ClusterDriver& driver) {
+  for (std::string& description : driver.PollUnexpectedExits()) {
     history_.run_errors.push_back(std::move(description));
   }
   const RunTime now = clock_.GetNow();
   if (now >= history_.plan.workload.duration + kFinalDelay) return;
-  if (std::optional<ResourceSampleRecord> sample = driver_.MeasureResources()) {
+  if (std::optional<ResourceSampleRecord> sample = driver.MeasureResources()) {
     sample->time = now;
     history_.resource_samples.push_back(*sample);
   }

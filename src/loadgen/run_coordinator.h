@@ -23,24 +23,26 @@ class RunCoordinator {
   // The references must outlive this object. `on_progress`, if set, is called every 5 s.
   RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time, ClusterDriver& driver,
                  RunHistory& history, ProgressCallback on_progress);
+  // Without access to the cluster's processes: applies no node action and measures no resources.
+  RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
+                 const ClusterEndpoints& endpoints, RunHistory& history, ProgressCallback on_progress);
 
   // True once the clients have left and the recordings were read back. Every step has a deadline.
   bool IsFinished() const;
 
  private:
-  void SampleProcesses();
+  void SampleProcesses(ClusterDriver& driver);
   RunProgress GetProgress() const;
   std::vector<int> GetRecordingReplicas(uint32_t call_index) const;
 
-  ClusterDriver& driver_;
   RunHistory& history_;
   const RunClock clock_;
   NodeSampler sampler_;
   ApiClient api_client_;
   std::map<uint32_t, RecordingClient> recordings_by_call_;
-  NodeEventRunner event_runner_;
+  std::optional<NodeEventRunner> event_runner_;
   const ProgressCallback on_progress_;
-  Timer process_timer_;
+  std::optional<Timer> process_timer_;
   Timer progress_timer_;
 };
 

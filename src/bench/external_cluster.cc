@@ -1,0 +1,99 @@
+#include "bench/external_cluster.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <random>
+
+#include "loadgen/node_sampler.h"
+#include "platform/http_client.h"
+#include "platform/native_address.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRequestTimeout = 5s;
+
+template <typename... Arguments>
+Error MakeArgumentError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {ErrorCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const WorkloadCluster& cluster) {
+  EventLoop loop;
+  const Result<HttpResponse> response = HttpClient(loop).SendRequestAndWait(
+      endpoints.http_addresses[node_index], {"GET", "/v1/node", "Bearer " + endpoints.keys.api_key},
+      kRequestTimeout);
+  if (!response) return response.GetError();
+  if (response->status == 401) return MakeArgumentError("the node rejects the api_key of --key-file");
+  if (response->status != 200) return MakeArgumentError("GET /v1/node: status={}", response->status);
+  const Result<NodeStatus> status = ParseNodeStatus(response->body);
+  if (!status) return status.GetError();
+  const NodeSampleRecord& sample = status->sample;
+  if (ToInteger(sample.node.id) != node_index) {
+    return MakeArgumentError("node_id={}, expected {}: list the servers by node ID, from 0",
+                             ToInteger(sample.node.id), node_index);
+  }
+  if (std::cmp_not_equal(sample.slots_total, cluster.encoder_slots)) {
+    return MakeArgumentError("encoder_slots={}, but the workload has cluster.encoder_slots={}",
+                             sample.slots_total, cluster.encoder_slots);
+  }
+  if (!sample.has_lease) return Error{ErrorCode::kUnavailable, "the node has no lease"};
+  return kOk;
+}
+
+}  // namespace
+
+Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunPlan& plan) {
+  for (const WorkloadEvent& event : plan.workload.events) {
+    if (IsClientAction(event.action)) continue;
+    return MakeArgumentError(
+        "{}: action={} cannot be applied with --server: apply it and list it in --faults", event.location,
+        GetName(event.action));
+  }
+  const WorkloadCluster& cluster = plan.workload.cluster;
+  if (std::ssize(endpoints.http_addresses) != cluster.node_count) {
+    return MakeArgumentError("--server has {} addresses, but the workload has cluster.nodes={}",
+                             endpoints.http_addresses.size(), cluster.node_count);
+  }
+  if (endpoints.sip_addresses.empty() &&
+      std::ranges::count(plan.clients, ClientKind::kRoom, &PlannedClient::kind) > 0) {
+    return MakeArgumentError("the workload has rooms, which need --sip-server");
+  }
+  if (!endpoints.sip_addresses.empty() && std::ssize(endpoints.sip_addresses) != cluster.node_count) {
+    return MakeArgumentError("--sip-server has {} addresses, but the workload has cluster.nodes={}",
+                             endpoints.sip_addresses.size(), cluster.node_count);
+  }
+  for (size_t node_index = 0; node_index < endpoints.http_addresses.size(); ++node_index) {
+    const Status status = ValidateNode(endpoints, node_index, cluster);
+    if (status) continue;
+    return Error{status.GetError().code,
+                 fmt::format("--server {}: {}", endpoints.http_addresses[node_index].ToString(),
+                             status.GetError().message)};
+  }
+  return kOk;
+}
+
+void MakeCallIdsUnique(RunPlan& plan) {
+  const uint32_t run_id = std::random_device()();
+  for (size_t call_index = 0; call_index < plan.calls.size(); ++call_index) {
+    CallId& call_id = plan.calls[call_index].call_id;
+    call_id = fmt::format("{:08x}.{}", run_id, call_id);
+    if (!ValidateCallId(call_id)) call_id = fmt::format("{:08x}.{}", run_id, call_index);
+  }
+}
+
+Result<SocketAddress> FindLocalAddress(const SocketAddress& server) {
+  const int family = server.IsIpv4() ? AF_INET : AF_INET6;
+  const FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  NativeAddress native = ToNativeAddress(server, family);
+  socklen_t address_size = sizeof(native);
+  if (!descriptor.IsValid() || connect(descriptor.GetValue(), &native.generic, address_size) != 0 ||
+      getsockname(descriptor.GetValue(), &native.generic, &address_size) != 0) {
+    return MakeSystemError("find a route to", server.ToString());
+  }
+  return SocketAddress{FromNativeAddress(native).ip};
+}
+
+}  // namespace ronde

@@ -1,0 +1,86 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "bench/bench_run.h"
+#include "checker/run_report.h"
+#include "history/external_faults.h"
+#include "launcher/local_cluster.h"
+#include "platform/files.h"
+#include "workload/workload_parser.h"
+
+namespace ronde {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kWorkload = R"(
+duration_s = 12
+expect = [{ figure = "resume_ms.count", min = 1 }, { figure = "recording.segments_saved", min = 2 },
+          { figure = "false_failovers", max = 0 }]
+cluster = { nodes = 5 }
+calls = [{ members = { browser = 3, room = 1 }, recorded_share = 1, join_spread_s = 0, encoder_node = 1 }]
+)";
+
+class ExternalBenchTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    Result<std::unique_ptr<LocalCluster>> result =
+        LocalCluster::Start({.data_directory = directory.GetPath(),
+                             .encoder_kind = EncoderKind::kSynthetic,
+                             .burn_ns_per_pixel = 1,
+                             .ronde_executable = RONDE_EXECUTABLE});
+    ASSERT_TRUE(result) << result.GetError().message;
+    cluster = *std::move(result);
+    options.external_cluster = {cluster->GetHttpAddresses(), cluster->GetKeys(), cluster->GetSipAddresses()};
+  }
+
+  Result<BenchResult> RunWorkload(std::string_view text, const ProgressCallback& on_progress = {}) {
+    return RunBench(*CreateRunPlan(*ParseWorkload(text, "workload.toml")), options, on_progress);
+  }
+
+  std::string GetRunError(std::string_view text = kWorkload) {
+    const Result<BenchResult> result = RunWorkload(text);
+    return result ? "" : result.GetError().message;
+  }
+
+  const TemporaryDirectory directory;
+  std::unique_ptr<LocalCluster> cluster;
+  BenchOptions options;
+};
+
+TEST_F(ExternalBenchTest, JudgesFailoverByFaultFile) {
+  options.faults_path = directory.GetPath() / "faults.toml";
+  bool is_killed = false;
+  Result<BenchResult> result = RunWorkload(kWorkload, [&](const RunProgress&) {
+    if (std::exchange(is_killed, true)) return;
+    const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
+    cluster->KillNode(1);
+    EXPECT_TRUE(
+        WriteWholeFile(*options.faults_path,
+                       fmt::format("faults = [{{ action = 'kill_node', nodes = [1], start_unix_s = {} }}]",
+                                   unix_time.count())));
+  });
+  ASSERT_TRUE(result) << result.GetError().message;
+  const RunReport report = CreateRunReport(result->history);
+  EXPECT_TRUE(report.is_successful) << report.summary;
+
+  ASSERT_TRUE(SetExternalFaults(TomlReader::ParseDocument("", "empty.toml"), result->history));
+  const RunReport report_without_faults = CreateRunReport(result->history);
+  EXPECT_FALSE(report_without_faults.is_successful) << report_without_faults.summary;
+}
+
+TEST_F(ExternalBenchTest, RefusesClusterThatDoesNotMatchWorkload) {
+  EXPECT_THAT(GetRunError(std::string(kWorkload) + "events = [{ at_s = 1, action = 'kill_node' }]"),
+              HasSubstr("action=kill_node cannot be applied with --server"));
+  EXPECT_THAT(GetRunError("duration_s = 1\ncluster = { nodes = 6 }"), HasSubstr("cluster.nodes=6"));
+  EXPECT_THAT(GetRunError("duration_s = 1\ncluster = { nodes = 5, encoder_slots = 2 }"),
+              HasSubstr("encoder_slots=24, but the workload has cluster.encoder_slots=2"));
+  ClusterEndpoints& endpoints = *options.external_cluster;
+  std::ranges::reverse(endpoints.http_addresses);
+  EXPECT_THAT(GetRunError(), HasSubstr("node_id=4, expected 0"));
+  endpoints.keys = GenerateClusterKeys();
+  EXPECT_THAT(GetRunError(), HasSubstr("rejects the api_key"));
+}
+
+}  // namespace
+}  // namespace ronde
