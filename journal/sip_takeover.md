@@ -30,6 +30,9 @@ simulator, where the random fault seeds are.
 - **Firefox got a VP8 rendition of only one of two rooms**, because only a subscriber's first request could start one.
 - Wrong guesses in the tests: a room did not hear the fourth of four continuous tones, which is the limit of three speakers; and it seemed deaf after
   a hold, because baresip drops its file-writing filter then.
+- **baresip lost the new owner's first keyframe.** A test failed with a freeze of 3.2 s, although the takeover took 0.64 s. Repeating it gave 2.5 to 3.0 s in
+  8 of 12 runs, each with one decoded keyframe fewer than the others. The explanation that fits: the change of SSRC flushes its jitter buffer in the middle of
+  a frame, and the rest is joined with the keyframe. The new owner now sends an access unit delimiter with the marker bit first: 0.65 to 0.80 s in 10 of 10 runs.
 - **Loss-based limits alone** back off to 32 s, so a room stayed on 180p for longer than the 5 s that the workloads allow after a link recovers (1 of
   200 random fault seeds). A shorter back-off would congest a permanently slow room every few seconds. Rooms that offer transport-wide feedback now use
   the browsers' estimator, and the load generator's rooms offer it. The slow recovery remains for all others, baresip included.

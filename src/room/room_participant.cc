@@ -97,6 +97,14 @@ bool RoomParticipant::SendFrame(int track_index, int layer_index, const FramePoi
     return connection_.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc);
   };
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
+  // A decoder that joins packets up to a marker bit may hold the start of the previous owner's last frame. A
+  // delimiter ends that frame, which would otherwise corrupt the first keyframe.
+  if (composite_time_ && composite_epoch_ == Epoch{}) {
+    const Frame delimiter{
+        .codec = Codec::kH264, .position = frame->position, .payload = {0, 0, 0, 1, 0x09, 0xf0}};
+    connection_.SendFrame(track_index, layer_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1,
+                          csrc);
+  }
   is_awaiting_keyframe_ = (is_awaiting_keyframe_ && !frame->is_keyframe) || !send_frame();
   if (is_awaiting_keyframe_) {
     keyframe_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kKeyframeRetryInterval);

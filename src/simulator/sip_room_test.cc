@@ -310,6 +310,20 @@ TEST_F(SipRoomTest, SurvivesTheWinnerFailingBeforeItReplicates) {
   EXPECT_EQ(SumCounter("sip_takeovers"), 2);
 }
 
+TEST_F(SipRoomTest, EndsThePreviousOwnersFrameBeforeTheFirstKeyframe) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.KillNode(0);
+  world_.RunFor(100ms);
+  Bytes first_packet;
+  room.sockets[MediaKind::kVideo].rtp->SetReceiver(
+      [&](const SocketAddress&, MutableByteView packet, Timestamp) {
+        if (first_packet.empty()) first_packet.assign(packet.begin(), packet.end());
+      });
+  world_.RunFor(3s);
+  EXPECT_EQ(first_packet.at(1), 0x80 | 97);  // The marker bit.
+  EXPECT_EQ(first_packet.at(12), 9);         // An access unit delimiter.
+}
+
 TEST_F(SipRoomTest, RetriesATakeoverAfterGlare) {
   ScriptedRoom& room = DialRoom();
   room.reinvite_status = 491;
