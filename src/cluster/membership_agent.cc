@@ -36,11 +36,13 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
                                         NotifyNodeRevoked(node);
                                       },
                                   .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      write_repeat_timer_(scheduler, [this] { SendRegistration(); }),
       registration_timer_(scheduler, [this] { ProbeMonitors(); }),
       registered_timer_(scheduler, callbacks_.on_registered),
       revoked_timer_(scheduler, callbacks_.on_revoked),
       lease_timer_(scheduler, [this] { UpdateLeaseState(); }) {
   config_.self.identity.incarnation = {};
+  messenger_.SetFallbackDetours(config_.monitor_addresses);
   ProbeMonitors();
 }
 
@@ -87,11 +89,27 @@ void MembershipAgent::Register(uint32_t generation, Revision generation_key_revi
                                Revision node_key_revision) {
   const std::string generation_key(kGenerationKey);
   const std::string node_key = GetNodeKey(config_.self.identity.id);
+  registration_generation_ = generation;
+  registration_write_ = {
+      .conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
+      .writes = {{node_key, EncodeNodeRecord(config_.self, generation)}},
+      .reads = {{generation_key}, {node_key}}};
+  SendRegistration();
+}
+
+void MembershipAgent::SendRegistration() {
+  ++unanswered_write_count_;
+  write_repeat_timer_.StartAfter(kRegistrationRetryInterval);
   metadata_store_.ExecuteTransaction(
-      {.conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
-       .writes = {{node_key, EncodeNodeRecord(config_.self, generation)}},
-       .reads = {{generation_key}, {node_key}}},
-      guard_.Bind(std::bind_front(&MembershipAgent::HandleRegistrationResponse, this, generation)));
+      registration_write_, guard_.Bind(std::bind_front(&MembershipAgent::HandleWriteResponse, this)));
+}
+
+void MembershipAgent::HandleWriteResponse(const Result<MetadataResponse>& response) {
+  --unanswered_write_count_;
+  if (response || unanswered_write_count_ == 0) write_repeat_timer_.Stop();
+  // A copy that is still unanswered may be the one that has succeeded.
+  if (unanswered_write_count_ > 0 && !(response && response->conditions_held)) return;
+  HandleRegistrationResponse(registration_generation_, response);
 }
 
 void MembershipAgent::HandleRegistrationResponse(uint32_t generation,
@@ -156,6 +174,7 @@ void MembershipAgent::HandleRevocation() {
 void MembershipAgent::StopLease(State next_state) {
   state_ = next_state;
   registration_timer_.Stop();
+  write_repeat_timer_.Stop();
   if (monitor_client_) monitor_client_->StopHeartbeats();
   outage_lease_.reset();
   UpdateLeaseState();

@@ -60,6 +60,9 @@ class MembershipAgent : public Membership {
   // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
   // one.
   void Register(uint32_t generation, Revision generation_key_revision, Revision node_key_revision);
+  // Sends the write again while it is unanswered. Its conditions let at most one copy succeed.
+  void SendRegistration();
+  void HandleWriteResponse(const Result<MetadataResponse>& response);
   void HandleRegistrationResponse(uint32_t generation, const Result<MetadataResponse>& response);
   void HandleDirectoryUpdate();
   void StartLease();
@@ -85,6 +88,10 @@ class MembershipAgent : public Membership {
   Registration probe_reply_handler_;
   Timestamp probe_time_;
   std::set<SocketAddress> replying_monitors_;
+  MetadataTransaction registration_write_;
+  uint32_t registration_generation_ = 0;
+  int unanswered_write_count_ = 0;
+  Timer write_repeat_timer_;
   Timer registration_timer_;
   Timer registered_timer_;
   Timer revoked_timer_;

@@ -142,10 +142,64 @@ TEST(MembershipAgentTest, StaysUnregisteredWhileItReachesOnlyTheMetadataStore) {
     }
   };
   set_partitioned(true);
+  // A registered node would keep its lease through the other two monitors.
+  cluster.CrashProcess(cluster.nodes[0]);
+  cluster.StartNode(0);
   cluster.RunFor(1s);
   EXPECT_FALSE(cluster.RunUntil([&] { return cluster.nodes[1].agent->FindNode(NodeId{0}) != nullptr; }, 5s));
   set_partitioned(false);
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 1s));
+}
+
+TEST(MembershipAgentTest, KeepsLeaseThroughMonitorThatForwardsItsHeartbeats) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    MembershipTestCluster cluster(5, seed);
+    cluster.CrashProcess(cluster.monitors[0]);
+    cluster.CrashProcess(cluster.monitors[1]);
+    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.monitors[2].host, true);
+    if (seed % 2 == 0)
+      cluster.world.GetNetwork().SetBlocked(cluster.monitors[3].host, cluster.nodes[0].host, true);
+    cluster.RunFor(5s);
+    EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0) << "seed=" << seed;
+    EXPECT_TRUE(cluster.nodes[0].agent->IsControlPlaneReachable());
+
+    const NodeIdentity identity = cluster.GetIdentity(0);
+    cluster.SetNodesIsolated({0}, true);
+    EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 1s));
+  }
+}
+
+struct TestNotice {
+  static constexpr MessageType kType{"test.notice", Lane::kControl};
+};
+
+TEST(MembershipAgentTest, ReachesPeerThroughMonitorWhileCutFromEveryNode) {
+  MembershipTestCluster cluster(4);
+  for (const size_t index : {1, 2, 3})
+    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.nodes[index].host, true);
+  cluster.CrashProcess(cluster.monitors[1]);
+  bool has_arrived = false;
+  const Registration handler = cluster.nodes[1].messenger->RegisterHandler<TestNotice>(
+      [&](const MessageSender&, TestNotice) { has_arrived = true; });
+  cluster.nodes[0].messenger->Send(NodeId{1}, TestNotice{});
+  EXPECT_TRUE(cluster.RunUntil([&] { return has_arrived; }, 600ms));
+}
+
+TEST(MembershipAgentTest, RepeatsUnansweredRegistrationWrite) {
+  MembershipTestCluster cluster(3);
+  cluster.CrashProcess(cluster.nodes[0]);
+  cluster.RunFor(1s);
+  cluster.world.GetMetadataService().SetLatency(20ms);
+  cluster.StartNode(0);
+  cluster.RunFor(10ms);
+  // The read is under way, so this delays the write that follows it.
+  cluster.world.GetMetadataService().SetLatency(3s);
+  cluster.RunFor(100ms);
+  cluster.world.GetMetadataService().SetLatency(1ms);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.HasLease(0); }, 300ms));
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.RunFor(7s);
+  EXPECT_TRUE(cluster.IsInStore(identity));
 }
 
 TEST(MembershipAgentTest, RegistersAfterElectionWithoutWaitingForTimeout) {

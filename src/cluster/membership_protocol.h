@@ -63,6 +63,28 @@ struct HeartbeatReply {
   RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes)
 };
 
+// A node that reaches only a minority of the monitors sends its other heartbeats through one of those.
+struct ForwardedHeartbeat {
+  static constexpr MessageType kType{"membership.forwarded_heartbeat", Lane::kUnreliable};
+
+  SocketAddress monitor_address;
+  // Both are set by the monitor that forwards the heartbeat.
+  NodeIdentity node;
+  SocketAddress node_address;
+  Heartbeat heartbeat;
+  RONDE_SERIALIZE(monitor_address, node, node_address, heartbeat)
+};
+
+// Returns on the path of the ForwardedHeartbeat.
+struct ForwardedHeartbeatReply {
+  static constexpr MessageType kType{"membership.forwarded_heartbeat_reply", Lane::kUnreliable};
+
+  SocketAddress monitor_address;
+  SocketAddress node_address;
+  HeartbeatReply reply;
+  RONDE_SERIALIZE(monitor_address, node_address, reply)
+};
+
 // From a node that has lost the monitors to its peer sample.
 struct OutageProbe {
   static constexpr MessageType kType{"membership.outage_probe", Lane::kUnreliable};

@@ -16,6 +16,14 @@ constexpr size_t kInitialMessageCapacity = 256;
 // for a dead node creates in a large one.
 constexpr size_t kDetoursPerRound = 3;
 constexpr size_t kMaxDetourCandidates = 12;
+// Gives the nodes two rounds to answer first.
+constexpr int kFirstFallbackRound = 2;
+
+void AppendCandidates(const std::vector<SocketAddress>& candidates, size_t search_round,
+                      std::vector<SocketAddress>& output) {
+  for (size_t offset = 0; offset < std::min(kDetoursPerRound, candidates.size()); ++offset)
+    output.push_back(candidates[(search_round * kDetoursPerRound + offset) % candidates.size()]);
+}
 
 // Result<Error> would be ambiguous.
 struct ErrorBody {
@@ -97,12 +105,15 @@ std::vector<SocketAddress> Messenger::SelectDetours(const SocketAddress& peer, i
     const SocketAddress& address = nodes[(self_index + offset) % nodes.size()].peer_address;
     if (address != peer) candidates.push_back(address);
   }
-  if (candidates.size() <= kDetoursPerRound) return candidates;
-  std::ranges::rotate(
-      candidates,
-      candidates.begin() + static_cast<ptrdiff_t>(search_round * kDetoursPerRound % candidates.size()));
-  candidates.resize(kDetoursPerRound);
-  return candidates;
+  std::vector<SocketAddress> detours;
+  AppendCandidates(candidates, search_round, detours);
+  if (search_round >= kFirstFallbackRound)
+    AppendCandidates(fallback_detours_, search_round + self_index, detours);
+  return detours;
+}
+
+void Messenger::LimitForwarding(size_t max_bytes_per_second) {
+  transport_->LimitForwarding(max_bytes_per_second);
 }
 
 void Messenger::RememberSender(const MessageSender& sender) {

@@ -36,6 +36,11 @@ class Messenger {
   // Supplies the local identity and the nodes' addresses. The Membership implementation calls this.
   Registration AttachMembership(Membership& membership);
 
+  // Processes other than nodes that serve as detours once no node has answered as one.
+  void SetFallbackDetours(std::vector<SocketAddress> addresses) { fallback_detours_ = std::move(addresses); }
+  // Limits what this process passes on as the detour of two others. The excess is dropped.
+  void LimitForwarding(size_t max_bytes_per_second);
+
   // Drops and counts a message that is too large, finds its queue full or has an unknown destination.
   template <typename Message>
   void Send(const Destination& destination, const Message& message) {
@@ -152,6 +157,7 @@ class Messenger {
   const std::unique_ptr<PeerTransport> transport_;
   const Membership* membership_ = nullptr;
   Registration membership_observer_;
+  std::vector<SocketAddress> fallback_detours_;
   // Senders that the membership does not list yet.
   std::map<NodeId, MessageSender> unlisted_nodes_;
   std::unordered_map<uint32_t, std::shared_ptr<const Handler>> handlers_;

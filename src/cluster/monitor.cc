@@ -11,9 +11,13 @@ namespace {
 constexpr TimeDelta kDetectorInterval = 25ms;
 // Shorter than the store's timeout, since a request to a failed etcd leader is not answered.
 constexpr TimeDelta kWriteRetryInterval = 200ms;
+// A monitor grants nothing before its first write, and may be the one that completes the majority.
+constexpr TimeDelta kFirstWriteRetryInterval = 50ms;
 constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
 // With the voters' conditions, this stays below the store's limit of 128.
 constexpr size_t kMaxRevocationBatchSize = 100;
+// The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
+constexpr size_t kMaxForwardedBytesPerSecond = 25'000'000;
 constexpr std::string_view kMonitorRecordVersion = "1";
 
 }  // namespace
@@ -40,10 +44,18 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
                                   .on_updated = [this] { HandleDirectoryUpdate(); }}),
       heartbeat_handler_(
           messenger.RegisterHandler<Heartbeat>(std::bind_front(&Monitor::HandleHeartbeat, this))),
+      forwarded_heartbeat_handler_(messenger.RegisterHandler<ForwardedHeartbeat>(
+          std::bind_front(&Monitor::HandleForwardedHeartbeat, this))),
+      forwarded_reply_handler_(messenger.RegisterHandler<ForwardedHeartbeatReply>(
+          [this](const MessageSender& sender, const ForwardedHeartbeatReply& forwarded) {
+            if (sender.address == forwarded.monitor_address && IsMonitorAddress(sender.address))
+              messenger_.Send(forwarded.node_address, forwarded);
+          })),
       votes_handler_(
           messenger.RegisterHandler<RevocationVotes>(std::bind_front(&Monitor::HandleVotes, this))),
       detector_timer_(scheduler, [this] { RunDetector(); }) {
   RONDE_CHECK(std::ranges::count(config_.monitor_addresses, config_.address) == 1);
+  messenger.LimitForwarding(kMaxForwardedBytesPerSecond);
   WriteKey();
   detector_timer_.StartPeriodic(kDetectorInterval);
 }
@@ -52,6 +64,10 @@ Revision Monitor::GetKeyRevision() const { return directory_.GetMonitorKeyRevisi
 
 bool Monitor::IsRegistered() const {
   return registration_revision_ && GetKeyRevision() >= *registration_revision_;
+}
+
+bool Monitor::IsMonitorAddress(const SocketAddress& address) const {
+  return std::ranges::count(config_.monitor_addresses, address) > 0;
 }
 
 void Monitor::HandleDirectoryUpdate() {
@@ -64,10 +80,27 @@ void Monitor::HandleDirectoryUpdate() {
 }
 
 void Monitor::HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat) {
-  HeartbeatReply reply{sender, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(sender, heartbeat)};
-  if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(sender.id, heartbeat.load);
+  messenger_.Send(sender.address, CreateReply(sender, heartbeat));
+}
+
+void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded) {
+  if (IsMonitorAddress(sender.address)) {
+    return messenger_.Send(sender.address,
+                           ForwardedHeartbeatReply{config_.address, forwarded.node_address,
+                                                   CreateReply(forwarded.node, forwarded.heartbeat)});
+  }
+  if (!IsMonitorAddress(forwarded.monitor_address)) return;
+  forwarded.node = sender;
+  forwarded.node_address = sender.address;
+  counters_.Increment("monitor_forwarded_heartbeats");
+  messenger_.Send(forwarded.monitor_address, forwarded);
+}
+
+HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
+  HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
+  if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(node.id, heartbeat.load);
   if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
-  messenger_.Send(sender.address, reply);
+  return reply;
 }
 
 HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat) {
@@ -79,7 +112,7 @@ HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbea
 }
 
 void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
-  if (std::ranges::count(config_.monitor_addresses, sender.address) == 0) {
+  if (!IsMonitorAddress(sender.address)) {
     return counters_.Increment("monitor_votes_from_unknown_addresses");
   }
   received_votes_[sender.address] = {std::move(votes), scheduler_.GetNow() + kVoteLifetime};
@@ -95,7 +128,8 @@ void Monitor::RunDetector() {
 }
 
 void Monitor::WriteKey() {
-  next_key_write_time_ = scheduler_.GetNow() + kWriteRetryInterval;
+  next_key_write_time_ =
+      scheduler_.GetNow() + (registration_revision_ ? kWriteRetryInterval : kFirstWriteRetryInterval);
   counters_.Increment("monitor_key_writes");
   metadata_store_.ExecuteTransaction({.writes = {{key_, std::string(kMonitorRecordVersion)}}},
                                      guard_.Bind([this](const Result<MetadataResponse>& response) {

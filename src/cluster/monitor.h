@@ -30,8 +30,11 @@ class Monitor {
   // Whether the view is past this process's first write of its key, which voids an earlier process's votes.
   bool IsRegistered() const;
   Revision GetKeyRevision() const;
+  bool IsMonitorAddress(const SocketAddress& address) const;
   void HandleDirectoryUpdate();
   void HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat);
+  void HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded);
+  HeartbeatReply CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat);
   HeartbeatOutcome DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat);
   void HandleVotes(const MessageSender& sender, RevocationVotes votes);
   void RunDetector();
@@ -58,6 +61,8 @@ class Monitor {
   std::map<SocketAddress, ReceivedVotes> received_votes_;
   std::map<NodeIdentity, Timestamp> revocation_retry_times_;
   Registration heartbeat_handler_;
+  Registration forwarded_heartbeat_handler_;
+  Registration forwarded_reply_handler_;
   Registration votes_handler_;
   Timer detector_timer_;
   CallbackGuard guard_;

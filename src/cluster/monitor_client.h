@@ -33,14 +33,17 @@ class MonitorClient {
   struct MonitorState {
     SocketAddress address;
     Timestamp reply_time = Timestamp::min();
+    Timestamp direct_reply_time = Timestamp::min();
     TimeDelta min_clock_offset{};  // A lower bound of the monitor's clock minus the local one.
     std::optional<Timestamp> granted_send_time;
   };
 
   bool IsReplying(const MonitorState& monitor) const;
+  bool IsReplyingDirectly(const MonitorState& monitor) const;
+  void SelectForwarder();
   void SendHeartbeats();
   void SendHeartbeat(const MonitorState& monitor);
-  void HandleReply(const MessageSender& sender, const HeartbeatReply& reply);
+  void HandleReply(const SocketAddress& monitor_address, const HeartbeatReply& reply, bool is_direct);
   void UpdateRenewalTime();
 
   const NodeIdentity self_;
@@ -52,9 +55,12 @@ class MonitorClient {
   Timestamp attestation_start_time_;
   NodeLoad local_load_;
   size_t load_monitor_index_;
+  // Present while only a minority of the monitors replies directly.
+  std::optional<size_t> forwarder_index_;
   LoadCursor load_cursor_;
   std::unordered_map<NodeId, NodeLoad> remote_loads_;
   Registration reply_handler_;
+  Registration forwarded_reply_handler_;
   Timer heartbeat_timer_;
 };
 

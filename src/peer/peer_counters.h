@@ -19,6 +19,7 @@ struct PeerCounters {
   // Packets that this process sent through a detour, and that it passed on as the detour of two others.
   uint64_t& detoured_packets = counters.GetCounter("peer_detoured_packets");
   uint64_t& forwarded_packets = counters.GetCounter("peer_forwarded_packets");
+  uint64_t& rate_limited_packets = counters.GetCounter("peer_rate_limited_packets");
 };
 
 }  // namespace ronde

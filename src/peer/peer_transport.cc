@@ -1,6 +1,12 @@
 #include "peer/peer_transport.h"
 
 namespace ronde {
+namespace {
+
+// At a monitor's rate limit, this passes a keyframe of 1 MB.
+constexpr TimeDelta kMaxForwardingBurst = 50ms;
+
+}  // namespace
 
 PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key,
                              Counters& counters, Receiver receiver)
@@ -85,7 +91,7 @@ void PeerTransport::HandleRoutingRecord(const SocketAddress& neighbor, RoutingRe
   using Hop = RoutingRecord::Hop;
   using Operation = RoutingRecord::Operation;
   if (record.hop == Hop::kToDetour) {
-    if (record.operation == Operation::kPacket) ++context_.counters.forwarded_packets;
+    if (record.operation == Operation::kPacket && !AdmitForwardedPacket(record.packet.size())) return;
     return SendRoutingRecord(record.address, {record.operation, Hop::kFromDetour, neighbor, record.packet});
   }
   const bool is_direct = record.hop == Hop::kDirect;
@@ -102,6 +108,21 @@ void PeerTransport::HandleRoutingRecord(const SocketAddress& neighbor, RoutingRe
   PathSelector& path = link->second->GetPath();
   const Timestamp now = context_.scheduler.GetNow();
   is_direct ? path.HandleDirectReply(now) : path.HandleDetourReply(neighbor, now);
+}
+
+bool PeerTransport::AdmitForwardedPacket(size_t size) {
+  if (max_forwarded_bytes_per_second_) {
+    const Timestamp now = context_.scheduler.GetNow();
+    if (forwarding_conforming_time_ > now + kMaxForwardingBurst) {
+      ++context_.counters.rate_limited_packets;
+      return false;
+    }
+    forwarding_conforming_time_ =
+        std::max(forwarding_conforming_time_, now) +
+        FromSeconds(static_cast<double>(size) / static_cast<double>(*max_forwarded_bytes_per_second_));
+  }
+  ++context_.counters.forwarded_packets;
+  return true;
 }
 
 void PeerTransport::DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue) {

@@ -34,6 +34,11 @@ class PeerTransport {
     context_.select_detours = std::move(selector);
   }
 
+  // Limits the packets that this process passes on as a detour. The excess is dropped.
+  void LimitForwarding(size_t max_bytes_per_second) {
+    max_forwarded_bytes_per_second_ = max_bytes_per_second;
+  }
+
   size_t GetPeerCount() const { return links_.size(); }
 
  private:
@@ -44,6 +49,7 @@ class PeerTransport {
   void HandlePacket(const SocketAddress& source, MutableByteView packet,
                     const std::optional<SocketAddress>& detour = {});
   void HandleRoutingRecord(const SocketAddress& neighbor, RoutingRecord record);
+  bool AdmitForwardedPacket(size_t size);
   void DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue);
   void RemoveIdleLinks();
 
@@ -55,6 +61,9 @@ class PeerTransport {
   std::vector<ReceivedMessage> received_messages_;
   std::vector<ReceivedMessage> local_messages_;
   size_t local_queue_size_ = 0;
+  std::optional<size_t> max_forwarded_bytes_per_second_;
+  // When the packets forwarded so far conform to that rate.
+  Timestamp forwarding_conforming_time_;
   Timer local_delivery_timer_;
   Timer idle_timer_;
 };
