@@ -15,7 +15,6 @@ namespace {
 namespace json = boost::json;
 
 // From the failover rules of docs/protocol.md.
-constexpr TimeDelta kJoinTimeout = 1s;
 constexpr TimeDelta kSilenceBeforePing = 300ms;
 constexpr TimeDelta kPongTimeout = 500ms;
 
@@ -43,7 +42,7 @@ json::array FormatPositions(const PositionTracker& positions) {
 }
 
 ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket,
-                             json::object credentials, Callbacks callbacks)
+                             json::object credentials, TimeDelta join_timeout, Callbacks callbacks)
     : client_(client),
       callbacks_(std::move(callbacks)),
       connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
@@ -67,7 +66,7 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
   join["sdp"] = offer_.GetSdp();
   join["sources"] = client_.media.GetSourceDeclarations();
   web_socket_->SendMessage(json::serialize(join));
-  liveness_timer_.StartAfter(kJoinTimeout);
+  liveness_timer_.StartAfter(join_timeout);
 }
 
 ClientSession::~ClientSession() { CloseMedia(); }

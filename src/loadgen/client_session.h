@@ -34,7 +34,7 @@ class ClientSession {
 
   // `credentials` has the `token` or `resume` field and the `view` of the `join` message.
   ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, boost::json::object credentials,
-                Callbacks callbacks);
+                TimeDelta join_timeout, Callbacks callbacks);
   ~ClientSession();
 
   void SendPositions();

@@ -3,11 +3,16 @@
 #include <algorithm>
 
 #include "loadgen/random_draw.h"
+#include "loadgen/reconnect_backoff.h"
 
 namespace ronde {
 namespace {
 
 constexpr TimeDelta kHandshakeTimeout = 1s;
+// Both standbys may have failed with the node. Longer than a phone's handshake.
+constexpr TimeDelta kHedgeDelay = 300ms;
+// After every candidate has refused the connection.
+constexpr TimeDelta kRefusedRoundDelay = 250ms;
 // Bounds a client's memory in a cluster of hundreds of nodes.
 constexpr size_t kMaxCandidateCount = 8;
 
@@ -20,6 +25,10 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
       link_(link),
       all_nodes_(all_nodes),
       on_open_(std::move(on_open)),
+      hedge_timer_(scheduler,
+                   [this] {
+                     for (size_t count = 0; count < parallel_count_; ++count) StartAttempt();
+                   }),
       timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
 
 void NodeConnector::StartConnecting(size_t parallel_count) {
@@ -30,6 +39,8 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
 void NodeConnector::RestartAttempts() {
   attempts_.clear();
   while (attempts_.size() < parallel_count_) StartAttempt();
+  refusal_count_ = 0;
+  hedge_timer_.StartAfter(kHedgeDelay);
   timeout_timer_.StartAfter(kHandshakeTimeout);
 }
 
@@ -45,11 +56,15 @@ void NodeConnector::StartAttempt() {
       scheduler_, network_, link_, attempt->node, "/v1/signal",
       EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { CompleteAttempt(attempt); },
                                    .on_message = [](std::string_view) {},
-                                   .on_close =
-                                       [this, attempt] {
-                                         attempts_.erase(attempt);
-                                         StartAttempt();
-                                       }});
+                                   .on_close = [this, attempt] { HandleRefusal(attempt); }});
+}
+
+void NodeConnector::HandleRefusal(std::list<Attempt>::iterator attempt) {
+  attempts_.erase(attempt);
+  if (++refusal_count_ < kMaxCandidateCount) return StartAttempt();
+  if (!attempts_.empty()) return;
+  hedge_timer_.Stop();
+  timeout_timer_.StartAfter(AddJitter(kRefusedRoundDelay, scheduler_));
 }
 
 void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
@@ -58,6 +73,7 @@ void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
   // The nodes that were merely slower remain candidates in case the winner refuses the join.
   for (const Attempt& loser : attempts_) candidates_.push_front(loser.node);
   attempts_.clear();
+  hedge_timer_.Stop();
   timeout_timer_.Stop();
   on_open_(std::move(winner.web_socket));
 }

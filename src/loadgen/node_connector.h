@@ -27,7 +27,8 @@ class NodeConnector {
     candidates_.assign(standbys.begin(), standbys.end());
   }
 
-  // Opens `parallel_count` connections at once and passes the first that completes to `on_open`.
+  // Opens `parallel_count` connections at once, as many again if those are slow, and passes the first that
+  // completes to `on_open`.
   void StartConnecting(size_t parallel_count);
 
  private:
@@ -38,6 +39,7 @@ class NodeConnector {
 
   void RestartAttempts();
   void StartAttempt();
+  void HandleRefusal(std::list<Attempt>::iterator attempt);
   void CompleteAttempt(std::list<Attempt>::iterator attempt);
 
   Scheduler& scheduler_;
@@ -48,6 +50,8 @@ class NodeConnector {
   std::deque<SocketAddress> candidates_;
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
+  size_t refusal_count_ = 0;  // Since the last restart of the attempts.
+  Timer hedge_timer_;
   Timer timeout_timer_;
 };
 

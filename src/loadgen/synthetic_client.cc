@@ -107,7 +107,7 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   }
   joining_session_ = std::make_unique<ClientSession>(
       ClientSession::Client{environment_, history_, link_, media_, positions_}, std::move(web_socket),
-      std::move(credentials),
+      std::move(credentials), backoff_.GetJoinTimeout(),
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =
@@ -121,15 +121,22 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
 void SyntheticClient::HandleJoined() {
   const bool is_resumed = session_ != nullptr;
   session_ = std::move(joining_session_);
+  backoff_.RecordJoin();
   if (is_resumed) session_->SendPositions();
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.
+TimeDelta SyntheticClient::ComputeRetryDelay(const std::string& error_code) {
+  if (!joining_session_) return backoff_.RecordLostSession();
+  if (error_code.empty()) return backoff_.RecordUnansweredJoin();
+  return error_code == "unavailable" ? backoff_.RecordRefusal() : kRejectedJoinDelay;
+}
+
 void SyntheticClient::HandleFailure(const std::string& error_code) {
-  const bool is_rejected = joining_session_ && !error_code.empty() && error_code != "unavailable";
+  const TimeDelta delay = ComputeRetryDelay(error_code);
   joining_session_.reset();
   if (error_code == "unauthenticated") resume_token_.clear();
-  if (is_rejected) return retry_timer_.StartAfter(kRejectedJoinDelay);
+  if (delay > 0us) return retry_timer_.StartAfter(delay);
   StartConnecting(kParallelReconnectCount);
 }
 

@@ -6,6 +6,7 @@
 #include "loadgen/client_scheduler.h"
 #include "loadgen/client_session.h"
 #include "loadgen/node_connector.h"
+#include "loadgen/reconnect_backoff.h"
 
 namespace ronde {
 
@@ -26,6 +27,7 @@ class SyntheticClient {
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   std::string CreateToken() const;
   void HandleJoined();
+  TimeDelta ComputeRetryDelay(const std::string& error_code);
   void HandleFailure(const std::string& error_code);
 
   ClientScheduler scheduler_;
@@ -38,6 +40,7 @@ class SyntheticClient {
   ClientMedia media_;
   PositionTracker positions_;
   std::optional<NodeConnector> connector_;  // Absent after `Leave`.
+  ReconnectBackoff backoff_{scheduler_};
   std::string resume_token_;
   uint32_t generation_ = 0;
   std::unique_ptr<ClientSession> session_;

@@ -78,6 +78,20 @@ TEST_F(SyntheticClientTest, TriesAllNodesWithoutDelayWhileTheyAreUnavailable) {
   for (const ScriptedNode& node : nodes_) EXPECT_GT(node.message_count, 0);
 }
 
+TEST_F(SyntheticClientTest, BacksOffWhileAllNodesAreUnavailable) {
+  RunClient(R"({"type":"error","code":"unavailable","message":"not registered"})", 10s);
+  EXPECT_LT(history_.connections.size(), 40);
+  for (size_t index = 1; index < history_.connections.size(); ++index)
+    EXPECT_LE(history_.connections[index].attempt_time - *history_.connections[index - 1].end_time, 400ms);
+}
+
+TEST_F(SyntheticClientTest, BacksOffWhileJoinsAreUnanswered) {
+  RunClient("", 60s);
+  ASSERT_GT(history_.connections.size(), 4);
+  EXPECT_LT(history_.connections.size(), 13);
+  EXPECT_GE(*history_.connections[3].end_time - history_.connections[3].attempt_time, 4s);
+}
+
 TEST_F(SyntheticClientTest, DelaysRetryOfRejectedJoin) {
   RunClient(R"({"type":"error","code":"invalid_argument","message":"bad offer"})", 1s);
   ASSERT_EQ(history_.connections.size(), 2);

@@ -237,7 +237,9 @@ export class CallClient {
         if (code === "unauthenticated" && isResumable) isResumable = false;
         else if (code !== "unavailable" || performance.now() > deadline) throw error;
       }
-      await waitForRetry(Math.min(MIN_RETRY_DELAY_MS * backoff, MAX_RETRY_DELAY_MS));
+      // The jitter keeps the clients of one failed node from retrying together.
+      const jitter = 0.5 + Math.random() / 2;
+      await waitForRetry(jitter * Math.min(MIN_RETRY_DELAY_MS * backoff, MAX_RETRY_DELAY_MS));
     }
   }
 
