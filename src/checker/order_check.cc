@@ -1,5 +1,4 @@
 #include "checker/promise_checks.h"
-#include "checker/thresholds.h"
 
 namespace ronde {
 namespace {
@@ -39,20 +38,13 @@ void CheckRtpTimestamps(const ViewerRecord& viewer, PromiseFindings& findings) {
   }
 }
 
-// A tile repeats its frame while frozen, but never returns to an earlier one. Two renditions are composed
-// independently, so after a switch between them a tile may be behind, by the tile deadline or with a flag.
+// A tile repeats its frame while frozen, but never returns to an earlier one.
 void CheckTileCaptureTimes(const ViewerRecord& viewer, PromiseFindings& findings) {
-  using ShownTile = std::pair<RunTime, std::optional<RenditionKey>>;
-  std::vector<ShownTile> shown_tiles(viewer.client.sources.size());
+  std::vector<RunTime> shown_capture_times(viewer.client.sources.size(), RunTime::min());
   for (const ReceivedFrameRecord& frame : viewer.client.received_frames) {
-    const std::optional<RenditionKey> rendition = viewer.GetStream(frame).rendition;
     for (const TileRecord& tile : GetTiles(viewer.client, frame)) {
-      const ShownTile shown =
-          std::exchange(shown_tiles.at(tile.source_index), {tile.capture_time, rendition});
-      const RunTime previous = shown.first;
-      const bool is_excused =
-          shown.second != rendition && (tile.is_late || previous - tile.capture_time <= kTileDeadline);
-      findings.CheckFact(tile.capture_time >= previous || is_excused, frame.delivery_time, [&] {
+      const RunTime previous = std::exchange(shown_capture_times.at(tile.source_index), tile.capture_time);
+      findings.CheckFact(tile.capture_time >= previous, frame.delivery_time, [&] {
         return fmt::format("{}: tile {} shows capture_time_us={} after {}",
                            viewer.DescribeSubscription(viewer.GetSource(frame), frame.delivery_time),
                            viewer.client.sources[tile.source_index].ToString(), tile.capture_time.count(),

@@ -32,7 +32,8 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
               [this](const FramePointer& frame) {
                 if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
                 SendLateTiles(frame);
-              }},
+              },
+              call.GetCallId()},
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {

@@ -1,5 +1,6 @@
 #include "edge/video_slot.h"
 
+#include "encoding/rendition_messages.h"
 #include "signalling/node_messages.h"
 
 namespace ronde {
@@ -24,6 +25,8 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
     source_ = option.source;
     switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
                       [this](const FramePointer& frame) { SendFrame(frame); });
+    if (source_ == kCompositeSource)
+      switcher_->SetKeyframeFilter(std::bind_front(&VideoSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();
   } else if (previous->option->location.stream_id != option.location.stream_id &&
              previous->option->rate > budget) {
@@ -48,8 +51,25 @@ void VideoSlot::HandleKeyframeRequest() {
   switcher_->RequestKeyframe();
 }
 
+// A tile that is on time catches up by the next keyframe. A frozen one does not, so its encoder must hide it.
+bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
+  const Result<FrameStamp> stamp = ReadFrameStamp(frame.codec, frame.payload);
+  if (!stamp || !stamp->rendition) return true;
+  const TileStamps older_tiles = client_.shown_tiles.FindOlderTiles(*stamp, context_.scheduler.GetNow());
+  for (const TileStamp& tile : older_tiles) {
+    if (tile.is_late)
+      context_.messenger.Send(stamp->writer.id, HideFrozenTileMessage{client_.call_id, *stamp->rendition,
+                                                                      tile.source, tile.capture_time});
+  }
+  if (!older_tiles.empty()) context_.counters.Increment("edge_keyframes_with_older_tiles");
+  return older_tiles.empty();
+}
+
 void VideoSlot::SendFrame(const FramePointer& frame) {
-  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
+  if (source_ == kCompositeSource) {
+    client_.shown_tiles.AddFrame(frame, context_.scheduler.GetNow());
+    client_.on_composite_frame(frame);
+  }
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, frame->position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
     client_.send_message(FormatSlotTiming(GetMid(), source_, frame->position, tick.rtp_timestamp));

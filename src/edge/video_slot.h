@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/edge_context.h"
+#include "edge/shown_tiles.h"
 #include "forwarding/slot_clock.h"
 #include "forwarding/stream_switcher.h"
 #include "policy/delivery_decision.h"
@@ -19,6 +20,8 @@ class VideoSlot {
     // The last frame that the client was sent from each source, on any slot or earlier connection.
     SourcePositions positions;
     std::function<void(const FramePointer&)> on_composite_frame;
+    CallId call_id;
+    ShownTiles shown_tiles;
   };
 
   VideoSlot(const EdgeContext& context, Client& client, int track_index);
@@ -34,6 +37,7 @@ class VideoSlot {
   const std::string& GetMid() const { return client_.connection.GetParameters().tracks[track_index_].mid; }
 
  private:
+  bool AdmitCompositeKeyframe(const Frame& frame);
   void SendFrame(const FramePointer& frame);
 
   const EdgeContext& context_;

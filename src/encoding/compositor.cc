@@ -69,6 +69,12 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
   EraseRemovedTiles();
 }
 
+void Compositor::HideFrozenTile(SourceId source, TimeDelta capture_time) {
+  const auto tile = tiles_.find(source);
+  if (tile != tiles_.end() && tile->second.state.HideFrame(capture_time))
+    environment_.counters.Increment("encoding_hidden_tiles");
+}
+
 void Compositor::EraseRemovedTiles() {
   const Timestamp expiry_time = environment_.scheduler.GetNow() - TileState::kTransitWindow;
   const auto get_removal_time = [](const auto& entry) {
@@ -106,7 +112,8 @@ void Compositor::ComposeDuePicture() {
     if (stamp) picture.stamp.tiles.push_back(*stamp);
     // A screen sends nothing while its content is static, and its last image is then still correct.
     const bool is_frozen =
-        stamp && stamp->is_late && (stamp->source.kind != SourceKind::kScreen || tile->state.IsDelayed());
+        tile->state.IsHidden() ||
+        (stamp && stamp->is_late && (stamp->source.kind != SourceKind::kScreen || tile->state.IsDelayed()));
     picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
   output_.EncodePicture(std::move(picture));

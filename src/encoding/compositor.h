@@ -18,6 +18,8 @@ class Compositor : public PictureProducer {
 
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
+  // See HideFrozenTileMessage.
+  void HideFrozenTile(SourceId source, TimeDelta capture_time);
 
  private:
   struct Tile {

@@ -49,7 +49,9 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
       stop_handler_(messenger.RegisterRequestHandler<StopRenditionRequest>(
           [this](const NodeIdentity& sender, const StopRenditionRequest& request, const auto& responder) {
             responder(HandleStopRequest(sender, request));
-          })) {
+          })),
+      hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
+          [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
   idle_timer_.StartPeriodic(kIdleCheckInterval);
 }
 
@@ -99,6 +101,13 @@ Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRe
   const RenditionId id{request.call_id, request.key};
   if (renditions_.contains(id)) StopRendition(id, "requested");
   return kOk;
+}
+
+void RenditionHost::HideFrozenTile(const HideFrozenTileMessage& message) {
+  const auto entry = renditions_.find({message.call_id, message.key});
+  if (entry == renditions_.end()) return;
+  if (auto* compositor = dynamic_cast<Compositor*>(entry->second->producer.get()))
+    compositor->HideFrozenTile(message.source, message.capture_time);
 }
 
 // A controller that resumes after a pause must not undo the work of its successor.

@@ -41,6 +41,7 @@ class RenditionHost {
 
   void HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request, Responder responder);
   Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
+  void HideFrozenTile(const HideFrozenTileMessage& message);
   Status CheckSender(const NodeIdentity& sender) const;
   // Reserves a slot and starts to acquire the ownership, or returns the refusal.
   std::optional<StartOutcome> AdmitRendition(const RenditionId& id);
@@ -58,6 +59,7 @@ class RenditionHost {
   Timer idle_timer_;
   Registration start_handler_;
   Registration stop_handler_;
+  Registration hide_tile_handler_;
 };
 
 }  // namespace ronde

@@ -52,6 +52,19 @@ struct StartRenditionRequest {
                   version)
 };
 
+// From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
+// cannot switch to this one. If the tile is still frozen at `capture_time`, it is left out until it resumes.
+struct HideFrozenTileMessage {
+  static constexpr MessageType kType{"encoding.hide_frozen_tile", Lane::kControl};
+
+  CallId call_id;
+  RenditionKey key;
+  SourceId source;
+  TimeDelta capture_time{};
+
+  RONDE_SERIALIZE(call_id, key, source, capture_time)
+};
+
 // Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.
 struct StopRenditionRequest {
   static constexpr MessageType kType{"encoding.stop_rendition", Lane::kControl};

@@ -27,6 +27,10 @@ class TileState {
   const ImagePointer& GetShownImage() const { return shown_image_; }
   // True if the newest frame, which must exist, is late by its transit time.
   bool IsDelayed() const { return is_delayed_; }
+  // If the shown frame has `capture_time`, `SelectFrame` returns nothing until the tile is on time again.
+  // Returns whether that is a change.
+  bool HideFrame(TimeDelta capture_time);
+  bool IsHidden() const { return is_hidden_; }
   // For a tile that leaves the composite. Keeps the transit times, in case it returns.
   void ClearFrames();
 
@@ -35,6 +39,7 @@ class TileState {
   TransitWindow transit_window_;
   Timestamp arrival_time_;
   bool is_delayed_ = false;
+  bool is_hidden_ = false;
   std::optional<TimeDelta> newest_capture_time_;
   std::optional<TimeDelta> shown_capture_time_;
   ImagePointer newest_image_;

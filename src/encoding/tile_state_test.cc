@@ -44,6 +44,18 @@ TEST_F(TileStateTest, FreezesTileWhileTransitTimeExceedsMinimumByDeadline) {
   EXPECT_EQ(SelectFrame(300ms), (TileStamp{kSource, 120ms, false}));
 }
 
+TEST_F(TileStateTest, HidesFrozenFrameUntilTileIsOnTime) {
+  AddFrame(0ms, 10ms);
+  SelectFrame(20ms);
+  EXPECT_FALSE(tile_.HideFrame(40ms));
+  EXPECT_EQ(SelectFrame(300ms), (TileStamp{kSource, 0ms, true}));
+  EXPECT_TRUE(tile_.HideFrame(0ms));
+  AddFrame(40ms, 400ms);
+  EXPECT_EQ(SelectFrame(400ms), std::nullopt);
+  AddFrame(440ms, 450ms);
+  EXPECT_EQ(SelectFrame(450ms), (TileStamp{kSource, 440ms, false}));
+}
+
 TEST_F(TileStateTest, AcceptsLongerPathAfterTransitWindow) {
   AddFrame(0s, 0s);
   AddFrame(29s, 29s + 300ms);

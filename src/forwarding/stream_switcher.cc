@@ -121,12 +121,13 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
     keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
     return pending_->subscription->RequestKeyframe();
   }
-  if (!IsAfterLastPosition(frame->position, kSamePictureMargin)) {
+  if (!IsAfterLastPosition(frame->position, kSamePictureMargin) ||
+      (keyframe_filter_ && !keyframe_filter_(*frame))) {
     has_missed_keyframe_ = true;
     pending_->subscription->RequestKeyframe();
     return;
   }
-  ReleaseHeldFrames(frame->position);
+  if (!keyframe_filter_) ReleaseHeldFrames(frame->position);
   held_frames_.clear();
   current_ = std::exchange(pending_, std::nullopt);
   DeliverFrame(frame);

@@ -30,6 +30,9 @@ class StreamSwitcher {
   StreamSwitcher(Scheduler& scheduler, StreamRouter& router, std::optional<FramePosition> last_position,
                  std::function<void(const FramePointer&)> on_frame);
 
+  // A stream starts only at a keyframe for which `filter` returns true. It judges by the frames delivered so
+  // far, so frames that are still held at the switch are dropped.
+  void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
   void SetTarget(const StreamTarget& target);
   // Stops delivery at once. The next `SetTarget` starts from a keyframe.
   void Stop();
@@ -56,6 +59,7 @@ class StreamSwitcher {
   Scheduler& scheduler_;
   StreamRouter& router_;
   std::function<void(const FramePointer&)> on_frame_;
+  std::function<bool(const Frame&)> keyframe_filter_;
   std::optional<FramePosition> last_position_;
   std::optional<Input> current_;
   std::optional<Input> pending_;

@@ -97,6 +97,28 @@ TEST(SimulationRunTest, MarksFramesThatLossyUplinkRetransmits) {
   }
 }
 
+// The small composite starts while the phone's tile is frozen in the recorded one, and so freezes it later.
+TEST(SimulationRunTest, KeepsTileOrderWhenViewerReturnsToCompositeWithOlderFrozenTile) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const RunReport report = CreateRunReport(SimulateEvents(R"(
+[[events]]
+at_s = 4
+for_s = 9
+action = "limit_link"
+kind = "phone"
+uplink_kbps = 140
+[[events]]
+at_s = 5
+for_s = 2
+action = "limit_link"
+kind = "room"
+downlink_kbps = 250
+)",
+                                                            seed));
+    EXPECT_TRUE(report.is_successful) << report.summary;
+  }
+}
+
 struct EventCase {
   std::string name;
   std::string keys;
