@@ -9,6 +9,9 @@ namespace {
 constexpr TimeDelta kSamePictureMargin = 4ms;
 // The longest wait for a keyframe that has partly arrived. A longer one is a visible freeze.
 constexpr TimeDelta kMaxHoldTime = 250ms;
+// The same between two renditions. The current one stops soon after its last viewer chooses another, so its
+// last frame waits this long, and a composite's frames must leave at most 200 ms apart.
+constexpr TimeDelta kMaxRenditionHoldTime = 100ms;
 // A stream that lags further behind the current one is not switched to.
 constexpr TimeDelta kMaxLag = 1s;
 // A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
@@ -108,7 +111,9 @@ void StreamSwitcher::HandleCurrentFrame(const FramePointer& frame) {
   }
   if (!is_keyframe_incoming) ReleaseHeldFrames(AddMargin(frame->position, -pending_lag_));
   held_frames_.push_back(frame);
-  if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(kMaxHoldTime + pending_lag_);
+  const TimeDelta hold_time =
+      layer_index || current_->target.layer_index ? kMaxHoldTime : kMaxRenditionHoldTime;
+  if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(hold_time + pending_lag_);
 }
 
 void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {

@@ -99,6 +99,16 @@ TEST_F(StreamSwitcherTest, SwitchesToLayerThatLagsBy100Milliseconds) {
   }
 }
 
+TEST_F(StreamSwitcherTest, DeliversLastFrameOfStoppedRenditionWithinCompositeDeadline) {
+  switcher_.SetTarget({layers_[0].publication->GetLocation()});
+  SendPictures(10);
+  switcher_.SetTarget({layers_[1].publication->GetLocation()});
+  SendFrame(0, ++picture_index_);
+  // 200 ms less the frame interval of a 15 frames/s rung.
+  world_.RunFor(133ms);
+  EXPECT_EQ(output_.back()->position.capture_time, CaptureTime(kFrameInterval * picture_index_));
+}
+
 TEST_F(StreamSwitcherTest, DropsUpperTemporalLayers) {
   SelectLayer(0, 1);
   SendPictures(8);
