@@ -74,16 +74,20 @@ std::vector<CallState> CreateCallStates(
   return states;
 }
 
+// Returns true if the client is connected at `time` to a node that has had no fault for the resume deadline.
+bool HasUndisturbedEdge(const ClientHistory& client, const ClusterTimeline& cluster, RunTime time) {
+  return std::ranges::any_of(client.connections, [&](const ConnectionRecord& connection) {
+    return connection.joined_time && *connection.joined_time <= time &&
+           time <= connection.end_time.value_or(time) &&
+           !cluster.HasFault(connection.node_id, time - kResumeDeadline, time);
+  });
+}
+
 // Returns true if the event takes away the node of each client of the call at about the same time.
 bool LosesAllEdges(const RunHistory& history, const ClusterTimeline& cluster, const PlannedCall& call,
                    RunTime time) {
-  return std::ranges::all_of(call.client_indexes, [&](ClientIndex index) {
-    const auto is_undisturbed = [&](const ConnectionRecord& connection) {
-      return connection.joined_time && *connection.joined_time <= time &&
-             time <= connection.end_time.value_or(time) &&
-             !cluster.HasFault(connection.node_id, time - kResumeDeadline, time);
-    };
-    return std::ranges::none_of(history.clients[index].connections, is_undisturbed);
+  return std::ranges::none_of(call.client_indexes, [&](ClientIndex index) {
+    return HasUndisturbedEdge(history.clients[index], cluster, time);
   });
 }
 
@@ -107,7 +111,8 @@ std::vector<CallChange> ListLostSpeakerOrders(const RunHistory& history, const L
   for (const SpeakerTurn& turn : call.speaker_turns) {
     const auto is_disturbed = [&](RunTime time) {
       const RunTime start = time - kResumeDeadline;
-      return cluster.HasFault(start, time + 1s) ||
+      return cluster.IsFailingOver(time, time + 1s) ||
+             !HasUndisturbedEdge(history.clients[turn.client_index], cluster, time) ||
              links.IsImpaired(turn.client_index, LinkSide::kUplink, start, time + 1s);
     };
     const bool is_start_lost =

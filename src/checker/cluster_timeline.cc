@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/thresholds.h"
+
 namespace ronde {
 namespace {
 
@@ -24,6 +26,12 @@ bool RemovesHosts(const WorkloadEvent& event) {
   return action == EventAction::kKillNode || action == EventAction::kPauseNode ||
          action == EventAction::kPartitionNode || action == EventAction::kDrainNode ||
          action == EventAction::kKillMetadata || action == EventAction::kPartitionZone;
+}
+
+// Live video depends on no disk and no wall clock.
+bool CanInterruptVideo(EventAction action) {
+  return action != EventAction::kFillDisk && action != EventAction::kCorruptDisk &&
+         action != EventAction::kSlowDisk && action != EventAction::kSkewNodeClock;
 }
 
 // Transactions time out when etcd has no quorum.
@@ -76,6 +84,13 @@ bool ClusterTimeline::HasFault(NodeId node_id, RunTime start, RunTime end) const
   });
 }
 
+bool ClusterTimeline::IsFailingOver(RunTime start, RunTime end) const {
+  return IsOutage(start) || std::ranges::any_of(transitions_, [&](const Transition& transition) {
+           return CanInterruptVideo(transition.action) && start - kResumeDeadline <= transition.time &&
+                  transition.time <= end;
+         });
+}
+
 std::vector<const NodeEventRecord*> ClusterTimeline::FindRemovals(RunTime time) const {
   std::vector<const NodeEventRecord*> events;
   for (const NodeEventRecord& event : history_.node_events) {
@@ -121,7 +136,8 @@ std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end
     if (!is_outage && transition.time > end) break;
     const bool was_outage = std::exchange(is_outage, IsOutage(transition.time));
     const bool restarts_deadline =
-        history_.plan.workload.has_overlapping_faults && (was_outage || !transition.is_undo);
+        history_.plan.workload.has_overlapping_faults &&
+        (was_outage || (!transition.is_undo && CanInterruptVideo(transition.action)));
     if (was_outage || restarts_deadline) outage_end = transition.time;
     if (restarts_deadline) end = transition.time + duration;
   }

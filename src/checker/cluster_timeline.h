@@ -29,11 +29,14 @@ class ClusterTimeline {
   // Return true if an event is in effect at some time of the interval, on any host or on `node_id`.
   bool HasFault(RunTime start, RunTime end) const;
   bool HasFault(NodeId node_id, RunTime start, RunTime end) const;
+  // Returns true if the interval overlaps an outage, or the resume deadline of an event that can interrupt
+  // video.
+  bool IsFailingOver(RunTime start, RunTime end) const;
   // Counts the nodes that are killed, paused, partitioned or drained at `time`.
   int CountAbsentNodes(RunTime time) const;
   // If events take away the control hosts' quorum or most nodes at some time of the interval, returns when
-  // both are back, or the end of the run. With `has_overlapping_faults`, each further fault counts like the
-  // end of an outage, and both start the interval again.
+  // both are back, or the end of the run. With `has_overlapping_faults`, each further fault that can
+  // interrupt video counts like the end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
   // Returns true if, at some time of the interval, both the monitors' majority and half the nodes are absent.
   // The remaining nodes cannot tell that from being cut off, and must stop writing.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "checker/call_state.h"
 #include "checker/example_history_test_support.h"
 
 namespace ronde {
@@ -264,6 +265,35 @@ TEST_F(PromiseCheckTest, RejectsResumeAfterThreeSeconds) {
   ExpectNoViolation();
   history_ = CreateExampleHistory(3100ms);
   ExpectViolation("resume", "resumed 31");
+}
+
+TEST_F(PromiseCheckTest, RestartsResumeDeadlineOnlyAtOverlappingFaultThatCanInterruptVideo) {
+  for (const EventAction action : {EventAction::kPauseNode, EventAction::kFillDisk}) {
+    history_ = CreateExampleHistory(4s);
+    history_.plan.workload.has_overlapping_faults = true;
+    AddNodeEvent(history_, action, {.apply_time = 12s, .undo_time = 13s, .node_ids = {NodeId{3}}});
+    EXPECT_EQ(GetFigure(CreateRunReport(history_), "/violations/resume"),
+              action == EventAction::kFillDisk ? 2 : 0);
+  }
+}
+
+TEST_F(PromiseCheckTest, ExcusesLateResumeOnlyUntilOverlappingLinkFaultHasRecovered) {
+  for (const TimeDelta outage : {5s, 7s}) {
+    history_ = CreateExampleHistory(outage);
+    history_.plan.workload.has_overlapping_faults = true;
+    history_.plan.events.push_back(
+        {{.time = 10s, .duration = 1s, .action = EventAction::kImpairLink}, {kFirstRoom, kSecondRoom}});
+    EXPECT_EQ(GetFigure(CreateRunReport(history_), "/violations/resume"), outage == 7s ? 2 : 0);
+  }
+}
+
+TEST_F(PromiseCheckTest, DemandsSpeakerAsMainViewWhileUnrelatedNodeIsDown) {
+  AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 0s, .node_ids = {NodeId{4}}});
+  history_.plan.calls.front().speaker_turns.front().end_time = 10s;
+  const ClusterTimeline cluster(history_);
+  const std::vector<CallState> states =
+      CreateObservedCallStates(history_, LinkTimeline(history_.plan), cluster, history_.plan.calls.front());
+  EXPECT_THAT(states.back().recent_speakers, testing::ElementsAre(kSpeakingBrowser));
 }
 
 TEST_F(PromiseCheckTest, RejectsResumeWithoutKeyframe) {

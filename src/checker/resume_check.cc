@@ -18,11 +18,13 @@ bool ChangesPath(const FrameGap& gap) {
            gap.next_frame->stream->epoch != gap.previous_frame->stream->epoch));
 }
 
-// Where faults may overlap, an impaired link is one more fault, and no deadline holds until it has recovered.
+// Where faults may overlap, an impaired link is one more fault. It explains an interval without video only if
+// it began before the resume deadline, and the interval ends within the link's recovery allowance.
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
   return viewer.call.plan.workload.has_overlapping_faults &&
-         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, end);
+         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, start + kResumeDeadline) &&
+         viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
 }
 
 bool IsExplainedByLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
