@@ -6,7 +6,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
-const RONDE = process.env.RONDE ?? fileURLToPath(new URL("../../build/release/bin/ronde", import.meta.url));
+export const RONDE =
+  process.env.RONDE ?? fileURLToPath(new URL("../../build/release/bin/ronde", import.meta.url));
 
 /** `ronde up` in a temporary working directory. */
 export class Cluster {
@@ -51,10 +52,19 @@ export class Cluster {
     return execFileSync(RONDE, commandArguments, { cwd: this.directory, encoding: "utf8" }).trim();
   }
 
-  async fetchApi(path) {
+  createToken(identity, ...options) {
+    return this.runCommand("token", "create", "--call=demo", `--identity=${identity}`, ...options);
+  }
+
+  getNodeUrl(nodeId) {
+    const config = readFileSync(join(this.directory, `ronde-data/node-${nodeId}.toml`), "utf8");
+    return `http://${config.match(/^http_address = "(.*)"/m)[1]}`;
+  }
+
+  async fetchApi(path, nodeUrl = this.joinUrls[0]) {
     const keys = readFileSync(join(this.directory, "ronde-data/keys.toml"), "utf8");
     const headers = { Authorization: `Bearer ${keys.match(/^api_key = "(.*)"/m)[1]}` };
-    const response = await fetch(new URL(path, this.joinUrls[0]), { headers });
+    const response = await fetch(new URL(path, nodeUrl), { headers });
     assert.equal(response.status, 200, path);
     return response;
   }

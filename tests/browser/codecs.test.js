@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { chromium } from "playwright-core";
 
+import { bundleScript } from "./bundle.js";
 import { Cluster } from "./cluster.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -26,7 +26,7 @@ async function openPage(testContext) {
   cluster.browsers.push(browser);
   const page = await browser.newPage();
   await page.goto(new URL("/readyz", cluster.joinUrls[0]).href);
-  await page.evaluate(readFileSync(new URL("protocol_client.js", import.meta.url), "utf8"));
+  await page.evaluate(bundleScript("protocol_client.js"));
   return { page, urls: cluster.joinUrls };
 }
 

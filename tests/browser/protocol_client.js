@@ -1,51 +1,9 @@
 // Runs in a page. Speaks the signalling protocol directly, so that a test controls the codec and its layers.
 
+import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
+
 const [WIDTH, HEIGHT, FRAME_RATE] = [1024, 576, 20];
-const BIT_COUNT = 16;
 const BITRATES_KBPS = [120, 350, 900];
-
-/** Each picture has moving stripes, its number in binary, and the inverse of that number. */
-function createCameraTrack() {
-  const canvas = Object.assign(document.createElement("canvas"), { width: WIDTH, height: HEIGHT });
-  const context = canvas.getContext("2d");
-  const cellWidth = WIDTH / BIT_COUNT;
-  let pictureNumber = 0;
-  const drawPicture = () => {
-    ++pictureNumber;
-    for (let index = 0; index <= BIT_COUNT; ++index) {
-      context.fillStyle = `hsl(${20 * index} 70% 50%)`;
-      context.fillRect(
-        ((index * cellWidth + 4 * pictureNumber) % (WIDTH + cellWidth)) - cellWidth,
-        0,
-        cellWidth,
-        HEIGHT,
-      );
-    }
-    for (let bit = 0; bit < BIT_COUNT; ++bit) {
-      for (const row of [0, 1]) {
-        context.fillStyle = ((pictureNumber >> bit) & 1) === row ? "black" : "white";
-        // Without the margin, the AV1 encoder sometimes leaves a uniform block unchanged.
-        context.fillRect(bit * cellWidth + 10, (row * HEIGHT) / 4 + 10, cellWidth - 20, HEIGHT / 4 - 20);
-      }
-    }
-  };
-  drawPicture();
-  setInterval(drawPicture, 1000 / FRAME_RATE);
-  return canvas.captureStream().getVideoTracks()[0];
-}
-
-/** Returns the number in a picture of `createCameraTrack`, or null if the picture is damaged. */
-function readPictureNumber(video) {
-  const context = new OffscreenCanvas(3 * BIT_COUNT, 12).getContext("2d");
-  context.drawImage(video, 0, 0, 3 * BIT_COUNT, 12);
-  let pictureNumber = 0;
-  for (let bit = 0; bit < BIT_COUNT; ++bit) {
-    const [first, second] = [1, 4].map((y) => context.getImageData(3 * bit + 1, y, 1, 1).data[1]);
-    if (Math.abs(first - second) < 128) return null;
-    if (first > second) pictureNumber |= 1 << bit;
-  }
-  return pictureNumber;
-}
 
 function preferCodecs(transceiver, names) {
   const { codecs } = RTCRtpReceiver.getCapabilities("video");
@@ -109,7 +67,7 @@ class Sender extends ProtocolClient {
           maxBitrate: 1000 * bitrate_kbps,
         }))
       : [{ scalabilityMode, scaleResolutionDownBy: 1 }];
-    this.transceiver = this.connection.addTransceiver(createCameraTrack(), {
+    this.transceiver = this.connection.addTransceiver(createCameraTrack(WIDTH, HEIGHT, FRAME_RATE), {
       direction: "sendonly",
       sendEncodings,
     });

@@ -25,17 +25,10 @@ export function runShell(script, commandPrefix = []) {
 
 // The process's own namespace is the private network. Other hosts reach its IPv4 address only through NAT.
 // From inside, the external address works for HTTPS but not for media.
-const links = execFileSync("ip", ["-brief", "link"], { encoding: "utf8" });
-assert.doesNotMatch(links, /\bUP\b/, "run this in a new network namespace, with `scripts/test network`");
+assert.ok(process.env.RONDE_TEST_NAMESPACE, "run this in a new network namespace, with tests/browser/run");
 runShell(`
-  ip link set lo up
-  ip link add name lan type veth peer name lan-peer
-  ip address add ${PRIVATE_IP}/24 dev lan
   ip address add ${TURN_IP}/24 dev lan
   ip address add ${IPV6}/64 dev lan nodad
-  ip link set lan up
-  ip link set lan-peer up
-  ip route add default via 10.0.0.1
   nft 'table ip gateway {
     chain block { type filter hook prerouting priority raw; iifname "wan*" ip daddr ${PRIVATE_IP} drop; }
     chain inbound { type nat hook prerouting priority dstnat; ip daddr ${EXTERNAL_IP} dnat to ${PRIVATE_IP}; }
@@ -87,6 +80,15 @@ class ClientHost {
 
   limitDownlink(rateKbps) {
     runShell(`tc qdisc replace dev wan${this.#index} root tbf rate ${rateKbps}kbit burst 4k latency 200ms`);
+  }
+
+  /** Replaces the IPv4 address, as a move from Wi-Fi to a cellular network does. */
+  changeAddress() {
+    const prefix = `10.1.${this.#index}.`;
+    this.runShell(`
+      ip address delete ${prefix}2/24 dev eth0
+      ip address add ${prefix}3/24 dev eth0
+      ip route replace default via ${prefix}1`);
   }
 }
 
@@ -160,7 +162,7 @@ export class Site {
   }
 
   createToken(identity) {
-    return this.cluster.runCommand("token", "create", "--call=demo", `--identity=${identity}`);
+    return this.cluster.createToken(identity);
   }
 
   async getNodeStatus(nodeIndex) {

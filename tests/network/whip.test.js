@@ -115,7 +115,7 @@ test("a browser publishes simulcast with WHIP, and DELETE ends its session", asy
   const tile = { caption: "publisher", color: "green", height: 720 };
   await viewer.waitForTiles([tile]);
   await viewer.waitForMedia();
-  await viewer.page.setViewportSize({ width: 375, height: 667 });
+  await viewer.page.getByLabel("Layout").selectOption("main");
   await viewer.waitForTiles([{ ...tile, height: 180 }]);
 
   assert.equal(await publisher.deleteSession(location), 200);

@@ -1,27 +1,7 @@
-import { execFileSync } from "node:child_process";
 import puppeteer from "puppeteer-core";
 
-import { CHROMIUM } from "../browser/participant.js";
+import { LAUNCH_OPTIONS } from "../browser/launch.js";
 import { findColors, findTones, TONES_HZ } from "./media_analysis.js";
-
-const LAUNCH_OPTIONS = {
-  chromium: {
-    executablePath: CHROMIUM,
-    args: ["--no-sandbox", "--disable-gpu", "--disable-quic", "--autoplay-policy=no-user-gesture-required"],
-  },
-  firefox: {
-    browser: "firefox",
-    executablePath: execFileSync("which", ["firefox-esr"], { encoding: "utf8" }).trim(),
-    extraPrefsFirefox: {
-      "media.autoplay.default": 0,
-      "media.gmp-manager.updateEnabled": false,
-      "media.navigator.permission.disabled": true,
-      "media.navigator.streams.fake": true,
-      "media.peerconnection.ice.obfuscate_host_addresses": false,
-      "network.manage-offline-status": false,
-    },
-  },
-};
 
 // Runs in the page before its scripts. Firefox runs no AudioContext without a sound device, so it uses its own
 // fake microphone.
@@ -94,6 +74,7 @@ export class BrowserParticipant {
     site.cluster.browsers.push(browser);
     const participant = new BrowserParticipant();
     participant.page = await browser.newPage();
+    await participant.page.setViewport({ width: 1280, height: 720 });
     await participant.page.evaluateOnNewDocument(
       installTestDevices,
       color,

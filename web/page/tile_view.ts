@@ -6,6 +6,7 @@ import { layOutGrid, layOutPair, layOutSpeaker } from "./tile_layout.js";
 // Without the user's own tile.
 const MAX_GRID_TILES = 8;
 const MAX_SPEAKER_TILES = 5;
+const LOW_BANDWIDTH_HEIGHT = 180;
 
 /** Shows the participants of a room in the layout that the user has selected. */
 export class TileView {
@@ -35,6 +36,11 @@ export class TileView {
       this.describeLocalCamera(),
     ];
 
+    for (const track of room.listTracksBySpeaker()) {
+      const isShown = contents[0]?.track === track;
+      track.setRequestedHeight(layout === "main" && isShown ? LOW_BANDWIDTH_HEIGHT : undefined);
+    }
+
     const area = { left: 0, top: 0, width: container.clientWidth, height: container.clientHeight };
     const isPair = contents.length === 2;
     const layOut = layout === "speaker" && contents.length > 2 ? layOutSpeaker : layOutGrid;
@@ -56,6 +62,12 @@ export class TileView {
     const ranking = [...new Set([speaker, ...publishers, ...participants])].filter(
       (participant) => participant !== undefined,
     );
+    if (layout === "main")
+      return screen
+        ? [describeScreen(screen)]
+        : [...ranking.filter(({ camera }) => camera), ...ranking]
+            .slice(0, 1)
+            .map((participant) => this.describeCamera(participant));
     const maxCount = layout === "grid" ? MAX_GRID_TILES : MAX_SPEAKER_TILES - (screen ? 1 : 0);
     const main = layout === "speaker" && !screen ? ranking.slice(0, 1) : [];
     // The others keep their order of joining, so that tiles do not move with each change of the speaker.

@@ -16,6 +16,7 @@ import type { RoomEvents } from "./room_events.js";
 import { Subscriptions } from "./subscriptions.js";
 
 const MAX_VIDEO_TRACKS = 25;
+const VIEW_POLL_INTERVAL_MS = 500;
 
 export type ConnectionState = "new" | "connecting" | "connected" | "reconnecting" | "disconnected";
 
@@ -97,6 +98,9 @@ export class Room extends EventEmitter<RoomEvents> {
     }
     const { signal } = this.listenerLifetime;
     addEventListener("pagehide", () => this.disconnect(), { signal });
+    // No observer reports a change of the CSS property "visibility", or of the pixel ratio.
+    const timer = setInterval(this.subscriptions.scheduleView, VIEW_POLL_INTERVAL_MS);
+    signal.addEventListener("abort", () => clearInterval(timer));
     document.addEventListener("visibilitychange", this.subscriptions.scheduleView, { signal });
   }
 

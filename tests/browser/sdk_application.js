@@ -1,0 +1,110 @@
+// Runs in a page: a small application on the SDK that records its events and the pictures that it shows.
+
+import { Room } from "ronde-client";
+
+import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
+
+const RECORDED_EVENTS = [
+  "participantConnected",
+  "participantDisconnected",
+  "microphoneChanged",
+  "trackPublished",
+  "trackUnpublished",
+  "activeSpeakerChanged",
+  "dataReceived",
+  "recordingChanged",
+  "trackDowngraded",
+  "trackRefused",
+  "lateTilesChanged",
+  "reconnecting",
+  "reconnected",
+  "disconnected",
+];
+
+function describeArgument(value) {
+  if (Array.isArray(value)) return value.map(describeArgument).join();
+  return (
+    value?.identity ?? value?.participant?.identity ?? value?.source ?? value?.reason ?? value?.code ?? value
+  );
+}
+
+class Application {
+  /** Each as its name and its arguments, such as "participantConnected alice". */
+  events = [];
+  picturesByIdentity = {};
+  videosByIdentity = {};
+  offerCount = 0;
+
+  constructor() {
+    const { setLocalDescription } = RTCPeerConnection.prototype;
+    RTCPeerConnection.prototype.setLocalDescription = function (description) {
+      ++app.offerCount;
+      return setLocalDescription.call(this, description);
+    };
+    document.body.replaceChildren();
+  }
+
+  /** With several `tokens`, the SDK gets a function that returns them in turn. */
+  async join({ url, tokens, cameraHeight = 720, hasMicrophone = true, displayHeight = 180, ...options }) {
+    const room = (this.room = new Room(options));
+    for (const name of RECORDED_EVENTS)
+      room.on(name, (...values) =>
+        this.events.push([name, ...values.map(describeArgument)].join(" ").trim()),
+      );
+    room.on("trackPublished", (track, { identity }) => this.showTrack(track, identity, displayHeight));
+    room.on("trackUnpublished", (track) => track.detach().forEach((video) => video.remove()));
+    if (cameraHeight) this.publishCamera(cameraHeight);
+    if (hasMicrophone) await this.publishTone();
+    this.connectTime = performance.now();
+    await room.connect(url, tokens.length > 1 ? async () => tokens.shift() : tokens[0]);
+  }
+
+  /** Firefox's fake microphone is a constant tone. Chromium's is silent between short beeps. */
+  async publishTone() {
+    const { localParticipant } = this.room;
+    if (navigator.userAgent.includes("Firefox/"))
+      return localParticipant.setMicrophoneEnabled(true, {
+        noiseSuppression: false,
+        echoCancellation: false,
+      });
+    const context = new AudioContext();
+    const oscillator = context.createOscillator();
+    oscillator.start();
+    const { stream } = oscillator.connect(context.createMediaStreamDestination());
+    localParticipant.publishTrack("microphone", stream.getTracks()[0]);
+  }
+
+  publishCamera(height) {
+    this.room.localParticipant.publishTrack("camera", createCameraTrack((height * 16) / 9, height, 20));
+  }
+
+  showTrack(track, identity, height) {
+    const video = (this.videosByIdentity[identity] = document.body.appendChild(track.attach()));
+    const pictures = (this.picturesByIdentity[identity] ??= []);
+    video.style.cssText = "position: fixed; top: 0; left: 0";
+    this.resizeVideo(identity, height);
+    const recordPicture = (_, { height }) => {
+      // In the first callback for a stream, `drawImage` may still draw nothing.
+      const number = video.srcObject === video.recordedStream ? readPictureNumber(video) : undefined;
+      video.recordedStream = video.srcObject;
+      pictures.push({ number, height, time: performance.now() });
+      video.requestVideoFrameCallback(recordPicture);
+    };
+    video.requestVideoFrameCallback(recordPicture);
+  }
+
+  resizeVideo(identity, height) {
+    Object.assign(this.videosByIdentity[identity].style, {
+      width: `${(height * 16) / 9}px`,
+      height: `${height}px`,
+    });
+  }
+
+  async getStats(type, kind) {
+    return [...(await this.room.getStats()).values()].filter(
+      (entry) => entry.type === type && entry.kind === kind,
+    );
+  }
+}
+
+window.app = new Application();

@@ -1,0 +1,160 @@
+// A browser behind a slow, interrupted or changing link.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { PRIVATE_IP, runShell, Site } from "../network/test_network.js";
+import { Cluster } from "./cluster.js";
+import { reportMeasurement, SdkClient } from "./sdk_client.js";
+import { waitUntilPasses } from "./wait.js";
+
+const HOLD_TIME_S = 15;
+
+async function joinSite(site, nodeIndex, identity, { host, ...options } = {}) {
+  const nodeUrl = new URL(site.cluster.joinUrls[nodeIndex]).origin;
+  const client = await SdkClient.open(site.cluster, nodeUrl, "chromium", site.getLaunchOptions(host));
+  await client.join([site.createToken(identity)], options);
+  return client;
+}
+
+/** Limits the signalling and the media of node 1 in both directions. Returns a function that undoes it. */
+function limitLink(rateKbps, lossPercent) {
+  const ports = [20001, 20003];
+  runShell(
+    "tc qdisc add dev lo root handle 1: htb; nft add table ip loss; nft 'add chain ip loss input { type filter hook input priority 0; }'",
+  );
+  for (const [classId, field] of [
+    ["1:1", "sport"],
+    ["1:2", "dport"],
+  ]) {
+    runShell(`
+      tc class add dev lo parent 1: classid ${classId} htb rate 1gbit quantum 1500
+      tc qdisc add dev lo parent ${classId} tbf rate ${rateKbps}kbit burst 3k latency 200ms`);
+    for (const port of ports) {
+      runShell(`
+        tc filter add dev lo parent 1: protocol ip u32 match ip ${field} ${port} 0xffff flowid ${classId}
+        nft add rule ip loss input th ${field} ${port} numgen random mod 100 lt ${lossPercent} drop`);
+    }
+  }
+  return () => runShell("tc qdisc delete dev lo root 2>/dev/null && nft delete table ip loss || true");
+}
+
+for (const [browserName, senderName] of [
+  ["chromium", "firefox"],
+  ["firefox", "chromium"],
+]) {
+  test(`${browserName} keeps audio and video on a 300 kbps link with 2% loss`, async (context) => {
+    const cluster = await Cluster.start(context, ["--nodes=2", `--ip=${PRIVATE_IP}`]);
+    const [sender, phone] = await Promise.all([
+      SdkClient.join(cluster, 0, "sender", { browserName: senderName }),
+      SdkClient.join(cluster, 1, "phone", { browserName, displayHeight: 720 }),
+    ]);
+    await phone.waitForPictures("sender", 720, 40);
+
+    const limitIndex = (await phone.listPictures("sender")).length - 1;
+    const removeLimit = limitLink(300, 2);
+    context.after(removeLimit);
+    const limitTime = await phone.evaluate(() => performance.now());
+    await phone.waitForEvent("trackDowngraded sender bandwidth_limited");
+    await Promise.all([phone.waitForPictures("sender", 180), sender.waitForPictures("phone", 180)]);
+    const firstSmallerPicture = (await phone.listPictures("sender", limitIndex)).find(
+      ({ height }) => height < 720,
+    );
+    reportMeasurement(context, "first_smaller_picture_ms", firstSmallerPicture.time - limitTime, 1000);
+    context.diagnostic(
+      `max_picture_gap_ms=${Math.round(await phone.verifyPictures("sender", limitIndex))} while adapting`,
+    );
+
+    const measure = async (direction, client, identity) => {
+      const startIndex = (await client.listPictures(identity)).length;
+      const getCounts = () =>
+        Promise.all(["packetsReceived", "packetsLost"].map((field) => client.sumStats("audio", field)));
+      const initialCounts = await getCounts();
+      await setTimeout(HOLD_TIME_S * 1000);
+      const [receivedCount, lostCount] = (await getCounts()).map(
+        (count, index) => count - initialCounts[index],
+      );
+      const frameRate = (await client.listPictures(identity, startIndex)).length / HOLD_TIME_S;
+      context.diagnostic(
+        `${direction}: frame_rate=${frameRate.toFixed(1)} audio_packets=${receivedCount} lost=${lostCount}`,
+      );
+      assert.ok(frameRate > 0 && receivedCount > 0, `the ${direction} stopped`);
+      reportMeasurement(
+        context,
+        `${direction} audio_loss_percent`,
+        (100 * lostCount) / (receivedCount + lostCount),
+        5,
+      );
+      reportMeasurement(
+        context,
+        `${direction} max_picture_gap_ms`,
+        await client.verifyPictures(identity, startIndex),
+        1000,
+      );
+    };
+    await Promise.all([measure("downlink", phone, "sender"), measure("uplink", sender, "phone")]);
+    assert.deepEqual(await phone.listEvents("reconnecting"), []);
+
+    removeLimit();
+    const recoveryTime = performance.now();
+    await phone.waitForPictures("sender", 720, 1);
+    reportMeasurement(context, "back_at_720p_ms", performance.now() - recoveryTime, 5000);
+  });
+}
+
+test("a browser continues after its address changes", async (context) => {
+  const site = await Site.start(context, { hasIpv6: false });
+  const host = await site.addHost();
+  const [desktop, phone] = await Promise.all([
+    joinSite(site, 0, "desktop"),
+    joinSite(site, 1, "phone", { host }),
+  ]);
+  const waitForVideo = () =>
+    Promise.all([phone.waitForPictures("desktop", 180, 40), desktop.waitForPictures("phone", 180, 40)]);
+  await waitForVideo();
+  host.changeAddress();
+  await phone.waitForEvent("reconnected");
+  await waitForVideo();
+  reportMeasurement(context, "max_picture_gap_ms", await phone.verifyPictures("desktop"), 3000);
+  await desktop.verifyPictures("phone");
+  assert.deepEqual(await desktop.listEvents("participant"), ["participantConnected phone"]);
+});
+
+for (const returnKind of ["resumes", "joins again"]) {
+  test(`a participant who loses its network and ${returnKind} appears once, and learns who left`, async (context) => {
+    const site = await Site.start(context, { hasIpv6: false });
+    const host = await site.addHost();
+    const options = { cameraHeight: 360 };
+    const [observer, leaver, phone] = await Promise.all([
+      joinSite(site, 0, "observer", options),
+      joinSite(site, 0, "leaver", options),
+      joinSite(site, 1, "phone", { ...options, host }),
+    ]);
+    await Promise.all([phone.waitForRoster(["leaver", "observer"]), observer.waitForPictures("phone")]);
+
+    host.dropInput("");
+    await phone.waitForEvent("reconnecting");
+    await leaver.evaluate(() => app.room.disconnect());
+    await observer.waitForEvent("participantDisconnected leaver");
+    const returned = returnKind === "resumes" ? phone : await joinSite(site, 0, "phone", options);
+    host.runShell("nft flush chain inet firewall input");
+
+    if (returned !== phone) await phone.waitForEvent("disconnected conflict");
+    await Promise.all([returned.waitForRoster(["observer"]), observer.waitForRoster(["phone"])]);
+    await Promise.all([returned.waitForPictures("observer"), observer.waitForPictures("phone")]);
+
+    // A composite flags each tile whose camera has stopped, so a second tile of the identity would show here.
+    await observer.evaluate(() => {
+      const { parse } = JSON;
+      JSON.parse = (text) => (text.includes("late_tiles") ? (window.lateTiles = parse(text)) : parse(text));
+      app.showTrack(app.room.composite, "composite", 360);
+    });
+    await observer.waitForPictures("composite");
+    await returned.evaluate(() => app.room.localParticipant.camera.mediaStreamTrack.stop());
+    const expectedSources = [`${await returned.evaluate(() => app.room.localParticipant.id)}:camera`];
+    await waitUntilPasses(async () =>
+      assert.deepEqual(await observer.evaluate(() => lateTiles.sources), expectedSources),
+    );
+  });
+}
