@@ -13,7 +13,7 @@ These were compared on paper; only the second was built.
 1. **Forward each RTP packet as it arrives**, as mediasoup, Jitsi and LiveKit do. The lowest delay for the first packet of a frame.
    But a sender paces a frame over several milliseconds, so each packet is its own message to each subscriber. Each subscriber needs
    sequence number, picture ID and timestamp rewriting with state for late and retransmitted packets, and a packet lost on the uplink is
-   requested again by every subscriber. Field failures F1 to F4 are all bugs of this rewriting.
+   requested again by every subscriber. Several known failures of production SFUs are bugs of this rewriting.
 2. **Assemble frames at the ingress and packetize again at each egress.** A frame's packets leave as one GSO message. The egress numbers
    its packets itself, so there is nothing to rewrite. An uplink loss is repaired once. The compositor and the recorder read the same
    buffer. The cost: a frame's first packets wait for its last, and then cross the downlink as a burst, so end-to-end delay gains up to

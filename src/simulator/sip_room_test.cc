@@ -75,7 +75,6 @@ class SipRoomTest : public ::testing::Test {
   std::deque<ScriptedRoom> rooms_;
 };
 
-// F24.
 TEST_F(SipRoomTest, KeepsEverySectionOfARoomSystemsOffer) {
   ScriptedRoom& room = AddRoom(R"(v=0
 o=vendor 2 1 IN IP4 {ip}
@@ -109,7 +108,6 @@ a=rtpmap:100 H224/4800
   EXPECT_TRUE(WaitForHeight(room, 720));
 }
 
-// F25.
 TEST_F(SipRoomTest, SendsSingleUnitsInMode0AndUsesInfoForKeyframes) {
   ScriptedRoom& room = DialRoom(CreateSdp(""));
   // The standby needs a keyframe from the room.
@@ -142,7 +140,6 @@ TEST_F(SipRoomTest, DefersARateLimitedKeyframeRequest) {
   EXPECT_EQ(room.CountRequests("INFO"), 0);
 }
 
-// F26.
 TEST_F(SipRoomTest, SendsToTheSourceOfARoomBehindNatAndToNoOtherHost) {
   ScriptedRoom& room = AddRoom(CreateSdp(kMode1, "192.168.0.2"));
   const SipMessage answer = room.Dial(0, "call");

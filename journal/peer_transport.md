@@ -18,7 +18,7 @@ virtual machine at a load average of 52, so they are noisy.
 | 37,500 bytes (its keyframe) | 43.1, 41.9, 37.6 us | 24.3, 28.6, 26.7 us |
 
 g++ 12 compiles `std::ranges::copy` between spans to a loop over single bytes, as first found in
-[the SRTP path](transport-cryptography.md).
+[the SRTP path](transport_cryptography.md).
 
 ## Not tried
 
