@@ -3,13 +3,13 @@
 namespace ronde {
 namespace {
 
-// The cluster renewal time normally lags by one to two heartbeat intervals.
+// The median heartbeat is normally less than one interval old.
 constexpr TimeDelta kOutageTimeout = 400ms;
 
 }  // namespace
 
-void FailureDetector::AddNode(const NodeIdentity& node, Timestamp now) {
-  nodes_[node] = {.silence_start_time = now + kGracePeriod};
+void FailureDetector::AddNode(const NodeIdentity& node, Timestamp silence_start_time) {
+  nodes_[node] = {.silence_start_time = silence_start_time};
 }
 
 bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat,
@@ -18,6 +18,7 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   if (entry == nodes_.end() || !heartbeat.is_receiving_replies) return false;
   NodeState& state = entry->second;
   state.silence_start_time = now;
+  state.heartbeat_time = now;
   state.is_suspect = false;
   // A time in the future refers to the clock of an earlier boot.
   if (heartbeat.attested_renewal_time && *heartbeat.attested_renewal_time <= now) {
@@ -28,13 +29,15 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
 
 std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Timestamp now) {
   // The previous value also reveals a pause of this process.
-  const Timestamp previous_renewal_time = std::exchange(cluster_renewal_time_, ComputeClusterRenewalTime());
-  if (previous_renewal_time < now - kOutageTimeout) grace_end_time_ = now + kGracePeriod;
+  const Timestamp previous_time =
+      std::exchange(median_heartbeat_time_, ComputeMedianTime(&NodeState::heartbeat_time));
+  if (previous_time < now - kOutageTimeout) grace_end_time_ = now + kGracePeriod;
   std::vector<NodeIdentity> suspects;
   if (IsInGracePeriod(now)) return suspects;
+  const Timestamp cluster_renewal_time = ComputeMedianTime(&NodeState::attested_renewal_time);
   for (auto& [node, state] : nodes_) {
     if (now < state.silence_start_time + kSilenceTimeout ||
-        cluster_renewal_time_ < state.silence_start_time + kRenewalLead) {
+        cluster_renewal_time < state.silence_start_time + kRenewalLead) {
       continue;
     }
     state.is_suspect = true;
@@ -50,13 +53,13 @@ bool FailureDetector::HasVoteToWithdraw(Revision key_revision) const {
   });
 }
 
-Timestamp FailureDetector::ComputeClusterRenewalTime() const {
+Timestamp FailureDetector::ComputeMedianTime(Timestamp NodeState::* field) const {
   if (nodes_.empty()) return Timestamp::min();
-  std::vector<Timestamp> renewal_times;
-  renewal_times.reserve(nodes_.size());
-  for (const auto& [node, state] : nodes_) renewal_times.push_back(state.attested_renewal_time);
-  const auto median = renewal_times.begin() + std::ssize(renewal_times) / 2;
-  std::ranges::nth_element(renewal_times, median);
+  std::vector<Timestamp> times;
+  times.reserve(nodes_.size());
+  for (const auto& [node, state] : nodes_) times.push_back(state.*field);
+  const auto median = times.begin() + std::ssize(times) / 2;
+  std::ranges::nth_element(times, median);
   return *median;
 }
 

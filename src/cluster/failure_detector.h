@@ -11,7 +11,8 @@ namespace ronde {
 // a revision of the monitor's key, and the suspect is granted nothing until that key has been rewritten.
 class FailureDetector {
  public:
-  void AddNode(const NodeIdentity& node, Timestamp now);
+  // The node counts as heard until `silence_start_time`.
+  void AddNode(const NodeIdentity& node, Timestamp silence_start_time);
   void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
 
   // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
@@ -29,16 +30,17 @@ class FailureDetector {
  private:
   struct NodeState {
     Timestamp silence_start_time;
+    Timestamp heartbeat_time = Timestamp::min();
     Timestamp attested_renewal_time = Timestamp::min();
     Revision vote_revision = 0;
     bool is_suspect = false;
   };
 
-  // The latest time at or after which half the nodes have attested a renewal.
-  Timestamp ComputeClusterRenewalTime() const;
+  // The latest time such that `field` is at or after it for half the nodes.
+  Timestamp ComputeMedianTime(Timestamp NodeState::* field) const;
 
   std::map<NodeIdentity, NodeState> nodes_;
-  Timestamp cluster_renewal_time_ = Timestamp::min();
+  Timestamp median_heartbeat_time_ = Timestamp::min();
   Timestamp grace_end_time_;
 };
 

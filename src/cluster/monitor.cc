@@ -31,10 +31,7 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
       metadata_store_(metadata_store),
       counters_(counters),
       load_table_(scheduler.GenerateRandom()),
-      directory_(metadata_store, {.on_node_added =
-                                      [this](const NodeRecord& node) {
-                                        detector_.AddNode(node.identity, scheduler_.GetNow());
-                                      },
+      directory_(metadata_store, {.on_node_added = [this](const NodeRecord& node) { AddNode(node.identity); },
                                   .on_node_revoked =
                                       [this](const NodeIdentity& node) {
                                         detector_.RemoveNode(node);
@@ -68,6 +65,12 @@ bool Monitor::IsRegistered() const {
 
 bool Monitor::IsMonitorAddress(const SocketAddress& address) const {
   return std::ranges::count(config_.monitor_addresses, address) > 0;
+}
+
+// A new node has longer for its first heartbeat. For the nodes that this process finds at its start, the
+// detector's own grace period does the same, and the two must not add up.
+void Monitor::AddNode(const NodeIdentity& node) {
+  detector_.AddNode(node, scheduler_.GetNow() + (IsRegistered() ? kGracePeriod : 0us));
 }
 
 void Monitor::HandleDirectoryUpdate() {

@@ -31,6 +31,7 @@ class Monitor {
   bool IsRegistered() const;
   Revision GetKeyRevision() const;
   bool IsMonitorAddress(const SocketAddress& address) const;
+  void AddNode(const NodeIdentity& node);
   void HandleDirectoryUpdate();
   void HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat);
   void HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded);

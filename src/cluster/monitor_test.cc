@@ -161,6 +161,19 @@ TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
   EXPECT_TRUE(cluster.HasLease(0));
 }
 
+TEST(MonitorTest, RevokesWithinOneGracePeriodAfterControlPlaneReturns) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    MembershipTestCluster cluster(5, seed);
+    const NodeIdentity identity = cluster.GetIdentity(0);
+    cluster.SetControlPlaneRunning(false);
+    cluster.RunFor(1s);
+    cluster.CrashProcess(cluster.nodes[0]);
+    cluster.SetControlPlaneRunning(true);
+    EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, kGracePeriod + 250ms));
+    EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+  }
+}
+
 TEST(MonitorTest, RevokesNobodyWhileMostNodesAreSilent) {
   MembershipTestCluster cluster(5);
   for (const size_t index : {0, 1, 2}) cluster.CrashProcess(cluster.nodes[index]);
