@@ -199,6 +199,13 @@ TEST(RtpSessionTest, RenumbersLayersByRid) {
   EXPECT_FALSE(track.OrderLayers(std::vector<std::string>{"x"}));
   ASSERT_TRUE(track.OrderLayers(std::vector<std::string>{"r2"}));
   EXPECT_EQ(track.layers, (std::vector<LayerParameters>{{"r2"}, {"r0"}, {"r1"}}));
+
+  SessionPair pair({.layer_count = 3, .receiver_layer_order = {"r2"}});
+  pair.SendPictures(1);
+  ASSERT_EQ(pair.received_frames.size(), 3);
+  EXPECT_EQ(pair.received_frames[0].layer_index, 1);
+  EXPECT_EQ(pair.received_frames[1].layer_index, 2);
+  EXPECT_EQ(pair.received_frames[2].layer_index, 0);
 }
 
 TEST(RtpSessionTest, FlagsKeyframeThatIsArrivingOnAnotherLayer) {

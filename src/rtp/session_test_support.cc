@@ -27,6 +27,7 @@ RtpParameters CreateTestParameters(TrackDirection direction, int layer_count) {
 SessionPair::SessionPair(const Options& options) : options_(options) {
   RtpParameters send_parameters = CreateTestParameters(TrackDirection::kSend, options.layer_count);
   RtpParameters receive_parameters = CreateTestParameters(TrackDirection::kReceive, options.layer_count);
+  RONDE_CHECK(receive_parameters.tracks[kVideoTrack].OrderLayers(options.receiver_layer_order).IsOk());
   send_parameters.is_reduced_size_rtcp = receive_parameters.is_reduced_size_rtcp =
       options.is_reduced_size_rtcp;
   for (int index = 0; index < options.layer_count; ++index) {

@@ -28,6 +28,8 @@ class SessionPair {
     bool is_reduced_size_rtcp = true;
     std::optional<DataRate> pacing_rate;
     TimeDelta one_way_delay = 15ms;
+    // The RIDs that the receiver numbers first.
+    std::vector<std::string> receiver_layer_order;
   };
 
   explicit SessionPair(const Options& options);
