@@ -140,9 +140,10 @@ class CompositeInspector {
     }
     if (fastest > slowest) return;
     auto& window = state.transit_times;
-    // A reconnect starts a new timeline at the cluster, and so a new window.
+    // The window ends at this frame's arrival. A reconnect starts a new timeline at the cluster, and so a new
+    // window.
     const RunTime window_start =
-        std::max(tile.capture_time - kTransitWindow, FindLatestJoinTime(source, tile));
+        std::max(tile.capture_time + slowest - kTransitWindow, FindLatestJoinTime(source, tile));
     while (!window.empty() && window.front().first < window_start) window.pop_front();
     if (!window.empty()) {
       const TimeDelta excess = fastest - window.front().second;
