@@ -38,8 +38,8 @@ std::vector<StreamLocation> CallState::ListAudioLocations(const CallId& call_id)
 }
 
 StreamLocation GetAudioLocation(const CallId& call_id, NodeIdentity node) {
-  return {StreamId{ComputeHash(AsBytes(call_id), ToInteger(node.id)) | kAudioStreamBit}, node,
-          Epoch{ToInteger(node.incarnation)}};
+  const std::string name = call_id + "/audio/" + std::to_string(ToInteger(node.id));
+  return {StreamId{ComputeHash(AsBytes(name)) | kAudioStreamBit}, node, Epoch{ToInteger(node.incarnation)}};
 }
 
 }  // namespace ronde

@@ -34,6 +34,18 @@ void CheckTiles(const ViewerRecord& viewer, const ReceivedFrameRecord& frame, Pr
   }
 }
 
+// The history has no arrival time for speech, so a finding is dated at the listener's join.
+void CheckSpeakers(const ViewerRecord& viewer, PromiseFindings& findings) {
+  const RunTime time = viewer.call.plan.clients[viewer.client_index].join_time;
+  for (const SourceId source : viewer.client.sources) {
+    if (source.kind != SourceKind::kMicrophone) continue;
+    findings.CheckFact(viewer.call.ResolveSource(source).has_value(), time, [&] {
+      return fmt::format("{}: received speech of source={}, which is no member of the call",
+                         viewer.call.DescribeViewer(viewer.client_index, time), source.ToString());
+    });
+  }
+}
+
 }  // namespace
 
 void CheckChecksums(const ViewerRecord& viewer, PromiseFindings& findings) {
@@ -54,6 +66,7 @@ void CheckChecksums(const ViewerRecord& viewer, PromiseFindings& findings) {
     });
     CheckTiles(viewer, frame, findings);
   }
+  CheckSpeakers(viewer, findings);
 }
 
 void CheckChecksums(const RecordingHistory& recording, PromiseFindings& findings) {

@@ -426,6 +426,13 @@ TEST_F(PromiseCheckTest, RejectsTileThatNobodySent) {
   ExpectViolation("checksum", "which no member of the call sent");
 }
 
+TEST_F(PromiseCheckTest, RejectsSpeechFromAnotherCall) {
+  ClientHistory& listener = history_.clients[kPhone];
+  listener.received_speech.push_back(
+      {1, listener.InternSource({ParticipantId{999}, SourceKind::kMicrophone})});
+  ExpectViolation("checksum", "speech of source=999:microphone");
+}
+
 TEST_F(PromiseCheckTest, RejectsCorruptRecordedFrame) {
   GetRecording().segments[3].corrupt_frame_count = 1;
   ExpectViolation("checksum", "segment=3: 1 frame(s) have no valid stamp");
