@@ -10,8 +10,14 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(RONDE_SANITIZERS "" CACHE STRING "Value of -fsanitize, for example address,undefined")
 
 # g++ 12 reports false -Wrestrict, -Warray-bounds, -Wstringop and -Wmaybe-uninitialized warnings in libstdc++.
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
-  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds;-Wno-stringop-overflow;-Wno-stringop-overread;-Wno-maybe-uninitialized>")
+add_compile_options(
+  -Wall
+  -Wextra
+  -Werror
+  -Wno-missing-field-initializers
+  -fno-omit-frame-pointer
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-array-bounds;-Wno-stringop-overflow;-Wno-stringop-overread;-Wno-maybe-uninitialized>"
+)
 add_link_options(-fuse-ld=mold)
 if(RONDE_SANITIZERS)
   add_compile_options(-fsanitize=${RONDE_SANITIZERS} -fno-sanitize-recover=all)

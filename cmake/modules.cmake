@@ -17,8 +17,8 @@ function(ronde_add_module name)
 
   if(test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE ronde_${name} ${ARG_TEST_DEPENDS}
-                          GTest::gmock GTest::gtest_main rapidcheck)
+    target_link_libraries(${name}_test PRIVATE ronde_${name} ${ARG_TEST_DEPENDS} GTest::gmock
+                                               GTest::gtest_main rapidcheck)
     target_compile_definitions(${name}_test PRIVATE RONDE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)

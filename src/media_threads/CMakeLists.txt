@@ -1,1 +1,2 @@
-ronde_add_module(media_threads DEPENDS ronde_platform ronde_webrtc TEST_DEPENDS ronde_bitstream ronde_launcher)
+ronde_add_module(media_threads DEPENDS ronde_platform ronde_webrtc TEST_DEPENDS ronde_bitstream
+                                                                                ronde_launcher)

@@ -6,10 +6,12 @@ add_custom_target(mutants)
 function(add_mutated_source name file original replacement)
   set(prefix ${CMAKE_CURRENT_BINARY_DIR}/${name})
   set(input ${PROJECT_SOURCE_DIR}/src/${file})
-  file(GENERATE OUTPUT ${prefix}.cmake CONTENT "set(original [=[${original}]=])\nset(replacement [=[${replacement}]=])\n")
-  add_custom_command(OUTPUT ${name}.cc DEPENDS ${input} ${prefix}.cmake mutate.cmake
-    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${prefix}.cc -DMUTATION=${prefix}.cmake
-            -P ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
+  file(GENERATE OUTPUT ${prefix}.cmake
+       CONTENT "set(original [=[${original}]=])\nset(replacement [=[${replacement}]=])\n")
+  add_custom_command(
+    OUTPUT ${name}.cc DEPENDS ${input} ${prefix}.cmake mutate.cmake
+    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${prefix}.cc -DMUTATION=${prefix}.cmake -P
+            ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
 endfunction()
 
 # Links the objects of the executable `target` with the mutated sources that follow it. Those define every symbol of
@@ -20,7 +22,7 @@ function(add_mutant name target)
   target_link_libraries(mutant_${name} PRIVATE ${libraries})
   target_compile_options(mutant_${name} PRIVATE -Wno-unused)
   set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}
-                        EXPORT_COMPILE_COMMANDS OFF)
+                                                  EXPORT_COMPILE_COMMANDS OFF)
   add_dependencies(mutants mutant_${name} ${target})
 endfunction()
 
@@ -30,43 +32,56 @@ function(add_mutation_test name target test file original replacement)
   add_mutant(${name} ${target} ${name}.cc)
   add_test(NAME mutation.${name}.original_passes COMMAND ${target} --gtest_filter=${test})
   add_test(NAME mutation.${name}.mutant_fails COMMAND mutant_${name} --gtest_filter=${test})
-  set_tests_properties(mutation.${name}.original_passes
-                       PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION "PASSED  . 1 test")
-  set_tests_properties(mutation.${name}.mutant_fails
-                       PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION " 1 FAILED TEST")
+  set_tests_properties(mutation.${name}.original_passes PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION
+                                                                   "PASSED  . 1 test")
+  set_tests_properties(mutation.${name}.mutant_fails PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION
+                                                                " 1 FAILED TEST")
 endfunction()
 
 add_mutation_test(edge_epoch_check relay_test StreamRouterTest.RejectsDelayedFramesOfOlderEpoch
-  relay/relay_stream.cc "location.epoch < location_->epoch" "false")
-add_mutation_test(store_epoch_check recording_test
-  RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease
+                  relay/relay_stream.cc "location.epoch < location_->epoch" "false")
+add_mutation_test(
+  store_epoch_check recording_test RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease
   recording/segment_store.cc "!ledger->second.is_fenced && !is_superseded" "true")
-add_mutation_test(third_acknowledgement recording_test RecordingFaultTest.SavesNothingWhileOnlyTwoDisksAcceptWrites
-  recording/recording_writer.cc "if (!result) co_return result" "if (acknowledging_nodes_.size() < 2) co_return result")
-add_mutation_test(segment_sync recording_test RecordingFaultTest.KeepsSavedSegmentsWhenAllNodesLosePower
-  recording/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())" "completions.CreateCallback()(kOk)")
+add_mutation_test(
+  third_acknowledgement recording_test RecordingFaultTest.SavesNothingWhileOnlyTwoDisksAcceptWrites
+  recording/recording_writer.cc "if (!result) co_return result"
+  "if (acknowledging_nodes_.size() < 2) co_return result")
+add_mutation_test(
+  segment_sync recording_test RecordingFaultTest.KeepsSavedSegmentsWhenAllNodesLosePower
+  recording/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())"
+  "completions.CreateCallback()(kOk)")
 add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdatasync
-  platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
-add_mutation_test(old_disk_answer recording_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
+                  platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
+add_mutation_test(
+  old_disk_answer recording_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
   recording/segment_store.cc "response{false, request.begin_index}" "response{true, request.begin_index}")
-add_mutation_test(old_disk_append recording_test RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation
+add_mutation_test(
+  old_disk_append recording_test RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation
   recording/segment_store.cc "count(request.write_set, context_.membership.GetSelf().identity) == 0"
   "empty(request.write_set)")
-add_mutation_test(order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
+add_mutation_test(
+  order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)" "true")
-add_mutation_test(tile_silence_deadline encoding_test CompositorTest.FlagsTileOfPausedNodeAndOmitsTileWithoutFrames
+add_mutation_test(
+  tile_silence_deadline encoding_test CompositorTest.FlagsTileOfPausedNodeAndOmitsTileWithoutFrames
   encoding/tile_state.cc "now - arrival_time_ > source_frame_interval + kDeadline" "false")
-add_mutation_test(tile_transit_deadline encoding_test CompositorTest.KeepsFrameRateAndFlagsOnlyTheTileWithJitter
+add_mutation_test(
+  tile_transit_deadline encoding_test CompositorTest.KeepsFrameRateAndFlagsOnlyTheTileWithJitter
   media/transit_window.cc "transit_time - arrivals_.front().transit_time > kMaxExcess" "false")
-add_mutation_test(slot_limit encoding_test RenditionHostTest.RefusesBeyondSlotCountUntilSlotIsFreed
+add_mutation_test(
+  slot_limit encoding_test RenditionHostTest.RefusesBeyondSlotCountUntilSlotIsFreed
   encoding/rendition_host.cc "GetUsedSlotCount() >= membership.GetSelf().encoder_slots" "false")
-add_mutation_test(writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
+add_mutation_test(
+  writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
   encoding/rendition_output.cc "if (environment_.membership.HasLease())" "if (true)")
 
 # Stale writes in a whole cluster. Each workload expects that edges and stores rejected some, and no violation.
 add_mutated_source(recorder_lease_check recording/recording_writer.cc "context_.membership.HasLease()" "true")
 add_mutant(no_lease_check ronde writer_lease_check.cc recorder_lease_check.cc)
-add_test(NAME mutation.stale_writes.delayed COMMAND ronde simulate ${CMAKE_CURRENT_SOURCE_DIR}/delayed_writer.toml)
-add_test(NAME mutation.stale_writes.no_lease_check
-         COMMAND mutant_no_lease_check simulate ${CMAKE_CURRENT_SOURCE_DIR}/revoked_writer.toml)
-set_tests_properties(mutation.stale_writes.delayed mutation.stale_writes.no_lease_check PROPERTIES LABELS mutation)
+add_test(NAME mutation.stale_writes.delayed COMMAND ronde simulate
+                                                    ${CMAKE_CURRENT_SOURCE_DIR}/delayed_writer.toml)
+add_test(NAME mutation.stale_writes.no_lease_check COMMAND mutant_no_lease_check simulate
+                                                           ${CMAKE_CURRENT_SOURCE_DIR}/revoked_writer.toml)
+set_tests_properties(mutation.stale_writes.delayed mutation.stale_writes.no_lease_check PROPERTIES LABELS
+                                                                                                   mutation)

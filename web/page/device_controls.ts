@@ -19,7 +19,7 @@ export class DeviceControls {
       };
     }
     getElement("screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
-    navigator.mediaDevices?.addEventListener("devicechange", () => this.listDevices());
+    navigator.mediaDevices?.addEventListener("devicechange", () => void this.listDevices());
   }
 
   async startPreview(): Promise<void> {

@@ -61,7 +61,7 @@ export class Tile {
     };
     for (const [className, isSet] of Object.entries(classes))
       this.element.classList.toggle(className, Boolean(isSet));
-    for (const [side, value] of Object.entries(rectangle))
+    for (const [side, value] of Object.entries({ ...rectangle }))
       this.element.style.setProperty(side, `${Math.round(value)}px`);
     const hue = [...name].reduce((hash, character) => (31 * hash + character.codePointAt(0)!) % 360, 0);
     this.element.style.setProperty("--hue", `${hue}`);
