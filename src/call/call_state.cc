@@ -14,6 +14,7 @@ constexpr uint64_t kAudioStreamBit = uint64_t{1} << 62;
 
 std::vector<const Participant*> CallState::ListParticipants() const {
   std::vector<const Participant*> participants;
+  participants.reserve(publishers.size() + (attendees ? attendees->size() : 0));
   for (const Participant& publisher : publishers) participants.push_back(&publisher);
   if (attendees) {
     for (const Participant& attendee : *attendees) participants.push_back(&attendee);
