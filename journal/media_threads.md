@@ -51,3 +51,14 @@ C, with more client threads. Variant A corrects the measurement: a client record
 `SCHED_IDLE` lets any other process starve the encoders, which breaks P5. Faster polling buys delay with 5 to 10% of the cluster's CPU.
 Without media threads the node is cheaper and as fast, so the time slice alone would have met the gate. Its busiest thread is then near
 100%, though, where a little more load starts the collapse described above. The default keeps that margin; `media_threads = 0` gives it up.
+
+## Two of five nodes killed at full load
+
+`workloads/faults/encoder_role_pairs.toml` broke P4 with real processes: two composites paused for 241 ms, and `forward_delay_ms.p99`
+was 548 ms. The simulator, which has no CPU limit, passed it. Three likely causes were changed together, and not measured one by one:
+
+- The main thread ran every posted task before any timer, so some hundred joins at about 0.5 ms each stopped its compositors. Clients'
+  messages are now background tasks, which get 5 ms per iteration.
+- Standbys were chosen by hash alone, so restarted nodes stayed empty while successive failures piled clients onto the others. The least
+  loaded of eight candidates now come first.
+- A survivor's two media threads were saturated. The default is now three on this machine.

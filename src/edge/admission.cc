@@ -12,6 +12,9 @@ namespace {
 
 constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
 constexpr size_t kStandbyCount = 4;
+constexpr size_t kStandbyCandidateCount = 8;
+// Nodes of one class share a failed node's clients evenly.
+constexpr int kParticipantsPerLoadClass = 100;
 constexpr uint8_t kResumeTokenVersion = 3;
 // The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
 constexpr TimeDelta kCompositeTimeAllowance = 10s;
@@ -74,6 +77,13 @@ std::vector<const NodeRecord*> RankStandbys(const Membership& membership, Partic
       RankNodesByHash(membership.GetLiveNodes(), fmt::to_string(ToInteger(participant_id)));
   std::erase_if(nodes,
                 [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
+  // Only a few candidates are compared, so that the clients of a large cluster do not all choose one idle
+  // node.
+  std::ranges::stable_sort(std::span(nodes).first(std::min(nodes.size(), kStandbyCandidateCount)), {},
+                           [&](const NodeRecord* node) {
+                             return membership.GetLoad(node->identity.id).participant_count /
+                                    kParticipantsPerLoadClass;
+                           });
   std::set<std::string_view> zones = {membership.GetSelf().zone};
   std::vector<const NodeRecord*> standbys;
   std::vector<const NodeRecord*> remaining;

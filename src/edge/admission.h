@@ -21,7 +21,8 @@ struct Admission {
 
 Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
 
-// Returns the other live nodes in the order of preference, which starts with one of each other zone.
+// Returns the other live nodes in the order of preference, which starts with a lightly loaded one of each
+// other zone.
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id);
 
 // A client's composite position moves the timeline that all viewers and the recording share, so it counts

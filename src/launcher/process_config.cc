@@ -27,8 +27,8 @@ ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
 }  // namespace
 
 int GetDefaultMediaThreadCount(int node_count) {
-  // Most cores are left to the encoders. The main thread can feed about eight media threads.
-  return std::min(static_cast<int>(std::thread::hardware_concurrency()) / (3 * node_count), 8);
+  // Idle media threads cost little, and a node that takes over the clients of others needs them.
+  return std::min(static_cast<int>(std::thread::hardware_concurrency()) / (2 * node_count), 8);
 }
 
 Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {

@@ -36,6 +36,8 @@ EventLoop::~EventLoop() {
   // Tasks may own connections, which must be destroyed before the I/O context but after its thread ended.
   if (network_thread_) network_thread_->Stop();
   posted_tasks_.clear();
+  posted_background_tasks_.clear();
+  background_tasks_.clear();
   while (tasks_.PopDueTask(Timestamp::max())) continue;
   network_thread_.reset();
 }
@@ -59,9 +61,15 @@ void EventLoop::Stop() {
   PostTask([this] { is_stopping_ = true; });
 }
 
-void EventLoop::PostTask(std::function<void()> task) {
+void EventLoop::PostTask(std::function<void()> task) { EnqueueTask(posted_tasks_, std::move(task)); }
+
+void EventLoop::PostBackgroundTask(std::function<void()> task) {
+  EnqueueTask(posted_background_tasks_, std::move(task));
+}
+
+void EventLoop::EnqueueTask(std::vector<std::function<void()>>& queue, std::function<void()> task) {
   std::unique_lock lock(mutex_);
-  posted_tasks_.push_back(std::move(task));
+  queue.push_back(std::move(task));
   const bool needs_wake_up = std::exchange(is_blocked_, false);
   lock.unlock();
   if (needs_wake_up) eventfd_write(wake_event_.GetValue(), 1);
@@ -133,7 +141,7 @@ int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadli
   bool should_block = !is_polling && !has_backlog_ && wake_deadline > now_;
   if (should_block) {
     const std::lock_guard lock(mutex_);
-    should_block = is_blocked_ = posted_tasks_.empty();
+    should_block = is_blocked_ = posted_tasks_.empty() && posted_background_tasks_.empty();
   }
   const TimeDelta timeout = should_block ? wake_deadline - now_ : 0us;
   const timespec native_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
@@ -154,11 +162,20 @@ void EventLoop::RunPostedTasks() {
   {
     const std::lock_guard lock(mutex_);
     tasks.swap(posted_tasks_);
+    std::ranges::move(posted_background_tasks_, std::back_inserter(background_tasks_));
+    posted_background_tasks_.clear();
     is_blocked_ = false;
   }
   for (std::function<void()>& task : tasks) {
     UpdateNow();
     std::exchange(task, nullptr)();
+  }
+  if (background_tasks_.empty()) return;
+  UpdateNow();
+  for (const Timestamp yield_time = now_ + kMaxTaskPhaseDuration; !background_tasks_.empty(); UpdateNow()) {
+    if (now_ >= yield_time) return SkipNextSleep();
+    std::exchange(background_tasks_.front(), nullptr)();
+    background_tasks_.pop_front();
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -50,6 +51,9 @@ class EventLoop final : public Scheduler {
   void Stop();
   // Runs `task` on the loop's thread, in the order of posting. Thread-safe.
   void PostTask(std::function<void()> task);
+  // Like `PostTask`, but ordered only among background tasks, which get a few milliseconds per iteration. For
+  // clients' messages, so that a burst of joins does not delay media.
+  void PostBackgroundTask(std::function<void()> task);
 
   // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
   // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
@@ -75,6 +79,7 @@ class EventLoop final : public Scheduler {
   bool RunIterations(const std::function<bool()>& condition, Timestamp deadline);
   void HandleInput(Timestamp wake_deadline);
   int WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline);
+  void EnqueueTask(std::vector<std::function<void()>>& queue, std::function<void()> task);
   void RunPostedTasks();
   void RunDueTasks();
   void RunFlushCallbacks();
@@ -99,9 +104,12 @@ class EventLoop final : public Scheduler {
   TaskQueue tasks_;
   std::vector<std::function<void()>> flush_callbacks_;
 
+  std::deque<std::function<void()>> background_tasks_;
+
   std::mutex mutex_;
-  std::vector<std::function<void()>> posted_tasks_;  // Guarded by `mutex_`.
-  bool is_blocked_ = false;                          // Guarded by `mutex_`.
+  std::vector<std::function<void()>> posted_background_tasks_;  // Guarded by `mutex_`.
+  std::vector<std::function<void()>> posted_tasks_;             // Guarded by `mutex_`.
+  bool is_blocked_ = false;                                     // Guarded by `mutex_`.
 };
 
 }  // namespace ronde

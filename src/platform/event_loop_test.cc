@@ -14,6 +14,22 @@ namespace {
 
 constexpr TimeDelta kTimeout = 20s;
 
+TEST(EventLoopTest, BurstOfBackgroundTasksYieldsToOtherTasks) {
+  constexpr int kTaskCount = 50;
+  EventLoop loop;
+  int completed_count = 0;
+  int count_at_urgent_task = kTaskCount;
+  for (int index = 0; index < kTaskCount; ++index) {
+    loop.PostBackgroundTask([&, index] {
+      EXPECT_EQ(completed_count++, index);
+      if (index == 0) loop.PostTask([&] { count_at_urgent_task = completed_count; });
+      std::this_thread::sleep_for(1ms);
+    });
+  }
+  ASSERT_TRUE(loop.RunUntil([&] { return completed_count == kTaskCount; }, 20s));
+  EXPECT_LE(count_at_urgent_task, 5);
+}
+
 TEST(EventLoopTest, RunsTasksInDeadlineOrderAndNeverEarly) {
   EventLoop loop;
   const Timestamp start_time = loop.GetNow();

@@ -74,7 +74,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (error || self->incoming_size_ > kMaxQueuedSize) {
         return self->EndConnection();
       }
-      self->loop_.PostTask(
+      self->loop_.PostBackgroundTask(
           [self, message = std::string(static_cast<char*>(self->buffer_.data().data()), size)] {
             self->incoming_size_ -= message.size() + kMessageOverhead;
             const std::shared_ptr<WebSocket::Callbacks> callbacks = self->callbacks_;
@@ -107,7 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void EndConnection() {
     if (std::exchange(has_ended_, true)) return;
     GetTcpStream().close();
-    loop_.PostTask([self = shared_from_this()] {
+    loop_.PostBackgroundTask([self = shared_from_this()] {
       const std::shared_ptr<WebSocket::Callbacks> callbacks = std::exchange(self->callbacks_, nullptr);
       if (callbacks && callbacks->on_close) callbacks->on_close();
     });
@@ -155,13 +155,13 @@ class Connection::Handle final : public WebSocket {
 
 void Connection::FinishHandshake(beast::error_code error) {
   if (error) {
-    return loop_.PostTask(
+    return loop_.PostBackgroundTask(
         [on_open = std::move(on_open_),
          failure = MakeNetworkError("WebSocket handshake with", server_, error)] { on_open(failure); });
   }
   GetTcpStream().expires_never();
   stream_.set_option(beast::websocket::stream_base::timeout{kCloseTimeout, kIdleTimeout, true});
-  loop_.PostTask([self = shared_from_this(), on_open = std::move(on_open_)] {
+  loop_.PostBackgroundTask([self = shared_from_this(), on_open = std::move(on_open_)] {
     on_open(std::unique_ptr<WebSocket>(std::make_unique<Handle>(self)));
   });
   ReadNextMessage();

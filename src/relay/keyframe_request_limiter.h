@@ -6,13 +6,31 @@
 
 namespace ronde {
 
+struct KeyframeRate {
+  // A keyframe is about six frames in size, so one per second adds a sixth to a 30 frames/s stream.
+  TimeDelta sustained_interval{};
+  // How many requests may follow a quiet period, and how closely.
+  int burst_count = 0;
+  TimeDelta min_interval{};
+  // No interval of this length holds more than two requests.
+  TimeDelta pair_window{};
+};
+
+// libwebrtc ignores a request within 300 ms of the previous one. The window's margin over one second absorbs
+// jitter on the way to the sender.
+inline constexpr KeyframeRate kSenderKeyframeRate{1s, 2, 330ms, 1250ms};
+// The viewers of a failed node return over about 300 ms, and each needs a keyframe.
+inline constexpr KeyframeRate kEncoderKeyframeRate{1100ms, 3, 200ms};
+
 // Limits the keyframe requests towards one sender layer or encoder. A request after a quiet period is due at
-// once; sustained requests are due about once a second, and never more than two in any 1.2 s. A request
+// once; sustained requests are due about once a second. A request
 // stays pending, and is repeated, until a keyframe arrives.
 //
 // After `AddRequest`, and at `GetNextDeadline`, call `PollDueRequest` and send a request if it returns true.
 class KeyframeRequestLimiter {
  public:
+  explicit KeyframeRequestLimiter(KeyframeRate rate = kSenderKeyframeRate) : rate_(rate) {}
+
   void AddRequest() { is_pending_ = true; }
   // Call for each keyframe, requested or not, before it is published; also when nobody needs one any more.
   void ClearRequest();
@@ -23,6 +41,7 @@ class KeyframeRequestLimiter {
   std::optional<Timestamp> GetNextDeadline() const;
 
  private:
+  KeyframeRate rate_;
   bool is_pending_ = false;
   bool is_awaiting_keyframe_ = false;
   std::optional<Timestamp> last_send_time_;

@@ -29,6 +29,18 @@ TEST(KeyframeRequestLimiterTest, SpacesRequestsFurtherThanLibwebrtcRequires) {
   EXPECT_TRUE(limiter.PollDueRequest(kStartTime + 330ms));
 }
 
+TEST(KeyframeRequestLimiterTest, EncoderReturnsToSustainedRateAfterBurst) {
+  KeyframeRequestLimiter limiter(kEncoderKeyframeRate);
+  Timestamp now = kStartTime;
+  for (const TimeDelta expected_time : {0ms, 200ms, 400ms, 1100ms, 2200ms}) {
+    limiter.AddRequest();
+    now = std::max(now, limiter.GetNextDeadline().value());
+    EXPECT_EQ(now - kStartTime, expected_time);
+    ASSERT_TRUE(limiter.PollDueRequest(now));
+    limiter.ClearRequest();
+  }
+}
+
 RC_GTEST_PROP(KeyframeRequestLimiterTest, DefersRequestsAndSendsAtMostTwoPerSecond, ()) {
   KeyframeRequestLimiter limiter;
   Timestamp now = kStartTime;
