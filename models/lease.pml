@@ -3,8 +3,9 @@
 //
 // There are three monitors, the node and two peers, so the peer sample is the whole cluster. Every step is
 // optional, which covers all losses, pauses and partitions. A delayed grant or report only shortens a lease,
-// since a lease counts from the request, so these messages arrive at once. Transactions can be applied at
-// any later time. Time advances in ticks, at the same rate everywhere. The set of nodes is fixed, so the model
+// since a lease counts from the request, so these messages arrive at once, whichever monitor forwards them.
+// The grace period only delays votes, so it is left out. Transactions can be applied at any later time.
+// Time advances in ticks, at the same rate everywhere. The set of nodes is fixed, so the model
 // needs only the upper end of the outage window, and accepts more reports than the code does.
 //
 // variant: NO_SILENCE_TIMEOUT    A monitor votes before the lease that it granted has ended.

@@ -105,6 +105,29 @@ TEST_F(SyntheticClientTest, RecordsMalformedAnswerAsEndReason) {
   EXPECT_FALSE(history_.connections[0].joined_time);
 }
 
+TEST(NodeConnectorTest, TriesFurtherStandbysBeforeFirstTwoTimeOut) {
+  SimulatedWorld world;
+  std::list<ScriptedNode> nodes;
+  std::vector<SocketAddress> addresses;
+  for (int index = 0; index < 3; ++index) {
+    SimulatedHost& node_host = world.AddHost();
+    nodes.emplace_back(node_host, "");
+    addresses.push_back(node_host.GetAddress(7000));
+    if (index < 2) node_host.Pause();
+  }
+  SimulatedHost& host = world.AddHost();
+  const AccessLink link{{host, {}}, {host, {}}};
+  bool is_open = false;
+  NodeConnector connector(host, host, link, addresses,
+                          [&](std::unique_ptr<EmulatedWebSocket>) { is_open = true; });
+  connector.SetStandbys(addresses);
+  connector.StartConnecting(2);
+  world.RunFor(250ms);
+  EXPECT_FALSE(is_open);
+  world.RunFor(150ms);
+  EXPECT_TRUE(is_open);
+}
+
 TEST_F(SyntheticClientTest, ReachesNoNodeWhileLinkIsDown) {
   const WorkloadEvent event{.action = EventAction::kDropLink};
   RunClient("", 5s, {&event});

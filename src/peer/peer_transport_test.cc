@@ -63,6 +63,22 @@ struct Link {
   Endpoint receiver{world};
 };
 
+TEST(PeerTransportTest, LimitsWhatItForwardsAsDetour) {
+  Link link;
+  Endpoint detour(link.world);
+  detour.transport->LimitForwarding(100'000);
+  link.sender.transport->SetDetourSelector(
+      [&](const SocketAddress&, int) { return std::vector{detour.socket->GetLocalAddress()}; });
+  link.world.GetNetwork().SetPartitioned(link.sender.host, link.receiver.host, true);
+  for (uint32_t index = 0; index < 2000; ++index) {
+    link.sender.SendMessage(link.receiver, Lane::kControl, index, 1000);
+    link.world.RunFor(1ms);
+  }
+  EXPECT_FALSE(link.receiver.received[Lane::kControl].empty());
+  EXPECT_GT(detour.counters.GetCounter("peer_rate_limited_packets"), 0);
+  EXPECT_LT(detour.counters.GetCounter("peer_bytes_sent"), 250'000);
+}
+
 TEST(PeerTransportTest, DeliversInOrderAndOnceDespiteLossDuplicationAndReordering) {
   EXPECT_TRUE(rc::check([](uint64_t seed) {
     Link link(seed);
