@@ -133,6 +133,26 @@ TEST(LossRecoveryTest, RetransmitsIdenticalBytesWithoutRtx) {
   EXPECT_TRUE(pair.received_frames[0].was_retransmitted);
 }
 
+TEST(LossRecoveryTest, RetransmitsNothingFromBeforeKeyframeWithSmallerPicture) {
+  for (const uint16_t height : {720, 180}) {
+    SessionPair pair({});
+    int64_t picture_index = 0;
+    const auto send_keyframe = [&](uint16_t keyframe_height) {
+      SyntheticVideoStream stream(Codec::kVp8, {320, keyframe_height, 30, 1, DataRate::FromKbps(150)}, 1);
+      const FrameStamp stamp{.capture_time = ++picture_index * kTestFrameInterval};
+      pair.sender->SendFrame(kVideoTrack, 0, std::make_shared<Frame>(stream.GenerateFrame(stamp, true)),
+                             picture_index * 3000, std::nullopt, pair.now);
+    };
+    pair.impair_rtp = [count = 0](const auto&) mutable { return ++count == 2 ? Delay() : 0ms; };
+    send_keyframe(720);
+    send_keyframe(height);
+    pair.RunFor(200ms);
+    EXPECT_EQ(pair.GetCounter("rtp_retransmitted_packets") > 0, height == 720);
+    ASSERT_FALSE(pair.received_frames.empty());
+    EXPECT_EQ(pair.received_frames.back().frame->height, height);
+  }
+}
+
 TEST(LossRecoveryTest, LimitsRetransmissionRate) {
   SessionPair pair({});
   int media_count = 0;

@@ -71,6 +71,13 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
   ++sent_packet_count_;
   sent_payload_byte_count_ += ip_size - empty_ip_size;
   if (track_.kind == MediaKind::kVideo) {
+    // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
+    // retransmissions of the larger stream would displace it.
+    if (packet.frame->is_keyframe &&
+        packet.frame->height < std::exchange(keyframe_height_, packet.frame->height)) {
+      history_.clear();
+      history_byte_count_ = retransmitted_byte_count_ = 0;
+    }
     history_byte_count_ += packet.fragment.size;
     PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
                            !reported_sequence_number_});

@@ -88,6 +88,7 @@ class SendStream {
   uint16_t next_sequence_number_;
   uint16_t next_rtx_sequence_number_;
   uint16_t last_rotation_ = 0;
+  uint16_t keyframe_height_ = 0;
   std::optional<uint16_t> reported_sequence_number_;  // The highest that the peer has received.
   std::optional<uint8_t> last_fir_sequence_number_;
 
