@@ -129,6 +129,27 @@ TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNob
   EXPECT_TRUE(encoders_.running.empty());
 }
 
+TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge) {
+  GetNode(1).AddParticipant(1);
+  GetNode(2).AddParticipant(2);
+  world_.RunFor(500ms);
+  FakeNode& node = GetNode(3).node;
+  const ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
+  CallController successor(context, GetNode(3).recording, "other");
+  // The first report comes from the edge of a resumed participant, which has no earlier state.
+  const Participant resumed{
+      .id = ParticipantId{3}, .generation = 2, .edge_node = node.record.identity, .identity = "3"};
+  successor.HandleReport(node.record.identity, {.participants = {resumed}});
+  world_.RunFor(1ms);
+
+  const EdgeReport report{.participants = GetNode(1).participants,
+                          .previous_state = GetNode(1).link.GetState()};
+  EXPECT_FALSE(successor.HandleReport(GetNode(1).node.record.identity, report).state);
+  world_.RunFor(10ms);
+  EXPECT_THAT(successor.HandleReport(GetNode(1).node.record.identity, report).state,
+              testing::Optional(testing::Field(&CallState::publishers, testing::SizeIs(2))));
+}
+
 TEST_F(ControllerServiceTest, LossOfControllerKeepsPublishersAndRendition) {
   GetNode(1).AddParticipant(1, GetNodeId(3));
   GetNode(2).AddParticipant(2);

@@ -11,14 +11,15 @@ import { reportMeasurement, SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
 const SYNTHETIC_COUNT = Math.min(2000, 125 * availableParallelism());
+// Rooms send, because only their synthetic video can be decoded.
 const WORKLOAD = `
 duration_s = 300
 [cluster]
 nodes = 5
 [[calls]]
 name = "event"
-members = { phone = ${SYNTHETIC_COUNT} }
-senders = { phone = 4 }
+members = { phone = ${SYNTHETIC_COUNT - 4}, room = 4 }
+senders = { room = 4 }
 speaker_change_s = 2
 join_spread_s = 10
 `;
@@ -54,7 +55,7 @@ test(`a browser joins ${SYNTHETIC_COUNT} synthetic participants, with one offer`
     assert.equal(identities.length, 4);
     return identities;
   });
-  for (const sender of senders) await client.waitForPictures(sender, 180, 30);
+  for (const sender of senders) await client.waitForPictures(sender, 720, 30);
   const firstFrameMs = await client.evaluate(
     () => Math.min(...Object.values(app.picturesByIdentity).map(([{ time }]) => time)) - app.connectTime,
   );
