@@ -143,11 +143,14 @@ TEST(LossRecoveryTest, RetransmitsNothingFromBeforeKeyframeWithSmallerPicture) {
       pair.sender->SendFrame(kVideoTrack, 0, std::make_shared<Frame>(stream.GenerateFrame(stamp, true)),
                              picture_index * 3000, std::nullopt, pair.now);
     };
-    pair.impair_rtp = [count = 0](const auto&) mutable { return ++count == 2 ? Delay() : 0ms; };
+    // Each keyframe loses its second packet.
+    pair.impair_rtp = [counts = std::map<uint32_t, int>()](const RtpPacketView& packet) mutable {
+      return ++counts[packet.header.timestamp] == 2 ? Delay() : 0ms;
+    };
     send_keyframe(720);
     send_keyframe(height);
     pair.RunFor(200ms);
-    EXPECT_EQ(pair.GetCounter("rtp_retransmitted_packets") > 0, height == 720);
+    EXPECT_EQ(pair.GetCounter("rtp_retransmitted_packets"), height == 720 ? 2 : 1);
     ASSERT_FALSE(pair.received_frames.empty());
     EXPECT_EQ(pair.received_frames.back().frame->height, height);
   }

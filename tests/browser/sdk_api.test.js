@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Cluster } from "./cluster.js";
@@ -6,6 +7,17 @@ import { SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
 const WITHOUT_MEDIA = { cameraHeight: 0, hasMicrophone: false };
+
+test("the example of docs/sdk.md shows those who joined earlier, and sends the devices", async (context) => {
+  const cluster = await Cluster.start(context);
+  const earlier = await SdkClient.join(cluster, 1, "earlier");
+  const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+  const guide = readFileSync(new URL("../../docs/sdk.md", import.meta.url), "utf8");
+  const example = guide.match(/```ts\nimport .*?\n(.*?)```/s)[1].replace(/http:[^"]*/, cluster.getNodeUrl(0));
+  await client.evaluate(`(async (token) => {${example}})("${cluster.createToken("example")}")`);
+  await client.page.waitForFunction(() => document.querySelector("video")?.videoHeight === 360);
+  await earlier.waitForPictures("example", 180);
+});
 
 test("participants, data messages and recording reach every node", async (context) => {
   const cluster = await Cluster.start(context);

@@ -1,6 +1,6 @@
 // Runs in a page: a small application on the SDK that records its events and the pictures that it shows.
 
-import { Room } from "ronde-client";
+import { connect, Room } from "ronde-client";
 
 import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
 
@@ -107,4 +107,4 @@ class Application {
   }
 }
 
-window.app = new Application();
+Object.assign(window, { app: new Application(), connect });
