@@ -56,24 +56,54 @@ With the ingress mark, I expected phones' keyframes to raise `frozen_tile_share`
 | 491, 599, 5555 | A resume deadline for freezes that a client's own link caused, seconds after an unrelated fault | None while that link recovers, with `overlapping_faults` only |
 | 544, 646 | That a tile never steps back when the viewer switches between two composites | It may, by 200 ms or with a flag |
 
-The last row is a limit of the product rather than an error of the check. Holding the switch until the other composite's tiles catch up
-would freeze the whole picture for as long as one tile is frozen.
+The last row was a fault of the product rather than an error of the check. It is [fixed](#tiles-at-a-switch), and the check is strict again.
 
 My own first liveness check failed 32 of 300 seeds, because it allowed no late tile. Every case was a phone's tile for 2 to 11 frames, which
 fits a keyframe's 200 ms on a 300 kbps uplink. It now allows 1 s. I also recorded a zone partition without the hosts that were down at its
 start, so the checker missed two outages (980, 1129).
 
+## The last failures of the first 10,000 seeds
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 3624 | Resume after 3.3 s | Two monitors were down and a node was cut from a third, so it had no lease and could not be revoked | The other monitors forward its heartbeats |
+| 9194 | Resume after 5.2 s | A node reached the monitors but no other node, so no detour existed | Monitors are detours of last resort, at up to 200 Mbit/s |
+| 8041, 5981 | Resume up to 3.2 s and 3.4 s after a control-plane outage | A node that had failed meanwhile was revoked only 1.8 to 2.0 s after the hosts' return. The grace period began after the pause of attestations, and a restarted monitor added the silence timeout to it. | The grace period starts when half the nodes are heard, and overlaps both |
+| 8906 | Resume after 3,006 ms | The first two standbys were paused too | Two more attempts after 300 ms, in the load generator only |
+
+For 3624 and 9194 I also considered that the node deregisters itself. That costs a failover where forwarding costs nothing, and with two
+live nodes that cannot reach each other, both would leave.
+
+8041 and 6989 passed before the grace period changed, only because their histories had shifted. 5981 and 1016 then showed the same causes.
+
+A whole-cluster restart was reported to lose 1 s to a registration timeout. The write, unlike the read, was sent once, so it is now repeated
+every 200 ms; a unit test covers that. With 12 participants and real processes I could not reproduce the loss: video resumed 1.0 to 1.3 s
+after the restart in three runs before the change, and 1.2 to 1.3 s in two after it. It was not run at full size.
+
+The load generator retried joins at the rate of its round trips: in seed 8041 one client sent 32 in 2.5 s. It now backs off. The effect
+on an overloaded cluster was not measured.
+
+### Tiles at a switch
+
+In seed 646 a phone's tile was frozen in the 720p composite. The 90p composite started later and froze it at a frame 600 ms newer, so
+a room that returned to 720p saw it step back. A phone at 140 kbps and a 2 s dip of a room reproduce it in 5 of 6 variants, and in none after
+the fix.
+
+| Option | Objection |
+|---|---|
+| The edge waits until the tile catches up | The old rendition stops 200 ms after its last viewer chose another, so the whole picture freezes |
+| A new compositor shows no delayed frame | Two layers of one source still freeze at different frames, and the flag is lost |
+| The encoder advances the frozen tile | It is then not frozen, and may have no newer frame |
+| The edge refuses the keyframe, and the encoder hides the frozen tile (chosen) | Other viewers and the recording lose that still image until the tile resumes |
+
 ## Not fixed
 
-Seed 8906 paused three of six nodes at once. A phone joined another node only after 2 s, apparently because its first two standbys were paused
-too and it waited 1 s for them, and video resumed after 3,006 ms. Later changes gave that seed another history, but nothing addressed the cause.
-Starting further attempts before the first two time out should.
+**The lease ends during etcd's election** (1016, 4506, earlier 6989). Most nodes and three or more control hosts are down, and the hosts
+restart shortly before the survivor's lease ends. A restarted monitor must rewrite its key before it grants, which waits for the election, so
+the composite stops for 0.3 to 0.8 s. The checker allows a stop only while the hosts are down. Retrying the monitor's first write every 50 ms
+instead of 200 ms only shortens the stop. Granting earlier is the model's variant `NO_RESTART_WRITE`, which fails. It might be safe for a node whose
+lease was valid at the monitor's start, if votes expired within 100 ms on their receiver's clock; that is neither modelled nor built.
 
-The last run of 10,000 seeds had these failures. All are late or missing video; none is a wrong frame or a lost segment.
-
-| Seed | Violation | Faults |
-|---|---|---|
-| 3624 | Resume after 3,373 ms | Two monitors are down and a node is cut from a third, so it has no lease and cannot be revoked. |
-| 9194 | Resume after 5,207 ms | Two of five nodes are cut off, and a third is cut from both others but not from the monitors. No detour exists, and nothing tells its clients to move. |
-| 8041 | Resume after 3,364 ms | Drains during and after an outage of four control hosts. Not diagnosed. |
-| 6989 | A composite at 23.5 frames/s for 3.2 s | Two zones are killed in turn while etcd loses requests. Not diagnosed. |
+**Rooms over SIP.** With the load generator's rooms on SIP, which is not merged, 12 of the seeds 1 to 1,500 failed. Their logs point to a
+room that dials again, after losing its owner and both standbys or after an outage longer than its 3 s media timeout. Eleven resumed
+late or never, and in one the composite stepped back across the new call, on skewed clocks. Records in etcd would let any node take over.
