@@ -69,6 +69,7 @@ start, so the checker missed two outages (980, 1129).
 | 3624 | Resume after 3.3 s | Two monitors were down and a node was cut from a third, so it had no lease and could not be revoked | The other monitors forward its heartbeats |
 | 9194 | Resume after 5.2 s | A node reached the monitors but no other node, so no detour existed | Monitors are detours of last resort, at up to 200 Mbit/s |
 | 8041, 5981 | Resume up to 3.2 s and 3.4 s after a control-plane outage | A node that had failed meanwhile was revoked only 1.8 to 2.0 s after the hosts' return. The grace period began after the pause of attestations, and a restarted monitor added the silence timeout to it. | The grace period starts when half the nodes are heard, and overlaps both |
+| 6272 | Resume after 3,375 ms, with one paused node and a client that floods keyframe requests | The encoders' new burst of three keyframes, too much for a phone's link | Rungs up to 180p keep the senders' rate. Over 120 seeds of that workload, the slowest resume fell from 3,139 ms to 2,742 ms. |
 | 8906 | Resume after 3,006 ms | The first two standbys were paused too | Two more attempts after 300 ms, in the load generator only |
 
 For 3624 and 9194 I also considered that the node deregisters itself. That costs a failover where forwarding costs nothing, and with two

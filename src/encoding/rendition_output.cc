@@ -9,6 +9,12 @@ namespace {
 // interval costs every subscriber bandwidth. Just under 2 s, so that the 60th frame qualifies despite jitter.
 constexpr TimeDelta kRecordingKeyframeInterval = 1985ms;
 
+// A keyframe of 180p takes 200 ms on a link of 300 kbps, so the encoder's burst would overflow the queues of
+// the viewers that need such a rung.
+KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
+  return key.GetFormat().height <= 180 ? kSenderKeyframeRate : kEncoderKeyframeRate;
+}
+
 }  // namespace
 
 RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
@@ -27,7 +33,8 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
                                                      if (callbacks_.on_position_reported)
                                                        callbacks_.on_position_reported(position);
                                                    }})),
-      encoder_(environment.backend.create_encoder(key)) {}
+      encoder_(environment.backend.create_encoder(key)),
+      keyframe_limiter_(SelectKeyframeRate(key)) {}
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
   if (recording_id == recording_id_) return;

@@ -51,7 +51,7 @@ class RenditionOutput {
   const std::unique_ptr<VideoEncoder> encoder_;
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
-  KeyframeRequestLimiter keyframe_limiter_{kEncoderKeyframeRate};
+  KeyframeRequestLimiter keyframe_limiter_;
   Timestamp last_keyframe_time_;
   // True if the next frame must be a keyframe, whatever the rate limit.
   bool needs_keyframe_ = true;
