@@ -27,6 +27,8 @@ class TimelineBuilder {
         is_tail_missing = entry == listing.end();
         if (is_tail_missing) {
           BeginGap(GapReason::kNoReadableCopy, open_time);
+          // The gap may have begun for a final reason, which would hide that it holds saved segments.
+          if (gap_reason_ != GapReason::kRecovering) gap_reason_ = GapReason::kNoReadableCopy;
           continue;
         }
         const SegmentInfo& info = entry->second;
