@@ -81,6 +81,44 @@ json::object CountStaleWrites(const RunHistory& history) {
           {"segments_rejected", SumCounter(history, &NodeSampleRecord::stale_append_count)}};
 }
 
+// For the clients without media: the time until `joined`, from the first attempt or from the latest fault of
+// the node that the client left.
+json::object MeasureUnsampledClients(const RunHistory& history) {
+  DurationHistogram join_latency;
+  DurationHistogram rejoin_latency;
+  int64_t client_count = 0;
+  int64_t unjoined_count = 0;
+  int64_t faultless_rejoin_count = 0;
+  for (const ClientHistory& client : history.clients) {
+    if (client.has_media || client.connections.empty()) continue;
+    ++client_count;
+    if (!client.connections.back().joined_time) ++unjoined_count;
+    const ConnectionRecord* previous = nullptr;
+    for (const ConnectionRecord& connection : client.connections) {
+      if (!connection.joined_time) continue;
+      const auto is_cause = [&](const NodeEventRecord& event) {
+        return event.apply_time <= connection.attempt_time &&
+               std::ranges::count(event.node_ids, previous->node_id) > 0;
+      };
+      if (previous == nullptr) {
+        join_latency.AddSample(*connection.joined_time - client.connections.front().attempt_time);
+      } else if (const auto fault =
+                     std::find_if(history.node_events.rbegin(), history.node_events.rend(), is_cause);
+                 fault != history.node_events.rend()) {
+        rejoin_latency.AddSample(*connection.joined_time - fault->apply_time);
+      } else {
+        ++faultless_rejoin_count;
+      }
+      previous = &connection;
+    }
+  }
+  return {{"clients", client_count},
+          {"ended_unjoined", unjoined_count},
+          {"rejoins_without_fault", faultless_rejoin_count},
+          {"joined_ms", ToJson(join_latency)},
+          {"rejoined_ms", ToJson(rejoin_latency)}};
+}
+
 json::array CreateTimeline(const RunFindings& findings) {
   json::array timeline;
   for (const SecondFindings& second : findings.timeline) {
@@ -147,6 +185,8 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   if (history.mode == RunMode::kSimulate) {
     figures["media_sampled_share"] = ToJson(ShareCounter{
         std::ranges::count_if(history.clients, &ClientHistory::has_media), std::ssize(history.clients)});
+    if (!std::ranges::all_of(history.clients, &ClientHistory::has_media))
+      figures["without_media"] = MeasureUnsampledClients(history);
   }
   figures["timeline"] = CreateTimeline(findings);
   return figures;

@@ -12,7 +12,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::array<std::string_view, 24> kSummaryKeys = {"served_share",
+constexpr std::array<std::string_view, 25> kSummaryKeys = {"served_share",
                                                            "served_share_by_kind",
                                                            "served_share_by_group",
                                                            "audio_served_share",
@@ -34,6 +34,7 @@ constexpr std::array<std::string_view, 24> kSummaryKeys = {"served_share",
                                                            "memory",
                                                            "backbone_mbps",
                                                            "media_sampled_share",
+                                                           "without_media",
                                                            "checked",
                                                            "violations"};
 

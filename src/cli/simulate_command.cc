@@ -23,14 +23,16 @@ struct RandomFaultArguments {
   bool prints_workload = false;
 };
 
-Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults) {
+Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults,
+                     double media_share) {
   // All simulated nodes share this process's log.
   if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
   if (random_faults.seed_range) {
     const Result<SeedRange> seeds = ParseSeedRange(*random_faults.seed_range);
     return seeds ? RunRandomFaults(*seeds, random_faults.job_count) : seeds.GetError();
   }
-  if (!arguments.workload_path.empty()) return RunWorkloadFile(arguments, RunSimulation);
+  if (!arguments.workload_path.empty())
+    return RunWorkloadFile(arguments, std::bind_front(RunSampledSimulation, media_share));
   if (!random_faults.is_enabled)
     return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
   const std::string text = GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
@@ -63,7 +65,17 @@ void AddSimulateCommand(CLI::App& app) {
                 "Print the seed's workload file instead of running it")
       ->needs(is_random)
       ->excludes(seeds);
-  SetCommandHandler(simulate, [arguments, random_faults] { return Simulate(*arguments, *random_faults); });
+  // Below 1, a cluster of hundreds of nodes fits one thread. It is off by default because the promises are
+  // then checked in the sample only; see journal/media_sampling.md.
+  const auto media_share = std::make_shared<double>(1);
+  simulate
+      .add_option("--media-share", *media_share,
+                  "Simulate media in this share of the calls, and only the control plane in the others")
+      ->check(CLI::Range(0.0, 1.0))
+      ->excludes(is_random);
+  SetCommandHandler(simulate, [arguments, random_faults, media_share] {
+    return Simulate(*arguments, *random_faults, *media_share);
+  });
 }
 
 }  // namespace ronde

@@ -33,7 +33,9 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
                                                      if (callbacks_.on_position_reported)
                                                        callbacks_.on_position_reported(position);
                                                    }})),
-      encoder_(environment.backend.create_encoder(key)),
+      encoder_(!environment.backend.has_media || environment.backend.has_media(call_id)
+                   ? environment.backend.create_encoder(key)
+                   : nullptr),
       keyframe_limiter_(SelectKeyframeRate(key)) {}
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {

@@ -26,7 +26,7 @@ class RenditionOutput {
   // A change finishes the previous recording.
   void SetRecording(const std::optional<std::string>& recording_id);
 
-  bool IsReady() const { return !is_encoding_; }
+  bool IsReady() const { return encoder_ && !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
@@ -48,7 +48,7 @@ class RenditionOutput {
   const RenditionKey key_;
   RenditionOutputCallbacks callbacks_;
   const std::unique_ptr<Publication> publication_;
-  const std::unique_ptr<VideoEncoder> encoder_;
+  const std::unique_ptr<VideoEncoder> encoder_;  // Null in a simulated call without media.
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
   KeyframeRequestLimiter keyframe_limiter_;

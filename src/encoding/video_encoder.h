@@ -35,6 +35,8 @@ using VideoEncoderFactory = std::function<std::unique_ptr<VideoEncoder>(const Re
 struct EncoderBackend {
   SourceReaderFactory create_reader;
   VideoEncoderFactory create_encoder;
+  // See `NodeEnvironment::has_media`.
+  std::function<bool(const CallId&)> has_media;
 };
 
 }  // namespace ronde

@@ -4,8 +4,8 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
-#include <stdexcept>
 
+#include "loadgen/client_protocol.h"
 #include "loadgen/frame_recorder.h"
 #include "loadgen/json_fields.h"
 
@@ -13,21 +13,6 @@ namespace ronde {
 namespace {
 
 namespace json = boost::json;
-
-// From the failover rules of docs/protocol.md.
-constexpr TimeDelta kSilenceBeforePing = 300ms;
-constexpr TimeDelta kPongTimeout = 500ms;
-
-// Throws, for `ReadJson`, if the field's text did not parse.
-template <typename Parsed>
-auto RequireValue(const Parsed& parsed, std::string_view key) {
-  if (!parsed) throw std::invalid_argument(fmt::format("field {:?} is invalid", key));
-  return *parsed;
-}
-
-SourceId GetSource(const json::value& object) {
-  return RequireValue(SourceId::Parse(GetString(object, "source")), "source");
-}
 
 }  // namespace
 
@@ -60,12 +45,7 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
           },
       .on_close = [this] { Fail("websocket closed"); },
   });
-  json::object join = std::move(credentials);
-  join["type"] = "join";
-  join["version"] = 1;
-  join["sdp"] = offer_.GetSdp();
-  join["sources"] = client_.media.GetSourceDeclarations();
-  web_socket_->SendMessage(json::serialize(join));
+  web_socket_->SendMessage(FormatJoin(std::move(credentials), offer_.GetSdp(), client_.media));
   liveness_timer_.StartAfter(join_timeout);
 }
 
@@ -169,26 +149,11 @@ void ClientSession::HandleJoined(const json::value& message) {
 }
 
 void ClientSession::HandleResumeToken(const json::value& message) {
-  std::vector<SocketAddress> standbys;
-  for (const json::value& standby : GetArray(message, "standbys")) {
-    // The synthetic clients use neither TLS nor host names, so they reach other standbys by
-    // `ClusterEndpoints`.
-    constexpr std::string_view kScheme = "ws://";
-    const std::string_view url = standby.as_string();
-    if (!url.starts_with(kScheme)) continue;
-    const auto address = SocketAddress::Parse(url.substr(0, url.rfind("/v1/")).substr(kScheme.size()));
-    if (address) standbys.push_back(*address);
-  }
-  callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
+  callbacks_.on_resume_token(GetString(message, "resume_token"), ReadStandbys(message));
 }
 
 void ClientSession::HandleSlots(const json::value& message) {
-  SlotsMessageRecord record{client_.environment.clock.GetNow()};
-  for (const json::value& slot : GetArray(message, "slots")) {
-    record.slots.push_back(
-        {GetSource(slot), slot.at("is_main").as_bool(), GetString(slot, "mode"), GetString(slot, "reason")});
-  }
-  client_.history.slots_messages.push_back(std::move(record));
+  client_.history.slots_messages.push_back(ReadSlotsMessage(message, client_.environment.clock.GetNow()));
 }
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {

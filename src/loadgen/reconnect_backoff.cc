@@ -10,6 +10,8 @@ constexpr int kImmediateRefusalCount = 4;
 constexpr TimeDelta kMinRefusalDelay = 100ms;
 // A refusal is cheap for a node, and this delay is part of the time to resume after an outage.
 constexpr TimeDelta kMaxRefusalDelay = 400ms;
+// After an error other than `unavailable`, which another node would probably repeat.
+constexpr TimeDelta kRejectedJoinDelay = 500ms;
 
 constexpr int kImmediateFailureCount = 2;
 constexpr TimeDelta kMinFailureDelay = 250ms;
@@ -44,6 +46,11 @@ TimeDelta ReconnectBackoff::RecordRefusal() {
 TimeDelta ReconnectBackoff::RecordUnansweredJoin() {
   ++unanswered_join_count_;
   return RecordFailure();
+}
+
+TimeDelta ReconnectBackoff::RecordFailedJoin(std::string_view error_code) {
+  if (error_code.empty()) return RecordUnansweredJoin();
+  return error_code == "unavailable" ? RecordRefusal() : kRejectedJoinDelay;
 }
 
 TimeDelta ReconnectBackoff::RecordLostSession() {

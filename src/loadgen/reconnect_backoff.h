@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "io/scheduler.h"
 
 namespace ronde {
@@ -14,6 +16,7 @@ class ReconnectBackoff {
   // Each returns the delay before the next attempt.
   TimeDelta RecordRefusal();
   TimeDelta RecordUnansweredJoin();
+  TimeDelta RecordFailedJoin(std::string_view error_code);  // An empty `error_code` means no answer.
   TimeDelta RecordLostSession();
 
   TimeDelta GetJoinTimeout() const;

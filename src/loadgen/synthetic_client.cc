@@ -1,29 +1,9 @@
 #include "loadgen/synthetic_client.h"
 
-#include <fmt/format.h>
-
-#include "auth/tokens.h"
 #include "loadgen/client_conditions.h"
+#include "loadgen/client_protocol.h"
 
 namespace ronde {
-namespace {
-
-constexpr size_t kParallelReconnectCount = 2;
-// After an error other than `unavailable`, which another node would probably repeat.
-constexpr TimeDelta kRejectedJoinDelay = 500ms;
-// Far longer than any step of a node's clock.
-constexpr TimeDelta kTokenLifetime = 24h * 365;
-
-std::string_view GetLayoutName(CompositeLayout layout) {
-  return layout == CompositeLayout::kGrid ? "grid" : "speaker";
-}
-
-std::string_view GetViewName(ClientKind kind, const CallGroup& group) {
-  if (kind == ClientKind::kBrowser) return GetLayoutName(group.view);
-  return kind == ClientKind::kPhone ? "main" : "composite";
-}
-
-}  // namespace
 
 SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
                                  std::vector<const WorkloadEvent*> events, ClientHistory& history)
@@ -83,28 +63,9 @@ void SyntheticClient::StartConnecting(size_t parallel_count) {
   connector_->StartConnecting(parallel_count);
 }
 
-std::string SyntheticClient::CreateToken() const {
-  const PlannedCall& call = environment_.plan.calls[planned_client_.call_index];
-  const CallGroup& group = environment_.plan.GetGroup(call);
-  JoinClaims claims{.call_id = call.call_id,
-                    .identity = fmt::format("{}-{}", GetName(planned_client_.kind), client_index_),
-                    .layout = std::string(GetLayoutName(group.view)),
-                    .expiry_time = scheduler_.GetWallTime() + kTokenLifetime};
-  if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);
-  return CreateJoinToken(claims, environment_.endpoints.keys.token_key);
-}
-
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
-  const CallGroup& group = environment_.plan.GetGroup(environment_.plan.calls[planned_client_.call_index]);
-  boost::json::object credentials;
-  credentials["view"].emplace_object()["layout"] = GetViewName(planned_client_.kind, group);
-  ++generation_;
-  if (resume_token_.empty()) {
-    credentials["token"] = CreateToken();
-  } else {
-    credentials["resume"] = {
-        {"token", resume_token_}, {"generation", generation_}, {"positions", FormatPositions(positions_)}};
-  }
+  boost::json::object credentials = CreateJoinCredentials(environment_, client_index_, resume_token_,
+                                                          ++generation_, FormatPositions(positions_));
   joining_session_ = std::make_unique<ClientSession>(
       ClientSession::Client{environment_, history_, link_, media_, positions_}, std::move(web_socket),
       std::move(credentials), backoff_.GetJoinTimeout(),
@@ -127,9 +88,7 @@ void SyntheticClient::HandleJoined() {
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.
 TimeDelta SyntheticClient::ComputeRetryDelay(const std::string& error_code) {
-  if (!joining_session_) return backoff_.RecordLostSession();
-  if (error_code.empty()) return backoff_.RecordUnansweredJoin();
-  return error_code == "unavailable" ? backoff_.RecordRefusal() : kRejectedJoinDelay;
+  return joining_session_ ? backoff_.RecordFailedJoin(error_code) : backoff_.RecordLostSession();
 }
 
 void SyntheticClient::HandleFailure(const std::string& error_code) {

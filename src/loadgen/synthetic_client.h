@@ -25,7 +25,6 @@ class SyntheticClient {
   void ApplyEvents();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
-  std::string CreateToken() const;
   void HandleJoined();
   TimeDelta ComputeRetryDelay(const std::string& error_code);
   void HandleFailure(const std::string& error_code);

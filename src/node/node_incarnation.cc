@@ -14,8 +14,10 @@ EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironm
     return CreateSoftwareBackend(
         {environment.scheduler, router, environment.worker_pool, environment.counters});
   }
-  return CreateSyntheticBackend(environment.scheduler, router, environment.worker_pool,
-                                config.burn_ns_per_pixel);
+  EncoderBackend backend = CreateSyntheticBackend(environment.scheduler, router, environment.worker_pool,
+                                                  config.burn_ns_per_pixel);
+  backend.has_media = environment.has_media;
+  return backend;
 }
 
 }  // namespace

@@ -23,9 +23,11 @@ ClusterKeys CreateSimulationKeys() {
 
 }  // namespace
 
-SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config)
+SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config,
+                                   const MediaSample* sample)
     : world_(world),
       config_(config),
+      sample_(sample),
       endpoints_{.keys = CreateSimulationKeys()},
       operator_host_(world.AddHost()),
       election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
@@ -82,7 +84,7 @@ void SimulatedCluster::StartNode(int node_index) {
   NodeProcess& process = *node.process;
   process.media_socket = host.BindDatagramSocket(kMediaPort);
   process.peer_socket = host.BindDatagramSocket(kPeerPort);
-  process.webrtc_server.emplace(host, *process.media_socket, std::vector<SocketAddress>(), node.counters);
+  process.webrtc_server.emplace(host, *process.media_socket, node.counters, sample_);
   process.sip_socket = host.BindDatagramSocket(kSipPort);
   process.room_network = {
       .listeners = {.udp = process.sip_socket.get(), .address = host.GetAddress(kSipPort)},
@@ -108,7 +110,11 @@ void SimulatedCluster::StartNode(int node_index) {
                                        host.GetWorkerPool(),
                                        node.counters,
                                        {},
-                                       &process.room_network});
+                                       &process.room_network,
+                                       [this](const CallId& call_id) {
+                                         return sample_ == nullptr ||
+                                                !sample_->calls_without_media.contains(call_id);
+                                       }});
   process.http_service = host.ServeHttp(kHttpPort, *process.node);
 }
 
@@ -138,6 +144,7 @@ Status SimulatedCluster::RestartNode(int node_index, EventDisk disk) {
 }
 
 void SimulatedCluster::SetNodePaused(int node_index, bool is_paused) {
+  if (is_paused && nodes_.at(node_index).process) nodes_[node_index].process->webrtc_server->ReportSilence();
   is_paused ? GetNodeHost(node_index).Pause() : GetNodeHost(node_index).Resume();
 }
 

@@ -9,7 +9,7 @@
 #include "node/node.h"
 #include "room/room_network.h"
 #include "simulator/cluster_conditions.h"
-#include "webrtc/webrtc_server.h"
+#include "simulator/sampled_transport.h"
 
 namespace ronde {
 
@@ -21,8 +21,8 @@ namespace ronde {
 //   ASSERT_TRUE(cluster.WaitUntilReady());
 class SimulatedCluster : public ClusterDriver {
  public:
-  // `world` must outlive this object.
-  SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config);
+  // `world` and `sample` must outlive this object. Without a sample, every call has media.
+  SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config, const MediaSample* sample = nullptr);
 
   // Runs the world until every node answers GET /readyz.
   Status WaitUntilReady();
@@ -54,7 +54,7 @@ class SimulatedCluster : public ClusterDriver {
   struct NodeProcess {
     std::unique_ptr<DatagramSocket> media_socket;
     std::unique_ptr<DatagramSocket> peer_socket;
-    std::optional<WebRtcServer> webrtc_server;
+    std::optional<SampledTransport> webrtc_server;
     std::unique_ptr<DatagramSocket> sip_socket;
     RoomNetwork room_network;
     std::optional<Node> node;
@@ -90,6 +90,7 @@ class SimulatedCluster : public ClusterDriver {
 
   SimulatedWorld& world_;
   const WorkloadCluster config_;
+  const MediaSample* const sample_;
   ClusterEndpoints endpoints_;
   std::vector<SocketAddress> monitor_addresses_;
   std::deque<ControlHost> control_hosts_;

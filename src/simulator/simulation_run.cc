@@ -7,6 +7,7 @@
 #include <list>
 
 #include "loadgen/client_group.h"
+#include "simulator/signalling_client.h"
 #include "simulator/simulated_cluster.h"
 
 namespace ronde {
@@ -44,18 +45,44 @@ Registration LogWithRunTime(const RunClock& clock) {
   return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
 }
 
-Status RunPlanInWorld(RunHistory& history, const ProgressCallback& on_progress) {
+// The clients without media that run on one host.
+class SignallingClientGroup {
+ public:
+  SignallingClientGroup(SimulatedHost& host, Counters& counters, const ClusterEndpoints& endpoints,
+                        MediaSample& sample, RunHistory& history, size_t group_index, size_t group_count)
+      : clock_(host, host.GetNow()),
+        environment_{host, host, clock_, dtls_context_, counters, endpoints, history.plan} {
+    for (size_t index = group_index; index < history.clients.size(); index += group_count) {
+      ClientHistory& client = history.clients[index];
+      if (!client.has_media)
+        clients_.emplace_back(environment_, static_cast<ClientIndex>(index), sample, client);
+    }
+  }
+
+ private:
+  const RunClock clock_;
+  const DtlsContext dtls_context_;
+  const ClientEnvironment environment_;
+  std::list<SignallingClient> clients_;
+};
+
+Status RunPlanInWorld(RunHistory& history, double media_share, const ProgressCallback& on_progress) {
+  MediaSample sample = SelectMediaSample(media_share, history);
   SimulatedWorld world(history.plan.workload.seed);
-  SimulatedCluster cluster(world, history.plan.workload.cluster);
+  SimulatedCluster cluster(world, history.plan.workload.cluster, &sample);
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
 
   Counters client_counters;
   std::list<ClientGroup> groups;
+  std::list<SignallingClientGroup> signalling_groups;
   const size_t group_count = history.clients.size() / kClientsPerHost + 1;
   for (size_t group_index = 0; group_index < group_count; ++group_index) {
     SimulatedHost& host = cluster.AddClientHost();
     groups.emplace_back(host, host, client_counters, world.GetNow(), cluster.GetEndpoints(), history,
                         group_index, group_count);
+    if (sample.calls_without_media.empty()) continue;
+    signalling_groups.emplace_back(host, client_counters, cluster.GetEndpoints(), sample, history,
+                                   group_index, group_count);
   }
   SimulatedHost& host = cluster.AddClientHost();
   const RunClock clock(host, world.GetNow());
@@ -68,8 +95,14 @@ Status RunPlanInWorld(RunHistory& history, const ProgressCallback& on_progress) 
 }  // namespace
 
 Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress) {
+  return RunSampledSimulation(1, std::move(plan), on_progress);
+}
+
+Result<RunHistory> RunSampledSimulation(double media_share, RunPlan plan,
+                                        const ProgressCallback& on_progress) {
   RunHistory history(std::move(plan), RunMode::kSimulate);
-  if (const Status status = RunPlanInWorld(history, on_progress); !status) return status.GetError();
+  if (const Status status = RunPlanInWorld(history, media_share, on_progress); !status)
+    return status.GetError();
   return history;
 }
 

@@ -1,0 +1,91 @@
+#include "loadgen/client_protocol.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "auth/tokens.h"
+#include "loadgen/json_fields.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+// Far longer than any step of a node's clock.
+constexpr TimeDelta kTokenLifetime = 24h * 365;
+
+std::string_view GetLayoutName(CompositeLayout layout) {
+  return layout == CompositeLayout::kGrid ? "grid" : "speaker";
+}
+
+std::string_view GetViewName(ClientKind kind, const CallGroup& group) {
+  if (kind == ClientKind::kBrowser) return GetLayoutName(group.view);
+  return kind == ClientKind::kPhone ? "main" : "composite";
+}
+
+std::string CreateToken(const ClientEnvironment& environment, ClientIndex client_index) {
+  const PlannedClient& client = environment.plan.clients[client_index];
+  const PlannedCall& call = environment.plan.calls[client.call_index];
+  const CallGroup& group = environment.plan.GetGroup(call);
+  JoinClaims claims{.call_id = call.call_id,
+                    .identity = fmt::format("{}-{}", GetName(client.kind), client_index),
+                    .layout = std::string(GetLayoutName(group.view)),
+                    .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime};
+  if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);
+  return CreateJoinToken(claims, environment.endpoints.keys.token_key);
+}
+
+}  // namespace
+
+json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientIndex client_index,
+                                   const std::string& resume_token, uint32_t generation,
+                                   json::array positions) {
+  const PlannedClient& client = environment.plan.clients[client_index];
+  const CallGroup& group = environment.plan.GetGroup(environment.plan.calls[client.call_index]);
+  json::object credentials;
+  credentials["view"].emplace_object()["layout"] = GetViewName(client.kind, group);
+  if (resume_token.empty()) {
+    credentials["token"] = CreateToken(environment, client_index);
+  } else {
+    credentials["resume"] = {
+        {"token", resume_token}, {"generation", generation}, {"positions", std::move(positions)}};
+  }
+  return credentials;
+}
+
+std::string FormatJoin(json::object credentials, const std::string& sdp, const ClientMedia& media) {
+  json::object join = std::move(credentials);
+  join["type"] = "join";
+  join["version"] = 1;
+  join["sdp"] = sdp;
+  join["sources"] = media.GetSourceDeclarations();
+  return json::serialize(join);
+}
+
+SourceId GetSource(const json::value& object) {
+  return RequireValue(SourceId::Parse(GetString(object, "source")), "source");
+}
+
+std::vector<SocketAddress> ReadStandbys(const json::value& message) {
+  std::vector<SocketAddress> standbys;
+  for (const json::value& standby : GetArray(message, "standbys")) {
+    // The synthetic clients use neither TLS nor host names, so they reach other standbys by
+    // `ClusterEndpoints`.
+    constexpr std::string_view kScheme = "ws://";
+    const std::string_view url = standby.as_string();
+    if (!url.starts_with(kScheme)) continue;
+    const auto address = SocketAddress::Parse(url.substr(0, url.rfind("/v1/")).substr(kScheme.size()));
+    if (address) standbys.push_back(*address);
+  }
+  return standbys;
+}
+
+SlotsMessageRecord ReadSlotsMessage(const json::value& message, RunTime time) {
+  SlotsMessageRecord record{time};
+  for (const json::value& slot : GetArray(message, "slots")) {
+    record.slots.push_back(
+        {GetSource(slot), slot.at("is_main").as_bool(), GetString(slot, "mode"), GetString(slot, "reason")});
+  }
+  return record;
+}
+
+}  // namespace ronde

@@ -1,0 +1,79 @@
+#include "simulator/media_sample.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+
+#include "checker/run_report.h"
+#include "simulator/simulation_run.h"
+#include "workload/workload_parser.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kWorkload = R"(
+name = "test"
+duration_s = 10
+warmup_s = 4
+[cluster]
+nodes = 5
+[[calls]]
+name = "hybrid"
+count = 8
+members = { browser = 2, room = 1 }
+recorded_share = 1.0
+join_spread_s = 1
+)";
+
+RunPlan CreatePlan(std::string_view events) {
+  const Result<Workload> workload = ParseWorkload(std::string(kWorkload).append(events), "test.toml", {});
+  if (!workload) throw std::invalid_argument(workload.GetError().message);
+  return *CreateRunPlan(*workload);
+}
+
+boost::json::value SimulateSample(std::string_view events) {
+  const RunReport report = CreateRunReport(*RunSampledSimulation(0.125, CreatePlan(events)));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  return boost::json::parse(FormatReportJson(report));
+}
+
+double GetFigure(const boost::json::value& figures, std::string_view pointer) {
+  return figures.at_pointer(pointer).to_number<double>();
+}
+
+TEST(MediaSampleTest, RoundsShareUpAndKeepsCallsThatEventsSelect) {
+  RunHistory history(CreatePlan(""), RunMode::kSimulate);
+  EXPECT_THAT(SelectMediaSample(1, history).calls_without_media, testing::IsEmpty());
+  EXPECT_THAT(SelectMediaSample(0.3, history).calls_without_media, testing::SizeIs(5));
+  EXPECT_EQ(std::ranges::count_if(history.clients, &ClientHistory::has_media), 9);
+
+  RunHistory faulty_history(CreatePlan("[[events]]\nat_s = 5\naction = \"drop_link\"\ncount = 1"),
+                            RunMode::kSimulate);
+  EXPECT_THAT(SelectMediaSample(0, faulty_history).calls_without_media, testing::SizeIs(7));
+  EXPECT_TRUE(faulty_history.clients[faulty_history.plan.events[0].client_indexes[0]].has_media);
+}
+
+TEST(MediaSampleTest, CallsWithoutMediaJoinAndHoldEncoderSlots) {
+  const boost::json::value figures = SimulateSample("");
+  EXPECT_EQ(GetFigure(figures, "/media_sampled_share"), 0.125);
+  EXPECT_EQ(GetFigure(figures, "/participants"), 24);
+  EXPECT_EQ(GetFigure(figures, "/encoder/slots_mean"), 8);
+  EXPECT_EQ(GetFigure(figures, "/served_share"), 1);
+  EXPECT_EQ(GetFigure(figures, "/without_media/joined_ms/count"), 21);
+  EXPECT_EQ(GetFigure(figures, "/without_media/rejoins_without_fault"), 0);
+}
+
+TEST(MediaSampleTest, ClientsWithoutMediaFailOver) {
+  for (const std::string action : {"kill_node", "pause_node", "partition_node"}) {
+    SCOPED_TRACE(action);
+    const boost::json::value figures =
+        SimulateSample("[[events]]\nat_s = 5\ntarget = \"most_participants\"\naction = \"" + action + "\"");
+    EXPECT_GT(GetFigure(figures, "/without_media/rejoined_ms/count"), 0);
+    EXPECT_LT(GetFigure(figures, "/without_media/rejoined_ms/max"), 3000);
+    EXPECT_EQ(GetFigure(figures, "/without_media/ended_unjoined"), 0);
+    EXPECT_EQ(GetFigure(figures, "/timeline/9/slots_used"), 8);
+  }
+}
+
+}  // namespace
+}  // namespace ronde

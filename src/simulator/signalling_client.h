@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "loadgen/client_environment.h"
+#include "loadgen/node_connector.h"
+#include "loadgen/reconnect_backoff.h"
+#include "simulator/media_sample.h"
+
+namespace ronde {
+
+// A participant outside the media sample. It joins, speaks, fails over and leaves at its planned times, with
+// the signalling of a SyntheticClient and a PacketlessLink.
+class SignallingClient {
+ public:
+  // The references must outlive this object.
+  SignallingClient(const ClientEnvironment& environment, ClientIndex client_index, MediaSample& sample,
+                   ClientHistory& history);
+  ~SignallingClient() { CloseLink(); }
+
+ private:
+  const PlannedClient& GetPlan() const { return environment_.plan.clients[client_index_]; }
+  void AdvancePlan();
+  void Leave();
+  void StartConnecting(size_t parallel_count);
+  void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
+  void HandleMessage(const boost::json::value& message);
+  void HandleSilence();
+  void HandleTimeout();
+  void Fail(std::string reason, const std::string& error_code = {});
+  void CloseLink();
+
+  enum class State : uint8_t { kWaiting, kConnecting, kJoining, kJoined, kSilent, kPinging, kFailed, kLeft };
+
+  const ClientEnvironment& environment_;
+  const ClientIndex client_index_;
+  MediaSample& sample_;
+  ClientHistory& history_;
+  AccessLink access_link_;
+  ReconnectBackoff backoff_;
+  std::optional<NodeConnector> connector_;
+  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  // Stays open until another node has accepted the resume, so that the participant remains in the call.
+  std::unique_ptr<EmulatedWebSocket> previous_web_socket_;
+  std::shared_ptr<PacketlessLink> link_;
+  std::string ufrag_;
+  std::string resume_token_;
+  uint32_t generation_ = 0;
+  size_t turn_index_ = 0;
+  State state_ = State::kWaiting;
+  bool was_silent_while_joining_ = false;
+  Timer plan_timer_;
+  Timer state_timer_;
+};
+
+}  // namespace ronde
