@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
-#include <set>
 
 namespace ronde {
 namespace {
@@ -25,10 +24,10 @@ Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const 
   std::set<ParticipantId> reported_ids;
   for (const Participant& participant : participants) reported_ids.insert(participant.id);
   Generations departed;
-  for (const auto& [participant_id, entry] : entries_) {
-    if (entry.participant.edge_node == edge_node && !reported_ids.contains(participant_id)) {
-      departed.emplace_back(participant_id, entry.participant.generation);
-    }
+  for (auto member = participants_by_edge_.lower_bound({edge_node, ParticipantId{}});
+       member != participants_by_edge_.end() && member->first == edge_node; ++member) {
+    if (!reported_ids.contains(member->second))
+      departed.emplace_back(member->second, entries_.at(member->second).participant.generation);
   }
   // An edge that was only unreachable may report the same generation again.
   for (const auto& [participant_id, generation] : departed)
@@ -47,7 +46,10 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
 
   if (const auto entry = entries_.find(participant.id); entry != entries_.end()) {
     if (participant.generation < entry->second.participant.generation) return false;
+    if (participant == entry->second.participant) return true;
+    RemoveFromIndexes(entry->second.participant);
     entry->second.participant = participant;
+    AddToIndexes(participant);
     return true;
   }
   if (const auto holder = participant_ids_by_identity_.find(participant.identity);
@@ -59,15 +61,34 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
   }
   entries_.emplace(participant.id, Entry{participant});
+  AddToIndexes(participant);
   participant_ids_by_identity_.emplace(participant.identity, participant.id);
   return true;
 }
 
 void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now) {
   const auto entry = entries_.extract(participant_id);
+  RemoveFromIndexes(entry.mapped().participant);
   participant_ids_by_identity_.erase(entry.mapped().participant.identity);
   if (last_generation > 0) tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime};
   if (active_speaker_ == participant_id) active_speaker_.reset();
+}
+
+void Roster::AddToIndexes(const Participant& participant) {
+  participants_by_edge_.emplace(participant.edge_node, participant.id);
+  participants_by_join_order_.emplace(participant.GetJoinOrder());
+  if (!participant.sources.empty()) publisher_ids_.insert(participant.id);
+  if (participant.has_microphone) ++microphone_counts_[participant.edge_node];
+  if (participant.needs_participant_list) ++list_subscriber_count_;
+}
+
+void Roster::RemoveFromIndexes(const Participant& participant) {
+  participants_by_edge_.erase({participant.edge_node, participant.id});
+  participants_by_join_order_.erase(participant.GetJoinOrder());
+  publisher_ids_.erase(participant.id);
+  if (participant.has_microphone && --microphone_counts_.at(participant.edge_node) == 0)
+    microphone_counts_.erase(participant.edge_node);
+  if (participant.needs_participant_list) --list_subscriber_count_;
 }
 
 void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported) {
@@ -104,9 +125,7 @@ void Roster::SetActiveSpeaker(ParticipantId participant_id) {
 }
 
 const Participant* Roster::FindEarliestParticipant() const {
-  const auto entry = std::ranges::min_element(
-      entries_, {}, [](const auto& pair) { return pair.second.participant.join_time; });
-  return entry == entries_.end() ? nullptr : &entry->second.participant;
+  return entries_.empty() ? nullptr : &entries_.at(participants_by_join_order_.begin()->second).participant;
 }
 
 std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
@@ -118,32 +137,27 @@ std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_coun
 }
 
 std::vector<Participant> Roster::ListAttendees(std::span<const Participant> publishers) const {
-  std::vector<const Participant*> listed;
-  listed.reserve(entries_.size());
-  for (const auto& [participant_id, entry] : entries_) listed.push_back(&entry.participant);
-  const size_t listed_count = std::min(listed.size(), kMaxListedParticipants);
-  std::ranges::partial_sort(listed, listed.begin() + static_cast<ptrdiff_t>(listed_count), {},
-                            &Participant::GetJoinOrder);
+  std::vector<ParticipantId> listed_ids;
+  for (auto member = participants_by_join_order_.begin();
+       member != participants_by_join_order_.end() && listed_ids.size() < kMaxListedParticipants; ++member) {
+    listed_ids.push_back(member->second);
+  }
+  if (active_speaker_ && entries_.contains(*active_speaker_) &&
+      std::ranges::count(listed_ids, *active_speaker_) == 0)
+    listed_ids.push_back(*active_speaker_);
   std::vector<Participant> attendees;
-  for (size_t index = 0; index < listed.size(); ++index) {
-    const Participant& participant = *listed[index];
-    if ((index < listed_count || participant.id == active_speaker_) &&
-        std::ranges::find(publishers, participant.id, &Participant::id) == publishers.end()) {
-      attendees.emplace_back(participant).sources.clear();
-    }
+  for (const ParticipantId participant_id : listed_ids) {
+    if (std::ranges::find(publishers, participant_id, &Participant::id) == publishers.end())
+      attendees.emplace_back(entries_.at(participant_id).participant).sources.clear();
   }
   return attendees;
 }
 
 void Roster::FillState(CallState& state) const {
   std::vector<const Entry*> publishers;
-  std::set<NodeIdentity> audio_nodes;
-  bool needs_attendees = false;
-  for (const auto& [participant_id, entry] : entries_) {
-    needs_attendees |= entry.participant.needs_participant_list;
-    if (!entry.participant.sources.empty()) publishers.push_back(&entry);
-    if (entry.participant.has_microphone) audio_nodes.insert(entry.participant.edge_node);
-  }
+  publishers.reserve(publisher_ids_.size());
+  for (const ParticipantId participant_id : publisher_ids_)
+    publishers.push_back(&entries_.at(participant_id));
   const auto get_speaker_order = [](const Entry* entry) {
     return std::tuple(~entry->speaker_rank, entry->participant.join_time, entry->participant.id);
   };
@@ -156,10 +170,12 @@ void Roster::FillState(CallState& state) const {
 
   state.active_speaker = active_speaker_;
   state.speaker_change_count = adopted_change_count_ + last_speaker_rank_ - kMaxAnnouncedPublishers;
-  state.audio_nodes.assign(audio_nodes.begin(), audio_nodes.end());
+  state.audio_nodes.clear();
+  for (const auto& [edge_node, count] : microphone_counts_) state.audio_nodes.push_back(edge_node);
   state.publishers.clear();
   for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
-  state.attendees = needs_attendees ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
+  state.attendees =
+      list_subscriber_count_ > 0 ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
 }
 
 }  // namespace ronde

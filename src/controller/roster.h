@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -48,8 +49,16 @@ class Roster {
   std::vector<Participant> ListAttendees(std::span<const Participant> publishers) const;
   bool InsertParticipant(const Participant& participant, Timestamp now);
   void RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now);
+  void AddToIndexes(const Participant& participant);
+  void RemoveFromIndexes(const Participant& participant);
 
   std::map<ParticipantId, Entry> entries_;
+  // Each edge reports every second, so neither a report nor `FillState` may visit all of `entries_`.
+  std::set<std::pair<NodeIdentity, ParticipantId>> participants_by_edge_;
+  std::set<std::pair<WallTime, ParticipantId>> participants_by_join_order_;
+  std::set<ParticipantId> publisher_ids_;
+  std::map<NodeIdentity, size_t> microphone_counts_;
+  size_t list_subscriber_count_ = 0;
   std::map<std::string, ParticipantId> participant_ids_by_identity_;
   std::map<ParticipantId, Tombstone> tombstones_;
   std::optional<ParticipantId> active_speaker_;

@@ -75,6 +75,34 @@ TEST(RosterTest, ResumedParticipantSupersedesReportOfOldEdge) {
   EXPECT_EQ(roster.GetParticipantCount(), 0);
 }
 
+TEST(RosterTest, StateFollowsParticipantWhoMovesMutesAndLeaves) {
+  Roster roster;
+  CallState state;
+  Participant moving = CreateParticipant(1, kFirstEdge);
+  moving.needs_participant_list = true;
+  roster.ApplyReport(kFirstEdge, std::vector{moving, CreateParticipant(2, kFirstEdge)}, kNow);
+  moving.edge_node = kSecondEdge;
+  moving.generation = 2;
+  roster.ApplyReport(kSecondEdge, std::vector{moving}, kNow);
+  roster.FillState(state);
+  EXPECT_THAT(state.audio_nodes, ElementsAre(kFirstEdge, kSecondEdge));
+
+  roster.RemoveEdge(kFirstEdge, kNow);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(1));
+  moving.has_microphone = false;
+  moving.sources.clear();
+  roster.ApplyReport(kSecondEdge, std::vector{moving}, kNow);
+  roster.FillState(state);
+  EXPECT_THAT(state.audio_nodes, IsEmpty());
+  EXPECT_THAT(state.publishers, IsEmpty());
+  EXPECT_EQ(state.attendees, std::vector{moving});
+
+  roster.RemoveEdge(kSecondEdge, kNow);
+  roster.FillState(state);
+  EXPECT_FALSE(state.attendees);
+  EXPECT_EQ(roster.FindEarliestParticipant(), nullptr);
+}
+
 TEST(RosterTest, ListsRejoinedIdentityOnce) {
   Roster roster;
   const std::vector old_report = {CreateParticipant(1, kFirstEdge)};
