@@ -1,0 +1,55 @@
+# Simulating a large cluster with a media sample
+
+## Problem
+
+The simulator ran every packet on one thread: `peak_mix`, with 1,187 participants, took 6 minutes. The peak has 260,000.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Whole frames without packets for every call | Not built. The peak's 10,000 composites alone are 300,000 frames per second. |
+| No frames in unsampled calls, with connections that report `on_connected` | Not built. `VideoIngress` would mark the silent simulcast layers unavailable and change the delivery decisions. |
+| No frames, with connections that never connect and state their bandwidth | Chosen. Decisions, subscriptions and rendition demand are those of a healthy call. |
+| Clients that ping when they receive no media | Not built: 260,000 clients would send over 700,000 pings per second that real ones do not. The node's end reports silence instead. |
+
+A compositor emits frames without any input, so the transport was not a sufficient seam. `NodeEnvironment::has_media` leaves the renditions of
+unsampled calls without an encoder.
+
+`--media-share` defaults to 1, because a sample checks the promises in the sample only. With that default, the histories of `smoke` and of the
+random-fault seeds 1, 2, 3, 7, 11 and 12 were byte-identical before and after the change.
+
+## Wrong guess: the control plane is cheap
+
+I expected 20 to 50 us per participant-second. It is 440 us (262 s for 595,072 participant-seconds, 1% of them with media, on a machine with a
+load average of 25 to 118). The first 40 s of `peak_spread --scale 0.1` took about 69 s, so I stopped that run and shortened the workload.
+
+The profile is flat: the event heap has 7%, allocation 6%, the stream lookup 4% and the peer link lookup 4%. About 35% is under
+`PeerTransport::HandlePacket`. Each edge reports each call once a second, and refreshes each relayed stream once a second. No local optimization
+gives the factor of 13 that the full peak needs to finish in 15 minutes. That takes a parallel simulator, or fewer edges per call.
+
+## Found: the controller scanned its roster at every report
+
+In a profile of the 8,000-room call on 600 nodes, `CallController::UpdateState` had 8.6% of the whole simulation, on one node. Every edge's
+refresh visited all participants in `ApplyReport`, `FillState` and `FindEarliestParticipant`, so the cost was edges x participants per second.
+Update spacing did not help, since it counts from the last published state and an unchanged state is not published.
+
+The roster now keeps indexes by edge and by join order, and its publishers and microphone counts. The table has the CPU time under
+`HandleReport` and `UpdateState` (`perf record -e cpu-clock`) for 10 s of that call without media, its 8,009 joins in the first 4 s included.
+The first pair ran concurrently and gave byte-identical histories; the others alternated.
+
+| Version | CPU time of three runs |
+|---|---|
+| Scans | 6.49 s, 4.50 s, 5.56 s |
+| Indexes | 0.70 s, 0.58 s, 0.56 s |
+
+The simulator does not limit a node's CPU time, so no report figure showed this. Only the profile did.
+
+## Not done
+
+The sample should include every call that a node fault touches. Targets such as `most_encodes` are chosen during the run, and a second run with
+a larger sample draws other random numbers and hits other nodes. A call would have to gain media shortly before the fault, and the checker would
+need that start time. In the 60-node run, the two killed nodes had 859 clients without media.
+
+That run also missed two targets, whose causes I did not investigate: `join_ms.p99` was 1,255 ms, and `served_share` was 0.9965. The listed
+unserved seconds (30 of 8,647) lie around the crash, which weighs more in a 9 s window than in the workload's 30 s.
