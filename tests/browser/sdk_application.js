@@ -46,7 +46,8 @@ class Application {
 
   /** With several `tokens`, the SDK gets a function that returns them in turn. */
   async join({ url, tokens, cameraHeight = 720, hasMicrophone = true, displayHeight = 180, ...options }) {
-    const room = (this.room = new Room(options));
+    // Tests identify a layer by its height, which a browser would reduce on a busy machine.
+    const room = (this.room = new Room({ degradationPreference: "maintain-resolution", ...options }));
     for (const name of RECORDED_EVENTS)
       room.on(name, (...values) =>
         this.events.push([name, ...values.map(describeArgument)].join(" ").trim()),

@@ -21,7 +21,9 @@ async function switchLayers(identity, switchCount) {
     app.resizeVideo(identity, height);
     while (pictures.at(-1).height !== height) {
       if (performance.now() - startTime > 60_000)
-        throw new Error(`switch ${index} did not reach height=${height}`);
+        throw new Error(
+          `switch ${index} to height=${height} shows ${pictures.at(-1).height}, delivery=${JSON.stringify(app.room.remoteParticipants.get(identity).camera.delivery)}`,
+        );
       await new Promise((resolve) => setTimeout(resolve, 10));
     }
     durations.push(pictures.at(-1).time - startTime);

@@ -1,5 +1,5 @@
 import { RondeError } from "./error.js";
-import type { LocalSource, VideoCodec } from "./local_source.js";
+import { canSendAs, type LocalSource, type VideoCodec } from "./local_source.js";
 import { MediaConnection } from "./media_connection.js";
 import {
   type CallMessage,
@@ -30,6 +30,8 @@ export type TokenSource = string | (() => string | Promise<string>);
 export interface ConnectOptions {
   /** Of the camera. Default: "vp8", which is also used if the browser cannot send the given codec. */
   videoCodec?: VideoCodec;
+  /** What the camera gives up first when CPU or uplink is short. Default: "maintain-framerate". */
+  degradationPreference?: RTCDegradationPreference;
   /** The most remote tracks that play at once, up to 25. Default: 9. */
   maxVideoTracks?: number;
   /** How long to try to reconnect. Default: 120,000. */
@@ -107,8 +109,7 @@ export class CallClient {
     const declared = session?.media.sources.find((source) => source.kind === kind);
     if (!session || !declared) return;
     // Layers are declared once per connection, so a camera with another format needs a new one.
-    if (track && JSON.stringify(layers) !== JSON.stringify(declared.layers))
-      return this.reconnect(session.signalling.url);
+    if (track && !canSendAs(layers, declared.layers)) return this.reconnect(session.signalling.url);
     if ((track === null) !== (declared.track === null))
       session.signalling.send({ type: "source", kind, enabled: track !== null });
     if (track !== declared.track) this.runOrFail(session, session.media.replaceTrack(kind, track));
@@ -167,6 +168,7 @@ export class CallClient {
     );
     const { sdp, configuration } = this.transportFallback.restrict(joined.sdp, joined.ice_servers);
     this.runOrFail(session, media.acceptAnswer(sdp, configuration));
+    this.runOrFail(session, media.setDegradationPreference(this.options.degradationPreference));
     this.requests.resume((message) => signalling.send(message));
     this.listener.onConnected(joined, media);
     // The application may have changed these while the join was in flight.

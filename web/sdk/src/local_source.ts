@@ -46,6 +46,17 @@ export function selectCameraLayers(codec: Codec, settings: MediaTrackSettings): 
     }));
 }
 
+/** A camera may be slower than it was declared. */
+export function canSendAs(layers: Layer[], declaredLayers: Layer[]): boolean {
+  return (
+    layers.length === declaredLayers.length &&
+    layers.every(({ width, height, frame_rate }, index) => {
+      const declared = declaredLayers[index]!;
+      return width === declared.width && height === declared.height && frame_rate <= declared.frame_rate;
+    })
+  );
+}
+
 export function convertToEncodings({ codec, layers }: LocalSource): RTCRtpEncodingParameters[] {
   const largestHeight = Math.max(...layers.map((layer) => layer.height));
   const encodings = layers.map((layer) => ({

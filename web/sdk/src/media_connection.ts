@@ -80,13 +80,15 @@ export class MediaConnection {
   }
 
   setActiveLayers(kind: SourceKind, activeLayers: boolean[]): Promise<void> {
-    return this.queueUpdate(async () => {
-      const sender = this.transceivers.get(kind)?.sender;
-      if (!sender || this.peerConnection.connectionState === "closed") return;
-      const parameters = sender.getParameters();
-      parameters.encodings.forEach((encoding, index) => (encoding.active = activeLayers[index] ?? false));
-      await sender.setParameters(parameters);
-    });
+    return this.updateParameters(kind, ({ encodings }) =>
+      encodings.forEach((encoding, index) => (encoding.active = activeLayers[index] ?? false)),
+    );
+  }
+
+  setDegradationPreference(degradationPreference: RTCDegradationPreference): Promise<void> {
+    return this.updateParameters("camera", (parameters) =>
+      Object.assign(parameters, { degradationPreference }),
+    );
   }
 
   getAudioTracks(): MediaStreamTrack[] {
@@ -137,6 +139,19 @@ export class MediaConnection {
       return { source, generation, capture_time_us: timing.capture_time_us + elapsedUs };
     }
     return undefined;
+  }
+
+  private updateParameters(
+    kind: SourceKind,
+    update: (parameters: RTCRtpSendParameters) => void,
+  ): Promise<void> {
+    return this.queueUpdate(async () => {
+      const sender = this.transceivers.get(kind)?.sender;
+      if (!sender || this.peerConnection.connectionState === "closed") return;
+      const parameters = sender.getParameters();
+      update(parameters);
+      await sender.setParameters(parameters);
+    });
   }
 
   // `setParameters` fails if it overlaps with another change of the connection.

@@ -48,14 +48,19 @@ export class Room extends EventEmitter<RoomEvents> {
   private callState: CallState | undefined;
   private audioElements: HTMLAudioElement[] = [];
 
-  constructor({ videoCodec = "vp8", maxVideoTracks = 9, reconnectTimeoutMs = 120_000 }: ConnectOptions = {}) {
+  constructor({
+    videoCodec = "vp8",
+    degradationPreference = "maintain-framerate",
+    maxVideoTracks = 9,
+    reconnectTimeoutMs = 120_000,
+  }: ConnectOptions = {}) {
     super();
     if (!(Number.isInteger(maxVideoTracks) && maxVideoTracks >= 0 && maxVideoTracks <= MAX_VIDEO_TRACKS))
       throw new RondeError(
         "invalid_argument",
         `maxVideoTracks=${maxVideoTracks} must be from 0 to ${MAX_VIDEO_TRACKS}`,
       );
-    this.options = { videoCodec, maxVideoTracks, reconnectTimeoutMs };
+    this.options = { videoCodec, degradationPreference, maxVideoTracks, reconnectTimeoutMs };
     this.subscriptions = new Subscriptions(this, maxVideoTracks, (view) => {
       this.view = view;
       this.client?.setView(view);
@@ -168,6 +173,8 @@ export class Room extends EventEmitter<RoomEvents> {
     if (!isFailover) return;
     this.participants.delayRemovals();
     this.subscriptions.applySlots([]);
+    // The new node reports only tiles that are late.
+    this.emit("lateTilesChanged", []);
     this.emit("reconnected");
   }
 
