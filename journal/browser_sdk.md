@@ -50,3 +50,10 @@ The report of the simulated `tests/faults/tower_dip.toml` is identical before an
 - The load generator's VP8 has no picture data, so the browser beside 2,000 participants showed nothing. Four rooms send H.264 instead.
 - At load 90, three runs of the switch test waited in vain for an exact height. The likely cause is the sender scaling down for lack of CPU; I
   did not record the heights. The tests now ask for `maintain-resolution`.
+
+## Open: one unreadable picture
+
+In one run of the switch test at load 70, Firefox displayed a picture of Chromium's camera whose number could not be read. The image was not kept.
+It did not recur in five further runs that reached the check: under load, pinned to three cores, and with Firefox reading the video every 4 ms to
+provoke a blank `drawImage`. So I cannot say whether the node, the starved encoder or the read-back caused it. The check stays strict, and its message
+now includes the image. On three cores, Firefox also did not start its third layer within 10 s.

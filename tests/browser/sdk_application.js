@@ -28,6 +28,12 @@ function describeArgument(value) {
   );
 }
 
+function captureImage(video) {
+  const canvas = Object.assign(document.createElement("canvas"), { width: 160, height: 90 });
+  canvas.getContext("2d").drawImage(video, 0, 0, canvas.width, canvas.height);
+  return canvas.toDataURL("image/jpeg");
+}
+
 class Application {
   /** Each as its name and its arguments, such as "participantConnected alice". */
   events = [];
@@ -88,7 +94,12 @@ class Application {
       // In the first callback for a stream, `drawImage` may still draw nothing.
       const number = video.srcObject === video.recordedStream ? readPictureNumber(video) : undefined;
       video.recordedStream = video.srcObject;
-      pictures.push({ number, height, time: performance.now() });
+      pictures.push({
+        number,
+        height,
+        time: performance.now(),
+        ...(number === null && { image: captureImage(video) }),
+      });
       video.requestVideoFrameCallback(recordPicture);
     };
     video.requestVideoFrameCallback(recordPicture);

@@ -101,7 +101,8 @@ export class SdkClient {
   async verifyPictures(identity, startIndex = 0) {
     const pictures = await this.listPictures(identity, startIndex);
     const numbers = pictures.map((picture) => picture.number).filter((number) => number !== undefined);
-    assert.ok(!numbers.includes(null), `picture ${numbers.indexOf(null)} of ${identity} is damaged`);
+    const damagedPicture = pictures.find((picture) => picture.number === null);
+    assert.ok(!damagedPicture, `a picture of ${identity} is damaged: ${JSON.stringify(damagedPicture)}`);
     const index = numbers.findIndex((number, index) => number < numbers[index - 1]);
     assert.equal(
       index,
