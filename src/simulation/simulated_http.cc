@@ -47,7 +47,7 @@ struct PendingRequest {
 // Connects to `server` and calls `serve(service, server_end, weak_request)` on its host.
 template <typename Response, typename Serve>
 void StartRequest(SimulatedHost& client, const SocketAddress& server, TimeDelta timeout,
-                  std::function<void(Result<Response>)> callback, Serve serve) {
+                  std::function<void(Result<Response>)> callback, const Serve& serve) {
   const auto request =
       std::make_shared<PendingRequest<Response>>(PendingRequest<Response>{client, std::move(callback)});
   request->timeout_task_id = client.ScheduleTask(client.GetNow() + timeout, [request, server, timeout] {
