@@ -8,6 +8,7 @@
 
 #include "bench/external_cluster.h"
 #include "bench/local_cluster_driver.h"
+#include "bench/metadata_sampler.h"
 #include "history/external_faults.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
@@ -74,6 +75,8 @@ Result<BenchResult> RunPlanOnCluster(RunPlan plan, const ClusterEndpoints& endpo
   {
     Counters counters;
     const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
+    const MetadataSampler metadata_sampler(loop, *network, start_time, endpoints.etcd_addresses,
+                                           history.usage.metadata_samples);
     const RunCoordinator coordinator =
         driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
                : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);

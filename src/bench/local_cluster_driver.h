@@ -11,7 +11,8 @@ class LocalClusterDriver : public ClusterDriver {
   // `cluster` must outlive this object.
   explicit LocalClusterDriver(LocalCluster& cluster)
       : cluster_(cluster),
-        endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys(), cluster.GetSipAddresses()} {}
+        endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys(), cluster.GetSipAddresses(),
+                   cluster.GetEtcdAddresses()} {}
 
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override { cluster_.KillNode(node_index); }

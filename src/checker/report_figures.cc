@@ -4,6 +4,8 @@
 #include <boost/json/value.hpp>
 #include <boost/json/value_from.hpp>
 
+#include "checker/usage_figures.h"
+
 namespace ronde {
 namespace {
 
@@ -172,6 +174,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
                                       {"saved_share", ToJson(findings.saved_microseconds)}};
   figures["stale_writes"] = CountStaleWrites(history);
   AddResourceFigures(analysis, figures);
+  AddUsageFigures(history, figures);
 
   json::object checked;
   json::object violations;

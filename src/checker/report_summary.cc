@@ -12,7 +12,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::array<std::string_view, 25> kSummaryKeys = {"served_share",
+constexpr std::array<std::string_view, 28> kSummaryKeys = {"served_share",
                                                            "served_share_by_kind",
                                                            "served_share_by_group",
                                                            "audio_served_share",
@@ -32,6 +32,9 @@ constexpr std::array<std::string_view, 25> kSummaryKeys = {"served_share",
                                                            "participants_per_other_core",
                                                            "forwarded_packets_per_core_s",
                                                            "memory",
+                                                           "node_usage",
+                                                           "etcd_usage",
+                                                           "growth",
                                                            "backbone_mbps",
                                                            "media_sampled_share",
                                                            "without_media",
@@ -49,7 +52,9 @@ std::string FormatValue(const json::value& value) {
   if (!value.is_object()) return json::serialize(value);
   std::vector<std::string> fields;
   for (const json::key_value_pair& field : value.get_object()) {
-    fields.push_back(fmt::format("{}={}", std::string_view(field.key()), FormatValue(field.value())));
+    const std::string text = FormatValue(field.value());
+    fields.push_back(fmt::format("{}={}", std::string_view(field.key()),
+                                 field.value().is_object() ? "{" + text + "}" : text));
   }
   return fmt::format("{}", fmt::join(fields, " "));
 }

@@ -13,6 +13,7 @@
 #include "platform/etcd_store.h"
 #include "platform/fault_injector.h"
 #include "platform/http_server.h"
+#include "platform/process_meter.h"
 #include "platform/signals.h"
 #include "platform/thread_worker_pool.h"
 #include "platform/udp_socket.h"
@@ -54,6 +55,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
   if (!keys) return keys.GetError();
 
+  ProcessMeter process_meter;
   EventLoop loop;
   Counters counters;
   const auto fault_injector = config->fault_file.empty() ? std::unique_ptr<FaultInjector>()
@@ -88,9 +90,10 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
-  Node node(config->node, *keys,
-            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
-             *sip ? &(*sip)->network : nullptr});
+  Node node(
+      config->node, *keys,
+      {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
+       *sip ? &(*sip)->network : nullptr, /*has_media=*/{}, [&] { return process_meter.MeasureUsage(); }});
   return ServeUntilSignal(loop, *config, node);
 }
 

@@ -9,7 +9,8 @@
 #include "base/serialization.h"
 
 // The file is a signature line with the format version, a block with the history without its clients,
-// then one block per client, so that neither direction holds a second copy of the history in memory.
+// one block per client, so that neither direction holds a second copy of the history in memory, and a
+// block with the UsageHistory.
 //
 //   +---------------+----------------------------+---------+
 //   | size (32 bit) | XXH3 of `payload` (64 bit) | payload |
@@ -19,7 +20,8 @@ namespace ronde {
 namespace {
 
 // Increase the version with any change to a serialized field of RunHistory.
-constexpr std::string_view kSignature = "ronde history, version 4";
+constexpr std::string_view kSignature = "ronde history, version 5";
+constexpr std::string_view kSignatureWithoutUsage = "ronde history, version 4";
 constexpr size_t kBlockHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 
 // Reading in steps bounds the allocation that a corrupt size can cause.
@@ -60,12 +62,15 @@ Status WriteHistory(const RunHistory& history, std::ostream& output) {
   output << kSignature << '\n';
   WriteBlock(Serialize(history), output);
   for (const ClientHistory& client : history.clients) WriteBlock(Serialize(client), output);
+  WriteBlock(Serialize(history.usage), output);
   if (!output.flush()) return Error{ErrorCode::kInternal, "writing the history failed"};
   return kOk;
 }
 
 Result<RunHistory> ReadHistory(std::istream& input) {
-  if (AsText(ReadBytes(kSignature.size() + 1, input)) != fmt::format("{}\n", kSignature)) {
+  const Bytes signature = ReadBytes(kSignature.size() + 1, input);
+  const bool has_usage = AsText(signature) == fmt::format("{}\n", kSignature);
+  if (!has_usage && AsText(signature) != fmt::format("{}\n", kSignatureWithoutUsage)) {
     return Error{ErrorCode::kInvalidArgument, fmt::format("the file does not start with {:?}", kSignature)};
   }
   Result<RunHistory> history = ReadBlock<RunHistory>(input);
@@ -74,6 +79,10 @@ Result<RunHistory> ReadHistory(std::istream& input) {
     if (!client) return client.GetError();
     history->clients.push_back(*std::move(client));
   }
+  if (!history || !has_usage) return history;
+  Result<UsageHistory> usage = ReadBlock<UsageHistory>(input);
+  if (!usage) return usage.GetError();
+  history->usage = *std::move(usage);
   return history;
 }
 

@@ -12,6 +12,7 @@ std::string WriteExampleHistory() {
   history.clients[1].received_frames.push_back({.exit_time = 5ms, .frame_number = 7});
   history.clients[1].CountReceivedPackets(2500ms, 3);
   history.recordings.push_back({.recording_id = "standup-1"});
+  history.usage.metadata_samples.push_back({.key_count = 9});
   std::ostringstream output;
   EXPECT_TRUE(WriteHistory(history, output));
   return output.str();
@@ -29,6 +30,16 @@ TEST(HistoryFileTest, RoundTrips) {
   EXPECT_EQ(history.clients.at(1).received_frames.at(0).frame_number, 7);
   EXPECT_EQ(history.clients[1].received_packet_counts, (std::vector<uint32_t>{0, 0, 3}));
   EXPECT_EQ(history.recordings.at(0).recording_id, "standup-1");
+  EXPECT_EQ(history.usage.metadata_samples.at(0).key_count, 9);
+}
+
+TEST(HistoryFileTest, ReadsVersion4WhichEndsAfterTheClients) {
+  std::string text = WriteExampleHistory();
+  text.replace(0, text.find('\n'), "ronde history, version 4");
+  constexpr size_t kUsageBlockSize = 12 + 2 * 4 + 32;
+  const RunHistory history = *ReadFromString(text.substr(0, text.size() - kUsageBlockSize));
+  EXPECT_EQ(history.clients.at(1).received_frames.at(0).frame_number, 7);
+  EXPECT_TRUE(history.usage.metadata_samples.empty());
 }
 
 TEST(HistoryFileTest, RejectsEveryTruncationAndFlippedByte) {

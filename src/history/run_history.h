@@ -7,6 +7,7 @@
 
 #include "history/client_history.h"
 #include "history/recording_history.h"
+#include "history/usage_history.h"
 #include "workload/run_plan.h"
 
 namespace ronde {
@@ -79,8 +80,9 @@ struct RunHistory {
   std::optional<TimeDelta> unix_start_time;
   // Why the run did not finish as planned, for example an event that selected nothing.
   std::vector<std::string> run_errors;
+  UsageHistory usage;
 
-  // `clients` is stored separately; see history_file.cc.
+  // `clients` and `usage` are stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
                   is_load_generator_saturated, unix_start_time, run_errors)
 };

@@ -105,6 +105,9 @@ class ProcessCluster final : public LocalCluster {
   const ClusterKeys& GetKeys() const override { return keys_; }
   const std::vector<SocketAddress>& GetHttpAddresses() const override { return layout_.http_addresses; }
   const std::vector<SocketAddress>& GetSipAddresses() const override { return layout_.sip_addresses; }
+  const std::vector<SocketAddress>& GetEtcdAddresses() const override {
+    return layout_.etcd_client_addresses;
+  }
 
   ClusterUsage MeasureUsage() override {
     ClusterUsage usage;

@@ -76,6 +76,7 @@ class LocalCluster {
   virtual const std::vector<SocketAddress>& GetHttpAddresses() const = 0;
   // On loopback. With `LocalNetworkOptions::ips`, the nodes listen on these ports at the first of those.
   virtual const std::vector<SocketAddress>& GetSipAddresses() const = 0;
+  virtual const std::vector<SocketAddress>& GetEtcdAddresses() const = 0;
   virtual ClusterUsage MeasureUsage() = 0;
   // Describes each process that exited by itself since the last call, with the last lines of its log.
   virtual std::vector<std::string> PollUnexpectedExits() = 0;

@@ -14,7 +14,8 @@ namespace ronde {
 struct ClusterEndpoints {
   std::vector<SocketAddress> http_addresses;  // Indexed by node.
   ClusterKeys keys;
-  std::vector<SocketAddress> sip_addresses;  // Indexed by node.
+  std::vector<SocketAddress> sip_addresses;   // Indexed by node.
+  std::vector<SocketAddress> etcd_addresses;  // Only for measuring etcd; may be empty.
 };
 
 // The faults that a run can inject into a cluster, real or simulated. A node's index is its NodeId. Nodes and

@@ -40,12 +40,22 @@ NodeSampleRecord ReadSample(const boost::json::value& object) {
   return sample;
 }
 
+std::optional<ProcessUsage> ReadProcessUsage(const boost::json::value& object) {
+  const boost::json::value* process = object.as_object().if_contains("process");
+  if (process == nullptr || process->is_null()) return std::nullopt;
+  return ProcessUsage{TimeDelta(GetInteger(*process, "uptime_us")), TimeDelta(GetInteger(*process, "cpu_us")),
+                      GetInteger<uint64_t>(*process, "resident_bytes"),
+                      GetInteger<uint64_t>(*process, "heap_bytes"),
+                      GetInteger<uint32_t>(*process, "file_descriptors")};
+}
+
 }  // namespace
 
 Result<NodeStatus> ParseNodeStatus(std::string_view text) {
   NodeStatus status;
   const Status outcome = ReadJson(text, [&](const boost::json::value& object) {
     status.sample = ReadSample(object);
+    status.process = ReadProcessUsage(object);
     status.participant_count = GetInteger<int>(object, "participant_count");
     for (const auto& call_id : GetArray(object, "controlled_calls")) {
       status.controlled_calls.emplace_back(call_id.as_string());
@@ -99,6 +109,11 @@ void NodeSampler::HandleResponse(size_t node_index, const Result<HttpResponse>& 
   // The round that starts at the end of the run closes its last second.
   if (status->sample.time < history_.plan.workload.duration + 500ms) {
     history_.node_samples.push_back(status->sample);
+    if (status->process) {
+      history_.usage.node_samples.push_back({status->sample.time, status->sample.node.id, *status->process,
+                                             static_cast<uint32_t>(status->participant_count),
+                                             status->sample.slots_used});
+    }
   }
   statuses_[node_index] = std::move(*status);
 }

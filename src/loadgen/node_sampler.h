@@ -20,6 +20,7 @@ struct NodeStatus {
   };
 
   NodeSampleRecord sample;
+  std::optional<ProcessUsage> process;  // Absent for a simulated node.
   int participant_count = 0;
   std::vector<CallId> controlled_calls;
   std::vector<Call> calls;

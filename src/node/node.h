@@ -10,6 +10,7 @@
 #include "io/disk.h"
 #include "io/http.h"
 #include "io/metadata_store.h"
+#include "io/process_usage.h"
 #include "io/scheduler.h"
 #include "io/worker_pool.h"
 #include "node/node_config.h"
@@ -33,6 +34,7 @@ struct NodeEnvironment {
   const RoomNetwork* room_network = nullptr;  // Null disables SIP.
   // Set by a simulation with a media sample. The renditions of other calls hold a slot and encode nothing.
   std::function<bool(const CallId&)> has_media;
+  std::function<ProcessUsage()> measure_process;  // Null in a simulation.
 };
 
 class MembershipAgent;

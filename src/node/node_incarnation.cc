@@ -20,6 +20,16 @@ EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironm
   return backend;
 }
 
+boost::json::value DescribeProcess(const NodeEnvironment& environment) {
+  if (!environment.measure_process) return nullptr;
+  const ProcessUsage usage = environment.measure_process();
+  return {{"uptime_us", usage.uptime.count()},
+          {"cpu_us", usage.cpu_time.count()},
+          {"resident_bytes", usage.resident_bytes},
+          {"heap_bytes", usage.heap_bytes},
+          {"file_descriptors", usage.file_descriptor_count}};
+}
+
 }  // namespace
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys,
@@ -94,6 +104,7 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"sip_standby_count", rooms_ ? rooms_->GetStandbyRecordCount() : 0},
           {"encoder_cpu_us", environment_.worker_pool.GetBurnedCpuTime().count()},
           {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
+          {"process", DescribeProcess(environment_)},
           {"live_nodes", std::move(live_nodes)},
           {"renditions", std::move(renditions)},
           {"controlled_calls", boost::json::array(controlled_calls.begin(), controlled_calls.end())},
