@@ -1,0 +1,159 @@
+// Run by scripts/compare_peers, which describes the options.
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import readline from "node:readline";
+import { parseArgs } from "node:util";
+
+const root = path.resolve(import.meta.dirname, "../..");
+const binaryDirectory = `${root}/build/release/bin`;
+const mediasoupDirectory = `${root}/build/mediasoup`;
+// A run that delivers less has overloaded the server or the clients, and its cost per packet means nothing.
+const MIN_DELIVERED_SHARE = 0.999;
+const THREAD_COUNTS = [1, 2, 4, 8];
+
+const { values: options } = parseArgs({
+  options: {
+    runs: { type: "string", default: "3" },
+    "duration-s": { type: "string", default: "8" },
+    meetings: { type: "string", default: "16" },
+    viewers: { type: "string", default: "300" },
+    cpus: { type: "string" },
+    scaling: { type: "boolean", default: false },
+  },
+});
+const sizes = { meetings: Number(options.meetings), broadcast: Number(options.viewers) };
+
+function listCpus() {
+  const list =
+    options.cpus ?? fs.readFileSync("/proc/self/status", "utf8").match(/Cpus_allowed_list:\s*(.*)/)[1];
+  return list.split(",").flatMap((range) => {
+    const [first, last = first] = range.split("-").map(Number);
+    return Array.from({ length: last - first + 1 }, (_, index) => first + index);
+  });
+}
+
+// Returns the process and its first line of output that matches `pattern`.
+async function startProcess(cpus, command, pattern) {
+  const child = spawn("taskset", ["-c", cpus.join(), ...command], { stdio: ["ignore", "pipe", "inherit"] });
+  for await (const line of readline.createInterface(child.stdout)) {
+    if (pattern.test(line)) return { child, line };
+  }
+  throw new Error(`${command[0]} exited before it printed a line that matches ${pattern}`);
+}
+
+async function startRonde(cpus, threadCount, directory) {
+  // One thread is the main thread alone. With more, the main thread keeps the calls and shares their cores.
+  const mediaThreads = threadCount > 1 ? threadCount : 0;
+  const command = ["up", "--nodes=1", `--media-threads=${mediaThreads}`, `--data-directory=${directory}`];
+  const { child, line } = await startProcess(cpus, [`${binaryDirectory}/ronde`, ...command], /http:/);
+  const processId = execFileSync("pgrep", ["--parent", child.pid, "--full", "node-0.toml"], {
+    encoding: "utf8",
+  });
+  return {
+    child,
+    port: new URL(line.trim()).port,
+    processId: Number(processId),
+    keyFile: `${directory}/keys.toml`,
+  };
+}
+
+async function startPeer(cpus, command) {
+  const { child, line } = await startProcess(cpus, command, /^{/);
+  return { child, ...JSON.parse(line) };
+}
+
+const starters = {
+  ronde: startRonde,
+  mediasoup: (cpus) =>
+    startPeer(cpus, [process.execPath, `${root}/tests/peers/mediasoup/server.js`, mediasoupDirectory]),
+  bare: (cpus) => startPeer(cpus, [`${binaryDirectory}/bare_forwarder`]),
+};
+
+// Only the process that handles packets runs on the server's cores, and only its CPU time counts.
+async function measureRun(name, scenario, threadCount) {
+  const clientCpus = listCpus();
+  const serverCpus = clientCpus.splice(0, threadCount);
+  if (clientCpus.length < threadCount)
+    throw new Error(`threads=${threadCount} needs ${2 * threadCount} cores`);
+  const directory = fs.mkdtempSync(path.join(os.tmpdir(), "ronde-peers-"));
+  const server = await starters[name](clientCpus, threadCount, directory);
+  try {
+    execFileSync("taskset", ["--all-tasks", "--pid", "-c", serverCpus.join(), server.processId]);
+    const command = [
+      `${binaryDirectory}/peer_load`,
+      `--port=${server.port}`,
+      `--process-id=${server.processId}`,
+      `--scenario=${scenario}`,
+      `--size=${sizes[scenario] * threadCount}`,
+      `--duration-s=${options["duration-s"]}`,
+      `--threads=${Math.min(clientCpus.length, 4 * threadCount)}`,
+      ...(server.keyFile ? [`--key-file=${server.keyFile}`] : []),
+    ];
+    const run = JSON.parse(
+      execFileSync("taskset", ["-c", clientCpus.join(), ...command], { timeout: 600_000 }),
+    );
+    console.log(
+      `${scenario.padEnd(9)} ${name.padEnd(9)} threads=${threadCount}`,
+      `${(1e6 / run.packets_per_core_s).toFixed(2)} us/packet, ${Math.round(run.packets_per_s)} packets/s,`,
+      `${run.cores.toFixed(2)} cores, delivered ${run.delivered_share.toFixed(4)},`,
+      `delay p50/p99 ${(run.delay_p50_us / 1000).toFixed(1)}/${(run.delay_p99_us / 1000).toFixed(1)} ms`,
+    );
+    return run;
+  } finally {
+    server.child.kill();
+    await once(server.child, "exit");
+    fs.rmSync(directory, { recursive: true });
+  }
+}
+
+function roundFigure(value) {
+  return Number(value.toPrecision(3));
+}
+
+function summarizeRuns(runs) {
+  const sortValues = (key) => runs.map((run) => run[key]).sort((first, second) => first - second);
+  const getMedian = (key) => sortValues(key)[(runs.length - 1) >> 1];
+  return {
+    packets_per_core_s: Math.round(getMedian("packets_per_core_s")),
+    range: [0, -1].map((index) => Math.round(sortValues("packets_per_core_s").at(index))),
+    delay_p99_ms: roundFigure(getMedian("delay_p99_us") / 1000),
+    min_delivered_share: Number(sortValues("delivered_share")[0].toFixed(4)),
+  };
+}
+
+// `variants` maps a key to a server's name and its thread count. They take turns.
+async function measureVariants(scenario, variants) {
+  const runs = Object.fromEntries(Object.keys(variants).map((key) => [key, []]));
+  for (let round = 0; round < Number(options.runs); round++) {
+    for (const [key, [name, threadCount]] of Object.entries(variants)) {
+      runs[key].push(await measureRun(name, scenario, threadCount));
+    }
+  }
+  return Object.fromEntries(Object.entries(runs).map(([key, list]) => [key, summarizeRuns(list)]));
+}
+
+const result = { is_valid: true };
+for (const scenario of Object.keys(sizes)) {
+  const variants = { ronde: ["ronde", 1], mediasoup: ["mediasoup", 1], bare: ["bare", 1] };
+  for (const count of options.scaling ? THREAD_COUNTS.slice(1) : [])
+    variants[`ronde_${count}`] = ["ronde", count];
+  const summaries = await measureVariants(scenario, variants);
+  const getRatio = (first, second) =>
+    roundFigure(summaries[first].packets_per_core_s / summaries[second].packets_per_core_s);
+  result[`${scenario}_ratio`] = getRatio("ronde", "mediasoup");
+  result[`${scenario}_cost_over_bare`] = getRatio("bare", "ronde");
+  if (options.scaling) {
+    result[`${scenario}_scaling`] = Object.fromEntries(
+      THREAD_COUNTS.slice(1).map((count) => [count, getRatio(`ronde_${count}`, "ronde")]),
+    );
+  }
+  result[scenario] = summaries;
+  result.is_valid &&= Object.values(summaries).every(
+    (entry) => entry.min_delivered_share >= MIN_DELIVERED_SHARE,
+  );
+}
+if (!result.is_valid) console.error(`A run delivered less than ${MIN_DELIVERED_SHARE} of its packets.`);
+console.log(JSON.stringify(result));

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "bitstream/synthetic_video_stream.h"
+#include "io/client_network.h"
+#include "io/timer.h"
+#include "webrtc/client_offer.h"
+
+namespace ronde {
+
+// One member of a call. It subscribes to every other member's camera and microphone.
+struct LoadMember {
+  CallId call_id;
+  int call_size = 0;
+  std::string token;
+  uint64_t seed = 0;  // Of the frame sizes.
+  std::optional<VideoFormat> camera;
+  bool has_microphone = false;
+  int video_slot_count = 0;
+  int audio_slot_count = 0;
+};
+
+// Shared by all client threads. Media counts if it was sent between `start_time` and `end_time`.
+struct LoadSchedule {
+  std::atomic<size_t> connected_count = 0;
+  std::atomic<bool> is_sending = false;
+  std::atomic<Timestamp> start_time = Timestamp::max();
+  std::atomic<Timestamp> end_time = Timestamp::max();
+
+  bool IsMeasured(Timestamp send_time) const {
+    return send_time >= start_time.load() && send_time < end_time.load();
+  }
+};
+
+// Of one thread. A frame's packets count once the frame is complete and its checksum is right.
+struct LoadTotals {
+  uint64_t expected_packet_count = 0;
+  uint64_t received_packet_count = 0;
+  std::vector<TimeDelta> frame_delays;
+};
+
+// A client that behaves the same towards each compared server: it joins as docs/protocol.md describes, and
+// uses ICE, DTLS, SRTP, NACK, reports and whatever feedback the answer accepts. It exits the process on
+// failure.
+class LoadClient {
+ public:
+  // The referenced objects outlive the client.
+  struct Environment {
+    Scheduler& scheduler;
+    ClientNetwork& network;
+    const DtlsContext& dtls_context;
+    Counters& counters;
+    LoadSchedule& schedule;
+    LoadTotals& totals;
+  };
+
+  LoadClient(const Environment& environment, const SocketAddress& server, LoadMember member);
+
+ private:
+  void SendJoin();
+  void AcceptAnswer(std::string_view sdp);
+  void SendVideoFrame();
+  void SendAudioPacket();
+  void SendFrame(int track_index, Frame frame, Timestamp send_time, uint32_t rtp_timestamp);
+  void CountFrame(const ReceivedFrame& received);
+
+  const Environment environment_;
+  const LoadMember member_;
+  const ClientOffer offer_;
+  std::unique_ptr<WebSocket> web_socket_;
+  std::unique_ptr<DatagramSocket> socket_;
+  std::unique_ptr<PeerConnection> connection_;
+  std::optional<SyntheticVideoStream> video_;
+  bool needs_keyframe_ = false;
+  TimeDelta audio_time_{};
+  Timer start_timer_;
+  Timer video_timer_;
+  Timer audio_timer_;
+};
+
+}  // namespace ronde
