@@ -141,6 +141,15 @@ TEST_F(PromiseCheckTest, RejectsSavedSegmentThatAGapMarkerReplaced) {
   ExpectViolation("recording", "segment=3 epoch=1 was reported as saved");
 }
 
+TEST_F(PromiseCheckTest, CountsLostFirstSegmentsAgainstSavedShare) {
+  std::vector<ReadSegmentRecord>& segments = GetRecording().segments;
+  GetRecording().gaps.push_back({segments[0].listing.start, segments[3].listing.end});
+  segments.erase(segments.begin(), segments.begin() + 4);
+  const RunReport report = CreateRunReport(history_);
+  EXPECT_EQ(GetFigure(report, "/recording/segments_lost"), 4);
+  EXPECT_NEAR(GetFigure(report, "/recording/saved_share"), 0.6, 0.02);
+}
+
 TEST_F(PromiseCheckTest, RejectsSegmentWithTwoCopies) {
   GetRecording().segments[3].copy_count = 2;
   ExpectViolation("recording", "2 intact copies, expected 3");

@@ -261,8 +261,14 @@ class RecordingInspector {
     std::optional<RunTime> start_time = expected_start_;
     TimeDelta total = saved;
     if (!recording_.segments.empty()) {
-      start_time = FindStartTime(recording_.segments.front());
-      total = std::max(total, intervals_.back().second - recording_.segments.front().listing.start);
+      // The first frame can be in a saved segment that the final listing has lost.
+      const ReadSegmentRecord& first = recording_.segments.front();
+      TimeDelta listed_start = first.listing.start;
+      for (const ListedSegmentRecord& segment : recording_.polled_segments)
+        listed_start = std::min(listed_start, segment.start);
+      start_time = FindStartTime(first);
+      if (start_time) *start_time -= first.listing.start - listed_start;
+      total = std::max(total, intervals_.back().second - listed_start);
     }
     if (start_time) total = std::max(total, recording_.stop_request_time - *start_time);
     findings_.saved_microseconds.AddCases(saved.count(), total.count());
