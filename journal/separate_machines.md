@@ -63,5 +63,8 @@ The control shows that the method detects a missing sync: the checker and the sc
 - **Skew beyond a resume token's 2 h makes a client join as a new participant.** This was seen for a client that left the node whose
   clock was 3 h behind, and it was the slowest case of that run.
 - **`recording.saved_share` was 1 in the control**, although 68 segments were lost. `segments_lost` and the violations were right.
+  The share began at the first segment of the final listing, and the lost ones preceded it. It now begins at the first that was ever listed.
+
+The two effects of skew were fixed later, by the [cluster clock](cluster_clock.md).
 
 Not tested: clocks that differ in rate, loss or reordering between the machines, torn sectors, the software encoder, and peak load.

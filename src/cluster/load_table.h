@@ -28,7 +28,7 @@ struct LoadChanges {
 class LoadTable {
  public:
   // Fits one datagram.
-  static constexpr size_t kMaxChangeCount = 96;
+  static constexpr size_t kMaxChangeCount = 95;
 
   // `table_id` differs from that of every other table, those of earlier processes included.
   explicit LoadTable(uint64_t table_id) : table_id_(table_id) {}

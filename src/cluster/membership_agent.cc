@@ -61,6 +61,7 @@ void MembershipAgent::ProbeMonitors() {
 void MembershipAgent::HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply) {
   if (state_ != State::kRegistering || reply.heartbeat_send_time != probe_time_) return;
   replying_monitors_.insert(sender.address);
+  scheduler_.AddSample(sender.address, probe_time_, reply.monitor_wall_time);
   if (2 * replying_monitors_.size() <= config_.monitor_addresses.size()) return;
   probe_reply_handler_ = {};
   // Each probe round reads again, since a request during an election is not answered before its timeout.

@@ -38,6 +38,9 @@ class MembershipAgent : public Membership {
   // Gives up the lease and revokes this incarnation without waiting for the monitors. `on_revoked` follows.
   void Deregister();
 
+  // Has the samples of a majority of the monitors once the node is registered.
+  ClusterClock& GetClusterClock() { return scheduler_; }
+
   const NodeRecord& GetSelf() const override;
   const std::vector<NodeRecord>& GetLiveNodes() const override;
   bool IsRevoked(const NodeIdentity& node) const override;
@@ -73,7 +76,7 @@ class MembershipAgent : public Membership {
   Timestamp GetLeaseExpiryTime() const;
 
   Config config_;
-  Scheduler& scheduler_;
+  ClusterClock scheduler_;
   Messenger& messenger_;
   MetadataStore& metadata_store_;
   Counters& counters_;

@@ -60,7 +60,8 @@ struct HeartbeatReply {
   Timestamp monitor_time;
   HeartbeatOutcome outcome = HeartbeatOutcome::kWithheld;
   std::optional<LoadChanges> load_changes;
-  RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes)
+  WallTime monitor_wall_time;
+  RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes, monitor_wall_time)
 };
 
 // A node that reaches only a minority of the monitors sends its other heartbeats through one of those.

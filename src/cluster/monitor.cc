@@ -101,6 +101,7 @@ void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHea
 
 HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
+  reply.monitor_wall_time = scheduler_.GetWallTime();
   if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(node.id, heartbeat.load);
   if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
   return reply;

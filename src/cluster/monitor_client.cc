@@ -11,7 +11,7 @@ constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
 }  // namespace
 
 MonitorClient::MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,
-                             Scheduler& scheduler, Messenger& messenger, Callbacks callbacks)
+                             ClusterClock& scheduler, Messenger& messenger, Callbacks callbacks)
     : self_(self),
       scheduler_(scheduler),
       messenger_(messenger),
@@ -96,6 +96,7 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
   if (monitor == monitors_.end() || reply.node != self_) return;
   if (reply.outcome == HeartbeatOutcome::kRevoked) return callbacks_.on_revoked();
 
+  scheduler_.AddSample(monitor_address, reply.heartbeat_send_time, reply.monitor_wall_time);
   const bool was_replying = IsReplying(*monitor);
   monitor->reply_time = scheduler_.GetNow();
   if (is_direct) monitor->direct_reply_time = monitor->reply_time;

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "cluster/cluster_clock.h"
 #include "cluster/membership_protocol.h"
 #include "cluster/messenger.h"
 #include "io/timer.h"
@@ -17,8 +18,8 @@ class MonitorClient {
     std::function<void()> on_revoked;
   };
 
-  MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses, Scheduler& scheduler,
-                Messenger& messenger, Callbacks callbacks);
+  MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,
+                ClusterClock& scheduler, Messenger& messenger, Callbacks callbacks);
 
   // The latest time such that a majority of the monitors granted a heartbeat that was sent then or later.
   std::optional<Timestamp> GetRenewalTime() const { return renewal_time_; }
@@ -47,7 +48,7 @@ class MonitorClient {
   void UpdateRenewalTime();
 
   const NodeIdentity self_;
-  Scheduler& scheduler_;
+  ClusterClock& scheduler_;
   Messenger& messenger_;
   const Callbacks callbacks_;
   std::vector<MonitorState> monitors_;

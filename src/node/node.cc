@@ -34,7 +34,8 @@ void Node::StartRegistration() {
       MembershipAgent::Callbacks{.on_registered =
                                      [this] {
                                        incarnation_ = std::make_unique<NodeIncarnation>(
-                                           config_, keys_, environment_, *messenger_, *membership_agent_);
+                                           config_, keys_, environment_, *messenger_, *membership_agent_,
+                                           membership_agent_->GetClusterClock());
                                      },
                                  .on_revoked = [this] { HandleRevocation(); }});
 }

@@ -34,24 +34,23 @@ boost::json::value DescribeProcess(const NodeEnvironment& environment) {
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
-                                 Membership& membership)
+                                 Membership& membership, ClusterClock& cluster_clock)
     : environment_(environment),
       membership_(membership),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_(
-          {environment.scheduler, environment.metadata_store, environment.disk, messenger, membership,
+          {cluster_clock, environment.metadata_store, environment.disk, messenger, membership,
            environment.counters, config.recording_retention},
           [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
-      rendition_host_({environment.scheduler, membership, stream_router_, environment.counters,
+      rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
                       messenger, environment.metadata_store),
-      controller_service_({environment.scheduler, messenger, membership, environment.counters},
-                          recording_service_),
+      controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_),
       whip_service_(
           config.public_url,
           [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
-      edge_({environment.scheduler, messenger, membership, stream_router_, environment.counters},
+      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters},
             environment.webrtc_transport, keys.token_key, config.turn),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)

@@ -19,7 +19,7 @@ class NodeIncarnation {
  public:
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys, const NodeEnvironment& environment,
-                  Messenger& messenger, Membership& membership);
+                  Messenger& messenger, Membership& membership, ClusterClock& cluster_clock);
 
   const HttpRouter& GetHttpRouter() const { return http_router_; }
   EdgeService& GetEdge() { return edge_; }

@@ -10,7 +10,7 @@ constexpr TimeDelta kMinGapDuration = 1ms;
 // An ordinary start takes a connection setup and a placement, which is not a gap.
 constexpr TimeDelta kMaxStartDelay = 1500ms;
 
-// A composite's capture time starts at its node's wall time.
+// A composite's capture time starts at the cluster clock's wall time.
 CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
 
 class TimelineBuilder {
