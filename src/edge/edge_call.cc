@@ -1,7 +1,5 @@
 #include "edge/edge_call.h"
 
-#include "bitstream/frame_stamp.h"
-#include "bitstream/synthetic_frame.h"
 #include "signalling/node_messages.h"
 
 namespace ronde {
@@ -146,16 +144,12 @@ void EdgeCall::BroadcastParticipantsMessage() {
   }
 }
 
-const std::vector<SourceId>& EdgeCall::GetLateTiles(const FramePointer& composite_frame) {
-  if (composite_frame == last_composite_frame_) return late_tiles_;
-  last_composite_frame_ = composite_frame;
-  late_tiles_.clear();
-  if (const auto stamp = ReadFrameStamp(composite_frame->codec, composite_frame->payload)) {
-    for (const auto& tile : stamp->tiles) {
-      if (tile.is_late) late_tiles_.push_back(tile.source);
-    }
+const std::shared_ptr<const CompositeFrameTiles>& EdgeCall::GetTiles(const FramePointer& composite_frame) {
+  if (composite_frame != last_composite_frame_) {
+    last_composite_frame_ = composite_frame;
+    last_tiles_ = ReadCompositeFrameTiles(*composite_frame);
   }
-  return late_tiles_;
+  return last_tiles_;
 }
 
 size_t EdgeCall::CountMembers() const {

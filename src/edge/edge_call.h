@@ -5,6 +5,8 @@
 #include "call/controller_link.h"
 #include "call/data_message.h"
 #include "edge/call_audio.h"
+#include "edge/edge_context.h"
+#include "edge/shown_tiles.h"
 #include "policy/delivery_policy.h"
 
 namespace ronde {
@@ -48,7 +50,7 @@ class EdgeCall {
   CallAudio& GetAudio() { return audio_; }
   ControllerLink& GetControllerLink() { return controller_link_; }
   // Parses each frame's stamp once for all local viewers.
-  const std::vector<SourceId>& GetLateTiles(const FramePointer& composite_frame);
+  const std::shared_ptr<const CompositeFrameTiles>& GetTiles(const FramePointer& composite_frame);
 
   size_t CountMembers() const;
   size_t CountSenders() const;
@@ -81,7 +83,7 @@ class EdgeCall {
   Timer call_message_timer_;
   DataLimiter data_limiter_;
   FramePointer last_composite_frame_;
-  std::vector<SourceId> late_tiles_;
+  std::shared_ptr<const CompositeFrameTiles> last_tiles_;
 };
 
 }  // namespace ronde

@@ -11,8 +11,9 @@ namespace {
 constexpr TimeDelta kMeasurementTime = 1s;
 // While a view is not served in full, the budget can rise without a new estimate.
 constexpr TimeDelta kUpgradeCheckInterval = 250ms;
-// Keeps arithmetic on a camera's position in range. The caller limits a composite's; see `LimitPositions`.
-constexpr TimeDelta kMaxPositionLead = 24h;
+// Keeps arithmetic on a camera's position in range, whatever the wall clock of its node shows. The caller
+// limits a composite's; see `LimitPositions`.
+constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
 constexpr size_t kMaxRememberedPositions = 256;
 
 bool HasCodec(const TrackParameters& track, Codec codec) {
@@ -31,7 +32,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
               {},
               [this](const FramePointer& frame) {
                 if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
-                SendLateTiles(frame);
+                HandleSentTiles(call_.GetTiles(frame));
               },
               call.GetCallId()},
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
@@ -66,8 +67,11 @@ void VideoEgress::AdvancePositions(const SourcePositions& positions) {
     if ((source != kCompositeSource && position.capture_time > latest_time) ||
         client_.positions.size() >= 2 * kMaxRememberedPositions)
       continue;
-    FramePosition& known_position = client_.positions.try_emplace(source, position).first->second;
-    known_position = std::max(known_position, position);
+    const auto [entry, is_new] = client_.positions.try_emplace(source, position);
+    if (!is_new && position <= entry->second) continue;
+    entry->second = position;
+    if (source == kCompositeSource)
+      client_.shown_tiles.SetResumePosition(position.capture_time, context_.scheduler.GetNow());
   }
   for (VideoSlot& slot : slots_) slot.RefreshPosition();
 }
@@ -161,11 +165,11 @@ void VideoEgress::SendSlots() {
   client_.send_message(FormatSlots(assignments));
 }
 
-void VideoEgress::SendLateTiles(const FramePointer& composite_frame) {
-  const std::vector<SourceId>& late_tiles = call_.GetLateTiles(composite_frame);
-  if (late_tiles == late_tiles_) return;
-  late_tiles_ = late_tiles;
-  client_.send_message(FormatLateTiles(late_tiles));
+void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles) {
+  client_.shown_tiles.AddFrame(tiles, context_.scheduler.GetNow());
+  if (tiles->late_sources == late_tiles_) return;
+  late_tiles_ = tiles->late_sources;
+  client_.send_message(FormatLateTiles(late_tiles_));
 }
 
 }  // namespace ronde

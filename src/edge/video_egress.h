@@ -42,7 +42,7 @@ class VideoEgress {
   void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
                             const std::optional<DeliveryDecision>& next);
   void SendSlots();
-  void SendLateTiles(const FramePointer& composite_frame);
+  void HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles);
 
   const EdgeContext& context_;
   EdgeCall& call_;

@@ -14,7 +14,10 @@ constexpr TimeDelta kMaxKeyframeRequestSpacing = 2s;
 }  // namespace
 
 VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index)
-    : context_(context), client_(client), track_index_(track_index) {}
+    : context_(context),
+      client_(client),
+      track_index_(track_index),
+      start_timer_(context.scheduler, [this] { ApplyTarget(); }) {}
 
 void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
@@ -32,6 +35,16 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
              previous->option->rate > budget) {
     // Continuing the old stream until the new one has a keyframe would overflow the link.
     switcher_->Stop();
+  }
+  ApplyTarget();
+}
+
+void VideoSlot::ApplyTarget() {
+  if (!switcher_) return;
+  const DeliveryOption& option = *decision_->option;
+  if (source_ == kCompositeSource) {
+    const Timestamp start_time = client_.shown_tiles.GetEarliestStartTime(option.rendition->rung);
+    if (context_.scheduler.GetNow() < start_time) return start_timer_.StartAt(start_time);
   }
   switcher_->SetTarget({option.location, option.layer_index, option.max_temporal_layer});
 }
@@ -66,10 +79,7 @@ bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
 }
 
 void VideoSlot::SendFrame(const FramePointer& frame) {
-  if (source_ == kCompositeSource) {
-    client_.shown_tiles.AddFrame(frame, context_.scheduler.GetNow());
-    client_.on_composite_frame(frame);
-  }
+  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, frame->position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
     client_.send_message(FormatSlotTiming(GetMid(), source_, frame->position, tick.rtp_timestamp));

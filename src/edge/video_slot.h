@@ -37,6 +37,7 @@ class VideoSlot {
   const std::string& GetMid() const { return client_.connection.GetParameters().tracks[track_index_].mid; }
 
  private:
+  void ApplyTarget();
   bool AdmitCompositeKeyframe(const Frame& frame);
   void SendFrame(const FramePointer& frame);
 
@@ -50,6 +51,7 @@ class VideoSlot {
   SlotClock clock_;
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};
+  Timer start_timer_;
 };
 
 }  // namespace ronde

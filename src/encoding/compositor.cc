@@ -4,6 +4,7 @@
 
 #include "encoding/composite_layout.h"
 #include "encoding/source_input.h"
+#include "media/composite_time.h"
 
 namespace ronde {
 namespace {
@@ -103,7 +104,8 @@ void Compositor::ComposeDuePicture() {
   // any.
   if (!output_.CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
-  last_capture_time_ = std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval);
+  last_capture_time_ = AlignCompositeTime(
+      std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval), output_.GetKey().rung);
   Picture picture{.position = {.capture_time = last_capture_time_},
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};

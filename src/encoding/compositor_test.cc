@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "encoding/encoding_test_support.h"
+#include "media/composite_time.h"
 
 namespace ronde {
 namespace {
@@ -156,8 +157,9 @@ TEST(CompositorTest, IgnoresStepsOfTheWallClock) {
   cluster.world.RunFor(520ms);
   cluster.nodes.GetNode(1).host.StepWallClock(-10s);
   cluster.world.RunFor(500ms);
-  EXPECT_EQ(viewer.frames.back().stamp.capture_time - viewer.frames.front().stamp.capture_time,
-            29 * 33'334us);
+  const TimeDelta duration =
+      viewer.frames.back().stamp.capture_time - viewer.frames.front().stamp.capture_time;
+  EXPECT_LT(std::chrono::abs(duration - 29 * 33'334us), kCompositeTimePeriod);
 }
 
 TEST(CompositorTest, LimitsKeyframesOfFaultySubscriber) {

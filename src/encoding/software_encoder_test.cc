@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "encoding/encoding_test_support.h"
+#include "media/composite_time.h"
 #include "video/canvas.h"
 #include "video/image_decoder.h"
 #include "video/image_encoder.h"
@@ -183,8 +184,9 @@ TEST_F(SoftwareEncoderTest, KeepsFrameRateWhileTilesAreAddedAndRemoved) {
   EXPECT_EQ(FindColor(image, senders[0].GetColor()).width, 0);
   EXPECT_THAT(FindColor(image, senders[1].GetColor()), IsAbout(0, 0, 640, 360));
   for (size_t index = 1; index < viewer.frames.size(); ++index) {
-    EXPECT_EQ(viewer.frames[index].stamp.capture_time - viewer.frames[index - 1].stamp.capture_time,
-              33'334us);
+    const TimeDelta interval =
+        viewer.frames[index].stamp.capture_time - viewer.frames[index - 1].stamp.capture_time;
+    EXPECT_LT(std::chrono::abs(interval - 33'334us), kCompositeTimePeriod);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/rendezvous_hash.h"
+#include "media/composite_time.h"
 
 namespace ronde {
 namespace {
@@ -79,7 +80,8 @@ void RoomStandby::ClaimOrphanedRooms() {
         guard_.Bind(std::bind_front(&RoomStandby::HandleClaimResult, this, participant_id)));
     // The timeline has advanced at most this far while the owner had its lease.
     const Timestamp now = context_.scheduler.GetNow();
-    if (replica.record.composite_time) *replica.record.composite_time += now - replica.composite_update_time;
+    if (std::optional<CaptureTime>& time = replica.record.composite_time)
+      time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
     replica.composite_update_time = now;
   }
 }

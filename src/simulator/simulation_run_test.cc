@@ -1,5 +1,6 @@
 #include "simulator/simulation_run.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -116,6 +117,63 @@ downlink_kbps = 250
 )",
                                                             seed));
     EXPECT_TRUE(report.is_successful) << report.summary;
+  }
+}
+
+// The node that fails hosts the room in some seeds, and the small composite in others.
+TEST(SimulationRunTest, KeepsTileOrderWhenFailoverPrecedesReturnToCompositeWithOlderFrozenTile) {
+  for (const uint64_t seed : {9, 13}) {
+    const RunReport report = CreateRunReport(SimulateEvents(R"(
+[[events]]
+at_s = 4
+for_s = 9
+action = "limit_link"
+kind = "phone"
+uplink_kbps = 140
+[[events]]
+at_s = 5
+for_s = 3
+action = "limit_link"
+kind = "room"
+downlink_kbps = 250
+[[events]]
+at_s = 8
+action = "kill_node"
+)",
+                                                            seed));
+    EXPECT_THAT(report.summary, testing::HasSubstr(" order=0 "));
+  }
+}
+
+TEST(SimulationRunTest, ClockSkewChangesNeitherRecordingGapNorResumeToken) {
+  for (const int64_t offset_ms : {86'400'000, -86'400'000}) {
+    const RunHistory history = SimulateEvents(fmt::format(R"(
+[[events]]
+at_s = 3
+action = "skew_node_clock"
+count = 5
+offset_ms = {}
+[[events]]
+at_s = 5
+action = "kill_node"
+calls = "hybrid"
+target = "encoder"
+[[events]]
+at_s = 9
+action = "kill_node"
+target = "most_participants"
+)",
+                                                          offset_ms));
+    const RunReport report = CreateRunReport(history);
+    EXPECT_TRUE(report.is_successful) << report.summary;
+    ASSERT_FALSE(history.recordings.at(0).gaps.empty());
+    for (const ListedGapRecord& gap : history.recordings.at(0).gaps) {
+      EXPECT_GT(gap.end - gap.start, 10ms);
+      EXPECT_LT(gap.end - gap.start, 4s);
+    }
+    for (const ClientHistory& client : history.clients) {
+      EXPECT_EQ(client.connections.back().participant_id, client.connections.front().participant_id);
+    }
   }
 }
 
