@@ -35,6 +35,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .encoder_slots = workload.cluster.encoder_slots,
           .encoder_kind = EncoderKind::kSynthetic,
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
+          .placement = workload.cluster.GetNodePlacement(),
           .media_threads = options.media_threads,
           .enable_fault_injection = needs_fault_injection,
           .first_port = first_port};

@@ -4,6 +4,7 @@
 #include <boost/json/value.hpp>
 #include <boost/json/value_from.hpp>
 
+#include "checker/placement_figures.h"
 #include "checker/usage_figures.h"
 
 namespace ronde {
@@ -191,6 +192,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
     if (!std::ranges::all_of(history.clients, &ClientHistory::has_media))
       figures["without_media"] = MeasureUnsampledClients(history);
   }
+  figures["placement"] = MeasurePlacement(history, history.plan.workload.warmup);
   figures["timeline"] = CreateTimeline(findings);
   return figures;
 }

@@ -12,7 +12,6 @@
 #include "checker/run_analysis.h"
 #include "simulator/random_workload.h"
 #include "simulator/simulation_run.h"
-#include "workload/workload_parser.h"
 
 namespace ronde {
 namespace {
@@ -22,8 +21,8 @@ constexpr rlim_t kCpuLimitSeconds = 120;
 constexpr uint64_t kProgressInterval = 500;
 
 // Returns one line for each run error and for each violated promise.
-std::string FindFailures(uint64_t seed) {
-  const Result<Workload> workload = ParseWorkload(GenerateRandomWorkload(seed), "random");
+std::string FindFailures(uint64_t seed, const WorkloadOverrides& overrides) {
+  const Result<Workload> workload = ParseWorkload(GenerateRandomWorkload(seed), "random", overrides);
   Result<RunPlan> plan = workload ? CreateRunPlan(*workload) : workload.GetError();
   const Result<RunHistory> history = plan ? RunSimulation(*std::move(plan)) : plan.GetError();
   const RunAnalysis analysis =
@@ -40,10 +39,10 @@ std::string FindFailures(uint64_t seed) {
   return text;
 }
 
-[[noreturn]] void RunChildProcess(uint64_t seed) {
+[[noreturn]] void RunChildProcess(uint64_t seed, const WorkloadOverrides& overrides) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   setrlimit(RLIMIT_CPU, &cpu_limit);
-  const std::string failures = FindFailures(seed);
+  const std::string failures = FindFailures(seed, overrides);
   fmt::print("{}", failures);
   std::exit(failures.empty() ? 0 : 1);
 }
@@ -72,7 +71,7 @@ Result<SeedRange> ParseSeedRange(std::string_view text) {
   return SeedRange{static_cast<uint64_t>(first), static_cast<uint64_t>(last)};
 }
 
-Result<int> RunRandomFaults(SeedRange seeds, int job_count) {
+Result<int> RunRandomFaults(SeedRange seeds, int job_count, const WorkloadOverrides& overrides) {
   const uint64_t seed_count = seeds.last - seeds.first + 1;
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t next_seed = seeds.first;
@@ -82,7 +81,7 @@ Result<int> RunRandomFaults(SeedRange seeds, int job_count) {
       std::fflush(stdout);
       const pid_t process_id = fork();
       if (process_id < 0) return MakeSystemError("fork");
-      if (process_id == 0) RunChildProcess(next_seed);
+      if (process_id == 0) RunChildProcess(next_seed, overrides);
       running_seeds[process_id] = next_seed;
     }
     int status = 0;
@@ -93,7 +92,8 @@ Result<int> RunRandomFaults(SeedRange seeds, int job_count) {
     if (WIFSIGNALED(status)) fmt::print("seed {}: error: {}\n", seed, strsignal(WTERMSIG(status)));
     if (status != 0) {
       ++failure_count;
-      fmt::print("seed {0}: FAILED; replay with: ronde simulate --random-faults --seed {0}\n", seed);
+      fmt::print("seed {0}: FAILED; replay with: ronde simulate --random-faults --seed {0}{1}\n", seed,
+                 overrides.placement ? " --placement " + *overrides.placement : "");
     }
     if (finished_count % kProgressInterval == 0) {
       fmt::print(stderr, "{} of {} seeds finished, {} failed\n", finished_count, seed_count, failure_count);

@@ -29,7 +29,7 @@ Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArgume
   if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
   if (random_faults.seed_range) {
     const Result<SeedRange> seeds = ParseSeedRange(*random_faults.seed_range);
-    return seeds ? RunRandomFaults(*seeds, random_faults.job_count) : seeds.GetError();
+    return seeds ? RunRandomFaults(*seeds, random_faults.job_count, arguments.overrides) : seeds.GetError();
   }
   if (!arguments.workload_path.empty())
     return RunWorkloadFile(arguments, std::bind_front(RunSampledSimulation, media_share));

@@ -121,6 +121,14 @@ void AddUpCommand(CLI::App& app) {
   up.add_flag_callback(
       "--synthetic-encoder", [options] { options->encoder_kind = EncoderKind::kSynthetic; },
       "Encode grey pictures at a fixed CPU cost, as the benchmarks do");
+  up.add_option_function<std::string>(
+        "--placement",
+        [options](const std::string& name) {
+          options->placement = static_cast<PlacementStrategy>(
+              std::ranges::find(kPlacementStrategyNames, name) - kPlacementStrategyNames.begin());
+        },
+        "Keep each call on one node, or spread its participants")
+      ->check(CLI::IsMember(kPlacementStrategyNames));
   up.add_option("--media-threads", options->media_threads, "Threads per node for the clients' packets")
       ->check(CLI::Range(0, 64));
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")

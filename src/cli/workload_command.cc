@@ -98,6 +98,8 @@ std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
   subcommand.add_option("--load", arguments->overrides.load, "Multiply the number of calls");
   subcommand.add_option("--scale", arguments->overrides.scale, "Multiply the numbers of calls and nodes");
   subcommand.add_option("--base", arguments->overrides.base_path, "Replace the workload's base file");
+  subcommand.add_option("--placement", arguments->overrides.placement,
+                        "Replace the workload's cluster.placement");
   return arguments;
 }
 

@@ -42,6 +42,7 @@ EdgeReportResponse CallController::HandleReport(NodeIdentity edge_node, EdgeRepo
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
+    edge.participant_count = static_cast<int>(report.participants.size());
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
@@ -211,6 +212,15 @@ void CallController::PublishState(CallState state) {
   state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
   state_ = std::move(state);
   context_.messenger.SendToMany(ListReportingEdges(), CallStateUpdate{call_id_, state_});
+}
+
+std::map<NodeId, int> CallController::CountParticipantsByEdge() const {
+  std::map<NodeId, int> counts;
+  for (const auto& [node, edge] : edges_) {
+    if (edge.participant_count > 0 && context_.membership.IsLive(node))
+      counts[node.id] = edge.participant_count;
+  }
+  return counts;
 }
 
 std::vector<NodeId> CallController::ListReportingEdges() const {

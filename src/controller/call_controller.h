@@ -27,6 +27,7 @@ class CallController {
   // Reads the call's active recording from the metadata store, until that succeeds.
   void RefreshRecording();
   RosterPage GetRosterPage(uint32_t offset) const;
+  std::map<NodeId, int> CountParticipantsByEdge() const;
 
   // Call a few times per second. Removes expired edges. Returns false once the call has ended.
   bool RunMaintenance();
@@ -38,6 +39,7 @@ class CallController {
     Timestamp expiry_time;
     std::set<RenditionKey> demanded_renditions;
     bool has_adopted_audio = false;
+    int participant_count = 0;
   };
 
   bool IsYoung() const;

@@ -51,6 +51,13 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const SetRecordingRequest& request, const auto& responder) {
         SetRecording(request, responder);
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<PlacementRequest>(
+      [this](const MessageSender&, const PlacementRequest& request, const auto& responder) {
+        const CallController* controller = FindController(request.call_id);
+        responder(placer_.PlaceParticipant(request, controller != nullptr
+                                                        ? controller->CountParticipantsByEdge()
+                                                        : CallPlacer::ParticipantCounts{}));
+      }));
   registrations_.push_back(context_.membership.AddObserver(
       {.on_node_added =
            [this](const NodeRecord&) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/call_controller.h"
+#include "controller/call_placer.h"
 
 namespace ronde {
 
@@ -29,6 +30,7 @@ class ControllerService {
   const ControllerContext context_;
   RecordingService& recording_service_;
   std::map<CallId, CallController> controllers_;
+  CallPlacer placer_{context_};
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
   CallbackGuard guard_;

@@ -5,7 +5,9 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <set>
 
+#include "call/controller_link.h"
 #include "cluster/rendezvous_hash.h"
+#include "policy/edge_placement.h"
 
 namespace ronde {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
 constexpr size_t kStandbyCount = 4;
 constexpr size_t kStandbyCandidateCount = 8;
+// A larger group keeps larger calls together in a failover, and adds more load to one standby.
+constexpr size_t kMaxStandbyGroupSize = 32;
 // Nodes of one class share a failed node's clients evenly.
 constexpr int kParticipantsPerLoadClass = 100;
 constexpr uint8_t kResumeTokenVersion = 3;
@@ -43,14 +47,50 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_v
   return std::move(admission);
 }
 
-// Converts "http" to "ws", and "https" to "wss".
-std::string GetSignallingUrl(const NodeRecord& node) {
-  return boost::replace_first_copy(node.public_url, "http", "ws") + "/v1/signal";
+std::vector<const NodeRecord*> RankOtherNodes(const Membership& membership, std::string_view key) {
+  std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetLiveNodes(), key);
+  std::erase_if(nodes,
+                [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
+  return nodes;
 }
 
-std::vector<std::string> SelectStandbys(const Membership& membership, ParticipantId participant_id) {
+// Only a few candidates are compared, so that the clients of a large cluster do not all choose one idle node.
+std::span<const NodeRecord*> GetCandidates(std::vector<const NodeRecord*>& nodes) {
+  return std::span(nodes).first(std::min(nodes.size(), kStandbyCandidateCount));
+}
+
+std::vector<const NodeRecord*> MoveOtherZonesFirst(const Membership& membership,
+                                                   const std::vector<const NodeRecord*>& nodes) {
+  std::set<std::string_view> zones = {membership.GetSelf().zone};
+  std::vector<const NodeRecord*> standbys;
+  std::vector<const NodeRecord*> remaining;
+  for (const NodeRecord* node : nodes)
+    (zones.insert(node->zone).second ? standbys : remaining).push_back(node);
+  standbys.insert(standbys.end(), remaining.begin(), remaining.end());
+  return standbys;
+}
+
+// The members of a group compute this at different times, so only an overload changes the order.
+std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, std::string_view group) {
+  std::vector<const NodeRecord*> nodes = RankOtherNodes(membership, group);
+  const std::span candidates = GetCandidates(nodes);
+  const auto get_load = [&](const NodeRecord* node) {
+    return membership.GetLoad(node->identity.id).participant_count;
+  };
+  double mean_load = 0;
+  for (const NodeRecord* node : candidates)
+    mean_load += get_load(node) / static_cast<double>(candidates.size());
+  std::ranges::stable_partition(
+      candidates, [&](const NodeRecord* node) { return !IsEdgeOverloaded(get_load(node), mean_load); });
+  return MoveOtherZonesFirst(membership, nodes);
+}
+
+std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantId participant_id,
+                                        std::string_view group) {
   std::vector<std::string> standbys;
-  for (const NodeRecord* node : RankStandbys(membership, participant_id)) {
+  for (const NodeRecord* node : context.placement == PlacementStrategy::kTogether
+                                    ? RankGroupStandbys(context.membership, group)
+                                    : RankStandbys(context.membership, participant_id)) {
     if (standbys.size() < kStandbyCount) standbys.push_back(GetSignallingUrl(*node));
   }
   return standbys;
@@ -72,25 +112,26 @@ Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
       claims.can_record};
 }
 
+// Converts "http" to "ws", and "https" to "wss".
+std::string GetSignallingUrl(const NodeRecord& node) {
+  return boost::replace_first_copy(node.public_url, "http", "ws") + "/v1/signal";
+}
+
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id) {
   std::vector<const NodeRecord*> nodes =
-      RankNodesByHash(membership.GetLiveNodes(), fmt::to_string(ToInteger(participant_id)));
-  std::erase_if(nodes,
-                [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
-  // Only a few candidates are compared, so that the clients of a large cluster do not all choose one idle
-  // node.
-  std::ranges::stable_sort(std::span(nodes).first(std::min(nodes.size(), kStandbyCandidateCount)), {},
-                           [&](const NodeRecord* node) {
-                             return membership.GetLoad(node->identity.id).participant_count /
-                                    kParticipantsPerLoadClass;
-                           });
-  std::set<std::string_view> zones = {membership.GetSelf().zone};
-  std::vector<const NodeRecord*> standbys;
-  std::vector<const NodeRecord*> remaining;
-  for (const NodeRecord* node : nodes)
-    (zones.insert(node->zone).second ? standbys : remaining).push_back(node);
-  standbys.insert(standbys.end(), remaining.begin(), remaining.end());
-  return standbys;
+      RankOtherNodes(membership, fmt::to_string(ToInteger(participant_id)));
+  std::ranges::stable_sort(GetCandidates(nodes), {}, [&](const NodeRecord* node) {
+    return membership.GetLoad(node->identity.id).participant_count / kParticipantsPerLoadClass;
+  });
+  return MoveOtherZonesFirst(membership, nodes);
+}
+
+std::string SelectStandbyGroup(const Membership& membership, const CallId& call_id, size_t member_index) {
+  const NodeIdentity self = membership.GetSelf().identity;
+  const size_t group_index = member_index / kMaxStandbyGroupSize;
+  // The call ID ranks the controller's successor first.
+  if (group_index == 0 && SelectController(membership, call_id) == self) return call_id;
+  return fmt::format("{}/{}/{}", call_id, ToInteger(self.id), group_index);
 }
 
 SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit) {
@@ -117,11 +158,11 @@ Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_ke
   return admission;
 }
 
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
-                            const EdgeContext& context) {
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
+                            std::string_view token_key, const EdgeContext& context) {
   return {CreateResumeToken(Serialize(std::pair(kResumeTokenVersion, admission)),
                             context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key),
-          SelectStandbys(context.membership, admission.participant.id)};
+          SelectStandbys(context, admission.participant.id, standby_group)};
 }
 
 }  // namespace ronde

@@ -25,6 +25,12 @@ Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
 // other zone.
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id);
 
+// Returns a name for the clients that share their standbys, so that they stay together in a failover.
+// `member_index` counts the call's clients on this node.
+std::string SelectStandbyGroup(const Membership& membership, const CallId& call_id, size_t member_index);
+
+std::string GetSignallingUrl(const NodeRecord& node);
+
 // A client's composite position moves the timeline that all viewers and the recording share, so it counts
 // only up to `limit`.
 SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
@@ -36,8 +42,8 @@ Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_ke
                               const EdgeContext& context);
 
 // Returns a new resume token, and standby nodes that start with one of each other zone.
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view token_key,
-                            const EdgeContext& context);
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
+                            std::string_view token_key, const EdgeContext& context);
 
 inline constexpr TimeDelta kResumeTokenLifetime = 2h;
 

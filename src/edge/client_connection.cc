@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/placement_request.h"
+
 namespace ronde {
 namespace {
 
@@ -30,7 +32,7 @@ void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
   const Timestamp now = host_.context.scheduler.GetNow();
   const bool is_token_old = now - token_time_ > kResumeTokenLifetime / 4;
   if (!session_ || (!has_membership_changed && !is_token_old)) return;
-  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, host_.context);
+  const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context);
   if (!is_token_old && resume.standbys == standbys_) return;
   standbys_ = resume.standbys;
   token_time_ = now;
@@ -85,13 +87,40 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
 }
 
 Status ClientConnection::Join(const JoinMessage& join) {
-  if (session_) return Error{ErrorCode::kConflict, "this connection has already joined a call"};
+  if (session_ || is_placing_)
+    return Error{ErrorCode::kConflict, "this connection has already joined a call"};
   const EdgeContext& context = host_.context;
   if (!context.membership.HasLease())
     return Error{ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"};
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
+  if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether)
+    return StartSession(join);
+  is_placing_ = true;
+  RequestPlacement(context.messenger, context.membership,
+                   {admission_.call_id, context.placement, context.membership.GetSelf().identity.id}, guard_,
+                   [this, join](const NodeRecord& node) { HandlePlacement(join, node); });
+  return kOk;
+}
+
+void ClientConnection::HandlePlacement(JoinMessage join, const NodeRecord& node) {
+  if (close_timer_.IsRunning()) return;
+  is_placing_ = false;
+  if (node.identity != host_.context.membership.GetSelf().identity) {
+    host_.context.counters.Increment("edge_redirects");
+    web_socket_->SendMessage(FormatRedirect(GetSignallingUrl(node)));
+    return Close();
+  }
+  // The lease and the admission may have changed meanwhile.
+  join.allows_redirect = false;
+  if (const Status status = Join(join); !status) CloseWithError(status.GetError());
+}
+
+Status ClientConnection::StartSession(const JoinMessage& join) {
+  const EdgeContext& context = host_.context;
+  standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
+                                      host_.get_call(admission_.call_id).CountMembers());
   resumed_time_limit_ = std::max(admission_.composite_time_limit,
                                  CaptureTime(context.scheduler.GetWallTime().time_since_epoch()));
 
@@ -102,7 +131,7 @@ Status ClientConnection::Join(const JoinMessage& join) {
   const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.transport);
   if (!answer_sdp) return answer_sdp.GetError();
 
-  const ResumeInfo resume = CreateResumeInfo(admission_, host_.token_key, context);
+  const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
   standbys_ = resume.standbys;
   token_time_ = context.scheduler.GetNow();
   const std::vector<IceServer> ice_servers = CreateIceServers(
@@ -133,7 +162,8 @@ void ClientConnection::AdvancePositions(const SourcePositions& positions) {
 
 void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
   if (!RaiseCompositeTimeLimit(admission_, capture_time)) return;
-  web_socket_->SendMessage(FormatResumeToken(CreateResumeInfo(admission_, host_.token_key, host_.context)));
+  web_socket_->SendMessage(
+      FormatResumeToken(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context)));
 }
 
 void ClientConnection::CloseWithError(const Error& error) {

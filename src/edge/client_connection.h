@@ -28,6 +28,8 @@ class ClientConnection {
   void HandleText(std::string_view text);
   bool ConsumeRateLimit();
   Status Join(const JoinMessage& join);
+  void HandlePlacement(JoinMessage join, const NodeRecord& node);
+  Status StartSession(const JoinMessage& join);
   Status DispatchMessage(const ClientMessage& message);
   void SetRecording(const RecordingMessage& request);
   void AdvancePositions(const SourcePositions& positions);
@@ -42,12 +44,15 @@ class ClientConnection {
   // further.
   CaptureTime resumed_time_limit_;
   std::unique_ptr<ParticipantSession> session_;
+  bool is_placing_ = false;
+  std::string standby_group_;
   std::vector<std::string> standbys_;
   Timestamp token_time_;
   // When the client's messages so far conform to the sustained rate.
   Timestamp conforming_time_;
   Timer join_timer_;
   Timer close_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/messenger.h"
+#include "policy/placement_strategy.h"
 #include "relay/stream_router.h"
 
 namespace ronde {
@@ -15,6 +16,7 @@ struct EdgeContext {
   Membership& membership;
   StreamRouter& router;
   Counters& counters;
+  PlacementStrategy placement = PlacementStrategy::kTogether;
 };
 
 // Sends one signalling message to a client.

@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "io/socket_address.h"
 #include "media/rendition.h"
+#include "policy/placement_strategy.h"
 
 namespace ronde {
 
@@ -38,6 +39,7 @@ struct LocalClusterOptions {
   int encoder_slots = 24;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  PlacementStrategy placement = PlacementStrategy::kTogether;
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;

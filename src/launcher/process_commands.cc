@@ -73,6 +73,7 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += FormatNetworkConfig(options.network, layout, node_index);
   text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", options.encoder_slots,
                       kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
+  text += fmt::format("placement = \"{}\"\n", kPlacementStrategyNames.at(ToInteger(options.placement)));
   text += fmt::format("media_threads = {}\n",
                       options.media_threads.value_or(GetDefaultMediaThreadCount(options.node_count)));
   if (options.enable_fault_injection)

@@ -50,6 +50,9 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.encoder_kind = static_cast<EncoderKind>(reader->ReadChoice(
       "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
+  node.placement = static_cast<PlacementStrategy>(
+      reader->ReadChoice("placement", {kPlacementStrategyNames.begin(), kPlacementStrategyNames.end()},
+                         ToInteger(node.placement)));
   if (reader->HasKey("recording_retention_days"))
     node.recording_retention = 24h * reader->ReadInteger("recording_retention_days", 1, 36'500);
   config.media_threads =

@@ -34,6 +34,20 @@ std::string CreateToken(const ClientEnvironment& environment, ClientIndex client
   return CreateJoinToken(claims, environment.endpoints.keys.token_key);
 }
 
+// A room system dials a fixed address, so it follows no placement.
+WorkloadPlacement GetPlacement(const ClientEnvironment& environment, ClientIndex client_index) {
+  const bool is_room = environment.plan.clients[client_index].kind == ClientKind::kRoom;
+  return is_room ? WorkloadPlacement::kRandom : environment.plan.workload.cluster.placement;
+}
+
+// The synthetic clients use neither TLS nor host names, so they reach other nodes by `ClusterEndpoints`.
+void AppendNodeAddress(std::string_view url, std::vector<SocketAddress>& addresses) {
+  constexpr std::string_view kScheme = "ws://";
+  if (!url.starts_with(kScheme)) return;
+  const auto address = SocketAddress::Parse(url.substr(0, url.rfind("/v1/")).substr(kScheme.size()));
+  if (address) addresses.push_back(*address);
+}
+
 }  // namespace
 
 json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientIndex client_index,
@@ -45,6 +59,8 @@ json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientI
   credentials["view"].emplace_object()["layout"] = GetViewName(client.kind, group);
   if (resume_token.empty()) {
     credentials["token"] = CreateToken(environment, client_index);
+    if (generation == 1 && GetPlacement(environment, client_index) == WorkloadPlacement::kRedirect)
+      credentials["allow_redirect"] = true;
   } else {
     credentials["resume"] = {
         {"token", resume_token}, {"generation", generation}, {"positions", std::move(positions)}};
@@ -67,16 +83,25 @@ SourceId GetSource(const json::value& object) {
 
 std::vector<SocketAddress> ReadStandbys(const json::value& message) {
   std::vector<SocketAddress> standbys;
-  for (const json::value& standby : GetArray(message, "standbys")) {
-    // The synthetic clients use neither TLS nor host names, so they reach other standbys by
-    // `ClusterEndpoints`.
-    constexpr std::string_view kScheme = "ws://";
-    const std::string_view url = standby.as_string();
-    if (!url.starts_with(kScheme)) continue;
-    const auto address = SocketAddress::Parse(url.substr(0, url.rfind("/v1/")).substr(kScheme.size()));
-    if (address) standbys.push_back(*address);
-  }
+  for (const json::value& standby : GetArray(message, "standbys"))
+    AppendNodeAddress(standby.as_string(), standbys);
   return standbys;
+}
+
+std::vector<SocketAddress> ReadRedirect(const json::value& message) {
+  std::vector<SocketAddress> addresses;
+  AppendNodeAddress(GetString(message, "url"), addresses);
+  return addresses;
+}
+
+std::optional<HttpRequest> CreatePlacementLookup(const ClientEnvironment& environment,
+                                                 ClientIndex client_index) {
+  const WorkloadPlacement placement = GetPlacement(environment, client_index);
+  if (placement != WorkloadPlacement::kTogether && placement != WorkloadPlacement::kSpread)
+    return std::nullopt;
+  const PlannedCall& call = environment.plan.calls[environment.plan.clients[client_index].call_index];
+  return HttpRequest{"POST", fmt::format("/v1/calls/{}/placement", call.call_id),
+                     "Bearer " + environment.endpoints.keys.api_key};
 }
 
 SlotsMessageRecord ReadSlotsMessage(const json::value& message, RunTime time) {

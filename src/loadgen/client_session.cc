@@ -92,6 +92,9 @@ void ClientSession::HandleMessage(const json::value& message) {
   if (type == "error") {
     const std::string code = GetString(message, "code");
     Fail(fmt::format("error {}: {}", code, GetString(message, "message")), code);
+  } else if (type == "redirect") {
+    callbacks_.on_resume_token({}, ReadRedirect(message));
+    Fail(type, type);
   } else if (type == "reconnect") {
     Fail("reconnect: " + GetString(message, "reason"));
   } else if (!connection_) {

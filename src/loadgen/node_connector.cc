@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "loadgen/json_fields.h"
 #include "loadgen/random_draw.h"
 #include "loadgen/reconnect_backoff.h"
 
@@ -9,6 +10,7 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kHandshakeTimeout = 1s;
+constexpr TimeDelta kLookupTimeout = 300ms;
 // Both standbys may have failed with the node. Longer than a phone's handshake.
 constexpr TimeDelta kHedgeDelay = 300ms;
 // After every candidate has refused the connection.
@@ -30,6 +32,23 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
                      for (size_t count = 0; count < parallel_count_; ++count) StartAttempt();
                    }),
       timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
+
+void NodeConnector::StartFirstConnection(std::optional<HttpRequest> lookup) {
+  if (!lookup) return StartConnecting(1);
+  network_.SendHttpRequest(all_nodes_[scheduler_.GenerateRandom() % all_nodes_.size()], *std::move(lookup),
+                           kLookupTimeout, guard_.Bind([this](const Result<HttpResponse>& response) {
+                             // Without an answer, the client joins on a random node.
+                             if (response && response->status == 200) {
+                               std::ignore =
+                                   ReadJson(response->body, [this](const boost::json::value& placement) {
+                                     const auto node_index = GetInteger<uint32_t>(placement, "node_id");
+                                     if (node_index < all_nodes_.size())
+                                       SetStandbys({all_nodes_[node_index]});
+                                   });
+                             }
+                             StartConnecting(1);
+                           }));
+}
 
 void NodeConnector::StartConnecting(size_t parallel_count) {
   parallel_count_ = parallel_count;

@@ -27,6 +27,10 @@ class NodeConnector {
     candidates_.assign(standbys.begin(), standbys.end());
   }
 
+  // Opens the first connection. With `lookup`, it goes to the node that a random node names in response. The
+  // application server sends that request, so it does not cross the client's link.
+  void StartFirstConnection(std::optional<HttpRequest> lookup);
+
   // Opens `parallel_count` connections at once, as many again if those are slow, and passes the first that
   // completes to `on_open`.
   void StartConnecting(size_t parallel_count);
@@ -53,6 +57,7 @@ class NodeConnector {
   size_t refusal_count_ = 0;  // Since the last restart of the attempts.
   Timer hedge_timer_;
   Timer timeout_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

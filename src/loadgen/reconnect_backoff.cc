@@ -50,6 +50,7 @@ TimeDelta ReconnectBackoff::RecordUnansweredJoin() {
 
 TimeDelta ReconnectBackoff::RecordFailedJoin(std::string_view error_code) {
   if (error_code.empty()) return RecordUnansweredJoin();
+  if (error_code == "redirect") return 0us;
   return error_code == "unavailable" ? RecordRefusal() : kRejectedJoinDelay;
 }
 

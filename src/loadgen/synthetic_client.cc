@@ -25,7 +25,8 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
   ApplyEvents();
   connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses,
                      std::bind_front(&SyntheticClient::SendJoin, this));
-  StartConnecting(1);
+  history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
+  connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
 }
 
 void SyntheticClient::Leave() {
@@ -96,7 +97,7 @@ void SyntheticClient::HandleFailure(const std::string& error_code) {
   joining_session_.reset();
   if (error_code == "unauthenticated") resume_token_.clear();
   if (delay > 0us) return retry_timer_.StartAfter(delay);
-  StartConnecting(kParallelReconnectCount);
+  StartConnecting(error_code == "redirect" ? 1 : kParallelReconnectCount);
 }
 
 }  // namespace ronde

@@ -10,7 +10,7 @@
 
 namespace ronde {
 
-// One participant of a run. It joins on a random node when it is constructed, applies its client actions, and
+// One participant of a run. It joins when it is constructed, applies its client actions, and
 // fails over as docs/protocol.md describes.
 class SyntheticClient {
  public:

@@ -8,6 +8,7 @@
 #include "base/identifiers.h"
 #include "io/socket_address.h"
 #include "media/rendition.h"
+#include "policy/placement_strategy.h"
 
 namespace ronde {
 
@@ -21,6 +22,7 @@ struct NodeConfig {
   int encoder_slots = 24;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  PlacementStrategy placement = PlacementStrategy::kTogether;
   TurnConfig turn;
   std::optional<TimeDelta> recording_retention;
 };

@@ -4,6 +4,7 @@
 #include "api/recording_routes.h"
 #include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
+#include "node/placement_route.h"
 
 namespace ronde {
 namespace {
@@ -50,13 +51,14 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
       whip_service_(
           config.public_url,
           [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
-      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters},
+      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
             environment.webrtc_transport, keys.token_key, config.turn),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, environment.metadata_store, *environment.room_network, keys.token_key);
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
+  AddPlacementRoute(http_router_, edge_.GetContext());
   AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));

@@ -97,6 +97,7 @@ JoinMessage ReadJoin(const JsonReader& reader) {
   join.sdp = reader.ReadString("sdp");
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
   join.needs_participant_list = reader.ReadBoolean("list_participants", false);
+  join.allows_redirect = reader.ReadBoolean("allow_redirect", false);
   for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
     SourceDeclaration source = ReadSourceDeclaration(entry);
     for (const SourceDeclaration& earlier : join.sources) {

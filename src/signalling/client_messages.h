@@ -44,6 +44,7 @@ struct JoinMessage {
   View view;
   bool has_video_orientation = false;
   bool needs_participant_list = false;
+  bool allows_redirect = false;
 };
 
 struct ViewMessage {

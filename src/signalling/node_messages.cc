@@ -150,6 +150,8 @@ std::string FormatLateTiles(std::span<const SourceId> sources) {
                        {{"sources", ConvertToArray(sources, std::mem_fn(&SourceId::ToString))}});
 }
 
+std::string FormatRedirect(std::string_view url) { return FormatMessage("redirect", {{"url", url}}); }
+
 std::string FormatReconnect(std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}});
 }

@@ -36,6 +36,7 @@ std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePositio
                              uint32_t rtp_timestamp);
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
 std::string FormatLateTiles(std::span<const SourceId> sources);
+std::string FormatRedirect(std::string_view url);
 std::string FormatReconnect(std::string_view reason);
 std::string FormatError(const Error& error);
 std::string FormatPong();

@@ -17,6 +17,7 @@ duration_s = 10
 warmup_s = 4
 [cluster]
 nodes = 5
+placement = "random"
 [[calls]]
 name = "hybrid"
 count = 8

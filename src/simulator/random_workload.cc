@@ -59,6 +59,8 @@ class WorkloadGenerator {
     node_count_ = DrawChoice({5, 5, 6, 7});
     AddKey("nodes", node_count_);
     AddKey("encoder_slots", DrawChoice({24, 24, 24, 1}));
+    // The calls are small, so only this puts them across nodes.
+    AddString("placement", "random");
   }
 
   void AddCalls() {

@@ -52,7 +52,9 @@ void SignallingClient::AdvancePlan() {
     connector_.emplace(environment_.scheduler, environment_.network, access_link_,
                        environment_.endpoints.http_addresses,
                        std::bind_front(&SignallingClient::SendJoin, this));
-    StartConnecting(1);
+    state_ = State::kConnecting;
+    history_.connections.push_back({.attempt_time = now});
+    connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
   } else if (now >= GetPlan().leave_time) {
     return Leave();
   } else if (link_ && link_->connection) {
@@ -117,6 +119,9 @@ void SignallingClient::HandleMessage(const boost::json::value& message) {
   const std::string type = GetString(message, "type");
   if (type == "error") {
     Fail("error " + GetString(message, "code"), GetString(message, "code"));
+  } else if (type == "redirect") {
+    connector_->SetStandbys(ReadRedirect(message));
+    Fail(type, type);
   } else if (type == "reconnect") {
     Fail("reconnect: " + GetString(message, "reason"));
   } else if (type == "slots") {
@@ -167,7 +172,7 @@ void SignallingClient::HandleTimeout() {
   IgnoreEvents(*web_socket_);
   if (history_.connections.back().joined_time) previous_web_socket_ = std::move(web_socket_);
   web_socket_.reset();
-  StartConnecting(kParallelReconnectCount);
+  StartConnecting(history_.connections.back().end_reason == "redirect" ? 1 : kParallelReconnectCount);
 }
 
 void SignallingClient::Fail(std::string reason, const std::string& error_code) {

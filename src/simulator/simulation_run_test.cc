@@ -20,6 +20,7 @@ duration_s = 14
 warmup_s = 4
 [cluster]
 nodes = 5
+placement = "random"
 [[calls]]
 name = "hybrid"
 members = { browser = 2, phone = 1, room = 1 }

@@ -1,1 +1,1 @@
-ronde_add_module(workload DEPENDS ronde_media ronde_config)
+ronde_add_module(workload DEPENDS ronde_policy ronde_config)

@@ -8,17 +8,34 @@
 #include <vector>
 
 #include "media/rendition.h"
+#include "policy/placement_strategy.h"
 #include "workload/client_profile.h"
 
 namespace ronde {
 
 inline constexpr int kWorkloadControlHostCount = 5;
 
+// The nodes' placement strategy, and how a client finds its node.
+enum class WorkloadPlacement : uint8_t {
+  kTogether,  // The application server looks the node up.
+  kRedirect,  // As kTogether, but a random node redirects the client.
+  kSpread,    // The application server looks the node up.
+  kRandom,    // As kSpread, but the client stays on a random node.
+};
+inline constexpr std::array<std::string_view, 4> kWorkloadPlacementNames = {"together", "redirect", "spread",
+                                                                            "random"};
+
 struct WorkloadCluster {
   int node_count = 0;
   int zone_count = 3;
   int encoder_slots = 24;  // Per node.
   double burn_ns_per_pixel = 9.5;
+  // Not serialized: no check of a history depends on it.
+  WorkloadPlacement placement = WorkloadPlacement::kTogether;
+
+  PlacementStrategy GetNodePlacement() const {
+    return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
+  }
 
   RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel)
 };

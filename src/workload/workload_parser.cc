@@ -72,6 +72,8 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
   cluster.zone_count = table.ReadInteger("zones", 1, kMaxNodeCount, cluster.zone_count);
   cluster.encoder_slots = table.ReadInteger("encoder_slots", 0, 1000, cluster.encoder_slots);
   cluster.burn_ns_per_pixel = table.ReadNumber("burn_ns_per_pixel", 0, 1000, cluster.burn_ns_per_pixel);
+  cluster.placement =
+      ReadEnum<WorkloadPlacement>(table, "placement", kWorkloadPlacementNames, ToInteger(cluster.placement));
   // Only the missing key is reported.
   if (!table.HasKey("nodes") && !base_node_count) cluster.node_count = kMaxNodeCount;
   return cluster;
@@ -323,6 +325,15 @@ Status ApplyOverrides(const WorkloadOverrides& overrides, Workload& workload) {
     }
   }
   workload.seed = overrides.seed.value_or(workload.seed);
+  if (overrides.placement) {
+    const auto* name = std::ranges::find(kWorkloadPlacementNames, *overrides.placement);
+    if (name == kWorkloadPlacementNames.end()) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("--placement={:?} is not one of {}", *overrides.placement,
+                               fmt::join(kWorkloadPlacementNames, ", "))};
+    }
+    workload.cluster.placement = static_cast<WorkloadPlacement>(name - kWorkloadPlacementNames.begin());
+  }
   int& node_count = workload.cluster.node_count;
   if (overrides.scale != 1) {
     node_count = std::max<int>(kMinScaledNodeCount, std::lround(node_count * overrides.scale));

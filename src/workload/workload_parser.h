@@ -15,6 +15,7 @@ struct WorkloadOverrides {
   double load = 1;
   double scale = 1;
   std::optional<std::string> base_path;
+  std::optional<std::string> placement;  // One of `kWorkloadPlacementNames`.
 };
 
 using WorkloadFileReader = std::function<Result<std::string>(const std::string& path)>;

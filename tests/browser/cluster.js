@@ -29,7 +29,9 @@ export class Cluster {
   }
 
   async runUp(upArguments = []) {
-    this.#process = spawn(RONDE, ["up", ...upArguments], {
+    // Without redirects, each client stays on the node that its test chose.
+    const hasPlacement = upArguments.some((argument) => argument.startsWith("--placement"));
+    this.#process = spawn(RONDE, ["up", ...upArguments, ...(hasPlacement ? [] : ["--placement=spread"])], {
       cwd: this.directory,
       stdio: ["ignore", "pipe", "inherit"],
     });
@@ -61,10 +63,10 @@ export class Cluster {
     return `http://${config.match(/^http_address = "(.*)"/m)[1]}`;
   }
 
-  async fetchApi(path, nodeUrl = this.joinUrls[0]) {
+  async fetchApi(path, nodeUrl = this.joinUrls[0], method = "GET") {
     const keys = readFileSync(join(this.directory, "ronde-data/keys.toml"), "utf8");
     const headers = { Authorization: `Bearer ${keys.match(/^api_key = "(.*)"/m)[1]}` };
-    const response = await fetch(new URL(path, nodeUrl), { headers });
+    const response = await fetch(new URL(path, nodeUrl), { method, headers });
     assert.equal(response.status, 200, path);
     return response;
   }

@@ -17,7 +17,7 @@ constexpr std::string_view kWorkload = R"(
 duration_s = 12
 expect = [{ figure = "resume_ms.count", min = 1 }, { figure = "recording.segments_saved", min = 2 },
           { figure = "false_failovers", max = 0 }]
-cluster = { nodes = 5 }
+cluster = { nodes = 5, placement = "random" }
 calls = [{ members = { browser = 3, room = 1 }, recorded_share = 1, join_spread_s = 0, encoder_node = 1 }]
 )";
 

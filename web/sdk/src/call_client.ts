@@ -12,11 +12,12 @@ import {
   type View,
 } from "./protocol.js";
 import { RequestQueue } from "./request_queue.js";
-import { SignallingConnection } from "./signalling_connection.js";
+import { Redirect, SignallingConnection } from "./signalling_connection.js";
 import { SilenceDetector } from "./silence_detector.js";
 import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
+const REDIRECT_TIMEOUT_MS = 2000;
 // The timeout of an attempt grows from the first value to the second, so that a slow link succeeds too.
 const MIN_RESUME_TIMEOUT_MS = 1000;
 const MAX_RESUME_TIMEOUT_MS = 4000;
@@ -87,7 +88,7 @@ export class CallClient {
 
   async join(): Promise<void> {
     const token = await this.fetchToken();
-    this.startSession(...(await this.connect([this.url], () => ({ token }), FIRST_JOIN_TIMEOUT_MS)));
+    this.startSession(...(await this.connectFirst(token)));
     if (this.hasLeft) throw new RondeError("cancelled", "disconnect was called before the join completed");
   }
 
@@ -118,6 +119,23 @@ export class CallClient {
 
   getStats(): Promise<RTCStatsReport> | undefined {
     return this.session?.media.getStats();
+  }
+
+  /** Follows one redirect, and returns to the original URL if that node is unavailable. */
+  private async connectFirst(token: string) {
+    try {
+      return await this.connect([this.url], () => ({ token, allow_redirect: true }), FIRST_JOIN_TIMEOUT_MS);
+    } catch (error) {
+      if (!(error instanceof Redirect)) throw error;
+      const connectOriginal = () => this.connect([this.url], () => ({ token }), FIRST_JOIN_TIMEOUT_MS);
+      if (!this.isUrlAllowed(error.url)) return connectOriginal();
+      return this.connect([error.url], () => ({ token }), REDIRECT_TIMEOUT_MS).catch(connectOriginal);
+    }
+  }
+
+  /** A client that uses TLS does not fall back to an unencrypted WebSocket. */
+  private isUrlAllowed(url: string): boolean {
+    return url.startsWith("wss:") || !this.url.startsWith("wss:");
   }
 
   private async connect(urls: string[], createCredentials: () => Credentials, timeoutMs: number) {
@@ -221,9 +239,9 @@ export class CallClient {
       const positions = this.session?.media.getPositions() ?? [];
       return { resume: { token: this.resumeInfo.resume_token, generation: ++this.generation, positions } };
     };
-    // A client that uses TLS does not fall back to an unencrypted WebSocket.
-    const isAllowed = (url: string) => url.startsWith("wss:") || !this.url.startsWith("wss:");
-    const urls = [...new Set([...this.resumeInfo.standbys.filter(isAllowed), this.url])];
+    const urls = [
+      ...new Set([...this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)), this.url]),
+    ];
     const deadline = performance.now() + this.options.reconnectTimeoutMs;
     for (let attemptIndex = 0; !this.hasLeft; ++attemptIndex) {
       const backoff = BACKOFF_FACTOR ** attemptIndex;

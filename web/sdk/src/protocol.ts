@@ -96,7 +96,8 @@ export interface Joined extends ResumeInfo, RosterEntry {
 }
 
 export type Credentials =
-  { token: string } | { resume: { token: string; generation: number; positions: Position[] } };
+  | { token: string; allow_redirect?: boolean }
+  | { resume: { token: string; generation: number; positions: Position[] } };
 
 export type Request =
   | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
@@ -139,6 +140,7 @@ export type NodeMessage =
   | ({ type: "slot_timing" } & SlotTiming)
   | { type: "slots"; slots: Slot[] }
   | { type: "layers"; kind: SourceKind; active: boolean[] }
+  | { type: "redirect"; url: string }
   | { type: "reconnect"; reason: string }
   | { type: "error"; code: string; message: string }
   | { type: "pong" };

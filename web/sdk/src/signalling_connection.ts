@@ -1,6 +1,13 @@
 import { RondeError } from "./error.js";
 import type { ClientMessage, Joined, NodeMessage } from "./protocol.js";
 
+/** The node asks the client to join on the node that hosts its call. */
+export class Redirect extends Error {
+  constructor(readonly url: string) {
+    super(`the call is on ${url}`);
+  }
+}
+
 /** One WebSocket to one node. */
 export class SignallingConnection {
   private constructor(private readonly socket: WebSocket) {}
@@ -35,6 +42,7 @@ export class SignallingConnection {
       this.setHandlers(
         (answer) => {
           if (answer.type === "joined") resolve(answer);
+          if (answer.type === "redirect") reject(new Redirect(answer.url));
           if (answer.type === "error") reject(new RondeError(answer.code, answer.message));
         },
         () => rejectAsUnavailable("closed the connection"),
