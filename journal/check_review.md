@@ -44,4 +44,5 @@ faults are still looser than "3 s from the fault". They apply only with `overlap
 ## Open
 
 `IsLeaseUnobtainable` ends when the control hosts restart, before etcd has a leader, which fails the seeds 1016 and 4506. The promises allow
-an interruption until 3 s after the quorum's return, so a window that is 1 s longer would be no weakening. It was not changed.
+an interruption until 3 s after the quorum's return, so a window that is 1 s longer would be no weakening. The window now ends 1 s after the restart.
+The author of that change did not write this review.

@@ -104,6 +104,7 @@ restart shortly before the survivor's lease ends. A restarted monitor must rewri
 the composite stops for 0.3 to 0.8 s. The checker allows a stop only while the hosts are down. Retrying the monitor's first write every 50 ms
 instead of 200 ms only shortens the stop. Granting earlier is the model's variant `NO_RESTART_WRITE`, which fails. It might be safe for a node whose
 lease was valid at the monitor's start, if votes expired within 100 ms on their receiver's clock; that is neither modelled nor built.
+It would also rest on etcd applying no revocation late, which nothing bounds. The checker now allows the stop [for 1 s after the restart](check_review.md#open).
 
 **Rooms over SIP.** With the load generator's rooms on SIP, which is not merged, 12 of the seeds 1 to 1,500 failed. Their logs point to a
 room that dials again, after losing its owner and both standbys or after an outage longer than its 3 s media timeout. Eleven resumed

@@ -11,6 +11,9 @@ namespace {
 // Nodes are sampled at least once per second; an older sample is from a node that stopped answering.
 constexpr TimeDelta kMaxSampleAge = 2s;
 
+// Restarted control hosts grant no lease until etcd has elected a leader.
+constexpr TimeDelta kElectionAllowance = 1s;
+
 // The failover reserve is at most two nodes' slots, and phone renditions stop up to one node's slots earlier.
 constexpr int kLargeClusterNodeCount = 12;
 constexpr int kReservedNodesInSmallCluster = 2;
@@ -111,11 +114,16 @@ bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
 }
 
 bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
-  const auto holds_at = [&](RunTime time) {
-    return start <= time && time <= end && IsControlMajorityAbsent(time) &&
+  const auto are_both_absent = [&](RunTime time) {
+    return IsControlMajorityAbsent(time) &&
            2 * CountAbsentNodes(time) >= history_.plan.workload.cluster.node_count;
   };
-  return holds_at(start) || std::ranges::any_of(transitions_, holds_at, &Transition::time);
+  const auto holds_from = [&](RunTime time) {
+    if (start <= time && time <= end && are_both_absent(time)) return true;
+    const bool have_hosts_restarted = are_both_absent(time - 1us) && !IsControlMajorityAbsent(time);
+    return have_hosts_restarted && time <= end && start < time + kElectionAllowance;
+  };
+  return are_both_absent(start) || std::ranges::any_of(transitions_, holds_from, &Transition::time);
 }
 
 bool ClusterTimeline::IsOutage(RunTime time) const {

@@ -39,7 +39,8 @@ class ClusterTimeline {
   // interrupt video counts like the end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
   // Returns true if, at some time of the interval, both the monitors' majority and half the nodes are absent.
-  // The remaining nodes cannot tell that from being cut off, and must stop writing.
+  // The remaining nodes cannot tell that from being cut off, and must stop writing. That lasts up to 1 s
+  // beyond the monitors' return.
   bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
 
   // Sums the latest samples of the nodes that are not absent.

@@ -341,6 +341,28 @@ TEST_F(PromiseCheckTest, RejectsCompositeThatWaitsForATile) {
   ExpectViolation("composite_deadline", "ms after the previous frame");
 }
 
+TEST_F(PromiseCheckTest, AcceptsCompositePauseOnlyUpToOneSecondAfterControlHostsRestart) {
+  for (const ClientIndex room_index : {kFirstRoom, kSecondRoom}) {
+    for (ReceivedFrameRecord* frame : SelectCompositeFrames(room_index, 8s, 8'250ms)) {
+      frame->exit_time = 8'250ms;
+      frame->delivery_time = 8'265ms;
+    }
+  }
+  history_.plan.workload.cluster.node_count = 6;
+  AddNodeEvent(history_, EventAction::kKillNode,
+               {.apply_time = 6s,
+                .undo_time = 7'100ms,
+                .node_ids = {NodeId{3}, NodeId{4}, NodeId{5}},
+                .control_host_indexes = {0, 1, 2}});
+  EXPECT_EQ(GetFigure(CreateRunReport(history_), "/violations/composite_deadline"), 0);
+  history_.node_events.back().undo_time = 6'900ms;
+  EXPECT_EQ(GetFigure(CreateRunReport(history_), "/violations/composite_deadline"), 1);
+  // With most nodes up, the outage costs no lease.
+  history_.node_events.back().undo_time = 7'100ms;
+  history_.node_events.back().node_ids.pop_back();
+  EXPECT_EQ(GetFigure(CreateRunReport(history_), "/violations/composite_deadline"), 1);
+}
+
 TEST_F(PromiseCheckTest, RejectsFrozenTileUnlessItIsFlagged) {
   EditTiles(8s, 9s,
             [](TileRecord& tile, const TileRecord& first) { tile.capture_time = first.capture_time; });
