@@ -81,9 +81,15 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
                                    const std::optional<PayloadDescriptor>& descriptor, Output& output) {
   next_sequence_number_ = packet.sequence_number + 1;
   if (packet.payload.empty()) return;
-  // Some senders omit the marker; the next timestamp then ends the frame.
   if (partial_frame_ && partial_frame_->received.rtp_timestamp != packet.rtp_timestamp) {
-    FinishFrame(output);
+    // An H.264 sender may omit the marker (RFC 6184, section 5.1). In another format, the sender discarded
+    // the rest of the frame before it numbered the packets, as libwebrtc does when it stops a layer.
+    if (partial_frame_->codec == Codec::kH264) {
+      FinishFrame(output);
+    } else {
+      ++counters_.truncated_frames;
+      DiscardFrame();
+    }
     is_at_frame_boundary_ = true;
   }
   const bool follows_frame_end = std::exchange(is_at_frame_boundary_, packet.has_marker);

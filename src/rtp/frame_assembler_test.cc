@@ -62,6 +62,36 @@ TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {
   EXPECT_EQ(output.size(), 1);
 }
 
+TEST_F(FrameAssemblerTest, DropsVp8FrameWhoseLastPacketsTheSenderDiscarded) {
+  AddPayload(Codec::kVp8, kVp8Keyframe, 1, true);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 2, false);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 3, true);
+  EXPECT_EQ(output.size(), 1);
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  EXPECT_EQ(counters.truncated_frames, 1);
+  AddPayload(Codec::kVp8, kVp8Keyframe, 4, true);
+  EXPECT_EQ(output.size(), 2);
+}
+
+TEST_F(FrameAssemblerTest, DropsVp8FramesThatDependOnAFrameThatTheSenderDiscarded) {
+  const auto add_picture = [this](uint8_t picture_id, uint8_t base_layer_index, int temporal_layer) {
+    Bytes payload = {0x90, 0xe0, picture_id, base_layer_index, static_cast<uint8_t>(temporal_layer << 6)};
+    AppendBytes(payload, output.empty() ? ByteView(kVp8Keyframe).subspan(1) : ByteView(Bytes{0x11, 0, 0}));
+    const size_t frame_count = output.size();
+    AddPayload(Codec::kVp8, payload, 3000 * next_sequence_number, true);
+    return output.size() > frame_count;
+  };
+  EXPECT_TRUE(add_picture(127, 0, 0));
+  EXPECT_TRUE(add_picture(0, 0, 2));
+  // Picture 1, of an upper layer, is missing.
+  EXPECT_FALSE(add_picture(2, 0, 2));
+  EXPECT_TRUE(add_picture(3, 1, 0));
+  EXPECT_FALSE(assembler.NeedsKeyframe());
+  // Picture 4, of the base layer, is missing.
+  EXPECT_FALSE(add_picture(5, 3, 0));
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+}
+
 TEST_F(FrameAssemblerTest, DropsH264FrameWithUnterminatedFragment) {
   AddPayload(Codec::kH264, kSps, 1, false);
   AddPayload(Codec::kH264, kPps, 1, false);

@@ -13,7 +13,9 @@ constexpr uint32_t kMaxGapTicks = 2 * GetRtpClockRate(MediaKind::kVideo);
 }  // namespace
 
 bool LossFilter::AcceptFrame(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp) {
-  if (std::exchange(has_gap_, false)) broken_layers_ |= FindLostLayers(descriptor, rtp_timestamp);
+  // A sender that discards a frame before it numbers the packets leaves a gap only in the picture IDs.
+  if (std::exchange(has_gap_, false) || CountPicturesSinceLast(descriptor) > 1)
+    broken_layers_ |= FindLostLayers(descriptor, rtp_timestamp);
   if (descriptor.is_keyframe) broken_layers_ = 0;
   last_descriptor_ = descriptor;
   last_rtp_timestamp_ = rtp_timestamp;
@@ -25,12 +27,14 @@ bool LossFilter::AcceptFrame(const PayloadDescriptor& descriptor, uint32_t rtp_t
   return is_decodable;
 }
 
+int LossFilter::CountPicturesSinceLast(const PayloadDescriptor& descriptor) const {
+  return (descriptor.picture_id - last_descriptor_.picture_id) & descriptor.picture_id_mask &
+         last_descriptor_.picture_id_mask;
+}
+
 uint8_t LossFilter::FindLostLayers(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp) const {
   if (rtp_timestamp - last_rtp_timestamp_ > kMaxGapTicks) return kAllLayers;
-  if (last_descriptor_.picture_id_mask != 0 &&
-      ((descriptor.picture_id - last_descriptor_.picture_id) & descriptor.picture_id_mask) == 1) {
-    return 0;
-  }
+  if (CountPicturesSinceLast(descriptor) == 1) return 0;
   if (!descriptor.base_layer_index || !last_descriptor_.base_layer_index) return kAllLayers;
   const uint8_t expected_index =
       *last_descriptor_.base_layer_index + (descriptor.temporal_layer == 0 ? 1 : 0);

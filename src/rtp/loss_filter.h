@@ -19,6 +19,8 @@ class LossFilter {
  private:
   static constexpr uint8_t kAllLayers = (1 << kMaxTemporalLayers) - 1;
 
+  // Returns zero if either frame has no picture ID.
+  int CountPicturesSinceLast(const PayloadDescriptor& descriptor) const;
   // Returns the mask of the temporal layers that may have lost a frame before this one.
   uint8_t FindLostLayers(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp) const;
 

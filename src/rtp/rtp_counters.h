@@ -14,6 +14,7 @@ struct RtpCounters {
   // Duplicates, and packets that arrived after their successors were delivered.
   uint64_t& late_packets = counters.GetCounter("rtp_late_packets");
   uint64_t& malformed_frames = counters.GetCounter("rtp_malformed_frames");
+  uint64_t& truncated_frames = counters.GetCounter("rtp_truncated_frames");
   uint64_t& undecodable_frames = counters.GetCounter("rtp_undecodable_frames");
   uint64_t& unrecovered_gaps = counters.GetCounter("rtp_unrecovered_gaps");
   uint64_t& nacked_packets = counters.GetCounter("rtp_nacked_packets");

@@ -2,6 +2,7 @@
 
 import { connect, Room } from "ronde-client";
 
+import { discardEncodedFrames } from "./discarded_frames.js";
 import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
 
 const RECORDED_EVENTS = [
@@ -40,6 +41,7 @@ class Application {
   picturesByIdentity = {};
   videosByIdentity = {};
   offerCount = 0;
+  discardEncodedFrames = discardEncodedFrames;
 
   constructor() {
     const { setLocalDescription } = RTCPeerConnection.prototype;
