@@ -110,11 +110,14 @@ void BandwidthEstimator::AddResult(const PacketResult& result, Timestamp now) {
 // without a burst.
 void BandwidthEstimator::EvaluateTrain(Timestamp now) {
   const uint32_t probe_id = std::exchange(train_probe_id_, 0);
-  if (const auto rate = probe_id != 0 ? train_.MeasureDispersionRate(kMinDetectedSize) : std::nullopt) {
+  const int64_t burst_size = probe_controller_.GetBurstSize(probe_id);
+  if (const auto rate =
+          probe_id != 0 ? train_.MeasureDispersionRate(burst_size, kMinDetectedSize) : std::nullopt) {
     probe_result_ = {.dispersion_rate = *rate, .initial_delay = train_.GetInitialDelay()};
   }
-  if (const std::optional<DataRate> dispersion_rate = train_.MeasureDispersionRate(kMinMeasuredSize)) {
-    const int64_t free_byte_count = probe_controller_.IsMeasurement(probe_id) ? 0 : kLinkBurstSize;
+  if (const std::optional<DataRate> dispersion_rate =
+          train_.MeasureDispersionRate(burst_size, kMinMeasuredSize)) {
+    const int64_t free_byte_count = probe_controller_.IsMeasurement(probe_id) ? 0 : burst_size;
     RaiseEstimate(std::min(*dispersion_rate, train_.MeasureTransferRate(free_byte_count)), now);
   }
   train_.Clear();

@@ -103,6 +103,17 @@ TEST_P(BandwidthEstimatorTest, DetectsDipWithinOneSecondAndRecoversWithinFive) {
   }
 }
 
+TEST_P(BandwidthEstimatorTest, RecoversWithinThreeSecondsFromLinkWhoseBucketHoldsADetectionProbe) {
+  DownlinkSimulation simulation = ReachBestQuality(kBrowserLink, kOneTile);
+  simulation.GetConditions() = {.rate_kbps = 300, .round_trip_time = 30ms, .bucket_size = 3'072};
+  simulation.SetAudioEnabled(false);
+  simulation.RunFor(30s + GetParam() * 1'700ms);
+  simulation.GetConditions() = kBrowserLink;
+  const DownlinkStatistics recovery = simulation.RunFor(20s);
+  EXPECT_GE(ToSeconds(recovery.best_quality_duration), 17);
+  EXPECT_FALSE(recovery.first_downgrade_time);
+}
+
 TEST_P(BandwidthEstimatorTest, KeepsVideoInDipThatSignallingShares) {
   DownlinkSimulation simulation = ReachBestQuality(kPhoneLink, kMainView);
   simulation.GetConditions().rate_kbps = 110;

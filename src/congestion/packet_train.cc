@@ -34,11 +34,11 @@ void PacketTrain::Clear() {
   last_departure_time_ = {};
 }
 
-std::optional<DataRate> PacketTrain::MeasureDispersionRate(int64_t min_byte_count) const {
-  const std::optional<DataRate> rate = MeasureRateAfter(kLinkBurstSize, min_byte_count);
+std::optional<DataRate> PacketTrain::MeasureDispersionRate(int64_t burst_size, int64_t min_byte_count) const {
+  const std::optional<DataRate> rate = MeasureRateAfter(burst_size, min_byte_count);
   if (!rate) return std::nullopt;
   // The second half alone is right for a link whose burst size is larger than assumed.
-  const int64_t half_byte_count = std::max(kLinkBurstSize, byte_count_ / 2);
+  const int64_t half_byte_count = std::max(burst_size, byte_count_ / 2);
   return std::min(*rate, MeasureRateAfter(half_byte_count, min_byte_count).value_or(*rate));
 }
 

@@ -18,9 +18,9 @@ class PacketTrain {
   // The train is not empty.
   TimeDelta GetInitialDelay() const { return packets_.front().queueing_delay; }
 
-  // Returns the rate at which the packets after the first kLinkBurstSize bytes arrived, if they have at least
+  // Returns the rate at which the packets after the first `burst_size` bytes arrived, if they have at least
   // `min_byte_count` bytes. This is the link's capacity, unless noise compressed or stretched the train.
-  std::optional<DataRate> MeasureDispersionRate(int64_t min_byte_count) const;
+  std::optional<DataRate> MeasureDispersionRate(int64_t burst_size, int64_t min_byte_count) const;
 
   // Returns the rate from the sending of the first packet to the departure of the last, without
   // `free_byte_count` bytes. Noise only adds delay, so it can only lower this rate. The train is not empty.

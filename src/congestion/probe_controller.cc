@@ -18,7 +18,10 @@ constexpr uint32_t kMaxUnconditionalProbeCount = 3;
 // the delay that it adds to audio, and must be long against noise. The first probe leaves room for a phone's
 // keyframe in a 12 kB queue.
 constexpr TimeDelta kDetectionDuration = 20ms;
-constexpr int64_t kMinDetectionSize = 2'700;
+// After the link's burst.
+constexpr int64_t kMinDetectionTailSize = 1'200;
+// A higher limit covers deeper token buckets, and makes each detection probe on them that much larger.
+constexpr int64_t kMaxDetectionBurstSize = 3 * kLinkBurstSize;
 constexpr TimeDelta kMinMeasurementDuration = 120ms;
 constexpr TimeDelta kMaxMeasurementDuration = 600ms;
 // A measurement lasts this many times the delay that earlier probes met on the path.
@@ -34,6 +37,7 @@ constexpr int64_t kLargePacketSize = 1'200;
 // Ratios of the dispersion rate to the estimate. A strong result starts a measurement, as do several weak
 // ones in a row.
 constexpr double kRetryRatio = 4;
+constexpr double kUnqueuedRatio = 16;
 constexpr double kStrongRatio = 1.35;
 constexpr double kWeakRatio = 1.12;
 constexpr int kRequiredWeakDetectionCount = 4;
@@ -52,10 +56,11 @@ std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate
   const Kind kind = is_starting ? Kind::kMeasurement : next_kind_;
   const TimeDelta measurement_duration =
       std::clamp(kDurationPerNoise * noise_, kMinMeasurementDuration, kMaxMeasurementDuration);
-  const int64_t size = std::min(kind == Kind::kMeasurement
-                                    ? std::max(kMinMeasurementSize, estimate.GetBytesIn(measurement_duration))
-                                    : std::max(kMinDetectionSize, estimate.GetBytesIn(kDetectionDuration)),
-                                kMaxProbeSize);
+  const int64_t size = std::min(
+      kind == Kind::kMeasurement
+          ? std::max(kMinMeasurementSize, estimate.GetBytesIn(measurement_duration))
+          : std::max(detection_burst_size_ + kMinDetectionTailSize, estimate.GetBytesIn(kDetectionDuration)),
+      kMaxProbeSize);
   const int64_t packet_size = size < kMinMeasurementSize       ? kSmallPacketSize
                               : size < 2 * kMinMeasurementSize ? kMediumPacketSize
                                                                : kLargePacketSize;
@@ -73,6 +78,10 @@ bool ProbeController::IsMeasurement(uint32_t probe_id) const {
   return outstanding_ && probe_id == last_probe_id_ && outstanding_->kind == Kind::kMeasurement;
 }
 
+int64_t ProbeController::GetBurstSize(uint32_t probe_id) const {
+  return probe_id == 0 || IsMeasurement(probe_id) ? kLinkBurstSize : detection_burst_size_;
+}
+
 bool ProbeController::AddResult(uint32_t probe_id, Timestamp send_time) {
   if (!outstanding_) return false;
   if (probe_id == last_probe_id_) return --outstanding_->unreported_packet_count == 0;
@@ -86,7 +95,7 @@ void ProbeController::CompleteProbe(const std::optional<ProbeResult>& result, Da
   noise_ = std::max(result->initial_delay, noise_ / 2);
   has_result_ = true;
   const std::optional<TimeDelta> measurement_delay =
-      probe.kind == Kind::kDetection ? CompleteDetection(result->dispersion_rate, estimate)
+      probe.kind == Kind::kDetection ? CompleteDetection(*result, estimate)
                                      : CompleteMeasurement(result->dispersion_rate, estimate, probe.estimate);
   next_kind_ = measurement_delay ? Kind::kMeasurement : Kind::kDetection;
   next_probe_time_ = measurement_delay ? now + *measurement_delay
@@ -100,7 +109,11 @@ void ProbeController::PostponeProbes(Timestamp earliest_time) {
   next_probe_time_ = earliest_time;
 }
 
-std::optional<TimeDelta> ProbeController::CompleteDetection(DataRate dispersion_rate, DataRate estimate) {
+std::optional<TimeDelta> ProbeController::CompleteDetection(const ProbeResult& result, DataRate estimate) {
+  const DataRate dispersion_rate = result.dispersion_rate;
+  // A stall compresses a train too, but delays its first packet.
+  was_detection_unqueued_ =
+      dispersion_rate >= estimate * kUnqueuedRatio && result.initial_delay < kDetectionDuration;
   if (dispersion_rate < estimate * kWeakRatio) {
     weak_detection_count_ = 0;
     failed_measurement_count_ = 0;
@@ -120,6 +133,14 @@ std::optional<TimeDelta> ProbeController::CompleteDetection(DataRate dispersion_
 std::optional<TimeDelta> ProbeController::CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
                                                               DataRate previous_estimate) {
   const bool follows_weak_detections = std::exchange(weak_detection_count_, 0) > 0;
+  const bool follows_unqueued_detection = std::exchange(was_detection_unqueued_, false);
+  if (estimate >= previous_estimate * 2) {
+    detection_burst_size_ = kLinkBurstSize;
+  } else if (follows_unqueued_detection && dispersion_rate < estimate * kStrongRatio &&
+             detection_burst_size_ < kMaxDetectionBurstSize) {
+    detection_burst_size_ += kLinkBurstSize;
+    return std::nullopt;
+  }
   if (estimate >= previous_estimate * kMinIncreaseRatio) {
     failed_measurement_count_ = 0;
     if (dispersion_rate >= estimate * kWeakRatio) return TimeDelta::zero();

@@ -33,6 +33,9 @@ class ProbeController {
   std::optional<Probe> PollProbe(Timestamp now, DataRate estimate, bool needs_more);
 
   bool IsMeasurement(uint32_t probe_id) const;
+  // Returns the bytes at the start of a train that the link may have passed at any rate. `probe_id` is zero
+  // for frames.
+  int64_t GetBurstSize(uint32_t probe_id) const;
   // Returns true if the packet is the last one of the outstanding probe, or was sent after it.
   bool AddResult(uint32_t probe_id, Timestamp send_time);
   // `result` is absent if too little of the probe arrived. `estimate` includes the probe's result.
@@ -50,7 +53,7 @@ class ProbeController {
   };
 
   // Both return the delay until the next measurement, if one is needed.
-  std::optional<TimeDelta> CompleteDetection(DataRate dispersion_rate, DataRate estimate);
+  std::optional<TimeDelta> CompleteDetection(const ProbeResult& result, DataRate estimate);
   std::optional<TimeDelta> CompleteMeasurement(DataRate dispersion_rate, DataRate estimate,
                                                DataRate previous_estimate);
 
@@ -60,6 +63,10 @@ class ProbeController {
   Timestamp next_probe_time_;
   TimeDelta noise_{};  // A decaying maximum of the initial delays.
   bool has_result_ = false;
+  // A token bucket that passes a whole detection probe makes the link seem fast, so each refutation of such a
+  // probe enlarges the later ones.
+  int64_t detection_burst_size_ = kLinkBurstSize;
+  bool was_detection_unqueued_ = false;
   int weak_detection_count_ = 0;
   int failed_measurement_count_ = 0;
   int detections_to_ignore_ = 0;

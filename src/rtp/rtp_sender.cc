@@ -176,11 +176,16 @@ SendStream* RtpSender::FindStream(uint32_t ssrc) {
 }
 
 SendStream* RtpSender::FindPaddingStream() {
+  SendStream* media_stream = nullptr;
   for (Track& track : tracks_) {
-    const auto stream = std::ranges::find_if(track.streams, &SendStream::CanSendPadding);
-    if (stream != track.streams.end()) return &*stream;
+    if (track.kind != MediaKind::kVideo) continue;
+    for (SendStream& stream : track.streams) {
+      if (stream.HasRtx()) return &stream;
+      // A receiver takes lost padding for lost media. Slots fill in order, so the last one is often unused.
+      media_stream = &stream;
+    }
   }
-  return nullptr;
+  return packet_queue_.empty() ? media_stream : nullptr;
 }
 
 bool RtpSender::IsQueueFull() const {

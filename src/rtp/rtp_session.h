@@ -78,7 +78,8 @@ class RtpSession {
                  std::optional<uint32_t> csrc, Timestamp now);
 
   // Sends `packet_count` unpaced padding packets of about `ip_size` bytes each (clamped to about 80 to 1,250)
-  // on a retransmission stream. Returns the IP bytes sent: zero if no sent track has such a stream.
+  // on a retransmission stream, or else on the last video stream. Returns the IP bytes sent: zero if no video
+  // track is sent, or if the padding would overtake paced packets of its stream.
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
 
   // The session must have been created with a pacing rate.

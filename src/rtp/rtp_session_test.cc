@@ -131,8 +131,20 @@ TEST(RtpSessionTest, SendsPaddingOnlyProbesOfRequestedSize) {
     pair.SendPictures(3);
     EXPECT_EQ(pair.received_frames.size(), 3);
   }
-  SessionPair pair({.has_rtx = false});
-  EXPECT_EQ(pair.sender->SendPadding(4, 500, 9, pair.now), 0);
+}
+
+TEST(RtpSessionTest, SendsProbesBetweenFramesWithoutRtx) {
+  for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
+    SessionPair pair({.codec = codec, .has_rtx = false});
+    for (uint32_t probe_id = 1; probe_id <= 3; ++probe_id) {
+      EXPECT_EQ(pair.sender->SendPadding(4, 500, probe_id, pair.now), 2'000);
+      pair.SendPictures(5);
+    }
+    pair.RunFor(200ms);
+    EXPECT_EQ(std::ranges::count(pair.packet_results, 3U, &PacketResult::probe_id), 4);
+    EXPECT_EQ(pair.received_frames.size(), 15);
+    EXPECT_EQ(pair.FindDeliveryError(), "");
+  }
 }
 
 TEST(RtpSessionTest, MeasuresRoundTripTimeAcrossWallClockStep) {

@@ -38,7 +38,8 @@ SendStream::SendStream(const TrackParameters& track, int track_index, int layer_
       layer_index_(layer_index),
       counters_(counters),
       next_sequence_number_(random_seed >> 32 & kInitialSequenceNumberMask),
-      next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask) {
+      next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask),
+      last_codec_(track.formats.front().codec) {
   RONDE_CHECK(layer_.ssrc);
   for (const PayloadFormat& format : track.formats) {
     packetizers_[format.codec] = format.is_single_unit_mode ? std::make_unique<H264SingleUnitPacketizer>()
@@ -60,6 +61,7 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
   packets.back().has_rotation = std::exchange(last_rotation_, frame->rotation) != 0 || frame->rotation != 0;
   last_capture_time_ = frame->position.capture_time;
   last_rtp_timestamp_ = rtp_timestamp;
+  last_codec_ = frame->codec;
   return true;
 }
 
@@ -109,7 +111,18 @@ size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& ba
 
 size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now) {
   RtpHeader header{.has_padding = true, .timestamp = last_rtp_timestamp_};
-  ConvertToRtxHeader(header, *FindRtxFormat());
+  if (HasRtx()) {
+    ConvertToRtxHeader(header, *FindRtxFormat());
+  } else {
+    header.payload_type = FindFormat(last_codec_)->payload_type;
+    header.sequence_number = next_sequence_number_++;
+    header.ssrc = GetSsrc();
+    header.mid = track_.mid;
+    header.rid = layer_.rid;
+    // The history holds consecutive sequence numbers.
+    history_.clear();
+    history_byte_count_ = 0;
+  }
   // RTP padding is at most 255 bytes, so a larger probe also pads its header extension block. Unlike a
   // redundant payload, that never reaches the receiver's frame assembly.
   const int64_t available_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetTransportOverhead();
@@ -147,7 +160,7 @@ std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) cons
   return sequence_number != reported_sequence_number_ ? std::optional(sequence_number) : std::nullopt;
 }
 
-bool SendStream::CanSendPadding() const { return layer_.rtx_ssrc && FindRtxFormat(); }
+bool SendStream::HasRtx() const { return layer_.rtx_ssrc && FindRtxFormat(); }
 
 void SendStream::PruneHistory(Timestamp now) {
   while (!history_.empty() &&

@@ -40,11 +40,12 @@ class SendStream {
   // Each of these returns the IP bytes that it added to `batch`.
   size_t WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now);
   size_t WriteRetransmission(uint16_t sequence_number, PacketBatch& batch, Timestamp now);
+  // Without RTX, padding takes a media sequence number, so no packet of `PacketizeFrame` may be unwritten.
   size_t WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now);
 
   // Returns true if the packet is in the history and may be retransmitted now.
   bool AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now);
-  bool CanSendPadding() const;
+  bool HasRtx() const;
   // Frames of packets in `batch` must stay alive, so call it only while the batch is empty.
   void PruneHistory(Timestamp now);
 
@@ -87,6 +88,7 @@ class SendStream {
   std::vector<PayloadFragment> fragments_;
   uint16_t next_sequence_number_;
   uint16_t next_rtx_sequence_number_;
+  Codec last_codec_;
   uint16_t last_rotation_ = 0;
   uint16_t keyframe_height_ = 0;
   std::optional<uint16_t> reported_sequence_number_;  // The highest that the peer has received.
