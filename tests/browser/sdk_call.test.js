@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Cluster } from "./cluster.js";
-import { reportMeasurement, SdkClient } from "./sdk_client.js";
+import { reportMeasurement, SdkClient, verifyResumeTime } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
 const UP_ARGUMENTS = ["--ip=10.0.0.2"];
@@ -136,7 +136,7 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
 
     for (const { client, viewer, sender, startIndex } of pairs) {
       const gapMs = await client.verifyPictures(sender, startIndex);
-      reportMeasurement(context, `${sender} to ${viewer} max_picture_gap_ms`, gapMs, 3000);
+      verifyResumeTime(context, `${sender} to ${viewer}`, gapMs);
     }
     const identities = [...members.map(([identity]) => identity), "listener"].sort();
     for (const [index, client] of clients.entries()) {

@@ -5,6 +5,7 @@ import { bundleApplication } from "./bundle.js";
 import { LAUNCH_OPTIONS } from "./launch.js";
 import { waitUntilPasses } from "./wait.js";
 
+const MAX_RESUME_TIME_MS = 3000;
 const APPLICATION = bundleApplication("sdk_application.js");
 const FAKE_DEVICE_ARGUMENTS = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream"];
 
@@ -13,6 +14,12 @@ export function reportMeasurement(context, name, value, target) {
   const text = `${name}=${Math.round(value)}, target at most ${target}${value > target ? ": MISSED" : ""}`;
   context.diagnostic(text);
   if (process.env.RONDE_ASSERT_TARGETS) assert.ok(value <= target, text);
+}
+
+/** The guarantee that video resumes within 3 s holds on any machine. */
+export function verifyResumeTime(context, name, gapMs) {
+  context.diagnostic(`${name} max_picture_gap_ms=${Math.round(gapMs)}`);
+  assert.ok(gapMs <= MAX_RESUME_TIME_MS, `${name}: gapMs=${gapMs} exceeds ${MAX_RESUME_TIME_MS}`);
 }
 
 /** Chromium or Firefox with sdk_application.js. */

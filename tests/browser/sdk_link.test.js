@@ -6,10 +6,11 @@ import { setTimeout } from "node:timers/promises";
 
 import { PRIVATE_IP, runShell, Site } from "../network/test_network.js";
 import { Cluster } from "./cluster.js";
-import { reportMeasurement, SdkClient } from "./sdk_client.js";
+import { reportMeasurement, SdkClient, verifyResumeTime } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
 const HOLD_TIME_S = 15;
+const AUDIO_PACKET_RATE = 50;
 
 async function joinSite(site, nodeIndex, identity, { host, ...options } = {}) {
   const nodeUrl = new URL(site.cluster.joinUrls[nodeIndex]).origin;
@@ -68,13 +69,13 @@ for (const [browserName, senderName] of [
 
     const measure = async (direction, client, identity) => {
       const startIndex = (await client.listPictures(identity)).length;
-      const getCounts = () =>
-        Promise.all(["packetsReceived", "packetsLost"].map((field) => client.sumStats("audio", field)));
-      const initialCounts = await getCounts();
+      const initialCount = await client.sumStats("audio", "packetsReceived");
+      const startTime = performance.now();
       await setTimeout(HOLD_TIME_S * 1000);
-      const [receivedCount, lostCount] = (await getCounts()).map(
-        (count, index) => count - initialCounts[index],
-      );
+      const receivedCount = (await client.sumStats("audio", "packetsReceived")) - initialCount;
+      // A node renumbers audio packets, so `packetsLost` would miss the loss on the uplink.
+      const lostCount =
+        Math.round((AUDIO_PACKET_RATE * (performance.now() - startTime)) / 1000) - receivedCount;
       const frameRate = (await client.listPictures(identity, startIndex)).length / HOLD_TIME_S;
       context.diagnostic(
         `${direction}: frame_rate=${frameRate.toFixed(1)} audio_packets=${receivedCount} lost=${lostCount}`,
@@ -100,6 +101,40 @@ for (const [browserName, senderName] of [
     const recoveryTime = performance.now();
     await phone.waitForPictures("sender", 720, 1);
     reportMeasurement(context, "back_at_720p_ms", performance.now() - recoveryTime, 5000);
+    await phone.waitForPictures("sender", 720, 60);
+    const heights = (await phone.listPictures("sender", limitIndex))
+      .map(({ height }) => height)
+      .filter((height, index, allHeights) => height !== allHeights[index - 1]);
+    const lowestIndex = heights.indexOf(180);
+    const reversals = heights.filter((height, index) => index > lowestIndex && height < heights[index - 1]);
+    reportMeasurement(context, `heights=${heights} downgrade_count_after_180p`, reversals.length, 0);
+  });
+}
+
+for (const browserName of ["chromium", "firefox"]) {
+  test(`${browserName} without RTX gets 720p again after its link recovers`, async (context) => {
+    const cluster = await Cluster.start(context, ["--nodes=2", `--ip=${PRIVATE_IP}`]);
+    const [, viewer] = await Promise.all([
+      SdkClient.join(cluster, 0, "sender"),
+      SdkClient.open(cluster, cluster.getNodeUrl(1), browserName),
+    ]);
+    await viewer.evaluate(() => {
+      const { send } = WebSocket.prototype;
+      WebSocket.prototype.send = function (text) {
+        send.call(this, text.replaceAll(" rtx/", " unknown/"));
+      };
+    });
+    const options = { cameraHeight: 0, hasMicrophone: false, displayHeight: 720, maxVideoTracks: 1 };
+    await viewer.join([cluster.createToken("viewer")], options);
+    await viewer.waitForPictures("sender", 720);
+    const removeLimit = limitLink(300, 0);
+    context.after(removeLimit);
+    await viewer.waitForPictures("sender", 180, 60);
+    removeLimit();
+    await viewer.waitForPictures("sender", 720);
+    await viewer.verifyPictures("sender");
+    const [{ rtxSsrc }] = await viewer.evaluate(() => app.getStats("inbound-rtp", "video"));
+    assert.equal(rtxSsrc, undefined);
   });
 }
 
@@ -116,7 +151,7 @@ test("a browser continues after its address changes", async (context) => {
   host.changeAddress();
   await phone.waitForEvent("reconnected");
   await waitForVideo();
-  reportMeasurement(context, "max_picture_gap_ms", await phone.verifyPictures("desktop"), 3000);
+  verifyResumeTime(context, "desktop to phone", await phone.verifyPictures("desktop"));
   await desktop.verifyPictures("phone");
   assert.deepEqual(await desktop.listEvents("participant"), ["participantConnected phone"]);
 });

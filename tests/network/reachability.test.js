@@ -7,7 +7,7 @@ import { connect } from "node:tls";
 
 import { waitUntilPasses } from "../browser/wait.js";
 import { ICE_TCP, IPV4_MEDIA, IPV6_MEDIA, startCall, UDP } from "./call.js";
-import { EXTERNAL_IP, IPV6, PRIVATE_IP, Site, waitForPath } from "./test_network.js";
+import { EXTERNAL_IP, IPV6, PRIVATE_IP, Site, TURN_PORT, waitForPath } from "./test_network.js";
 
 for (const mediaThreadCount of [0, 3]) {
   for (const [expectedPath, dropped] of [
@@ -33,6 +33,13 @@ test("browsers on both sides of the NAT connect to the configured addresses", as
 test("a browser that reaches only HTTPS and TURN over TCP joins at the first attempt", async (context) => {
   const { site, inside, outside } = await startCall(context, [UDP, ICE_TCP], { hasTurn: true });
   await Promise.all([waitForPath(outside, `turn-tcp ${PRIVATE_IP}`), inside.waitForMedia()]);
+  assert.equal((await site.getNodeStatus(0)).counters.edge_resumes, undefined);
+});
+
+test("a browser that reaches only HTTPS and TURN over TLS joins at the first attempt", async (context) => {
+  const dropped = [UDP, ICE_TCP, `tcp sport ${TURN_PORT}`];
+  const { site, inside, outside } = await startCall(context, dropped, { hasTurn: true });
+  await Promise.all([waitForPath(outside, `turn-tls ${PRIVATE_IP}`), inside.waitForMedia()]);
   assert.equal((await site.getNodeStatus(0)).counters.edge_resumes, undefined);
 });
 

@@ -14,7 +14,8 @@ export const PRIVATE_IP = "10.0.0.2";
 export const EXTERNAL_IP = "203.0.113.2";
 export const IPV6 = "2001:db8::2";
 export const TURN_IP = "10.0.0.5";
-const TURN_PORT = 3478;
+export const TURN_PORT = 3478;
+const TURN_TLS_PORT = 5349;
 /** Those of two nodes in an otherwise unused namespace. */
 export const MEDIA_PORTS = "20002-20003";
 
@@ -134,7 +135,7 @@ export class Site {
   createCertificate() {
     const options = "-x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=ronde";
     const files = ["-keyout", this.keyFile, "-out", this.certificateFile];
-    const name = ["-addext", `subjectAltName=IP:${EXTERNAL_IP}`];
+    const name = ["-addext", `subjectAltName=IP:${EXTERNAL_IP},IP:${TURN_IP}`];
     execFileSync("openssl", ["req", ...options.split(" "), ...files, ...name], { stdio: "pipe" });
   }
 
@@ -188,12 +189,14 @@ export class Site {
         `relay-ip=${TURN_IP}`,
         "relay-threads=1",
       ],
-      ...["no-cli", "no-tls", "no-dtls", "log-file=stdout", "pidfile=turn.pid", "db=turn.db"],
+      ...["no-cli", "no-dtls", "log-file=stdout", "pidfile=turn.pid", "db=turn.db"],
+      ...[`cert=${this.certificateFile}`, `pkey=${this.keyFile}`, `tls-listening-port=${TURN_TLS_PORT}`],
     ];
     const options = settings.map((setting) => `--${setting}`);
     this.spawn("turnserver", ["-n", ...options], { cwd: this.directory, stdio: "ignore" });
     const url = `turn:${TURN_IP}:${TURN_PORT}`;
-    return [`--turn-url=${url}`, `--turn-url=${url}?transport=tcp`, `--turn-secret-file=${secretFile}`];
+    const urls = [url, `${url}?transport=tcp`, `turns:${TURN_IP}:${TURN_TLS_PORT}?transport=tcp`];
+    return [...urls.map((turnUrl) => `--turn-url=${turnUrl}`), `--turn-secret-file=${secretFile}`];
   }
 }
 

@@ -1,0 +1,59 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster } from "./cluster.js";
+import { SdkClient, verifyResumeTime } from "./sdk_client.js";
+import { waitUntilPasses } from "./wait.js";
+
+const FIRST_HTTP_PORT = 20000;
+
+// Runs in the page.
+function recordStandbys() {
+  const { parse } = JSON;
+  JSON.parse = (text) => {
+    const message = parse(text);
+    window.standbys = message?.standbys ?? window.standbys;
+    return message;
+  };
+}
+
+for (const browserName of ["chromium", "firefox"]) {
+  test(`${browserName} resumes on its second standby while the first is paused`, async (context) => {
+    const cluster = await Cluster.start(context, ["--ip=10.0.0.2"]);
+    const viewer = await SdkClient.open(cluster, cluster.getNodeUrl(0), browserName);
+    await viewer.evaluate(recordStandbys);
+    await viewer.join([cluster.createToken("viewer")], { cameraHeight: 0, hasMicrophone: false });
+    const standbyIds = (await viewer.evaluate(() => standbys)).map(
+      (url) => new URL(url).port - FIRST_HTTP_PORT,
+    );
+    await SdkClient.join(cluster, standbyIds[1], "sender", { cameraHeight: 360 });
+    await viewer.waitForPictures("sender", 180, 30);
+    const startIndex = (await viewer.listPictures("sender")).length - 1;
+
+    cluster.signalNode(standbyIds[0], "SIGSTOP");
+    cluster.signalNode(0, "SIGKILL");
+    await viewer.waitForEvent("reconnected");
+    await viewer.waitForPictures("sender", 180);
+    assert.equal(await viewer.evaluate(() => app.room.nodeId), standbyIds[1]);
+    verifyResumeTime(context, browserName, await viewer.verifyPictures("sender", startIndex));
+  });
+}
+
+test("retries back off, and each delay is drawn from half its value to the whole", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const client = await SdkClient.join(cluster, 0, "alice", { cameraHeight: 0, hasMicrophone: false });
+  await client.evaluate(() => {
+    const { timeout } = AbortSignal;
+    window.delays = [];
+    AbortSignal.timeout = (delayMs) => (delays.push(delayMs), timeout.call(AbortSignal, delayMs));
+  });
+  cluster.signalNode(0, "SIGKILL");
+  const delays = await waitUntilPasses(async () => {
+    const recordedDelays = await client.evaluate(() => delays);
+    assert.ok(recordedDelays.length >= 13);
+    return recordedDelays;
+  });
+  const shares = delays.map((delayMs, index) => delayMs / Math.min(100 * 1.25 ** index, 1000));
+  assert.ok(Math.min(...shares) >= 0.5 && Math.max(...shares) <= 1, `shares=${shares}`);
+  assert.ok(Math.max(...shares) - Math.min(...shares) > 0.1, `shares=${shares}`);
+});
