@@ -2,6 +2,8 @@
 
 #include <boost/json/value.hpp>
 
+#include "sip/sip_media_connection.h"
+
 namespace ronde {
 namespace {
 
@@ -24,6 +26,9 @@ ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex clien
   const PlannedClient& client = environment.plan.clients[client_index];
   const ClientProfile& profile = GetClientProfile(client.kind);
   if (!client.is_muted) AddMicrophone(environment, client_index, history);
+  // The tracks of a SIP call have fixed indexes, and are not offered from `tracks_`.
+  const bool uses_sip = client.kind == ClientKind::kRoom && history.has_media;
+  if (uses_sip) tracks_.resize(SipMediaConnection::kVideoSendTrack);
   if (client.has_camera) {
     AddVideoSource(environment, history,
                    {.kind = SourceKind::kCamera, .codec = profile.codec, .formats = profile.camera_layers});
@@ -32,6 +37,7 @@ ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex clien
     AddVideoSource(environment, history,
                    {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {kScreenShareFormat}});
   }
+  if (uses_sip) return;
   tracks_.insert(tracks_.end(), client.kind == ClientKind::kRoom ? 1 : kAudioSlotCount,
                  {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}});
   OfferedTrack video_slot{MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}};

@@ -2,7 +2,6 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "auth/tokens.h"
 #include "loadgen/json_fields.h"
 
 namespace ronde {
@@ -22,18 +21,6 @@ std::string_view GetViewName(ClientKind kind, const CallGroup& group) {
   return kind == ClientKind::kPhone ? "main" : "composite";
 }
 
-std::string CreateToken(const ClientEnvironment& environment, ClientIndex client_index) {
-  const PlannedClient& client = environment.plan.clients[client_index];
-  const PlannedCall& call = environment.plan.calls[client.call_index];
-  const CallGroup& group = environment.plan.GetGroup(call);
-  JoinClaims claims{.call_id = call.call_id,
-                    .identity = fmt::format("{}-{}", GetName(client.kind), client_index),
-                    .layout = std::string(GetLayoutName(group.view)),
-                    .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime};
-  if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);
-  return CreateJoinToken(claims, environment.endpoints.keys.token_key);
-}
-
 // A room system dials a fixed address, so it follows no placement.
 WorkloadPlacement GetPlacement(const ClientEnvironment& environment, ClientIndex client_index) {
   const bool is_room = environment.plan.clients[client_index].kind == ClientKind::kRoom;
@@ -50,6 +37,18 @@ void AppendNodeAddress(std::string_view url, std::vector<SocketAddress>& address
 
 }  // namespace
 
+JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex client_index) {
+  const PlannedClient& client = environment.plan.clients[client_index];
+  const PlannedCall& call = environment.plan.calls[client.call_index];
+  const CallGroup& group = environment.plan.GetGroup(call);
+  JoinClaims claims{.call_id = call.call_id,
+                    .identity = fmt::format("{}-{}", GetName(client.kind), client_index),
+                    .layout = std::string(GetLayoutName(group.view)),
+                    .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime};
+  if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);
+  return claims;
+}
+
 json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientIndex client_index,
                                    const std::string& resume_token, uint32_t generation,
                                    json::array positions) {
@@ -58,7 +57,8 @@ json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientI
   json::object credentials;
   credentials["view"].emplace_object()["layout"] = GetViewName(client.kind, group);
   if (resume_token.empty()) {
-    credentials["token"] = CreateToken(environment, client_index);
+    credentials["token"] =
+        CreateJoinToken(CreateJoinClaims(environment, client_index), environment.endpoints.keys.token_key);
     if (generation == 1 && GetPlacement(environment, client_index) == WorkloadPlacement::kRedirect)
       credentials["allow_redirect"] = true;
   } else {

@@ -6,6 +6,7 @@
 
 #include <stdexcept>
 
+#include "auth/tokens.h"
 #include "loadgen/client_media.h"
 
 namespace ronde {
@@ -14,6 +15,7 @@ inline constexpr TimeDelta kSilenceBeforePing = 300ms;
 inline constexpr TimeDelta kPongTimeout = 500ms;
 inline constexpr size_t kParallelReconnectCount = 2;
 
+JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex client_index);
 // Returns the `view` field of a `join` message, and its `token` or, given a `resume_token`, its `resume`.
 boost::json::object CreateJoinCredentials(const ClientEnvironment& environment, ClientIndex client_index,
                                           const std::string& resume_token, uint32_t generation,

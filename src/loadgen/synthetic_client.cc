@@ -20,9 +20,14 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
       keyframe_request_timer_(scheduler_,
                               [this] {
                                 if (session_) session_->RequestKeyframes();
+                                if (room_call_) room_call_->RequestKeyframe();
                               }),
       retry_timer_(scheduler_, [this] { StartConnecting(kParallelReconnectCount); }) {
   ApplyEvents();
+  if (planned_client_.kind == ClientKind::kRoom) {
+    DialRoomCall();
+    return;
+  }
   connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses,
                      std::bind_front(&SyntheticClient::SendJoin, this));
   history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
@@ -34,6 +39,7 @@ void SyntheticClient::Leave() {
   keyframe_request_timer_.Stop();
   retry_timer_.Stop();
   connector_.reset();
+  if (room_call_) room_call_->Leave();
   if (session_) session_->Leave();
   if (joining_session_) joining_session_->Leave();
   ConnectionRecord& last_attempt = history_.connections.back();
@@ -48,6 +54,7 @@ void SyntheticClient::ApplyEvents() {
   link_.downlink.SetConditions(conditions.downlink);
   scheduler_.SetWallClockOffset(conditions.wall_clock_offset);
   if (session_) session_->UpdatePacingRate();
+  if (room_call_) room_call_->UpdatePacingRate();
   keyframe_request_timer_.Stop();
   if (conditions.keyframe_requests_per_second > 0) {
     keyframe_request_timer_.StartPeriodic(FromSeconds(1 / conditions.keyframe_requests_per_second));
@@ -62,6 +69,15 @@ void SyntheticClient::ApplyEvents() {
 void SyntheticClient::StartConnecting(size_t parallel_count) {
   history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
   connector_->StartConnecting(parallel_count);
+}
+
+void SyntheticClient::DialRoomCall() {
+  room_call_.reset();
+  room_call_ = std::make_unique<RoomCall>(
+      RoomCall::Room{environment_, planned_client_, history_, link_, media_,
+                     *CreateSipCredentials(CreateJoinClaims(environment_, client_index_),
+                                           environment_.endpoints.keys.token_key)},
+      [this] { DialRoomCall(); });
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {

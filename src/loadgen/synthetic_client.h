@@ -7,11 +7,12 @@
 #include "loadgen/client_session.h"
 #include "loadgen/node_connector.h"
 #include "loadgen/reconnect_backoff.h"
+#include "loadgen/room_call.h"
 
 namespace ronde {
 
-// One participant of a run. It joins when it is constructed, applies its client actions, and
-// fails over as docs/protocol.md describes.
+// One participant of a run. It joins when it is constructed, applies its client actions, and fails over as
+// docs/protocol.md describes. A room uses SIP.
 class SyntheticClient {
  public:
   // `events` are the client actions that select this client. `history` must outlive this object.
@@ -25,6 +26,7 @@ class SyntheticClient {
   void ApplyEvents();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
+  void DialRoomCall();
   void HandleJoined();
   TimeDelta ComputeRetryDelay(const std::string& error_code);
   void HandleFailure(const std::string& error_code);
@@ -44,6 +46,7 @@ class SyntheticClient {
   uint32_t generation_ = 0;
   std::unique_ptr<ClientSession> session_;
   std::unique_ptr<ClientSession> joining_session_;
+  std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.
   Timer event_timer_;
   Timer keyframe_request_timer_;
   Timer retry_timer_;

@@ -69,8 +69,10 @@ TEST(SimulationRunTest, ClientsDetectPausedNodeAndResumeAsSameParticipants) {
     const ConnectionRecord& first = client.connections.front();
     if (first.node_id != history.node_events.at(0).node_ids.at(0)) continue;
     ++resumed_count;
-    EXPECT_EQ(first.end_reason, "no answer to ping");
-    EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), 6800, 100);
+    // A room waits for the revocation and its standby.
+    const bool is_room = history.plan.clients[&client - history.clients.data()].kind == ClientKind::kRoom;
+    EXPECT_EQ(first.end_reason, is_room ? "re-INVITE from another node" : "no answer to ping");
+    EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), is_room ? 6600 : 6800, 100);
     EXPECT_EQ(client.connections.back().participant_id, first.participant_id);
     EXPECT_TRUE(client.connections.back().connected_time);
   }
