@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <random>
 
 #include "loadgen/node_sampler.h"
@@ -55,6 +56,14 @@ Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunPlan&
   if (std::ssize(endpoints.http_addresses) != cluster.node_count) {
     return MakeArgumentError("--server has {} addresses, but the workload has cluster.nodes={}",
                              endpoints.http_addresses.size(), cluster.node_count);
+  }
+  if (endpoints.sip_addresses.empty() &&
+      std::ranges::count(plan.clients, ClientKind::kRoom, &PlannedClient::kind) > 0) {
+    return MakeArgumentError("the workload has rooms, which need --sip-server");
+  }
+  if (!endpoints.sip_addresses.empty() && std::ssize(endpoints.sip_addresses) != cluster.node_count) {
+    return MakeArgumentError("--sip-server has {} addresses, but the workload has cluster.nodes={}",
+                             endpoints.sip_addresses.size(), cluster.node_count);
   }
   for (size_t node_index = 0; node_index < endpoints.http_addresses.size(); ++node_index) {
     const Status status = ValidateNode(endpoints, node_index, cluster);

@@ -9,28 +9,47 @@ namespace {
 
 struct ExternalClusterArguments {
   std::vector<std::string> servers;
+  std::vector<std::string> sip_servers;
   std::string key_file;
 };
 
-Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments) {
-  std::vector<SocketAddress> http_addresses;
-  for (const std::string& server : arguments.servers) {
-    const Result<SocketAddress> address = SocketAddress::Parse(server);
-    if (!address) return Error{ErrorCode::kInvalidArgument, "--server: " + address.GetError().message};
-    http_addresses.push_back(*address);
+Result<std::vector<SocketAddress>> ParseAddresses(std::string_view option,
+                                                  const std::vector<std::string>& texts) {
+  std::vector<SocketAddress> addresses;
+  for (const std::string& text : texts) {
+    const Result<SocketAddress> address = SocketAddress::Parse(text);
+    if (!address)
+      return Error{ErrorCode::kInvalidArgument, fmt::format("{}: {}", option, address.GetError().message)};
+    addresses.push_back(*address);
   }
+  return addresses;
+}
+
+Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments) {
+  const auto http_addresses = ParseAddresses("--server", arguments.servers);
+  if (!http_addresses) return http_addresses.GetError();
+  const auto sip_addresses = ParseAddresses("--sip-server", arguments.sip_servers);
+  if (!sip_addresses) return sip_addresses.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(arguments.key_file);
   if (!keys) return keys.GetError();
-  return ClusterEndpoints{std::move(http_addresses), *keys};
+  return ClusterEndpoints{*http_addresses, *keys, *sip_addresses};
 }
 
 void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& arguments, BenchOptions& options) {
-  CLI::Option* server = bench.add_option("--server", arguments.servers,
+  const auto add_address_list = [&](const char* name, std::vector<std::string>& texts,
+                                    const char* description) {
+    return bench.add_option(name, texts, description)
+        ->type_name("IP:PORT,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  };
+  CLI::Option* server = add_address_list("--server", arguments.servers,
                                          "Use a running cluster: its HTTP addresses, by node ID");
-  server->type_name("IP:PORT,...")->delimiter(',')->allow_extra_args(false);
   server->excludes("--data-directory", "--media-threads");
   server->needs(
       bench.add_option("--key-file", arguments.key_file, "Key file of that cluster")->needs(server));
+  add_address_list("--sip-server", arguments.sip_servers, "Its SIP addresses, by node ID, for rooms")
+      ->needs(server);
   bench
       .add_option("--faults", options.faults_path,
                   "File that lists the faults applied to it, read after the run")

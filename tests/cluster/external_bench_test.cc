@@ -31,7 +31,7 @@ class ExternalBenchTest : public testing::Test {
                              .ronde_executable = RONDE_EXECUTABLE});
     ASSERT_TRUE(result) << result.GetError().message;
     cluster = *std::move(result);
-    options.external_cluster = {cluster->GetHttpAddresses(), cluster->GetKeys()};
+    options.external_cluster = {cluster->GetHttpAddresses(), cluster->GetKeys(), cluster->GetSipAddresses()};
   }
 
   Result<BenchResult> RunWorkload(std::string_view text, const ProgressCallback& on_progress = {}) {
