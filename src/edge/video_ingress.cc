@@ -74,7 +74,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
-  frame->is_delayed = layer.transit_window.AddFrame(frame->position, arrival_time);
+  frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);
 }
 

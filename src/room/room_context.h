@@ -6,12 +6,15 @@
 
 namespace ronde {
 
+class RoomArchive;
+
 // What the rooms of one incarnation share. Everything in it outlives them.
 struct RoomContext : EdgeContext {
   EdgeService& edge;
   MetadataStore& metadata_store;
   const RoomNetwork& network;
   SipEndpoint& endpoint;
+  RoomArchive& archive;
 };
 
 }  // namespace ronde

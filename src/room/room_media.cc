@@ -20,7 +20,7 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
                    // Without the lease a standby may be sending already, and a room cannot tell two streams
                    // apart by epoch.
                    [&context] { return context.membership.HasLease(); }},
-                  {.on_frame = [this](const ReceivedFrame& received) { participant_->HandleFrame(received); },
+                  {.on_frame = std::bind_front(&RoomMedia::HandleFrame, this),
                    .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
                    .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },
                    .on_estimate_changed = [this] { participant_->HandleEstimateChange(); }}) {
@@ -140,6 +140,15 @@ std::string RoomMedia::CreateDescription(Role role) {
   }
   if (WriteSipDescription(local_, record_.origin) != last_local_sdp_) ++record_.origin.version;
   return last_local_sdp_ = WriteSipDescription(local_, record_.origin);
+}
+
+void RoomMedia::HandleFrame(const ReceivedFrame& received) {
+  if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
+    const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
+    received.frame->is_delayed =
+        record_.camera_clock.AddFrame(received.rtp_timestamp, context_.scheduler.GetWallTime() - age);
+  }
+  participant_->HandleFrame(received);
 }
 
 void RoomMedia::Start() {

@@ -29,6 +29,7 @@ class RoomMedia {
 
  private:
   Status Negotiate(SipDescription remote, Role role);
+  void HandleFrame(const ReceivedFrame& received);
   Result<RtpSockets> BindSockets() const;
   SipStream CreateLocalStream(MediaKind kind, const SipStream& remote) const;
 

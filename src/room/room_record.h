@@ -3,6 +3,7 @@
 #include <map>
 
 #include "edge/admission.h"
+#include "room/camera_clock.h"
 #include "sip/sip_dialog.h"
 #include "sip/sip_sdp.h"
 
@@ -16,7 +17,7 @@ struct SessionTimer {
   RONDE_SERIALIZE(interval, is_local_refresher)
 };
 
-// All that a standby needs to continue a room's call.
+// All that a standby needs to continue a room's call. RoomArchive stores it, and has its format version.
 struct RoomRecord {
   Admission admission;
   SipDialog dialog;
@@ -36,10 +37,12 @@ struct RoomRecord {
   std::map<MediaKind, std::map<uint32_t, uint64_t>> srtp_indexes;
   // Of the last composite frame that was sent. A room cannot report it, as a resuming browser does.
   std::optional<CaptureTime> composite_time;
+  CameraClock camera_clock;
 
   ParticipantId GetId() const { return admission.participant.id; }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
-                  peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time)
+                  peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time,
+                  camera_clock)
 };
 
 struct StoreRoomRequest {
@@ -48,6 +51,15 @@ struct StoreRoomRequest {
 
   RoomRecord record;
   RONDE_SERIALIZE(record)
+};
+
+// Makes the recipient a standby for a room whose owner is revoked.
+struct RestoreRoomMessage {
+  static constexpr MessageType kType{"room.restore", Lane::kControl};
+
+  NodeIdentity owner;
+  RoomRecord record;
+  RONDE_SERIALIZE(owner, record)
 };
 
 struct RoomEnded {

@@ -1,6 +1,8 @@
 #include "room/room_replicator.h"
 
-#include "room/room_standby.h"
+#include <cereal/types/tuple.hpp>
+
+#include "room/room_archive.h"
 
 namespace ronde {
 namespace {
@@ -11,11 +13,26 @@ constexpr TimeDelta kStoreTimeout = 500ms;
 // Failures after which the search waits for the next `ReplicateRecord`, and starts again.
 constexpr size_t kMaxFailedStandbys = 8;
 
+// A successor can do without the changes of the other fields.
+Bytes SerializeDurableState(const RoomRecord& record) {
+  return Serialize(std::tuple(record.remote_sdp, record.dialog.remote_target, record.dialog.next_hop,
+                              record.session_timer.interval));
+}
+
 }  // namespace
 
 RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
                                std::function<void()> on_stored)
-    : context_(context), record_(record), on_stored_(std::move(on_stored)) {}
+    : context_(context), record_(record), on_stored_(std::move(on_stored)) {
+  if (record.term > 0) archived_state_ = SerializeDurableState(record);  // The claim has archived it.
+}
+
+void RoomReplicator::ArchiveRecord() {
+  Bytes state = SerializeDurableState(record_);
+  if (state == archived_state_) return;
+  archived_state_ = std::move(state);
+  context_.archive.StoreRecord(record_);
+}
 
 void RoomReplicator::ReplicateRecord() {
   std::erase_if(record_.standbys, [this](const NodeIdentity& node) {
@@ -36,11 +53,7 @@ void RoomReplicator::ReleaseRecord() {
   guard_.CancelCallbacks();
   for (const NodeIdentity& standby : record_.standbys)
     context_.messenger.Send(standby.id, RoomEnded{record_.GetId()});
-  if (record_.claim_revision == 0) return;
-  const std::string key = GetRoomClaimKey(record_.GetId());
-  context_.metadata_store.ExecuteTransaction(
-      {.conditions = {{key, record_.claim_revision}}, .writes = {{key}}},
-      [](const Result<MetadataResponse>&) {});
+  if (archived_state_) context_.archive.DeleteRecord(record_.GetId());
 }
 
 std::vector<NodeIdentity> RoomReplicator::AddStandbys() {

@@ -15,9 +15,11 @@ class RoomReplicator {
 
   // Call after each change of the record, and about once a second.
   void ReplicateRecord();
+  // Writes the record to the archive, unless it has not changed in a way that a takeover depends on.
+  void ArchiveRecord();
   // True once two standbys have a copy, or all other nodes of a smaller cluster.
   bool IsReplicated() const;
-  // Tells the standbys that the call has ended, and deletes the owner's claim.
+  // Tells the standbys that the call has ended, and deletes the archived record and the claim.
   void ReleaseRecord();
 
  private:
@@ -30,6 +32,7 @@ class RoomReplicator {
   const std::function<void()> on_stored_;
   std::set<NodeIdentity> confirmed_standbys_;
   std::set<NodeIdentity> failed_standbys_;
+  std::optional<Bytes> archived_state_;
   CallbackGuard guard_;
 };
 

@@ -11,12 +11,15 @@ namespace ronde {
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
                          std::string token_key)
     : token_key_(std::move(token_key)),
-      context_{edge.GetContext(), edge, metadata_store, network, endpoint_},
+      context_{edge.GetContext(), edge, metadata_store, network, endpoint_, archive_},
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
-      standby_(context_, [this](RoomRecord record) {
-        if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver();
-      }) {}
+      archive_(context_, token_key_),
+      standby_(context_,
+               [this](RoomRecord record) {
+                 if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver();
+               }),
+      recovery_(context_, archive_) {}
 
 void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) {
   const auto session = sessions_.find({request.call_id, request.from.tag});

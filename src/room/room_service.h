@@ -1,5 +1,6 @@
 #pragma once
 
+#include "room/room_recovery.h"
 #include "room/room_session.h"
 #include "room/room_standby.h"
 
@@ -31,8 +32,10 @@ class RoomService {
   const std::string token_key_;
   const RoomContext context_;
   SipEndpoint endpoint_;
+  RoomArchive archive_;
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
+  RoomRecovery recovery_;
 };
 
 }  // namespace ronde

@@ -256,6 +256,7 @@ void RoomSession::ReplicateRecord() {
   if (HasEnded()) return;
   media_.UpdateRecord();
   replicator_.ReplicateRecord();
+  if (!pending_invite_) replicator_.ArchiveRecord();
 }
 
 void RoomSession::RunMaintenance() {

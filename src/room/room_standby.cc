@@ -2,19 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "cluster/rendezvous_hash.h"
 #include "media/composite_time.h"
+#include "room/room_archive.h"
 
 namespace ronde {
 namespace {
 
-constexpr std::string_view kClaimPrefix = "/ronde/rooms/v1/";
 constexpr TimeDelta kClaimRetryDelay = 100ms;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
-// Longer than `kRecordLifetime`, so that no standby still uses a claim that two sweeps found abandoned.
-constexpr TimeDelta kSweepInterval = 5min;
-constexpr size_t kMaxSweptClaims = 128;
 
 struct Claim {
   NodeIdentity owner;
@@ -24,10 +20,6 @@ struct Claim {
 };
 
 }  // namespace
-
-std::string GetRoomClaimKey(ParticipantId participant_id) {
-  return fmt::format("{}{}", kClaimPrefix, ToInteger(participant_id));
-}
 
 RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over)
     : context_(context),
@@ -39,11 +31,12 @@ RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomReco
                         return !entry.second.is_claiming && now - entry.second.receive_time > kRecordLifetime;
                       });
                     }),
-      sweep_timer_(context.scheduler, [this] { SweepClaims(); }),
       store_handler_(context.messenger.RegisterRequestHandler<StoreRoomRequest>(
           [this](const MessageSender& sender, StoreRoomRequest request, const auto& responder) {
             responder(StoreRecord(sender, std::move(request.record)));
           })),
+      restore_handler_(context.messenger.RegisterHandler<RestoreRoomMessage>(
+          [this](const MessageSender&, RestoreRoomMessage message) { RestoreRecord(std::move(message)); })),
       end_handler_(context.messenger.RegisterHandler<RoomEnded>(
           [this](const MessageSender& sender, RoomEnded message) {
             if (!context_.membership.IsRevoked(sender)) replicas_.erase(message.participant_id);
@@ -51,7 +44,6 @@ RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomReco
       membership_observer_(context.membership.AddObserver(
           {.on_node_revoked = [this](const NodeIdentity&) { ClaimOrphanedRooms(); }})) {
   expiry_timer_.StartPeriodic(kRecordLifetime / 4);
-  sweep_timer_.StartPeriodic(kSweepInterval);
 }
 
 Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
@@ -67,16 +59,33 @@ Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
   return kOk;
 }
 
+// A copy that the owner sent is newer than the archived one.
+void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
+  const Timestamp now = context_.scheduler.GetNow();
+  const ParticipantId participant_id = message.record.GetId();
+  Replica restored{std::move(message.record), message.owner, now, now};
+  const auto [entry, is_new] = replicas_.try_emplace(participant_id, restored);
+  if (!is_new && !entry->second.is_claiming && entry->second.record.term < restored.record.term)
+    entry->second = std::move(restored);
+  if (is_new) context_.counters.Increment("sip_restored_records");
+  claim_timer_.StartNoLaterThan(now);
+}
+
 void RoomStandby::ClaimOrphanedRooms() {
   const NodeIdentity self = context_.membership.GetSelf().identity;
   for (auto& [participant_id, replica] : replicas_) {
     if (replica.is_claiming || !context_.membership.IsRevoked(replica.owner)) continue;
     replica.is_claiming = true;
     const std::string key = GetRoomClaimKey(participant_id);
+    RoomRecord claimed_record = replica.record;
+    const Claim claim{self, ++claimed_record.term};
+    MetadataTransaction transaction{
+        .conditions = {{key, replica.record.claim_revision}, MakeRegisteredCondition(self)},
+        .writes = context_.archive.CreateMoveWrites(claimed_record, replica.owner),
+        .reads = {{key}}};
+    transaction.writes.push_back({key, std::string(AsText(Serialize(claim)))});
     context_.metadata_store.ExecuteTransaction(
-        {.conditions = {{key, replica.record.claim_revision}, MakeRegisteredCondition(self)},
-         .writes = {{key, std::string(AsText(Serialize(Claim{self, replica.record.term + 1})))}},
-         .reads = {{key}}},
+        std::move(transaction),
         guard_.Bind(std::bind_front(&RoomStandby::HandleClaimResult, this, participant_id)));
     // The timeline has advanced at most this far while the owner had its lease.
     const Timestamp now = context_.scheduler.GetNow();
@@ -110,30 +119,6 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, const Result<M
   replica.record.claim_revision = stored.front().revision;
   if (claim->owner == context_.membership.GetSelf().identity)
     take_over_(std::move(replicas_.extract(entry).mapped().record));
-}
-
-void RoomStandby::SweepClaims() {
-  const NodeRecord* sweeper = SelectNodeByHash(context_.membership.GetLiveNodes(), kClaimPrefix);
-  if (sweeper == nullptr || sweeper->identity != context_.membership.GetSelf().identity) return;
-  context_.metadata_store.ExecuteTransaction(
-      {.reads = {{std::string(kClaimPrefix), true}}},
-      guard_.Bind([this](const Result<MetadataResponse>& response) {
-        if (!response) return;
-        auto previous_claims = std::exchange(abandoned_claims_, {});
-        MetadataTransaction deletion;
-        for (const MetadataEntry& entry : response->reads.front()) {
-          const Result<Claim> claim = Deserialize<Claim>(AsBytes(entry.value));
-          if (!claim || !context_.membership.IsRevoked(claim->owner)) continue;
-          abandoned_claims_[entry.key] = entry.revision;
-          if (previous_claims[entry.key] != entry.revision || deletion.writes.size() == kMaxSweptClaims)
-            continue;
-          deletion.conditions.push_back({entry.key, entry.revision});
-          deletion.writes.push_back({entry.key});
-        }
-        if (!deletion.writes.empty())
-          context_.metadata_store.ExecuteTransaction(std::move(deletion),
-                                                     [](const Result<MetadataResponse>&) {});
-      }));
 }
 
 }  // namespace ronde

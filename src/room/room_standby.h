@@ -7,9 +7,6 @@
 
 namespace ronde {
 
-// The metadata key that names the owner of a room after a takeover. Its first owner writes nothing.
-std::string GetRoomClaimKey(ParticipantId participant_id);
-
 // Holds the records of other nodes' rooms. When an owner is revoked, each of its standbys tries one
 // compare-and-swap of the room's claim. The winner takes over. The others keep their copy and treat the
 // winner as the owner, so the room survives the winner's failure too.
@@ -30,19 +27,17 @@ class RoomStandby {
   };
 
   Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
+  void RestoreRecord(RestoreRoomMessage message);
   void ClaimOrphanedRooms();
   void HandleClaimResult(ParticipantId participant_id, const Result<MetadataResponse>& response);
-  // Deletes the claims of rooms that lost their owner and all standbys.
-  void SweepClaims();
 
   const RoomContext& context_;
   const std::function<void(RoomRecord)> take_over_;
   std::map<ParticipantId, Replica> replicas_;
-  std::map<std::string, Revision> abandoned_claims_;  // As of the previous sweep.
   Timer claim_timer_;
   Timer expiry_timer_;
-  Timer sweep_timer_;
   Registration store_handler_;
+  Registration restore_handler_;
   Registration end_handler_;
   Registration membership_observer_;
   CallbackGuard guard_;

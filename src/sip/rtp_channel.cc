@@ -60,7 +60,7 @@ void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
     if (local.crypto) srtp_sender_.emplace(local.crypto->key, *sockets_.rtp, counters_);
   }
   if (GetKey(remote) != GetKey(remote_)) {
-    alternative_receiver_.reset();
+    rollover_search_.reset();
     srtp_receiver_ = remote.crypto ? std::make_unique<SrtpReceiver>(remote.crypto->key, counters_) : nullptr;
   }
   local_ = local;
@@ -103,7 +103,7 @@ std::map<uint32_t, uint64_t> RtpChannel::GetSrtpIndexes() const {
 void RtpChannel::ContinueSrtpStreams(const std::map<uint32_t, uint64_t>& indexes) {
   if (!srtp_receiver_) return;
   srtp_receiver_->SetRtpIndexes(indexes);
-  alternative_receiver_ = std::make_unique<SrtpReceiver>(remote_.crypto->key, counters_);
+  rollover_search_.emplace(remote_.crypto->key, counters_);
 }
 
 bool RtpChannel::SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
@@ -186,16 +186,8 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
 }
 
 std::optional<ByteView> RtpChannel::DecryptRtpPacket(MutableByteView datagram) {
-  if (!alternative_receiver_) return srtp_receiver_->DecryptRtpPacket(datagram);
-  const Bytes ciphertext(datagram.begin(), datagram.end());
-  std::optional<ByteView> packet = srtp_receiver_->DecryptRtpPacket(datagram);
-  if (!packet) {
-    std::copy(ciphertext.begin(), ciphertext.end(), datagram.begin());
-    packet = alternative_receiver_->DecryptRtpPacket(datagram);
-    if (packet) srtp_receiver_.swap(alternative_receiver_);
-  }
-  if (packet) alternative_receiver_.reset();
-  return packet;
+  if (!rollover_search_) return srtp_receiver_->DecryptRtpPacket(datagram);
+  return rollover_search_->DecryptRtpPacket(srtp_receiver_, datagram);
 }
 
 void RtpChannel::ScheduleTimer() {

@@ -4,6 +4,7 @@
 
 #include "io/timer.h"
 #include "rtp/rtp_session.h"
+#include "sip/rollover_search.h"
 #include "sip/sip_sdp.h"
 #include "srtp/srtp_receiver.h"
 #include "srtp/srtp_sender.h"
@@ -61,7 +62,7 @@ class RtpChannel : private PacketSink {
   // Starts a new RTP session, with a new SSRC. Call `SetTransport` first.
   void StartSession(const SipEncoding& local, const SipEncoding& remote);
 
-  // See SrtpReceiver. A peer that keeps its key may also have reset its rollover counter, so both are tried.
+  // See SrtpReceiver and RolloverSearch.
   std::map<uint32_t, uint64_t> GetSrtpIndexes() const;
   void ContinueSrtpStreams(const std::map<uint32_t, uint64_t>& indexes);
 
@@ -97,8 +98,7 @@ class RtpChannel : private PacketSink {
   RemoteAddressLatch rtcp_latch_;
   std::optional<SrtpSender> srtp_sender_;
   std::unique_ptr<SrtpReceiver> srtp_receiver_;
-  // Starts with a rollover counter of zero. Null once a packet has shown which receiver is right.
-  std::unique_ptr<SrtpReceiver> alternative_receiver_;
+  std::optional<RolloverSearch> rollover_search_;
   std::unique_ptr<RtpSession> session_;
   Timestamp last_receive_time_;
   Timer timer_;
