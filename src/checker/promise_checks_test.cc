@@ -321,6 +321,21 @@ TEST_F(PromiseCheckTest, ExcusesLateResumeOnlyAfterATimelyRefusalWithAnExhausted
   ExpectViolation("resume", "resumed 40");
 }
 
+TEST_F(PromiseCheckTest, AppliesTheSameExcuseToTheSourceThatReplacesAnInterruptedOne) {
+  AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 10s, .node_ids = {NodeId{4}}});
+  EraseFrames(history_, kPhone, GetExampleCamera(kSpeakingBrowser), 10s, 20s);
+  history_.plan.calls[0].speaker_turns = {{0s, 10'700ms, kSpeakingBrowser}, {10'700ms, 20s, kSilentBrowser}};
+  history_.clients[kSilentBrowser].sent_speech.push_back({10'700ms, 1});
+  const auto count_violations = [&] { return GetFigure(CreateRunReport(history_), "/violations/resume"); };
+  std::vector<SlotsMessageRecord>& messages = history_.clients[kPhone].slots_messages;
+  messages.push_back({11s, {{GetExampleCamera(kSilentBrowser), true, "refuse", "encoder_budget_exhausted"}}});
+  EXPECT_EQ(count_violations(), 1);
+  ExhaustBudget();
+  EXPECT_EQ(count_violations(), 0);
+  messages.back().time = 13'500ms;
+  EXPECT_EQ(count_violations(), 1);
+}
+
 TEST_F(PromiseCheckTest, CountsResumeDeadlineFromTheReturnOfTheQuorum) {
   for (const uint32_t host_count : {2, 3}) {
     history_ = CreateExampleHistory(6s);

@@ -76,6 +76,22 @@ std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, const FrameGap
   return std::nullopt;
 }
 
+// Returns true if the client was told from `start` to `deadline` that the budget denies it `source`, or a
+// source that replaced it in the view before `gap` had a frame.
+bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource> source, const FrameGap& gap,
+                        RunTime start, RunTime deadline) {
+  if (std::ranges::any_of(viewer.FindSlots(source, start, deadline), IsDeniedForBudget)) return true;
+  if (gap.next_frame || gap.end > deadline) return false;
+  const auto successor = std::ranges::find(viewer.subscriptions, gap.end, &DemandedSubscription::GetStart);
+  if (successor == viewer.subscriptions.end()) return false;
+  const std::span<const DecodedFrame> frames =
+      viewer.FindDecodedFrames(successor->source, gap.start, successor->GetEnd());
+  const FrameGap remaining_gap{.start = gap.start,
+                               .end = successor->GetEnd(),
+                               .next_frame = frames.empty() ? nullptr : &frames.front()};
+  return WasDeniedForBudget(viewer, successor->source, remaining_gap, gap.end, deadline);
+}
+
 void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
                        RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
   const ClusterTimeline& cluster = viewer.call.cluster;
@@ -93,8 +109,7 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                        ToMilliseconds(end_time - fault_time));
   };
   const auto is_excused = [&] {
-    return std::ranges::any_of(viewer.FindSlots(subscription.source, fault_time, deadline),
-                               IsDeniedForBudget) &&
+    return WasDeniedForBudget(viewer, subscription.source, gap, fault_time, deadline) &&
            cluster.IsBudgetExhausted(fault_time, deadline);
   };
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
