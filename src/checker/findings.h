@@ -108,6 +108,7 @@ struct RunFindings {
   LatencyFindings join_latency;
   LatencyFindings switch_latency;
   LatencyFindings resume_latency;
+  std::map<EventAction, DurationHistogram> resume_latency_by_action;
   LatencyFindings freeze_duration;
 
   ShareCounter served;
@@ -130,6 +131,7 @@ struct RunFindings {
   std::optional<uint32_t> min_copy_count;
   int64_t gap_count = 0;
   TimeDelta gap_duration{};
+  TimeDelta max_gap_duration{};
   WorstCases longest_gaps;
   ShareCounter saved_microseconds;
 

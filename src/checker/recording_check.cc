@@ -200,6 +200,7 @@ class RecordingInspector {
       intervals_.emplace_back(gap.start, gap.end);
       ++findings_.gap_count;
       findings_.gap_duration += gap.end - gap.start;
+      findings_.max_gap_duration = std::max(findings_.max_gap_duration, gap.end - gap.start);
     }
     std::ranges::sort(intervals_);
     for (size_t index = 0; index < intervals_.size(); ++index) {

@@ -155,6 +155,10 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   figures["run_errors"] = json::value_from(analysis.run_errors);
   AddServedFigures(workload, findings, figures);
   for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
+  json::object resume_by_action;
+  for (const auto& [action, histogram] : findings.resume_latency_by_action)
+    resume_by_action[GetName(action)] = ToJson(histogram);
+  figures["resume_ms_by_action"] = std::move(resume_by_action);
   figures["false_failovers"] = findings.false_failover_count;
   figures["keyframe_requests"] =
       json::object{{"total", findings.keyframe_request_count},
@@ -172,6 +176,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
                                       {"min_copies", findings.min_copy_count.value_or(0)},
                                       {"gaps", findings.gap_count},
                                       {"gap_ms", ToMilliseconds(findings.gap_duration)},
+                                      {"max_gap_ms", ToMilliseconds(findings.max_gap_duration)},
                                       {"saved_share", ToJson(findings.saved_microseconds)}};
   figures["stale_writes"] = CountStaleWrites(history);
   AddResourceFigures(analysis, figures);

@@ -114,6 +114,8 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   };
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
   findings.resume_latency.AddSample(end_time - fault_time, fault_time, describe);
+  findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(end_time -
+                                                                                                fault_time);
 }
 
 }  // namespace

@@ -91,6 +91,8 @@ TEST_F(RunReportTest, MeasuresAFailover) {
   history_ = CreateExampleHistory(1500ms);
   EXPECT_EQ(ComputeFigure("/resume_ms/count"), 2);
   EXPECT_NEAR(ComputeFigure("/resume_ms/max"), 1530, 20);
+  EXPECT_NEAR(ComputeFigure("/resume_ms_by_action/kill_node/max"), 1530, 20);
+  EXPECT_NEAR(ComputeFigure("/recording/max_gap_ms"), 1500, 35);
   EXPECT_NEAR(ComputeFigure("/freeze_ms/max"), 1500, 35);
   EXPECT_NEAR(ComputeFigure("/recording/gap_ms"), 1500, 35);
   EXPECT_NEAR(ComputeFigure("/recording/saved_share"), 18 / 19.5, 0.005);
