@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "checker/duration_histogram.h"
-#include "workload/client_profile.h"
+#include "workload/workload.h"
 
 namespace ronde {
 
