@@ -5,11 +5,15 @@
 
 #include <algorithm>
 #include <list>
+#include <random>
 
 #include "bench/external_cluster.h"
 #include "bench/local_cluster_driver.h"
 #include "bench/metadata_sampler.h"
 #include "history/external_faults.h"
+#include "history/split_history.h"
+#include "launcher/process_config.h"
+#include "loadgen/media_selection.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
 #include "platform/toml_file.h"
@@ -18,6 +22,7 @@ namespace ronde {
 namespace {
 
 constexpr size_t kClientsPerThread = 90;  // See journal/media_threads.md.
+constexpr size_t kThinnedClientsPerThread = 2000;
 // For the threads to start and generate their DTLS keys.
 constexpr TimeDelta kStartDelay = 300ms;
 
@@ -38,12 +43,28 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .placement = workload.cluster.GetNodePlacement(),
           .media_threads = options.media_threads,
           .enable_fault_injection = needs_fault_injection,
+          .enable_thinned_calls = options.media_share < 1,
           .first_port = first_port};
 }
 
-size_t GetDefaultThreadCount(size_t client_count) {
-  return std::min<size_t>(client_count / kClientsPerThread + 1,
+size_t GetDefaultThreadCount(const RunHistory& history) {
+  const size_t media_count = std::ranges::count_if(history.clients, &ClientHistory::has_media);
+  const size_t total_thread_count =
+      media_count / kClientsPerThread + (history.clients.size() - media_count) / kThinnedClientsPerThread;
+  return std::min<size_t>(total_thread_count / history.share.count + 1,
                           std::max(1U, std::thread::hardware_concurrency() / 2));
+}
+
+// Marks the IDs of the calls without media for the nodes. With a `run_id`, the run joins no call that the
+// cluster already has.
+void PrefixCallIds(std::optional<uint32_t> run_id, RunHistory& history) {
+  for (size_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
+    PlannedCall& call = history.plan.calls[call_index];
+    std::string prefix(history.HasMedia(call) ? "" : kThinnedCallPrefix);
+    if (run_id) prefix += fmt::format("{:08x}.", *run_id);
+    call.call_id = prefix + call.call_id;
+    if (!ValidateCallId(call.call_id)) call.call_id = prefix + std::to_string(call_index);
+  }
 }
 
 struct SignalWatch {
@@ -53,31 +74,36 @@ struct SignalWatch {
 };
 
 // `driver` is null for an external cluster.
-Result<BenchResult> RunPlanOnCluster(RunPlan plan, const ClusterEndpoints& endpoints, ClusterDriver* driver,
-                                     SignalWatch& signal_watch, const BenchOptions& options,
-                                     const ProgressCallback& on_progress) {
+Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndpoints& endpoints,
+                                     ClusterDriver* driver, SignalWatch& signal_watch,
+                                     const BenchOptions& options, const ProgressCallback& on_progress) {
   EventLoop& loop = signal_watch.loop;
   const Result<SocketAddress> local_address = FindLocalAddress(endpoints.http_addresses.front());
   if (!local_address) return local_address.GetError();
-  BenchResult result{RunHistory(std::move(plan), RunMode::kBench)};
+  BenchResult result{std::move(empty_history)};
   RunHistory& history = result.history;
-  const Timestamp start_time = loop.GetNow() + kStartDelay;
-  if (!driver) {
+  Timestamp start_time = ReadMonotonicClock() + kStartDelay;
+  if (options.start_unix_s) {
+    history.unix_start_time = FromSeconds(*options.start_unix_s);
+    const Result<Timestamp> local_time = ConvertClusterTime(endpoints, *history.unix_start_time);
+    if (!local_time) return local_time.GetError();
+    start_time = *local_time;
+  } else if (!driver) {
     history.unix_start_time =
         std::chrono::floor<TimeDelta>(std::chrono::system_clock::now().time_since_epoch()) + kStartDelay;
   }
-  const size_t thread_count =
-      options.client_thread_count.value_or(GetDefaultThreadCount(history.clients.size()));
+  const size_t thread_count = options.client_thread_count.value_or(GetDefaultThreadCount(history));
   std::list<ClientThread> threads;
   while (threads.size() < thread_count) {
     threads.emplace_back(start_time, *local_address, endpoints, history, threads.size(), thread_count);
   }
-  std::this_thread::sleep_until(start_time);
-  {
+  if (!loop.RunUntil([&] { return signal_watch.is_interrupted; }, start_time - ReadMonotonicClock())) {
     Counters counters;
     const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
-    const MetadataSampler metadata_sampler(loop, *network, start_time, endpoints.etcd_addresses,
-                                           history.usage.metadata_samples);
+    const MetadataSampler metadata_sampler(
+        loop, *network, start_time,
+        history.share.index == 0 ? endpoints.etcd_addresses : std::vector<SocketAddress>(),
+        history.usage.metadata_samples);
     const RunCoordinator coordinator =
         driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
                : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);
@@ -91,9 +117,9 @@ Result<BenchResult> RunPlanOnCluster(RunPlan plan, const ClusterEndpoints& endpo
   return result;
 }
 
-Result<BenchResult> RunOnLocalCluster(RunPlan plan, const BenchOptions& options,
+Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& options,
                                       const ProgressCallback& on_progress) {
-  for (const WorkloadEvent& event : plan.workload.events) {
+  for (const WorkloadEvent& event : history.plan.workload.events) {
     if (!NeedsSimulation(event.action)) continue;
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("{}: action={} needs `ronde simulate`", event.location, GetName(event.action))};
@@ -107,20 +133,28 @@ Result<BenchResult> RunOnLocalCluster(RunPlan plan, const BenchOptions& options,
   }
   SignalWatch signal_watch;
   const Result<std::unique_ptr<LocalCluster>> cluster =
-      LocalCluster::Start(CreateClusterOptions(plan.workload, options, data_directory));
+      LocalCluster::Start(CreateClusterOptions(history.plan.workload, options, data_directory));
   if (!cluster) return cluster.GetError();
   LocalClusterDriver driver(**cluster);
-  return RunPlanOnCluster(std::move(plan), driver.GetEndpoints(), &driver, signal_watch, options,
+  PrefixCallIds(std::nullopt, history);
+  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, signal_watch, options,
                           on_progress);
 }
 
-Result<BenchResult> RunOnExternalCluster(RunPlan plan, const BenchOptions& options,
+Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions& options,
                                          const ProgressCallback& on_progress) {
-  if (const Status status = ValidateExternalCluster(*options.external_cluster, plan); !status)
+  if (options.generator_index >= options.generator_count) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("--generator-index={} is not below --generator-count={}",
+                             options.generator_index, options.generator_count)};
+  }
+  history.share = CreateGeneratorShare(history, options.generator_index, options.generator_count);
+  if (const Status status = ValidateExternalCluster(*options.external_cluster, history); !status)
     return status.GetError();
-  MakeCallIdsUnique(plan);
+  PrefixCallIds(options.start_unix_s ? FromSeconds(*options.start_unix_s) / 1ms : std::random_device()(),
+                history);
   SignalWatch signal_watch;
-  Result<BenchResult> result = RunPlanOnCluster(std::move(plan), *options.external_cluster, nullptr,
+  Result<BenchResult> result = RunPlanOnCluster(std::move(history), *options.external_cluster, nullptr,
                                                 signal_watch, options, on_progress);
   if (!result || !options.faults_path) return result;
   if (const Status status = SetExternalFaults(LoadTomlFile(*options.faults_path), result->history); !status) {
@@ -132,8 +166,10 @@ Result<BenchResult> RunOnExternalCluster(RunPlan plan, const BenchOptions& optio
 }  // namespace
 
 Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
-  return options.external_cluster ? RunOnExternalCluster(std::move(plan), options, on_progress)
-                                  : RunOnLocalCluster(std::move(plan), options, on_progress);
+  RunHistory history(std::move(plan), RunMode::kBench);
+  RemoveMediaOutsideSample(options.media_share, history);
+  return options.external_cluster ? RunOnExternalCluster(std::move(history), options, on_progress)
+                                  : RunOnLocalCluster(std::move(history), options, on_progress);
 }
 
 }  // namespace ronde

@@ -15,10 +15,18 @@ struct BenchOptions {
   std::optional<int> client_thread_count;
   // See LocalClusterOptions.
   std::optional<int> media_threads;
+  // The share of the calls with full media. Below 1, one machine carries many more participants. It is 1 by
+  // default because the promises are checked in that share only; see journal/real_scale_runs.md.
+  double media_share = 1;
   // A cluster that is already running, instead of a new local one.
   std::optional<ClusterEndpoints> external_cluster;
   // The faults that were applied to `external_cluster`. Read after the run; a problem is a run error.
   std::optional<std::filesystem::path> faults_path;
+  // When to start, on the wall clock of the first node of `external_cluster`. By default at once.
+  std::optional<double> start_unix_s;
+  // With several generators, all need the same `start_unix_s`, and the result is a part for HistoryMerger.
+  uint32_t generator_index = 0;
+  uint32_t generator_count = 1;
 };
 
 struct BenchResult {

@@ -4,8 +4,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <random>
 
+#include "loadgen/json_fields.h"
 #include "loadgen/node_sampler.h"
 #include "platform/http_client.h"
 #include "platform/native_address.h"
@@ -14,21 +14,31 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kRequestTimeout = 5s;
+constexpr int kClockProbeCount = 10;
+// The clock is known to within half of the shortest round trip. The error adds to resume times.
+constexpr TimeDelta kMaxClockRoundTrip = 100ms;
 
 template <typename... Arguments>
 Error MakeArgumentError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return {ErrorCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
-Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const WorkloadCluster& cluster) {
-  EventLoop loop;
-  const Result<HttpResponse> response = HttpClient(loop).SendRequestAndWait(
-      endpoints.http_addresses[node_index], {"GET", "/v1/node", "Bearer " + endpoints.keys.api_key},
-      kRequestTimeout);
+Result<std::string> RequestNodeStatus(HttpClient& client, const ClusterEndpoints& endpoints,
+                                      size_t node_index) {
+  const Result<HttpResponse> response =
+      client.SendRequestAndWait(endpoints.http_addresses[node_index],
+                                {"GET", "/v1/node", "Bearer " + endpoints.keys.api_key}, kRequestTimeout);
   if (!response) return response.GetError();
   if (response->status == 401) return MakeArgumentError("the node rejects the api_key of --key-file");
   if (response->status != 200) return MakeArgumentError("GET /v1/node: status={}", response->status);
-  const Result<NodeStatus> status = ParseNodeStatus(response->body);
+  return response->body;
+}
+
+Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const WorkloadCluster& cluster) {
+  EventLoop loop;
+  HttpClient client(loop);
+  const Result<std::string> body = RequestNodeStatus(client, endpoints, node_index);
+  const Result<NodeStatus> status = body ? ParseNodeStatus(*body) : body.GetError();
   if (!status) return status.GetError();
   const NodeSampleRecord& sample = status->sample;
   if (ToInteger(sample.node.id) != node_index) {
@@ -45,7 +55,8 @@ Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const 
 
 }  // namespace
 
-Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunPlan& plan) {
+Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunHistory& history) {
+  const RunPlan& plan = history.plan;
   for (const WorkloadEvent& event : plan.workload.events) {
     if (IsClientAction(event.action)) continue;
     return MakeArgumentError(
@@ -66,6 +77,7 @@ Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunPlan&
                              endpoints.sip_addresses.size(), cluster.node_count);
   }
   for (size_t node_index = 0; node_index < endpoints.http_addresses.size(); ++node_index) {
+    if (!history.share.HasNode(node_index)) continue;
     const Status status = ValidateNode(endpoints, node_index, cluster);
     if (status) continue;
     return Error{status.GetError().code,
@@ -75,13 +87,34 @@ Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunPlan&
   return kOk;
 }
 
-void MakeCallIdsUnique(RunPlan& plan) {
-  const uint32_t run_id = std::random_device()();
-  for (size_t call_index = 0; call_index < plan.calls.size(); ++call_index) {
-    CallId& call_id = plan.calls[call_index].call_id;
-    call_id = fmt::format("{:08x}.{}", run_id, call_id);
-    if (!ValidateCallId(call_id)) call_id = fmt::format("{:08x}.{}", run_id, call_index);
+Result<Timestamp> ConvertClusterTime(const ClusterEndpoints& endpoints, TimeDelta unix_time) {
+  EventLoop loop;
+  HttpClient client(loop);
+  TimeDelta min_round_trip = TimeDelta::max();
+  Timestamp local_time;
+  for (int probe_index = 0; probe_index < kClockProbeCount; ++probe_index) {
+    const Timestamp send_time = ReadMonotonicClock();
+    const Result<std::string> body = RequestNodeStatus(client, endpoints, 0);
+    if (!body) return body.GetError();
+    const TimeDelta round_trip = ReadMonotonicClock() - send_time;
+    if (round_trip >= min_round_trip) continue;
+    min_round_trip = round_trip;
+    const Status status = ReadJson(*body, [&](const boost::json::value& node) {
+      local_time = send_time + round_trip / 2 + unix_time - TimeDelta(GetInteger(node, "unix_time_us"));
+    });
+    if (!status) return status.GetError();
   }
+  if (min_round_trip > kMaxClockRoundTrip) {
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("--start-time: reading the clock of node 0 takes {:.0f} ms, above the limit of {} ms",
+                    ToMilliseconds(min_round_trip), ToMilliseconds(kMaxClockRoundTrip))};
+  }
+  if (const TimeDelta lateness = ReadMonotonicClock() - local_time; lateness > 0us) {
+    return MakeArgumentError("--start-time={:.3f} passed {:.3f} s ago on the clock of node 0",
+                             ToSeconds(unix_time), ToSeconds(lateness));
+  }
+  return local_time;
 }
 
 Result<SocketAddress> FindLocalAddress(const SocketAddress& server) {

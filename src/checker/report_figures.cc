@@ -88,6 +88,7 @@ json::object CountStaleWrites(const RunHistory& history) {
 // the node that the client left.
 json::object MeasureUnsampledClients(const RunHistory& history) {
   DurationHistogram join_latency;
+  DurationHistogram connect_latency;
   DurationHistogram rejoin_latency;
   int64_t client_count = 0;
   int64_t unjoined_count = 0;
@@ -105,6 +106,8 @@ json::object MeasureUnsampledClients(const RunHistory& history) {
       };
       if (previous == nullptr) {
         join_latency.AddSample(*connection.joined_time - client.connections.front().attempt_time);
+        if (connection.connected_time)
+          connect_latency.AddSample(*connection.connected_time - client.connections.front().attempt_time);
       } else if (const auto fault =
                      std::find_if(history.node_events.rbegin(), history.node_events.rend(), is_cause);
                  fault != history.node_events.rend()) {
@@ -119,6 +122,7 @@ json::object MeasureUnsampledClients(const RunHistory& history) {
           {"ended_unjoined", unjoined_count},
           {"rejoins_without_fault", faultless_rejoin_count},
           {"joined_ms", ToJson(join_latency)},
+          {"connected_ms", ToJson(connect_latency)},
           {"rejoined_ms", ToJson(rejoin_latency)}};
 }
 
@@ -191,7 +195,8 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   figures["checked"] = std::move(checked);
   figures["violations"] = std::move(violations);
   figures["load_generator_saturated"] = history.is_load_generator_saturated;
-  if (history.mode == RunMode::kSimulate) {
+  if (history.mode == RunMode::kSimulate ||
+      !std::ranges::all_of(history.clients, &ClientHistory::has_media)) {
     figures["media_sampled_share"] = ToJson(ShareCounter{
         std::ranges::count_if(history.clients, &ClientHistory::has_media), std::ssize(history.clients)});
     if (!std::ranges::all_of(history.clients, &ClientHistory::has_media))

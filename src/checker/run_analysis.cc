@@ -57,8 +57,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
     recordings.at(recording.call_index) = &recording;
   for (size_t call_index = 0; call_index < plan.calls.size(); ++call_index) {
     const PlannedCall& call = plan.calls[call_index];
-    const auto has_media = [&](ClientIndex index) { return history.clients[index].has_media; };
-    if (std::ranges::all_of(call.client_indexes, has_media)) {
+    if (history.HasMedia(call)) {
       AnalyzeCall(CallRecord(history, links, cluster, call), recordings[call_index], findings);
     }
   }

@@ -10,6 +10,7 @@ namespace {
 struct ExternalClusterArguments {
   std::vector<std::string> servers;
   std::vector<std::string> sip_servers;
+  std::vector<std::string> etcd_members;
   std::string key_file;
 };
 
@@ -30,9 +31,27 @@ Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments
   if (!http_addresses) return http_addresses.GetError();
   const auto sip_addresses = ParseAddresses("--sip-server", arguments.sip_servers);
   if (!sip_addresses) return sip_addresses.GetError();
+  const auto etcd_addresses = ParseAddresses("--etcd", arguments.etcd_members);
+  if (!etcd_addresses) return etcd_addresses.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(arguments.key_file);
   if (!keys) return keys.GetError();
-  return ClusterEndpoints{*http_addresses, *keys, *sip_addresses};
+  return ClusterEndpoints{*http_addresses, *keys, *sip_addresses, *etcd_addresses};
+}
+
+void AddGeneratorOptions(CLI::App& bench, BenchOptions& options) {
+  CLI::Option* start_time =
+      bench
+          .add_option("--start-time", options.start_unix_s, "Unix time of the start, on the clock of node 0")
+          ->check(CLI::Range(0.0, 1e11))
+          ->needs("--server");
+  CLI::Option* count = bench
+                           .add_option("--generator-count", options.generator_count,
+                                       "Machines that share the run; `ronde check` merges their histories")
+                           ->check(CLI::Range(2, 10'000))
+                           ->needs(start_time, "--history")
+                           ->excludes("--report", "--faults");
+  count->needs(
+      bench.add_option("--generator-index", options.generator_index, "This machine, from 0")->needs(count));
 }
 
 void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& arguments, BenchOptions& options) {
@@ -54,6 +73,9 @@ void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& argume
       .add_option("--faults", options.faults_path,
                   "File that lists the faults applied to it, read after the run")
       ->needs(server);
+  add_address_list("--etcd", arguments.etcd_members, "Client addresses of its etcd, to report etcd's size")
+      ->needs(server);
+  AddGeneratorOptions(bench, options);
 }
 
 }  // namespace
@@ -88,6 +110,10 @@ void AddBenchCommand(CLI::App& app) {
       ->check(CLI::Range(1, 1024));
   bench.add_option("--media-threads", options->media_threads, "Of each node, besides its main thread")
       ->check(CLI::Range(0, 64));
+  bench
+      .add_option("--media-share", options->media_share,
+                  "Send full media in this share of the calls, and thinned media in the others")
+      ->check(CLI::Range(0.0, 1.0));
   AddExternalClusterOptions(bench, *arguments, *options);
 }
 

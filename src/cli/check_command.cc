@@ -6,28 +6,38 @@
 #include "cli/command.h"
 #include "history/external_faults.h"
 #include "history/history_file.h"
+#include "history/split_history.h"
 #include "platform/toml_file.h"
 
 namespace ronde {
 namespace {
 
 struct CheckOptions {
-  std::filesystem::path history_directory;
+  std::vector<std::filesystem::path> history_directories;
   std::filesystem::path report_path;
   std::filesystem::path faults_path;
   size_t case_count = kDefaultSummaryCaseCount;
 };
 
-Result<int> CheckHistory(const CheckOptions& options) {
-  const std::filesystem::path path = options.history_directory / kHistoryFileName;
-  std::ifstream input(path, std::ios::binary);
-  if (!input)
-    return Error{ErrorCode::kNotFound,
-                 fmt::format("cannot open {}: {}", path.string(), std::strerror(errno))};
-  Result<RunHistory> history = ReadHistory(input);
-  if (!history) {
-    return Error{history.GetError().code, fmt::format("{}: {}", path.string(), history.GetError().message)};
+Result<RunHistory> LoadHistory(const std::vector<std::filesystem::path>& directories) {
+  HistoryMerger merger;
+  for (const std::filesystem::path& directory : directories) {
+    const std::filesystem::path path = directory / kHistoryFileName;
+    std::ifstream input(path, std::ios::binary);
+    if (!input)
+      return Error{ErrorCode::kNotFound,
+                   fmt::format("cannot open {}: {}", path.string(), std::strerror(errno))};
+    Result<RunHistory> part = ReadHistory(input);
+    const Status status = part ? merger.AddPart(*std::move(part)) : part.GetError();
+    if (!status)
+      return Error{status.GetError().code, fmt::format("{}: {}", path.string(), status.GetError().message)};
   }
+  return std::move(merger).Finish();
+}
+
+Result<int> CheckHistory(const CheckOptions& options) {
+  Result<RunHistory> history = LoadHistory(options.history_directories);
+  if (!history) return history.GetError();
   if (!options.faults_path.empty()) {
     if (const Status status = SetExternalFaults(LoadTomlFile(options.faults_path), *history); !status)
       return status.GetError();
@@ -46,7 +56,10 @@ Result<int> CheckHistory(const CheckOptions& options) {
 void AddCheckCommand(CLI::App& app) {
   CLI::App& check = *app.add_subcommand("check", "Check a saved history against the promises");
   const auto options = std::make_shared<CheckOptions>();
-  check.add_option("directory", options->history_directory, "Directory that --history wrote")->required();
+  check
+      .add_option("directory", options->history_directories,
+                  "Directory that --history wrote; one for each generator")
+      ->required();
   check.add_option("--report", options->report_path, "Write the JSON report to this file");
   check.add_option("--faults", options->faults_path, "Replace the faults of a run of `bench --server`");
   check.add_option("--cases", options->case_count, "Cases to list for each kind of finding")

@@ -90,10 +90,12 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
-  Node node(
-      config->node, *keys,
-      {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
-       *sip ? &(*sip)->network : nullptr, /*has_media=*/{}, [&] { return process_meter.MeasureUsage(); }});
+  const auto has_media = [&](const CallId& call_id) {
+    return !config->enable_thinned_calls || !call_id.starts_with(kThinnedCallPrefix);
+  };
+  Node node(config->node, *keys,
+            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
+             *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); }});
   return ServeUntilSignal(loop, *config, node);
 }
 

@@ -70,6 +70,11 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
         WriteOutput(*history_path, [&](std::ostream& output) { return WriteHistory(*history, output); });
     if (!status) return status.GetError();
   }
+  if (history->share.count > 1) {
+    fmt::print("Saved the history of generator {}. Pass all {} directories to `ronde check`.\n",
+               history->share.index, history->share.count);
+    return 0;
+  }
   const RunReport report = CreateRunReport(*history);
   fmt::print("{}", report.summary);
   if (arguments.report_path) {

@@ -141,7 +141,7 @@ struct ClientHistory {
   // Counts audio and video RTP packets that were received at `time`, without padding.
   void CountReceivedPackets(RunTime time, uint32_t packet_count);
 
-  // False if the simulator runs this client's signalling only. It applies to whole calls.
+  // False outside the sample of --media-share. It applies to whole calls.
   bool has_media = true;
   std::vector<ConnectionRecord> connections;
 

@@ -10,7 +10,7 @@
 
 // The file is a signature line with the format version, a block with the history without its clients,
 // one block per client, so that neither direction holds a second copy of the history in memory, and a
-// block with the UsageHistory.
+// block with the UsageHistory and the GeneratorShare.
 //
 //   +---------------+----------------------------+---------+
 //   | size (32 bit) | XXH3 of `payload` (64 bit) | payload |
@@ -62,7 +62,7 @@ Status WriteHistory(const RunHistory& history, std::ostream& output) {
   output << kSignature << '\n';
   WriteBlock(Serialize(history), output);
   for (const ClientHistory& client : history.clients) WriteBlock(Serialize(client), output);
-  WriteBlock(Serialize(history.usage), output);
+  WriteBlock(Serialize(std::pair(history.usage, history.share)), output);
   if (!output.flush()) return Error{ErrorCode::kInternal, "writing the history failed"};
   return kOk;
 }
@@ -80,9 +80,9 @@ Result<RunHistory> ReadHistory(std::istream& input) {
     history->clients.push_back(*std::move(client));
   }
   if (!history || !has_usage) return history;
-  Result<UsageHistory> usage = ReadBlock<UsageHistory>(input);
-  if (!usage) return usage.GetError();
-  history->usage = *std::move(usage);
+  auto last_block = ReadBlock<std::pair<UsageHistory, GeneratorShare>>(input);
+  if (!last_block) return last_block.GetError();
+  std::tie(history->usage, history->share) = *std::move(last_block);
   return history;
 }
 

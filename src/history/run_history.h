@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "history/client_history.h"
+#include "history/generator_share.h"
 #include "history/recording_history.h"
 #include "history/usage_history.h"
 #include "workload/run_plan.h"
@@ -67,6 +68,10 @@ struct RunHistory {
   RunHistory(RunPlan run_plan, RunMode run_mode)
       : plan(std::move(run_plan)), mode(run_mode), clients(plan.clients.size()) {}
 
+  bool HasMedia(const PlannedCall& call) const {
+    return call.client_indexes.empty() || clients[call.client_indexes.front()].has_media;
+  }
+
   RunPlan plan;
   RunMode mode = RunMode::kBench;
   std::vector<ClientHistory> clients;        // Indexed by ClientIndex.
@@ -81,8 +86,9 @@ struct RunHistory {
   // Why the run did not finish as planned, for example an event that selected nothing.
   std::vector<std::string> run_errors;
   UsageHistory usage;
+  GeneratorShare share;
 
-  // `clients` and `usage` are stored separately; see history_file.cc.
+  // `clients`, `usage` and `share` are stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
                   is_load_generator_saturated, unix_start_time, run_errors)
 };

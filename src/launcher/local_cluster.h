@@ -43,6 +43,7 @@ struct LocalClusterOptions {
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;
+  bool enable_thinned_calls = false;  // See NodeProcessConfig.
   LocalNetworkOptions network;
   // The search for free ports starts here.
   uint16_t first_port = 20000;

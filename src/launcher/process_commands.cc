@@ -76,6 +76,7 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += fmt::format("placement = \"{}\"\n", kPlacementStrategyNames.at(ToInteger(options.placement)));
   text += fmt::format("media_threads = {}\n",
                       options.media_threads.value_or(GetDefaultMediaThreadCount(options.node_count)));
+  if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
   if (options.enable_fault_injection)
     text += fmt::format("fault_file = \"{}\"\n", GetNodeFaultFilePath(node_index));
   return text;

@@ -57,6 +57,7 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
     node.recording_retention = 24h * reader->ReadInteger("recording_retention_days", 1, 36'500);
   config.media_threads =
       static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
+  config.enable_thinned_calls = reader->ReadBoolean("enable_thinned_calls", false);
   if (reader->HasKey("fault_file"))
     config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");
   if (const Status status = reader->Finish(); !status) return status.GetError();

@@ -12,6 +12,8 @@
 // relative paths against the directory of the file.
 namespace ronde {
 
+inline constexpr std::string_view kThinnedCallPrefix = "thinned.";
+
 // What every process needs to find and trust the cluster.
 struct ClusterAccess {
   std::filesystem::path key_file;
@@ -28,6 +30,8 @@ struct NodeProcessConfig {
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
   std::filesystem::path fault_file;  // Empty disables fault injection.
+  // The renditions of calls whose ID starts with kThinnedCallPrefix hold a slot and encode nothing.
+  bool enable_thinned_calls = false;
 };
 
 struct MonitorProcessConfig {

@@ -5,7 +5,8 @@
 namespace ronde {
 namespace {
 
-constexpr int kPacketIntervalsPerDtxPacket = 20;  // As libopus: one packet in 400 ms.
+constexpr int kPacketIntervalsPerDtxPacket = 20;   // As libopus: one packet in 400 ms.
+constexpr TimeDelta kThinnedTurnDuration = 200ms;  // Enough to become the active speaker.
 
 }  // namespace
 
@@ -16,7 +17,11 @@ AudioSender::AudioSender(Scheduler& scheduler, const RunClock& clock, ClientHist
       track_index_(track_index),
       turns_(std::move(turns)),
       rtp_offset_(static_cast<uint32_t>(scheduler.GenerateRandom())),
-      timer_(scheduler, [this] { SendPacket(); }) {}
+      timer_(scheduler, [this] { SendPacket(); }) {
+  if (history.has_media) return;
+  for (SpeakerTurn& turn : turns_)
+    turn.end_time = std::min(turn.end_time, turn.start_time + kThinnedTurnDuration);
+}
 
 void AudioSender::StartSending(MediaConnection& connection, ParticipantId participant_id) {
   connection_ = &connection;
@@ -29,6 +34,11 @@ void AudioSender::SendPacket() {
   while (!turns_.empty() && turns_.front().end_time <= capture_time_) turns_.pop_front();
   const auto is_speaking = [this] { return !turns_.empty() && turns_.front().start_time <= capture_time_; };
   const bool is_speech = is_speaking();
+  if (!is_speech && !history_.has_media) {
+    if (turns_.empty()) return;
+    capture_time_ = turns_.front().start_time;
+    return timer_.StartAt(clock_.ToTimestamp(capture_time_));
+  }
 
   auto packet = std::make_shared<Frame>();
   packet->codec = Codec::kOpus;

@@ -9,7 +9,8 @@
 
 namespace ronde {
 
-// A client's microphone: stamped speech during its speaker turns, and DTX otherwise.
+// A client's microphone: stamped speech during its speaker turns, and DTX otherwise. Outside the media
+// sample it sends only the start of each turn.
 class AudioSender {
  public:
   // `turns` are this client's, in order. The references must outlive this object.

@@ -12,7 +12,9 @@ ClientGroup::ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters&
       environment_{scheduler, network, clock_, dtls_context_, counters, endpoints, history.plan} {
   for (size_t client_index = group_index; client_index < history.plan.clients.size();
        client_index += group_count) {
-    if (!history.clients[client_index].has_media) continue;
+    if (!history.share.HasCall(history.plan.clients[client_index].call_index)) continue;
+    // The simulator has clients of its own outside the media sample.
+    if (history.mode == RunMode::kSimulate && !history.clients[client_index].has_media) continue;
     Member& member = members_.emplace_back();
     member.client_index = static_cast<ClientIndex>(client_index);
     member.timer.emplace(scheduler, [this, &member] { AdvanceMember(member); })

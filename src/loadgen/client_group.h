@@ -15,8 +15,8 @@ class ClientGroup {
   // All clients are destroyed this long after the end of the run.
   static constexpr TimeDelta kLeaveDuration = 200ms;
 
-  // Runs the clients with media whose index modulo `group_count` is `group_index`, and writes only their
-  // elements of `history.clients`. The references must outlive this object.
+  // Runs the clients of `history.share` whose index modulo `group_count` is `group_index`, and writes only
+  // their elements of `history.clients`. The references must outlive this object.
   ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters& counters, Timestamp start_time,
               const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index, size_t group_count);
 

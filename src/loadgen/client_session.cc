@@ -14,6 +14,10 @@ namespace {
 
 namespace json = boost::json;
 
+// Without media, the absence of UDP packets means nothing, and only the WebSocket's own timeouts apply.
+constexpr TimeDelta kThinnedSilenceBeforePing = 2s;
+constexpr TimeDelta kThinnedPongTimeout = 5s;
+
 }  // namespace
 
 json::array FormatPositions(const PositionTracker& positions) {
@@ -176,12 +180,13 @@ void ClientSession::CheckLiveness() {
   const Timestamp last_activity_time = std::max(connection_->GetLastReceiveTime(), last_pong_time_);
   if (ping_time_ && last_activity_time < *ping_time_) return Fail("no answer to ping");
   ping_time_.reset();
-  if (now < last_activity_time + kSilenceBeforePing) {
-    return liveness_timer_.StartAt(last_activity_time + kSilenceBeforePing);
-  }
+  const bool has_media = client_.history.has_media;
+  const Timestamp next_ping_time =
+      last_activity_time + (has_media ? kSilenceBeforePing : kThinnedSilenceBeforePing);
+  if (now < next_ping_time) return liveness_timer_.StartAt(next_ping_time);
   ping_time_ = now;
   web_socket_->SendMessage(R"({"type":"ping"})");
-  liveness_timer_.StartAfter(kPongTimeout);
+  liveness_timer_.StartAfter(has_media ? kPongTimeout : kThinnedPongTimeout);
 }
 
 void ClientSession::Fail(std::string reason, std::string error_code) {

@@ -84,7 +84,7 @@ NodeSampler::NodeSampler(Scheduler& scheduler, ClientNetwork& network, const Run
 
 void NodeSampler::SendRequests() {
   for (size_t node_index = 0; node_index < statuses_.size(); ++node_index) {
-    if (has_pending_request_[node_index]) continue;
+    if (has_pending_request_[node_index] || !history_.share.HasNode(node_index)) continue;
     has_pending_request_[node_index] = true;
     network_.SendHttpRequest(endpoints_.http_addresses[node_index],
                              {"GET", "/v1/node", "Bearer " + endpoints_.keys.api_key, ""}, kRequestTimeout,

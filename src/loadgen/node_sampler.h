@@ -28,7 +28,7 @@ struct NodeStatus {
 
 Result<NodeStatus> ParseNodeStatus(std::string_view text);
 
-// Polls every node, keeps the latest answers and appends them to the history.
+// Polls the nodes of `history.share`, keeps the latest answers and appends them to the history.
 class NodeSampler {
  public:
   // The references must outlive this object.

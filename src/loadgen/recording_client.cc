@@ -56,13 +56,14 @@ Status ReadResponse(const Result<std::string>& body, const std::function<void(co
 }  // namespace
 
 RecordingClient::RecordingClient(Scheduler& scheduler, const RunClock& clock, ApiClient& api_client,
-                                 const RunPlan& plan, RecordingHistory& history)
+                                 const RunPlan& plan, RecordingHistory& history, bool has_media)
     : scheduler_(scheduler),
       clock_(clock),
       api_client_(api_client),
       plan_(plan),
       call_(plan.calls[history.call_index]),
       history_(history),
+      has_media_(has_media),
       start_timer_(scheduler, [this] { StartRecording(); }),
       poll_timer_(scheduler, [this] { PollListing(); }),
       stop_timer_(scheduler, [this] { StopRecording(); }),
@@ -88,7 +89,7 @@ void RecordingClient::StartRecording() {
                        kStartTimeout, end_time},
                       [this, end_time](const json::value& summary) {
                         history_.recording_id = GetString(summary, "recording_id");
-                        poll_timer_.StartPeriodic(kPollInterval);
+                        if (has_media_) poll_timer_.StartPeriodic(kPollInterval);
                         stop_timer_.StartAt(end_time);
                       });
 }

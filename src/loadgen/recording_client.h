@@ -13,9 +13,9 @@ namespace ronde {
 class RecordingClient {
  public:
   // `history.call_index` must be set. The references must outlive this object, and `api_client` must not
-  // call back after its destruction.
+  // call back after its destruction. A call without media has no segments, so its listing is not polled.
   RecordingClient(Scheduler& scheduler, const RunClock& clock, ApiClient& api_client, const RunPlan& plan,
-                  RecordingHistory& history);
+                  RecordingHistory& history, bool has_media);
 
   // The nodes that store the newest segments, as of the latest listing.
   const std::vector<int>& GetReplicaIndexes() const { return replica_indexes_; }
@@ -41,6 +41,7 @@ class RecordingClient {
   const RunPlan& plan_;
   const PlannedCall& call_;
   RecordingHistory& history_;
+  const bool has_media_;
   std::set<ListedSegmentRecord> polled_segments_;
   std::vector<int> replica_indexes_;
   Timestamp read_deadline_;

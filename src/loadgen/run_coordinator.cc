@@ -35,11 +35,12 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
       on_progress_(std::move(on_progress)),
       progress_timer_(scheduler, [this] { on_progress_(GetProgress()); }) {
   for (uint32_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
-    if (history.plan.calls[call_index].is_recorded) history.recordings.push_back({.call_index = call_index});
+    if (history.plan.calls[call_index].is_recorded && history.share.HasCall(call_index))
+      history.recordings.push_back({.call_index = call_index});
   }
   for (RecordingHistory& recording : history.recordings) {
     recordings_by_call_.try_emplace(recording.call_index, scheduler, clock_, api_client_, history.plan,
-                                    recording);
+                                    recording, history.HasMedia(history.plan.calls[recording.call_index]));
   }
   if (on_progress_) progress_timer_.StartPeriodic(kProgressInterval);
 }

@@ -9,6 +9,8 @@ namespace {
 // Covers the time that a frame spends in the pacer and on the link, and in which it can be retransmitted.
 constexpr size_t kRecentFrameCapacity = 256;
 constexpr size_t kRtpHeaderSize = 12;
+// Outside the media sample, so that a keyframe fits one packet.
+constexpr DataRate kThinnedBitrate = DataRate::FromKbps(6);
 
 }  // namespace
 
@@ -18,7 +20,8 @@ VideoSender::VideoSender(Scheduler& scheduler, const RunClock& clock, ClientHist
       config_(std::move(config)),
       first_capture_time_(clock.GetNow()),
       timer_(scheduler, [this] { CaptureFrame(); }) {
-  for (const VideoFormat& format : config_.formats) {
+  for (VideoFormat format : config_.formats) {
+    if (!history.has_media) format.bitrate = kThinnedBitrate;
     layers_.push_back({SyntheticVideoStream(config_.codec, format, scheduler.GenerateRandom()),
                        static_cast<uint32_t>(scheduler.GenerateRandom())});
   }
@@ -32,12 +35,17 @@ void VideoSender::StartSending(MediaConnection& connection, ParticipantId partic
         connection.GetParameters().tracks[config_.track_index].layers[layer_index];
     layers_[layer_index].keyframe_time = RunTime::min();
   }
+  ScheduleCapture();
+}
+
+void VideoSender::ScheduleCapture() {
   while (GetCaptureTime() < clock_.GetNow()) ++frame_index_;
   timer_.StartAt(clock_.ToTimestamp(GetCaptureTime()));
 }
 
 void VideoSender::StopSending() {
   timer_.Stop();
+  connection_ = nullptr;
   for (Layer& layer : layers_) layer.is_active = true;
 }
 
@@ -52,14 +60,18 @@ void VideoSender::HandleKeyframeRequest(int layer_index) {
   history_.keyframe_requests.push_back({now, config_.kind, static_cast<uint8_t>(layer_index)});
   Layer& layer = layers_.at(layer_index);
   if (!layer.keyframe_time) layer.keyframe_time = now + TimeDelta(1s) / GetFrameRate();
+  if (!history_.has_media && connection_ != nullptr) ScheduleCapture();
 }
 
 void VideoSender::CaptureFrame() {
   for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
-    if (layers_[layer_index].is_active) SendLayerFrame(layer_index);
+    const Layer& layer = layers_[layer_index];
+    if (layer.is_active && (history_.has_media || IsKeyframeDue(layer))) SendLayerFrame(layer_index);
   }
   ++frame_index_;
-  timer_.StartAt(clock_.ToTimestamp(GetCaptureTime()));
+  const auto needs_keyframe = [](const Layer& layer) { return layer.is_active && layer.keyframe_time; };
+  if (history_.has_media || std::ranges::any_of(layers_, needs_keyframe))
+    timer_.StartAt(clock_.ToTimestamp(GetCaptureTime()));
 }
 
 void VideoSender::SendLayerFrame(int layer_index) {
@@ -67,7 +79,7 @@ void VideoSender::SendLayerFrame(int layer_index) {
   const FrameStamp stamp{.source = {participant_id_, config_.kind},
                          .layer_index = static_cast<uint8_t>(layer_index),
                          .capture_time = GetCaptureTime()};
-  const bool is_keyframe_due = layer.keyframe_time && *layer.keyframe_time <= stamp.capture_time;
+  const bool is_keyframe_due = IsKeyframeDue(layer);
   const auto frame = std::make_shared<const Frame>(layer.stream.GenerateFrame(stamp, is_keyframe_due));
   if (is_keyframe_due) layer.keyframe_time.reset();
 

@@ -13,6 +13,7 @@
 namespace ronde {
 
 // A client's camera or screen share. Its capture timeline starts at construction and survives reconnects.
+// Outside the media sample it sends keyframes only, of one packet each.
 class VideoSender {
  public:
   struct Config {
@@ -55,6 +56,11 @@ class VideoSender {
   RunTime GetCaptureTime() const {
     return first_capture_time_ + TimeDelta(1s) * frame_index_ / GetFrameRate();
   }
+  bool IsKeyframeDue(const Layer& layer) const {
+    return layer.keyframe_time && *layer.keyframe_time <= GetCaptureTime();
+  }
+  // Skips the frames of the past.
+  void ScheduleCapture();
   void CaptureFrame();
   void SendLayerFrame(int layer_index);
 

@@ -32,7 +32,7 @@ struct NodeEnvironment {
   // Served without authorisation, by path: the meeting page.
   std::map<std::string, HttpResponse> static_files;
   const RoomNetwork* room_network = nullptr;  // Null disables SIP.
-  // Set by a simulation with a media sample. The renditions of other calls hold a slot and encode nothing.
+  // For a load test with a media sample. The renditions of other calls hold a slot and encode nothing.
   std::function<bool(const CallId&)> has_media;
   std::function<ProcessUsage()> measure_process;  // Null in a simulation.
 };

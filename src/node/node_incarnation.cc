@@ -97,6 +97,7 @@ boost::json::value NodeIncarnation::DescribeNode() const {
   return {{"node_id", ToInteger(self.identity.id)},
           {"incarnation", ToInteger(self.identity.incarnation)},
           {"zone", self.zone},
+          {"unix_time_us", environment_.scheduler.GetWallTime().time_since_epoch().count()},
           {"has_lease", membership_.HasLease()},
           {"slots_total", self.encoder_slots},
           {"slots_used", rendition_host_.GetUsedSlotCount()},

@@ -1,16 +1,31 @@
 #include "platform/process_meter.h"
 
-#include <malloc.h>
+#include <mimalloc.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 
+// Null in a program with another allocator.
+#pragma weak mi_heap_get_backing
+#pragma weak mi_heap_visit_blocks
+
 namespace ronde {
 namespace {
 
-// `mallinfo2` visits every free chunk under its arena's lock, and the directory has an entry per client.
+// Counting visits each page of the heap and each descriptor.
 constexpr TimeDelta kCountInterval = 5s;
+
+uint64_t CountHeapBytes() {
+  if (mi_heap_visit_blocks == nullptr) return 0;
+  uint64_t byte_count = 0;
+  const auto add_area = [](const mi_heap_t*, const mi_heap_area_t* area, void*, size_t, void* sum) {
+    *static_cast<uint64_t*>(sum) += area->used * area->block_size;
+    return true;
+  };
+  mi_heap_visit_blocks(mi_heap_get_backing(), /*visit_all_blocks=*/false, add_area, &byte_count);
+  return byte_count;
+}
 
 uint32_t CountFileDescriptors() {
   uint32_t count = 0;
@@ -36,8 +51,7 @@ ProcessUsage ProcessMeter::MeasureUsage() {
   usage_.resident_bytes = resident_page_count * sysconf(_SC_PAGESIZE);
   if (now >= next_count_time_) {
     next_count_time_ = now + kCountInterval;
-    const struct mallinfo2 heap = mallinfo2();
-    usage_.heap_bytes = heap.uordblks + heap.hblkhd;
+    usage_.heap_bytes = CountHeapBytes();
     usage_.file_descriptor_count = CountFileDescriptors();
   }
   return usage_;

@@ -1,27 +1,13 @@
 #include "simulator/media_sample.h"
 
-#include <cmath>
+#include "loadgen/media_selection.h"
 
 namespace ronde {
 
 MediaSample SelectMediaSample(double media_share, RunHistory& history) {
-  const RunPlan& plan = history.plan;
-  std::vector<bool> is_named_by_event(plan.calls.size());
-  for (const PlannedEvent& event : plan.events) {
-    if (event.call_index) is_named_by_event[*event.call_index] = true;
-    for (const ClientIndex index : event.client_indexes)
-      is_named_by_event[plan.clients[index].call_index] = true;
-  }
   MediaSample sample;
-  std::vector<int> call_counts(plan.workload.groups.size());
-  for (size_t call_index = 0; call_index < plan.calls.size(); ++call_index) {
-    const PlannedCall& call = plan.calls[call_index];
-    const int rank = call_counts[call.group_index]++;
-    if (is_named_by_event[call_index] || std::ceil((rank + 1) * media_share) > std::ceil(rank * media_share))
-      continue;
-    sample.calls_without_media.insert(call.call_id);
-    for (const ClientIndex index : call.client_indexes) history.clients[index].has_media = false;
-  }
+  for (const size_t call_index : RemoveMediaOutsideSample(media_share, history))
+    sample.calls_without_media.insert(history.plan.calls[call_index].call_id);
   return sample;
 }
 

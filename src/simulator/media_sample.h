@@ -26,8 +26,7 @@ struct MediaSample {
   std::unordered_map<std::string, std::weak_ptr<PacketlessLink>> links;
 };
 
-// Keeps the media of `media_share` of each group's calls, rounded up, and of each call that an event names.
-// Clears `ClientHistory::has_media` in the other calls.
+// See `RemoveMediaOutsideSample`.
 MediaSample SelectMediaSample(double media_share, RunHistory& history);
 
 }  // namespace ronde

@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "bench/bench_run.h"
 #include "checker/run_report.h"
 #include "history/external_faults.h"
+#include "history/split_history.h"
 #include "launcher/local_cluster.h"
 #include "platform/files.h"
 #include "workload/workload_parser.h"
@@ -28,6 +31,7 @@ class ExternalBenchTest : public testing::Test {
         LocalCluster::Start({.data_directory = directory.GetPath(),
                              .encoder_kind = EncoderKind::kSynthetic,
                              .burn_ns_per_pixel = 1,
+                             .enable_thinned_calls = true,
                              .ronde_executable = RONDE_EXECUTABLE});
     ASSERT_TRUE(result) << result.GetError().message;
     cluster = *std::move(result);
@@ -67,6 +71,39 @@ TEST_F(ExternalBenchTest, JudgesFailoverByFaultFile) {
   ASSERT_TRUE(SetExternalFaults(TomlReader::ParseDocument("", "empty.toml"), result->history));
   const RunReport report_without_faults = CreateRunReport(result->history);
   EXPECT_FALSE(report_without_faults.is_successful) << report_without_faults.summary;
+}
+
+TEST_F(ExternalBenchTest, MergesTwoGeneratorsWithThinnedCalls) {
+  constexpr std::string_view kSplitWorkload = R"(
+duration_s = 7
+warmup_s = 4
+expect = [{ figure = "participants", min = 12 }, { figure = "media_sampled_share", min = 0.5, max = 0.5 },
+          { figure = "without_media.connected_ms.count", min = 6 }, { figure = "encoder.slots_peak", min = 4 },
+          { figure = "recording.segments_saved", min = 2 }, { figure = "etcd_usage.writes", min = 4 },
+          { figure = "node_usage.participants.mean", min = 2.3, max = 2.5 }]
+cluster = { nodes = 5 }
+calls = [{ count = 4, members = { browser = 2, phone = 1 }, recorded_share = 1, join_spread_s = 0 }]
+)";
+  options.external_cluster->etcd_addresses = cluster->GetEtcdAddresses();
+  options.media_share = 0.5;
+  options.generator_count = 2;
+  options.start_unix_s =
+      std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch() + 2s).count();
+  const auto run_generator = [&](uint32_t index) {
+    BenchOptions generator_options = options;
+    generator_options.generator_index = index;
+    return RunBench(*CreateRunPlan(*ParseWorkload(kSplitWorkload, "workload.toml")), generator_options, {});
+  };
+  HistoryMerger merger;
+  for (auto& future : std::array{std::async(std::launch::async, run_generator, 0),
+                                 std::async(std::launch::async, run_generator, 1)}) {
+    Result<BenchResult> result = future.get();
+    ASSERT_TRUE(result) << result.GetError().message;
+    ASSERT_TRUE(merger.AddPart(std::move(result->history)));
+  }
+  const RunReport report = CreateRunReport(*std::move(merger).Finish());
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  EXPECT_THAT(run_generator(0).GetError().message, HasSubstr("ago on the clock of node 0"));
 }
 
 TEST_F(ExternalBenchTest, RefusesClusterThatDoesNotMatchWorkload) {
