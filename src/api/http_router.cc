@@ -90,6 +90,14 @@ void HttpRouter::AddRoute(std::string method, std::string_view path_pattern, Han
   }
 }
 
+std::vector<std::string> HttpRouter::ListRoutes() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(routes_.size());
+  for (const Route& route : routes_)
+    descriptions.push_back(fmt::format("{} /{}", route.method, fmt::join(route.segments, "/")));
+  return descriptions;
+}
+
 void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) const {
   const auto url = boost::urls::parse_origin_form(request.target);
   if (!url) {

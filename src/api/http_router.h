@@ -42,6 +42,8 @@ class HttpRouter {
                 Access access = Access::kApiKey);
 
   void HandleRequest(HttpRequest request, HttpResponder responder) const;
+  // Returns "METHOD path_pattern" for each route.
+  std::vector<std::string> ListRoutes() const;
 
  private:
   struct Route {

@@ -5,6 +5,8 @@
 #include <boost/json/array.hpp>
 
 #include "api/integer_parameter.h"
+#include "api/json_conversion.h"
+#include "api/page_query.h"
 
 namespace ronde {
 namespace {
@@ -41,35 +43,22 @@ std::string_view GetName(GapReason reason) {
   return "no_readable_copy";
 }
 
-template <typename Clock>
-int64_t ToMicroseconds(std::chrono::time_point<Clock, TimeDelta> time) {
-  return time.time_since_epoch().count();
-}
-
-json::array ToJson(const std::vector<NodeId>& nodes) {
-  json::array node_ids;
-  for (const NodeId node_id : nodes) node_ids.emplace_back(ToInteger(node_id));
-  return node_ids;
-}
-
 json::object ToJson(std::monostate) { return {}; }
 
 json::object ToJson(const RecordingSummary& summary) {
-  return {
-      {"recording_id", summary.id},
-      {"call_id", summary.call_id},
-      {"state", GetName(summary.state)},
-      {"started_at_us", ToMicroseconds(summary.start_time)},
-      {"stopped_at_us", summary.stop_time ? json::value(ToMicroseconds(*summary.stop_time)) : json::value()},
-      {"writer_node", summary.writer_node ? json::value(ToInteger(*summary.writer_node)) : json::value()},
-      {"replicas", ToJson(summary.replicas)}};
+  return {{"recording_id", summary.id},
+          {"call_id", summary.call_id},
+          {"state", GetName(summary.state)},
+          {"started_at_us", ToMicroseconds(summary.start_time)},
+          {"stopped_at_us", ToNullable(summary.stop_time)},
+          {"writer_node", ToNullable(summary.writer_node)},
+          {"replicas", ToIdArray(summary.replicas)}};
 }
 
 json::object ToJson(const RecordingPage& page) {
   json::array recordings;
   for (const RecordingSummary& summary : page.recordings) recordings.emplace_back(ToJson(summary));
-  return {{"recordings", std::move(recordings)},
-          {"next_start_after", page.next_start_after ? json::value(*page.next_start_after) : json::value()}};
+  return {{"recordings", std::move(recordings)}, {"next_start_after", ToNullable(page.next_start_after)}};
 }
 
 json::object ToJson(const RecordingTimeline& timeline) {
@@ -82,7 +71,7 @@ json::object ToJson(const RecordingTimeline& timeline) {
                                        {"time_offset_us", segment.time_offset.count()},
                                        {"frame_count", segment.frame_count},
                                        {"checksum", fmt::format("{:016x}", segment.checksum)},
-                                       {"replicas", ToJson(segment.replicas)}});
+                                       {"replicas", ToIdArray(segment.replicas)}});
   }
   json::array gaps;
   for (const TimelineGap& gap : timeline.gaps) {
@@ -130,24 +119,13 @@ Result<CallId> ParseStartRequest(const ApiRequest& request) {
   return CallId(call_id->get_string());
 }
 
-// An empty parameter counts as absent.
 Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {
-  RecordingQuery query;
-  for (const auto& [name, value] : request.query_parameters) {
-    if (value.empty()) continue;
-    if (name == "call_id") {
-      query.call_id = value;
-    } else if (name == "start_after") {
-      query.start_after = value;
-    } else if (name == "limit") {
-      const Result<int> limit = ParseInteger<int>(name, value);
-      if (!limit) return limit.GetError();
-      query.limit = *limit;
-    } else {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("unknown query parameter {:?}, expected call_id, start_after or limit", name)};
-    }
-  }
+  const Result<PageQuery> page = ParsePageQuery(request, "call_id");
+  if (!page) return page.GetError();
+  RecordingQuery query{.limit = page->limit};
+  if (!page->start_after.empty()) query.start_after = page->start_after;
+  const auto call_id = request.query_parameters.find("call_id");
+  if (call_id != request.query_parameters.end() && !call_id->second.empty()) query.call_id = call_id->second;
   return query;
 }
 

@@ -3,7 +3,8 @@
 #include <set>
 #include <variant>
 
-#include "call/call_state.h"
+#include "call/call_settings.h"
+#include "call/call_timeline.h"
 #include "cluster/message.h"
 
 namespace ronde {
@@ -13,8 +14,18 @@ struct EdgeReportResponse {
   std::optional<CallState> state;
   // Participants of the report that have resumed elsewhere, or whose identity has joined again.
   std::vector<std::pair<ParticipantId, uint32_t>> superseded_generations;
+  // Set if the edge's settings are older.
+  std::optional<CallSettings> settings;
 
-  RONDE_SERIALIZE(state, superseded_generations)
+  RONDE_SERIALIZE(state, superseded_generations, settings)
+};
+
+// A connection that has ended and will not resume.
+struct Departure {
+  Participant participant;
+  DepartureReason reason = DepartureReason::kLeft;
+
+  RONDE_SERIALIZE(participant, reason)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.
@@ -31,8 +42,15 @@ struct EdgeReport {
   uint64_t state_version = 0;
   // The edge's state until then.
   std::optional<CallState> previous_state;
+  Epoch settings_version{};
+  // Sent with `previous_state`.
+  std::optional<CallSettings> previous_settings;
+  // Both are repeated until a controller has acknowledged them.
+  std::vector<Departure> departures;
+  std::vector<TimelineEvent> events;
 
-  RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state)
+  RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
+                  settings_version, previous_settings, departures, events)
 };
 
 struct CallStateUpdate {

@@ -58,6 +58,8 @@ struct CallState {
   // The earliest participants and the active speaker, except `publishers`, in order of joining and without
   // sources. Absent while no participant needs the list.
   std::optional<std::vector<Participant>> attendees;
+  // An edge applies the state only together with these settings or newer ones.
+  Epoch settings_version{};
 
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
@@ -67,7 +69,7 @@ struct CallState {
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
-                  recording_id, speaker_change_count, attendees)
+                  recording_id, speaker_change_count, attendees, settings_version)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -11,6 +11,9 @@ constexpr TimeDelta kReportTimeout = 500ms;
 constexpr TimeDelta kRetryDelay = 30ms;
 // Bounds the reporting cost of a large call, whose every report lists all its local participants.
 constexpr TimeDelta kSpacingPerParticipant = 200us;
+// While no controller answers. A departure beyond it is noticed by timeout.
+constexpr size_t kMaxDepartureCount = 1000;
+constexpr size_t kTimelineCapacityPerType = 20;
 
 }  // namespace
 
@@ -26,6 +29,8 @@ ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& 
       membership_(membership),
       callbacks_(std::move(callbacks)),
       controller_(SelectController(membership, call_id_)),
+      timeline_(kTimelineCapacityPerType),
+      unreported_events_(kTimelineCapacityPerType),
       report_timer_(scheduler, [this] { SendReport(); }) {}
 
 void ControllerLink::ScheduleReport() {
@@ -47,8 +52,19 @@ void ControllerLink::HandleMembershipChange() {
 void ControllerLink::HandleState(CallState state) {
   if (state.controller != controller_) return;
   if (state.controller == state_.controller && state.version <= state_.version) return;
+  if (state.settings_version > settings_.version) return ScheduleReport();
   std::swap(state, state_);
   callbacks_.on_state_changed(state);
+}
+
+void ControllerLink::AddDeparture(Departure departure) {
+  if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
+  ScheduleReport();
+}
+
+void ControllerLink::AddTimelineEvent(const TimelineEvent& event) {
+  timeline_.AddEvent(event);
+  unreported_events_.AddEvent(event);
 }
 
 void ControllerLink::SendReport() {
@@ -59,7 +75,13 @@ void ControllerLink::SendReport() {
     report.state_version = state_.version;
   } else if (state_.version > 0) {
     report.previous_state = state_;
+    report.previous_settings = settings_;
   }
+  report.settings_version = settings_.version;
+  report.departures = departures_;
+  reported_departure_count_ = departures_.size();
+  report.events = (is_attached_ ? unreported_events_ : timeline_).ListEvents();
+  unreported_events_ = CallTimeline(kTimelineCapacityPerType);
   has_changes_ = false;
   is_in_flight_ = true;
   earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));
@@ -77,6 +99,12 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   }
   report_timer_.StartAfter(kRefreshInterval);
   if (has_changes_) ScheduleReport();
+  departures_.erase(departures_.begin(),
+                    departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
+  if (response->settings && response->settings->version > settings_.version) {
+    settings_ = *std::move(response->settings);
+    callbacks_.on_settings_changed();
+  }
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);

@@ -20,6 +20,8 @@ class ControllerLink {
     std::function<void(EdgeReport& report)> fill_report;
     std::function<void(const CallState& previous_state)> on_state_changed;
     std::function<void(ParticipantId participant_id, uint32_t generation)> on_superseded;
+    // Runs before `on_state_changed` for a state that depends on the settings.
+    std::function<void()> on_settings_changed = [] {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -31,8 +33,13 @@ class ControllerLink {
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
   void HandleMembershipChange();
   void HandleState(CallState state);
+  void AddDeparture(Departure departure);
+  // The event goes with the next report, and causes none.
+  void AddTimelineEvent(const TimelineEvent& event);
 
   const CallState& GetState() const { return state_; }
+  // Empty until the controller has answered.
+  const CallSettings& GetSettings() const { return settings_; }
   NodeId GetControllerId() const { return controller_.id; }
 
  private:
@@ -46,6 +53,12 @@ class ControllerLink {
   Callbacks callbacks_;
   NodeIdentity controller_;
   CallState state_;
+  CallSettings settings_;
+  std::vector<Departure> departures_;
+  size_t reported_departure_count_ = 0;
+  // A new controller gets all of `timeline_`, so the timeline outlives its predecessor.
+  CallTimeline timeline_;
+  CallTimeline unreported_events_;
   bool has_changes_ = false;
   bool is_in_flight_ = false;
   // The controller has acknowledged a report, and so has the previous controller's state.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "auth/tokens.h"
+#include "cli/api_command.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "demo/demo_participant.h"
@@ -139,9 +140,10 @@ Result<int> JoinCall(const JoinOptions& options) {
 }  // namespace
 
 void AddCallCommand(CLI::App& app) {
-  CLI::App& join = *app.add_subcommand("call", "Take part in a call")
-                        ->require_subcommand(1)
-                        ->add_subcommand("join", "Join a call without a browser, until Ctrl-C");
+  CLI::App& call =
+      *app.add_subcommand("call", "Create, list, explain, end and join calls")->require_subcommand(1);
+  AddCallSubcommands(call);
+  CLI::App& join = *call.add_subcommand("join", "Join a call without a browser, until Ctrl-C");
   const auto options = std::make_shared<JoinOptions>();
   join.add_option("call,--call", options->call_id, "Call ID")->capture_default_str();
   CLI::Option* publish_demo = join.add_flag("--publish-demo", options->publish_demo,

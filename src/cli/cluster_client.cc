@@ -4,6 +4,9 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <set>
 
 #include "cli/command.h"
 #include "launcher/cluster_layout.h"
@@ -41,6 +44,10 @@ Error AddClusterHint(const Error& error, std::string_view option) {
 }
 
 }  // namespace
+
+std::string EncodeUrlComponent(std::string_view text) {
+  return boost::urls::encode(text, boost::urls::unreserved_chars);
+}
 
 void ClusterClient::AddOptions(CLI::App& subcommand) {
   subcommand
@@ -97,6 +104,35 @@ Result<json::value> ClusterClient::SendApiRequest(const std::string& method, con
   }
   return Error{ErrorCode::kUnavailable,
                fmt::format("no node accepted a connection. Is the cluster running? {}", last_problem)};
+}
+
+Result<json::value> ClusterClient::ReadAllPages(const std::string& target, std::string_view field) const {
+  json::array elements;
+  std::set<int64_t> unreachable_nodes;
+  std::set<std::string_view> false_flags;
+  for (std::string start_after;;) {
+    Result<json::value> page = SendApiRequest(
+        "GET", fmt::format("{}limit=1000&start_after={}", target, EncodeUrlComponent(start_after)));
+    if (!page) return page;
+    json::object& fields = page->as_object();
+    std::ranges::move(fields.at(field).as_array(), std::back_inserter(elements));
+    if (json::value* nodes = fields.if_contains("unreachable_nodes")) {
+      for (const json::value& node_id : nodes->as_array())
+        unreachable_nodes.insert(node_id.to_number<int64_t>());
+      *nodes = json::array(unreachable_nodes.begin(), unreachable_nodes.end());
+    }
+    for (const std::string_view name : {"is_complete", "is_metadata_store_reachable"}) {
+      if (fields.contains(name) && fields[name] == false) false_flags.insert(name);
+      if (false_flags.contains(name)) fields[name] = false;
+    }
+    if (const json::string* next = fields.at("next_start_after").if_string()) {
+      start_after = *next;
+      continue;
+    }
+    fields.erase("next_start_after");
+    fields[field] = std::move(elements);
+    return page;
+  }
 }
 
 Result<ClusterClient::Downloader> ClusterClient::CreateDownloader() const {

@@ -18,6 +18,9 @@ namespace ronde {
 
 inline constexpr std::string_view kDefaultDataDirectory = "ronde-data";
 
+// Percent-encodes all but unreserved characters.
+std::string EncodeUrlComponent(std::string_view text);
+
 // How a command reaches a cluster. By default it is the one that `ronde up` runs in ./ronde-data.
 class ClusterClient {
  public:
@@ -34,6 +37,10 @@ class ClusterClient {
   Result<boost::json::value> SendApiRequest(const std::string& method, const std::string& target,
                                             const boost::json::value& body = nullptr,
                                             TimeDelta timeout = 60s) const;
+
+  // Returns a listing's last page, with the elements of `field` and the unreachable nodes of all pages.
+  // `target` ends with '?' or '&'.
+  Result<boost::json::value> ReadAllPages(const std::string& target, std::string_view field) const;
 
   // Returns the body of a GET request. It tries each node in turn after a timeout, a lost connection or a
   // server error, and stays with the node that answered.

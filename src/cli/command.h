@@ -18,6 +18,8 @@ void AddMonitorCommand(CLI::App& app);
 void AddSipCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddCallCommand(CLI::App& app);
+void AddParticipantCommand(CLI::App& app);
+void AddClusterCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);

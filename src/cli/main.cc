@@ -35,6 +35,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddTokenCommand(app);
   AddSipCommand(app);
   AddCallCommand(app);
+  AddParticipantCommand(app);
+  AddClusterCommand(app);
   AddCheckCommand(app);
   AddBenchCommand(app);
   AddSimulateCommand(app);

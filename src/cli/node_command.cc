@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/command.h"
+#include "cli/api_command.h"
 #include "cli/sip_listeners.h"
 #include "cli/web_files.h"
 #include "io/timer.h"
@@ -102,10 +102,16 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
 }  // namespace
 
 void AddNodeCommand(CLI::App& app) {
-  CLI::App& node = *app.add_subcommand("node", "Run one media node");
+  CLI::App& node =
+      *app.add_subcommand("node", "Run one media node, or manage the nodes")->require_subcommand(0, 1);
   const auto config_path = std::make_shared<std::string>();
-  node.add_option("config", *config_path, "Configuration file (docs/configuration.md)")->required();
-  SetCommandHandler(node, [config_path] { return RunNode(*config_path); });
+  node.add_option("config", *config_path, "Configuration file (docs/configuration.md)");
+  AddNodeListSubcommand(node);
+  SetCommandHandler(node, [config_path, &node]() -> Result<int> {
+    if (!node.get_subcommands().empty()) return 0;
+    if (config_path->empty()) throw CLI::RequiredError("config, or a subcommand,");
+    return RunNode(*config_path);
+  });
 }
 
 }  // namespace ronde

@@ -74,15 +74,10 @@ std::string FormatRecordingTable(const json::array& recordings) {
 Result<int> ListRecordings(const RecordingOptions& options) {
   if (const Status status = ValidateCallId(options.id); !status && !options.id.empty())
     return status.GetError();
-  json::array recordings;
-  for (json::value start_after = ""; !start_after.is_null();) {
-    const Result<json::value> page = options.client.SendApiRequest(
-        "GET", fmt::format("/v1/recordings?limit=1000&call_id={}&start_after={}", options.id,
-                           start_after.as_string().c_str()));
-    if (!page) return page.GetError();
-    for (const json::value& summary : page->at("recordings").as_array()) recordings.push_back(summary);
-    start_after = page->at("next_start_after");
-  }
+  const Result<json::value> listing =
+      options.client.ReadAllPages(fmt::format("/v1/recordings?call_id={}&", options.id), "recordings");
+  if (!listing) return listing.GetError();
+  const json::array& recordings = listing->at("recordings").as_array();
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
   return 0;
 }

@@ -1,6 +1,10 @@
 #include "controller/call_controller.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+
+#include "controller/state_timeline.h"
 
 namespace ronde {
 namespace {
@@ -15,19 +19,24 @@ constexpr TimeDelta kMinSpeakerHold = 400ms;
 constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
 constexpr TimeDelta kCountUpdateSpacing = 250ms;
 constexpr TimeDelta kRecordingRetryInterval = 250ms;
+constexpr size_t kTimelineCapacityPerType = 100;
 
 }  // namespace
 
 CallController::CallController(const ControllerContext& context, RecordingService& recording_service,
-                               CallId call_id)
+                               SettingsStore& settings_store, CallObserver* observer, CallId call_id)
     : context_(context),
       recording_service_(recording_service),
+      observer_(observer),
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
       recording_timer_(context.scheduler, [this] { RefreshRecording(); }),
       last_occupied_time_(creation_time_),
-      update_timer_(context.scheduler, [this] { UpdateState(); }) {
+      update_timer_(context.scheduler, [this] { UpdateState(); }),
+      settings_loader_(context.scheduler, settings_store, call_id_,
+                       std::bind_front(&CallController::ApplySettings, this)),
+      timeline_(kTimelineCapacityPerType) {
   state_.controller = context.membership.GetSelf().identity;
   RefreshRecording();
 }
@@ -36,9 +45,44 @@ bool CallController::IsYoung() const {
   return context_.scheduler.GetNow() - creation_time_ < kResumeGracePeriod;
 }
 
-EdgeReportResponse CallController::HandleReport(NodeIdentity edge_node, EdgeReport report) {
+void CallController::HandleReport(NodeIdentity edge_node, EdgeReport report,
+                                  const Messenger::ResponseCallback<EdgeReport>& responder) {
+  const bool is_handover = report.previous_settings.has_value();
+  if (is_handover) ApplySettings(*report.previous_settings);
+  if (is_handover && report.previous_state && report.previous_state->controller != state_.controller)
+    settings_loader_.ScheduleSecondRead();
+  settings_loader_.RunWhenReady(edge_node.id,
+                                [this, edge_node, responder, report = std::move(report)]() mutable {
+                                  responder(ApplyReport(edge_node, std::move(report)));
+                                });
+  if (is_handover) settings_loader_.MarkReady();
+}
+
+void CallController::ApplySettings(const CallSettings& settings) {
+  if (settings.version <= settings_.version) return;
+  settings_ = settings;
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                               context_.scheduler.GetNow());
+  if (!edges_.empty()) ScheduleUpdate();
+}
+
+bool CallController::IsEvicted(const Participant& participant) const {
+  return settings_.FindEviction(participant, context_.scheduler.GetWallTime()).has_value();
+}
+
+void CallController::AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail) {
+  timeline_.AddEvent({.time = context_.scheduler.GetWallTime(),
+                      .type = type,
+                      .node_id = node_id,
+                      .detail = std::move(detail)});
+}
+
+EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeReport report) {
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
+  if (report.settings_version < settings_.version) response.settings = settings_;
+  std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
+  for (TimelineEvent& event : report.events) timeline_.AddEvent(std::move(event));
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
@@ -46,9 +90,16 @@ EdgeReportResponse CallController::HandleReport(NodeIdentity edge_node, EdgeRepo
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
+    if (has_resumed_participant_ && IsYoung()) settings_loader_.ScheduleSecondRead();
     if (report.previous_state) AdoptState(*report.previous_state);
     if (report.participants.empty()) edge.expiry_time = now;
+    if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
+    std::erase_if(report.participants, [&](const Participant& participant) {
+      return std::ranges::count(response.superseded_generations,
+                                std::pair(participant.id, participant.generation)) > 0;
+    });
+    if (observer_ != nullptr) observer_->HandleReport(report);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
@@ -67,6 +118,18 @@ void CallController::AdoptState(const CallState& state) {
     edge.has_adopted_audio = !edge.report_time;
   }
   roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                               context_.scheduler.GetNow());
+  if (!has_adopted_state_) {
+    described_state_.renditions = state.renditions;
+    const NodeId previous_node = state.controller.id;
+    if (context_.membership.IsRevoked(state.controller))
+      AddTimelineEvent(TimelineEventType::kNodeFailed, previous_node, "controller");
+    if (state.controller != state_.controller) {
+      AddTimelineEvent(TimelineEventType::kControllerMoved, state_.controller.id,
+                       fmt::format("from node {}", ToInteger(previous_node)));
+    }
+  }
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   renditions_.AdoptRenditions(state.renditions);
   if (recording_knowledge_ != RecordingKnowledge::kRead) {
@@ -93,6 +156,7 @@ Status CallController::PublishData(const DataMessage& message) {
 void CallController::HandleNodeRevoked(NodeIdentity node) {
   renditions_.HandleNodeRevoked(node);
   if (const auto edge = edges_.find(node); edge != edges_.end()) {
+    AddTimelineEvent(TimelineEventType::kNodeFailed, node.id, "edge");
     edge->second.expiry_time =
         std::min(edge->second.expiry_time, context_.scheduler.GetNow() + kResumeGracePeriod);
   }
@@ -104,7 +168,8 @@ void CallController::RefreshRecording() {
   recording_service_.FindActiveRecording(
       call_id_, recording_guard_.Bind([this](const Result<std::optional<RecordingId>>& id) {
         if (id) {
-          recording_id_ = *id;
+          if (std::exchange(recording_id_, *id) != *id && observer_ != nullptr)
+            observer_->HandleRecordingChange(call_id_);
           recording_knowledge_ = RecordingKnowledge::kRead;
         } else {
           recording_knowledge_ = std::max(recording_knowledge_, RecordingKnowledge::kPresumed);
@@ -121,7 +186,35 @@ RosterPage CallController::GetRosterPage(uint32_t offset) const {
           roster_.ListParticipants(offset, RosterRequest::kPageSize)};
 }
 
+CallSummary CallController::GetSummary() const {
+  CallSummary summary{.call_id = call_id_,
+                      .controller_node = state_.controller.id,
+                      .participant_count = static_cast<uint32_t>(roster_.GetParticipantCount()),
+                      .edge_count = static_cast<uint32_t>(edges_.size()),
+                      .recording_id = recording_id_};
+  for (const RenditionStatus& status : state_.renditions) {
+    ++(status.location ? summary.rendition_count : summary.refused_rendition_count);
+    if (status.location && status.key == kMainComposite) summary.composite_node = status.location->origin.id;
+  }
+  return summary;
+}
+
+CallDescription CallController::DescribeCall(const DescribeCallRequest& request) const {
+  CallDescription description{
+      .summary = GetSummary(),
+      .active_speaker = state_.active_speaker,
+      .publishers = state_.publishers,
+      .renditions = state_.renditions,
+      .participants = roster_.ListParticipantsByIdentity(request.start_after, request.participant_limit + 1),
+      .settings = settings_};
+  description.has_more_participants = description.participants.size() > request.participant_limit;
+  if (description.has_more_participants) description.participants.pop_back();
+  if (request.needs_timeline) description.timeline = timeline_.ListEvents();
+  return description;
+}
+
 bool CallController::RunMaintenance() {
+  if (!settings_loader_.IsReady()) return true;
   const Timestamp now = context_.scheduler.GetNow();
   std::erase_if(edges_, [&](const auto& entry) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
@@ -148,6 +241,7 @@ void CallController::ScheduleUpdate() {
 }
 
 void CallController::UpdateState() {
+  if (!settings_loader_.IsReady()) return;
   CallState state = state_;
   roster_.FillState(state);
   is_adoption_pending_ = false;
@@ -166,6 +260,7 @@ void CallController::UpdateState() {
   }
   state.renditions = renditions_.ListStatuses();
   state.recording_id = recording_id_;
+  state.settings_version = settings_.version;
 
   const bool has_urgent_change = state != state_;
   state.participant_count = static_cast<uint32_t>(roster_.GetParticipantCount());
@@ -211,6 +306,8 @@ void CallController::PublishState(CallState state) {
   // The monotonic clock keeps versions increasing across the controllers that this incarnation runs.
   state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
   state_ = std::move(state);
+  AddRenditionEvents(described_state_, state_, context_.scheduler.GetWallTime(), timeline_);
+  described_state_.renditions = state_.renditions;
   context_.messenger.SendToMany(ListReportingEdges(), CallStateUpdate{call_id_, state_});
 }
 

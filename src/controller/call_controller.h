@@ -5,20 +5,41 @@
 
 #include "call/call_messages.h"
 #include "call/data_message.h"
+#include "call/inspection_messages.h"
 #include "controller/rendition_set.h"
 #include "controller/roster.h"
+#include "controller/settings_loader.h"
 #include "recording/recording_service.h"
 
 namespace ronde {
+
+// Follows the calls that this node controls.
+class CallObserver {
+ public:
+  virtual ~CallObserver() = default;
+  // For each accepted report. `report.participants` has only those who are in the call.
+  virtual void HandleReport(const EdgeReport& report) = 0;
+  // A recording of the call may have started or stopped.
+  virtual void HandleRecordingChange(const CallId& call_id) = 0;
+};
 
 // Controls one call: merges the reports of its edge nodes into the call's state, sends that state back, and
 // keeps the renditions running that subscribers and the recording need. All its state is rebuilt from the
 // edges and the metadata store. Destruction leaves the renditions to the next controller.
 class CallController {
  public:
-  CallController(const ControllerContext& context, RecordingService& recording_service, CallId call_id);
+  CallController(const ControllerContext& context, RecordingService& recording_service,
+                 SettingsStore& settings_store, CallObserver* observer, CallId call_id);
 
-  EdgeReportResponse HandleReport(NodeIdentity edge_node, EdgeReport report);
+  // Answers once the call's settings are known, unless the edge reports again before that.
+  void HandleReport(NodeIdentity edge_node, EdgeReport report,
+                    const Messenger::ResponseCallback<EdgeReport>& responder);
+  // Ignores settings that are not newer.
+  void ApplySettings(const CallSettings& settings);
+  bool HasIdentity(const std::string& identity) const { return roster_.HasIdentity(identity); }
+  bool IsActive() const { return roster_.GetParticipantCount() > 0; }
+  CallSummary GetSummary() const;
+  CallDescription DescribeCall(const DescribeCallRequest& request) const;
   void HandleSpeakerClaim(ParticipantId participant_id);
   // Sends the message to every edge of the call.
   Status PublishData(const DataMessage& message);
@@ -43,6 +64,9 @@ class CallController {
   };
 
   bool IsYoung() const;
+  EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
+  bool IsEvicted(const Participant& participant) const;
+  void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
   void UpdateState();
@@ -54,6 +78,7 @@ class CallController {
 
   const ControllerContext& context_;
   RecordingService& recording_service_;
+  CallObserver* const observer_;  // May be null.
   const CallId call_id_;
   const Timestamp creation_time_;
   Roster roster_;
@@ -83,6 +108,12 @@ class CallController {
   Timestamp publish_time_;
   Timestamp last_occupied_time_;
   Timer update_timer_;
+
+  CallSettings settings_;
+  SettingsLoader settings_loader_;
+  CallTimeline timeline_;
+  // The renditions as the timeline last described them.
+  CallState described_state_;
 };
 
 }  // namespace ronde

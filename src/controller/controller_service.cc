@@ -14,14 +14,25 @@ constexpr int kMaxNoticeAttempts = 100;
 
 }  // namespace
 
-ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service)
+ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
+                                     MetadataStore& metadata_store, CallObserver* observer)
     : context_(context),
       recording_service_(recording_service),
+      observer_(observer),
+      settings_store_(context_, metadata_store),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
       [this](const MessageSender& sender, EdgeReport report, const auto& responder) {
-        responder(HandleReport(sender, std::move(report)));
+        HandleReport(sender, std::move(report), responder);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CallSettingsNotice>(
+      [this](const MessageSender&, const CallSettingsNotice& notice, const auto& responder) {
+        responder(HandleSettingsNotice(notice));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
+      [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
+        responder(DescribeCall(request));
       }));
   registrations_.push_back(
       messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
@@ -31,6 +42,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
   registrations_.push_back(messenger.RegisterRequestHandler<RecordingChangeNotice>(
       [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
         if (CallController* controller = FindController(notice.call_id)) controller->RefreshRecording();
+        if (observer_ != nullptr) observer_->HandleRecordingChange(notice.call_id);
         responder(CheckOwnership(notice.call_id));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
@@ -81,6 +93,34 @@ std::vector<CallId> ControllerService::ListCalls() const {
   return call_ids;
 }
 
+std::vector<CallSummary> ControllerService::ListActiveCalls(const CallId& start_after,
+                                                            size_t max_count) const {
+  std::vector<CallSummary> summaries;
+  for (auto entry = controllers_.upper_bound(start_after);
+       entry != controllers_.end() && summaries.size() < max_count; ++entry) {
+    if (entry->second.IsActive()) summaries.push_back(entry->second.GetSummary());
+  }
+  return summaries;
+}
+
+Result<bool> ControllerService::HandleSettingsNotice(const CallSettingsNotice& notice) {
+  settings_cache_.AddSettings(notice.call_id, notice.settings);
+  if (const Status status = CheckOwnership(notice.call_id); !status) return status.GetError();
+  CallController* controller = FindController(notice.call_id);
+  if (controller == nullptr) return false;
+  const bool was_connected =
+      notice.identity.empty() ? controller->IsActive() : controller->HasIdentity(notice.identity);
+  controller->ApplySettings(notice.settings);
+  return was_connected;
+}
+
+Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {
+  if (const Status status = CheckOwnership(request.call_id); !status) return status.GetError();
+  const CallController* controller = FindController(request.call_id);
+  if (controller == nullptr || !controller->IsActive()) return std::optional<CallDescription>();
+  return std::optional(controller->DescribeCall(request));
+}
+
 Status ControllerService::CheckOwnership(const CallId& call_id) const {
   const NodeIdentity owner = SelectController(context_.membership, call_id);
   if (owner == context_.membership.GetSelf().identity) return kOk;
@@ -93,19 +133,24 @@ CallController* ControllerService::FindController(const CallId& call_id) {
   return entry != controllers_.end() ? &entry->second : nullptr;
 }
 
-Result<EdgeReportResponse> ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report) {
+void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
+                                     const Messenger::ResponseCallback<EdgeReport>& responder) {
   if (context_.membership.IsRevoked(edge_node)) {
-    return Error{ErrorCode::kStaleEpoch,
-                 fmt::format("incarnation={} of node_id={} was revoked", ToInteger(edge_node.incarnation),
-                             ToInteger(edge_node.id))};
+    return responder(Error{ErrorCode::kStaleEpoch,
+                           fmt::format("incarnation={} of node_id={} was revoked",
+                                       ToInteger(edge_node.incarnation), ToInteger(edge_node.id))});
   }
   CallController* controller = FindController(report.call_id);
   if (controller == nullptr) {
-    if (const Status status = CheckOwnership(report.call_id); !status) return status.GetError();
-    controller =
-        &controllers_.try_emplace(report.call_id, context_, recording_service_, report.call_id).first->second;
+    if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
+    controller = &controllers_
+                      .try_emplace(report.call_id, context_, recording_service_, settings_store_, observer_,
+                                   report.call_id)
+                      .first->second;
+    if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
+      controller->ApplySettings(*settings);
   }
-  return controller->HandleReport(edge_node, std::move(report));
+  controller->HandleReport(edge_node, std::move(report), responder);
 }
 
 void ControllerService::SetRecording(const SetRecordingRequest& request,

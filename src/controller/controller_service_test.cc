@@ -25,7 +25,8 @@ struct TestNode {
         recording({node.host, node.host.GetMetadataStore(), node.host.GetDisk(), *node.messenger,
                    *node.membership, node.counters},
                   [this](const CallId& call_id) { controllers.AnnounceRecordingChange(call_id); }),
-        controllers({node.host, *node.messenger, *node.membership, node.counters}, recording),
+        controllers({node.host, *node.messenger, *node.membership, node.counters}, recording,
+                    node.host.GetMetadataStore()),
         link(kCallId, node.host, *node.messenger, *node.membership,
              {[this](EdgeReport& report) {
                 report.participants = participants;

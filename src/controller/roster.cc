@@ -117,6 +117,13 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
 
 void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
 
+void Roster::RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const Participant& participant = (entry++)->second.participant;
+    if (predicate(participant)) RemoveParticipant(participant.id, 0, now);
+  }
+}
+
 void Roster::SetActiveSpeaker(ParticipantId participant_id) {
   const auto entry = entries_.find(participant_id);
   if (entry == entries_.end()) return;
@@ -133,6 +140,16 @@ std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_coun
   auto entry = std::next(entries_.begin(), static_cast<ptrdiff_t>(std::min(offset, entries_.size())));
   for (; entry != entries_.end() && page.size() < max_count; ++entry)
     page.push_back(entry->second.participant);
+  return page;
+}
+
+std::vector<Participant> Roster::ListParticipantsByIdentity(const std::string& start_after,
+                                                            size_t max_count) const {
+  std::vector<Participant> page;
+  for (auto entry = participant_ids_by_identity_.upper_bound(start_after);
+       entry != participant_ids_by_identity_.end() && page.size() < max_count; ++entry) {
+    page.push_back(entries_.at(entry->second).participant);
+  }
   return page;
 }
 

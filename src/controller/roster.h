@@ -22,6 +22,7 @@ class Roster {
   // `has_reported` tells whether an edge node has reported to this roster.
   void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
   void RemoveEdge(NodeIdentity edge_node, Timestamp now);
+  void RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now);
 
   // Does nothing for an unknown participant.
   void SetActiveSpeaker(ParticipantId participant_id);
@@ -31,6 +32,11 @@ class Roster {
   const Participant* FindEarliestParticipant() const;
   // In order of participant ID.
   std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
+  // In order of identity, starting after `start_after`.
+  std::vector<Participant> ListParticipantsByIdentity(const std::string& start_after, size_t max_count) const;
+  bool HasIdentity(const std::string& identity) const {
+    return participant_ids_by_identity_.contains(identity);
+  }
   // Sets the active speaker, the publishers, the attendees and the audio nodes.
   void FillState(CallState& state) const;
 

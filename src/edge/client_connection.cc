@@ -124,10 +124,15 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
   resumed_time_limit_ = std::max(admission_.composite_time_limit,
                                  CaptureTime(context.scheduler.GetWallTime().time_since_epoch()));
 
+  EdgeCall& call = host_.get_call(admission_.call_id);
+  if (const std::optional<DepartureReason> reason = call.FindEviction(admission_.participant)) {
+    Evict(*reason);
+    return kOk;
+  }
   auto session = std::make_unique<ParticipantSession>(
-      context, host_.get_call(admission_.call_id), admission_.participant,
+      context, call, admission_.participant,
       [this](std::string message) { web_socket_->SendMessage(std::move(message)); },
-      [this](const Error& error) { CloseWithError(error); });
+      [this](const Error& error) { CloseWithError(error); }, std::bind_front(&ClientConnection::Evict, this));
   const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.transport);
   if (!answer_sdp) return answer_sdp.GetError();
 
@@ -169,6 +174,11 @@ void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
 void ClientConnection::CloseWithError(const Error& error) {
   if (close_timer_.IsRunning()) return;
   web_socket_->SendMessage(FormatError(error));
+  Close();
+}
+
+void ClientConnection::Evict(DepartureReason reason) {
+  web_socket_->SendMessage(FormatEviction(reason));
   Close();
 }
 

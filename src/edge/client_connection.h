@@ -35,6 +35,7 @@ class ClientConnection {
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
   void CloseWithError(const Error& error);
+  void Evict(DepartureReason reason);
   void Close();
 
   const Host& host_;

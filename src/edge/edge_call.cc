@@ -19,19 +19,24 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
       controller_link_(
           call_id, context.scheduler, context.messenger, context.membership,
           {std::bind_front(&EdgeCall::FillReport, this), std::bind_front(&EdgeCall::HandleStateChange, this),
-           std::bind_front(&EdgeCall::RemoveSuperseded, this)}),
+           std::bind_front(&EdgeCall::RemoveSuperseded, this),
+           std::bind_front(&EdgeCall::ApplySettings, this)}),
       audio_(context, call_id,
              [this](ParticipantId participant_id) {
                context_.messenger.Send(controller_link_.GetControllerId(),
                                        SpeakerClaim{call_id_, participant_id});
              }),
-      call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }) {}
+      call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }),
+      settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
 bool EdgeCall::AddMember(const Participant& participant, Member& member) {
   LocalParticipant& local = participants_[participant.id];
   if (local.participant.generation >= participant.generation) return false;
   if (local.member != nullptr) local.member->HandleSuperseded();
   local = {participant, &member};
+  if (FindEviction(participant)) settings_timer_.StartAfter({});
+  if (participant.generation > 1)
+    AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   controller_link_.ScheduleReport();
   return true;
 }
@@ -54,12 +59,59 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   if (local == nullptr) return;
   local->member = nullptr;
   local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
-  if (has_left) controller_link_.ScheduleReport();
+  if (!has_left) return;
+  controller_link_.AddDeparture(
+      {local->participant, local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft});
+}
+
+std::optional<DepartureReason> EdgeCall::FindEviction(const Participant& participant) const {
+  return controller_link_.GetSettings().FindEviction(participant, context_.scheduler.GetWallTime());
+}
+
+std::set<SourceKind> EdgeCall::GetMutedKinds(const Participant& participant) const {
+  return controller_link_.GetSettings().GetMutedKinds(participant.identity, context_.scheduler.GetWallTime());
+}
+
+void EdgeCall::ApplySettings() {
+  for (auto entry = participants_.begin(); entry != participants_.end();) {
+    Member* member = entry->second.member;
+    if (const std::optional<DepartureReason> reason = FindEviction(entry->second.participant)) {
+      controller_link_.AddDeparture({std::move(entry->second.participant), *reason});
+      entry = participants_.erase(entry);
+      context_.counters.Increment("edge_evictions");
+      if (member != nullptr) member->HandleEviction(*reason);
+    } else {
+      ++entry;
+      if (member != nullptr) member->HandleSettingsChange();
+    }
+  }
+  const TimeDelta lifetime = controller_link_.GetSettings().expiry_time - context_.scheduler.GetWallTime();
+  if (lifetime > TimeDelta()) settings_timer_.StartAfter(lifetime);
+}
+
+void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participant_id,
+                                std::optional<SourceId> source, std::string detail) {
+  const auto local = participants_.find(participant_id);
+  controller_link_.AddTimelineEvent(
+      {context_.scheduler.GetWallTime(), type, context_.membership.GetSelf().identity.id,
+       local != participants_.end() ? local->second.participant.identity : "", source, std::move(detail)});
+}
+
+DescribeSubscribersRequest::Response EdgeCall::DescribeSubscribers(
+    std::span<const ParticipantId> participant_ids) const {
+  DescribeSubscribersRequest::Response descriptions;
+  for (const ParticipantId participant_id : participant_ids) {
+    const auto local = participants_.find(participant_id);
+    if (local != participants_.end() && local->second.member != nullptr)
+      descriptions[participant_id] = local->second.member->DescribeDelivery();
+  }
+  return descriptions;
 }
 
 void EdgeCall::RemoveSuperseded(ParticipantId participant_id, uint32_t generation) {
   LocalParticipant* local = FindGeneration(participant_id, generation);
   if (local == nullptr) return;
+  local->is_superseded = true;
   if (local->member != nullptr) return local->member->HandleSuperseded();
   RemoveMember(local->participant, true);
 }
@@ -150,6 +202,18 @@ const std::shared_ptr<const CompositeFrameTiles>& EdgeCall::GetTiles(const Frame
     last_tiles_ = ReadCompositeFrameTiles(*composite_frame);
   }
   return last_tiles_;
+}
+
+void EdgeCall::RecordLateTiles(const std::vector<SourceId>& late_tiles) {
+  for (const SourceId& source : late_tiles) {
+    if (std::ranges::count(late_tiles_, source) == 0)
+      AddTimelineEvent(TimelineEventType::kTileLate, {}, source);
+  }
+  for (const SourceId& source : late_tiles_) {
+    if (std::ranges::count(late_tiles, source) == 0)
+      AddTimelineEvent(TimelineEventType::kTileRecovered, {}, source);
+  }
+  late_tiles_ = late_tiles;
 }
 
 size_t EdgeCall::CountMembers() const {

@@ -4,6 +4,7 @@
 
 #include "call/controller_link.h"
 #include "call/data_message.h"
+#include "call/inspection_messages.h"
 #include "edge/call_audio.h"
 #include "edge/edge_context.h"
 #include "edge/shown_tiles.h"
@@ -22,6 +23,11 @@ class EdgeCall {
     virtual void SendMessage(std::string message) = 0;
     // A newer connection of the participant or of its identity exists.
     virtual void HandleSuperseded() = 0;
+    // The participant was removed, or the call was ended. The member is no longer in the call.
+    virtual void HandleEviction(DepartureReason reason) = 0;
+    // The result of `GetMutedKinds` may have changed.
+    virtual void HandleSettingsChange() = 0;
+    virtual SubscriberDescription DescribeDelivery() const = 0;
   };
 
   EdgeCall(const EdgeContext& context, const CallId& call_id);
@@ -32,6 +38,18 @@ class EdgeCall {
   void UpdateMember(const Participant& participant);
   // A participant who has not left stays in the call for `kResumeGracePeriod`.
   void RemoveMember(const Participant& participant, bool has_left);
+
+  // Both answer from the settings that this node has so far. A member is told of later ones.
+  std::optional<DepartureReason> FindEviction(const Participant& participant) const;
+  std::set<SourceKind> GetMutedKinds(const Participant& participant) const;
+
+  // `participant_id` is the subscriber, or zero.
+  void AddTimelineEvent(TimelineEventType type, ParticipantId participant_id, std::optional<SourceId> source,
+                        std::string detail = {});
+  // Adds the changes to the timeline, once for all local viewers.
+  void RecordLateTiles(const std::vector<SourceId>& late_tiles);
+  DescribeSubscribersRequest::Response DescribeSubscribers(
+      std::span<const ParticipantId> participant_ids) const;
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
@@ -62,12 +80,14 @@ class EdgeCall {
     Participant participant;
     Member* member = nullptr;  // Null while disconnected.
     Timestamp expiry_time;
+    bool is_superseded = false;
   };
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
   void FillReport(EdgeReport& report);
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
+  void ApplySettings();
   void BroadcastCallMessage();
   void BroadcastParticipantsMessage();
 
@@ -81,6 +101,8 @@ class EdgeCall {
   std::string call_message_;
   std::string participants_message_;
   Timer call_message_timer_;
+  Timer settings_timer_;
+  std::vector<SourceId> late_tiles_;
   DataLimiter data_limiter_;
   FramePointer last_composite_frame_;
   std::shared_ptr<const CompositeFrameTiles> last_tiles_;

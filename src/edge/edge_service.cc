@@ -23,6 +23,12 @@ EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport,
             const auto call = calls_.find(delivery.call_id);
             if (call != calls_.end()) call->second.DeliverData(delivery.message);
           })),
+      description_handler_(context.messenger.RegisterRequestHandler<DescribeSubscribersRequest>(
+          [this](const MessageSender&, const DescribeSubscribersRequest& request, const auto& responder) {
+            const auto call = calls_.find(request.call_id);
+            responder(call != calls_.end() ? call->second.DescribeSubscribers(request.participant_ids)
+                                           : DescribeSubscribersRequest::Response());
+          })),
       membership_observer_(
           context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
                                           [this](const NodeIdentity&) { HandleMembershipChange(); },
@@ -37,6 +43,9 @@ void EdgeService::AcceptWebSocket(std::unique_ptr<WebSocket> web_socket) {
 }
 
 EdgeCall& EdgeService::GetCall(const CallId& call_id) {
+  // An idle call gets no updates, so its settings may refuse someone who is admitted by now.
+  if (const auto call = calls_.find(call_id); call != calls_.end() && call->second.IsIdle())
+    calls_.erase(call);
   return calls_.try_emplace(call_id, context_, call_id).first->second;
 }
 

@@ -34,6 +34,7 @@ class EdgeService {
   Timer maintenance_timer_;
   Registration state_handler_;
   Registration data_handler_;
+  Registration description_handler_;
   Registration membership_observer_;
 };
 

@@ -8,6 +8,7 @@ namespace {
 constexpr TimeDelta kRosterTimeout = 1s;
 // Stopping a recording takes up to 10 s if its writer has failed.
 constexpr TimeDelta kRecordingTimeout = 15s;
+constexpr size_t kMaxWaitingRequestCount = 200;
 
 // Returns the index of the track that carries the source, and orders its layers as declared.
 Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
@@ -30,12 +31,15 @@ Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParamete
 }  // namespace
 
 ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
-                                       ClientSender send_to_client, std::function<void(const Error&)> close)
+                                       ClientSender send_to_client, std::function<void(const Error&)> close,
+                                       std::function<void(DepartureReason)> evict)
     : context_(context),
       call_(call),
       participant_(std::move(participant)),
       send_to_client_(std::move(send_to_client)),
-      close_(std::move(close)) {}
+      close_(std::move(close)),
+      evict_(std::move(evict)),
+      muted_kinds_(call.GetMutedKinds(participant_)) {}
 
 ParticipantSession::~ParticipantSession() {
   if (egress_) call_.RemoveMember(participant_, has_left_);
@@ -71,6 +75,7 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
 }
 
 void ParticipantSession::StartReceiving(const JoinMessage& join) {
+  if (!muted_kinds_.empty()) send_to_client_(FormatMuted(muted_kinds_));
   if (join.needs_participant_list && !call_.GetParticipantsMessage().empty())
     send_to_client_(call_.GetParticipantsMessage());
   if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
@@ -99,7 +104,7 @@ void ParticipantSession::AnnounceSources() {
   participant_.has_microphone = false;
   participant_.sources.clear();
   for (const auto& [track_index, source] : sources_by_track_) {
-    if (!source.is_enabled) continue;
+    if (!IsPublished(source)) continue;
     if (source.ingress) {
       participant_.sources.push_back(source.ingress->GetSource());
     } else {
@@ -120,26 +125,46 @@ Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
                fmt::format("the join message declared no source with kind={}", GetName(kind))};
 }
 
-void ParticipantSession::SendRosterPage(const RosterMessage& request) {
-  context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
-                          RosterRequest{call_.GetCallId(), request.offset}, kRosterTimeout,
-                          guard_.Bind([this, request](const Result<RosterPage>& page) {
-                            send_to_client_(page ? FormatRoster(request.request_id, request.offset, *page)
-                                                 : FormatResponse(request.request_id, page.GetError()));
-                          }));
+void ParticipantSession::RunWhenAdmitted(uint32_t request_id, std::function<void()> request) {
+  if (!call_.GetCallMessage().empty()) return request();
+  if (waiting_requests_.size() < kMaxWaitingRequestCount)
+    return waiting_requests_.push_back(std::move(request));
+  send_to_client_(FormatResponse(
+      request_id, Error{ErrorCode::kUnavailable, "the call's controller has not answered yet"}));
 }
 
-void ParticipantSession::PublishData(PublishDataMessage request) {
-  request.data.sender_id = participant_.id;
-  request.data.sender_identity = participant_.identity;
-  request.data.sender_name = participant_.name;
-  call_.PublishData(std::move(request.data), CreateResponder(request.request_id));
+void ParticipantSession::SendMessage(std::string message) {
+  send_to_client_(std::move(message));
+  if (call_.GetCallMessage().empty()) return;
+  for (const auto& request : std::exchange(waiting_requests_, {})) request();
+}
+
+void ParticipantSession::SendRosterPage(const RosterMessage& request) {
+  RunWhenAdmitted(request.request_id, [this, request] {
+    context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
+                            RosterRequest{call_.GetCallId(), request.offset}, kRosterTimeout,
+                            guard_.Bind([this, request](const Result<RosterPage>& page) {
+                              send_to_client_(page ? FormatRoster(request.request_id, request.offset, *page)
+                                                   : FormatResponse(request.request_id, page.GetError()));
+                            }));
+  });
+}
+
+void ParticipantSession::PublishData(const PublishDataMessage& request) {
+  RunWhenAdmitted(request.request_id, [this, request = request]() mutable {
+    request.data.sender_id = participant_.id;
+    request.data.sender_identity = participant_.identity;
+    request.data.sender_name = participant_.name;
+    call_.PublishData(std::move(request.data), CreateResponder(request.request_id));
+  });
 }
 
 void ParticipantSession::SetRecording(const RecordingMessage& request) {
-  context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
-                          SetRecordingRequest{call_.GetCallId(), request.is_enabled}, kRecordingTimeout,
-                          CreateResponder(request.request_id));
+  RunWhenAdmitted(request.request_id, [this, request] {
+    context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
+                            SetRecordingRequest{call_.GetCallId(), request.is_enabled}, kRecordingTimeout,
+                            CreateResponder(request.request_id));
+  });
 }
 
 std::function<void(Status)> ParticipantSession::CreateResponder(uint32_t request_id) {
@@ -152,6 +177,13 @@ void ParticipantSession::HandleSuperseded() {
   close_({ErrorCode::kConflict, "a newer connection of this participant or identity has joined the call"});
 }
 
+void ParticipantSession::HandleSettingsChange() {
+  const std::set<SourceKind> muted_kinds = call_.GetMutedKinds(participant_);
+  if (std::exchange(muted_kinds_, muted_kinds) == muted_kinds) return;
+  AnnounceSources();
+  send_to_client_(FormatMuted(muted_kinds_));
+}
+
 void ParticipantSession::HandleConnected() {
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.ingress) source.ingress->HandleConnected();
@@ -162,7 +194,7 @@ void ParticipantSession::HandleConnected() {
 
 void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   const auto entry = sources_by_track_.find(received.track_index);
-  if (entry == sources_by_track_.end() || !entry->second.is_enabled) return;
+  if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return context_.counters.Increment("edge_rate_limited_frames");
   received.frame->participant_id = participant_.id;

@@ -14,9 +14,10 @@ namespace ronde {
 // One admitted connection of a participant: ties its peer connection to its call.
 class ParticipantSession : public EdgeCall::Member {
  public:
-  // `close` asks the owner to destroy the session from a later task.
+  // `close` and `evict` ask the owner to destroy the session from a later task.
   ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
-                     ClientSender send_to_client, std::function<void(const Error&)> close);
+                     ClientSender send_to_client, std::function<void(const Error&)> close,
+                     std::function<void(DepartureReason)> evict);
   ~ParticipantSession() override;
 
   // Negotiates the connection and enters the call. Returns the SDP answer and sends no message.
@@ -28,13 +29,16 @@ class ParticipantSession : public EdgeCall::Member {
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   // Each of these answers the client later.
   void SendRosterPage(const RosterMessage& request);
-  void PublishData(PublishDataMessage request);
+  void PublishData(const PublishDataMessage& request);
   void SetRecording(const RecordingMessage& request);
   void MarkAsLeft() { has_left_ = true; }
 
   void HandleMediaChange() override { egress_->UpdateSlots(); }
-  void SendMessage(std::string message) override { send_to_client_(std::move(message)); }
+  void SendMessage(std::string message) override;
   void HandleSuperseded() override;
+  void HandleEviction(DepartureReason reason) override { evict_(reason); }
+  void HandleSettingsChange() override;
+  SubscriberDescription DescribeDelivery() const override { return egress_->DescribeDelivery(); }
 
  private:
   struct Source {
@@ -46,6 +50,11 @@ class ParticipantSession : public EdgeCall::Member {
 
   void AddSource(const SourceDeclaration& declaration, int track_index);
   std::function<void(Status)> CreateResponder(uint32_t request_id);
+  bool IsPublished(const Source& source) const {
+    return source.is_enabled && !muted_kinds_.contains(source.kind);
+  }
+  // Until the call's state arrives, this node may not know that the participant was removed.
+  void RunWhenAdmitted(uint32_t request_id, std::function<void()> request);
   void AnnounceSources();
   void HandleConnected();
   void HandleFrame(const ReceivedFrame& received);
@@ -56,6 +65,9 @@ class ParticipantSession : public EdgeCall::Member {
   Participant participant_;
   ClientSender send_to_client_;
   std::function<void(const Error&)> close_;
+  std::function<void(DepartureReason)> evict_;
+  std::set<SourceKind> muted_kinds_;
+  std::vector<std::function<void()>> waiting_requests_;
   bool has_left_ = false;
   std::unique_ptr<MediaConnection> connection_;
   std::map<int, Source> sources_by_track_;

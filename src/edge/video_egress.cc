@@ -20,6 +20,11 @@ bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
 }
 
+bool IsDegraded(const DeliveryDecision& decision) {
+  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kLayerFits &&
+         decision.reason != DeliveryReason::kComposite;
+}
+
 }  // namespace
 
 VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
@@ -147,6 +152,15 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
   if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
   if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
   if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason)) return;
+  const bool was_degraded =
+      previous && previous->request.source == next->request.source && IsDegraded(*previous);
+  if (IsDegraded(*next) || (was_degraded && next->mode != DeliveryMode::kPending)) {
+    call_.AddTimelineEvent(
+        IsDegraded(*next) ? TimelineEventType::kDowngraded : TimelineEventType::kRestored, viewer_,
+        next->request.source,
+        fmt::format("{} {}, {}p of {}p, budget {} kbps", GetName(next->mode), GetName(next->reason),
+                    next->option ? next->option->height : 0, next->request.height, link_.budget.GetKbps()));
+  }
   context_.counters.Increment(
       fmt::format("edge_decisions_{}_{}", GetName(next->mode), GetName(next->reason)));
   const bool is_denied = next->mode == DeliveryMode::kRefuse || next->mode == DeliveryMode::kDowngrade;
@@ -154,6 +168,20 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
               "delivery decision call_id={} participant_id={} source={} mode={} reason={} budget_kbps={}",
               call_.GetCallId(), ToInteger(viewer_), next->request.source.ToString(), GetName(next->mode),
               GetName(next->reason), link_.budget.GetKbps());
+}
+
+SubscriberDescription VideoEgress::DescribeDelivery() const {
+  SubscriberDescription description{client_.connection.GetBandwidthEstimate().GetKbps()};
+  for (const VideoSlot& slot : slots_) {
+    const std::optional<DeliveryDecision>& decision = slot.GetDecision();
+    if (!decision) continue;
+    const DeliveryOption option = decision->option.value_or(DeliveryOption());
+    description.slots.push_back(
+        {decision->request.source, decision->request.height, decision->mode, decision->reason,
+         decision->option ? std::optional(option.location.origin.id) : std::nullopt, option.source,
+         option.layer_index, option.rendition, option.height, option.frame_rate, option.rate.GetKbps()});
+  }
+  return description;
 }
 
 void VideoEgress::SendSlots() {
@@ -169,6 +197,7 @@ void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTile
   client_.shown_tiles.AddFrame(tiles, context_.scheduler.GetNow());
   if (tiles->late_sources == late_tiles_) return;
   late_tiles_ = tiles->late_sources;
+  call_.RecordLateTiles(late_tiles_);
   client_.send_message(FormatLateTiles(late_tiles_));
 }
 

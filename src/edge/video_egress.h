@@ -34,6 +34,7 @@ class VideoEgress {
   void HandleKeyframeRequest(int track_index);
   // Call when the call's sources or renditions have changed.
   void UpdateSlots();
+  SubscriberDescription DescribeDelivery() const;
 
  private:
   DataRate GetAvailableRate() const;

@@ -62,6 +62,8 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
   incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
 }
 
+std::vector<std::string> Node::ListRoutes() const { return incarnation_->GetHttpRouter().ListRoutes(); }
+
 void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) {
   const bool is_signalling = GetPath(target) == "/v1/signal";
   if (is_signalling && incarnation_) return incarnation_->GetEdge().AcceptWebSocket(std::move(web_socket));

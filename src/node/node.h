@@ -55,6 +55,9 @@ class Node : public HttpService {
   // `on_left` may run inside this call.
   void LeaveCluster(std::function<void()> on_left);
 
+  // Returns the routes of the HTTP API, as "METHOD path". The node must be registered.
+  std::vector<std::string> ListRoutes() const;
+
  private:
   void StartRegistration();
   void HandleRevocation();

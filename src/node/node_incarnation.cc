@@ -1,5 +1,6 @@
 #include "node/node_incarnation.h"
 
+#include "api/cluster_routes.h"
 #include "api/playback_routes.h"
 #include "api/recording_routes.h"
 #include "encoding/software_encoder.h"
@@ -47,15 +48,23 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
                       messenger, environment.metadata_store),
-      controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_),
+      controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
+                          environment.metadata_store),
       whip_service_(
           config.public_url,
           [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
             environment.webrtc_transport, keys.token_key, config.turn),
+      cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
+                      {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
+                       std::bind_front(&ControllerService::ListActiveCalls, &controller_service_)}),
+      call_routes_({cluster_clock, messenger, membership, environment.counters},
+                   controller_service_.GetSettingsStore(), recording_service_),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, environment.metadata_store, *environment.room_network, keys.token_key);
+  call_routes_.AddRoutes(http_router_);
+  AddClusterRoutes(http_router_, membership, cluster_survey_, controller_service_.GetSettingsStore());
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddPlacementRoute(http_router_, edge_.GetContext());
@@ -71,6 +80,20 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                       : MakeErrorResponse({ErrorCode::kUnavailable, "the node has no lease"}));
       },
       HttpRouter::Access::kPublic);
+}
+
+NodeStatus NodeIncarnation::GetNodeStatus() const {
+  NodeStatus status{.node_id = membership_.GetSelf().identity.id,
+                    .has_lease = membership_.HasLease(),
+                    .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
+                    .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
+                    .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
+  for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
+    ++status.call_count;
+    if (call.recording_id) ++status.recorded_call_count;
+    status.refused_rendition_count += call.refused_rendition_count;
+  }
+  return status;
 }
 
 boost::json::value NodeIncarnation::DescribeNode() const {

@@ -3,6 +3,8 @@
 #include <boost/json/value.hpp>
 #include <optional>
 
+#include "api/call_routes.h"
+#include "api/cluster_survey.h"
 #include "api/http_router.h"
 #include "cluster/membership_agent.h"
 #include "controller/controller_service.h"
@@ -26,6 +28,7 @@ class NodeIncarnation {
 
  private:
   boost::json::value DescribeNode() const;
+  NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;
   Membership& membership_;
@@ -36,6 +39,8 @@ class NodeIncarnation {
   WhipService whip_service_;
   EdgeService edge_;
   std::optional<RoomService> rooms_;
+  ClusterSurvey cluster_survey_;
+  CallRoutes call_routes_;
   HttpRouter http_router_;
 };
 

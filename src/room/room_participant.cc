@@ -40,12 +40,13 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
 RoomParticipant::~RoomParticipant() { call_.RemoveMember(participant_, true); }
 
 void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_started) {
+  if (is_evicted_) return;
   const std::optional<SipStream>& audio = remote.streams[MediaKind::kAudio];
   const std::optional<SipStream>& video = remote.streams[MediaKind::kVideo];
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
   const bool is_announced = is_started || participant_.generation > 1;
   is_camera_enabled_ = is_announced && video && video->is_sending;
-  participant_.has_microphone = is_announced && audio && audio->is_sending;
+  is_microphone_enabled_ = is_announced && audio && audio->is_sending;
   AnnounceSources();
 
   const bool is_starting = !std::exchange(is_started_, is_started) && is_started;
@@ -63,8 +64,16 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
 }
 
 void RoomParticipant::AnnounceSources() {
-  participant_.sources.assign(is_camera_enabled_ ? 1 : 0, camera_.GetSource());
+  const std::set<SourceKind> muted_kinds = call_.GetMutedKinds(participant_);
+  participant_.has_microphone = is_microphone_enabled_ && !muted_kinds.contains(SourceKind::kMicrophone);
+  participant_.sources.assign(is_camera_enabled_ && !muted_kinds.contains(SourceKind::kCamera) ? 1 : 0,
+                              camera_.GetSource());
   call_.UpdateMember(participant_);
+}
+
+void RoomParticipant::HandleEviction(DepartureReason reason) {
+  is_evicted_ = true;
+  callbacks_.on_evicted(reason);
 }
 
 void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
@@ -78,6 +87,7 @@ void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
   }
   has_received_video_ = true;
   if (frame.is_keyframe) camera_.SetLayerSize(0, frame.width, frame.height);
+  if (is_camera_enabled_ && participant_.sources.empty()) return;
   camera_.HandleFrame(0, received.frame, received.arrival_time);
 }
 

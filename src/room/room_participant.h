@@ -23,6 +23,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
     // `GetCompositeTime` no longer advances with the clock from its earlier values.
     std::function<void()> on_timeline_change;
     std::function<void()> on_superseded;
+    std::function<void(DepartureReason)> on_evicted;
   };
 
   // `connection` is negotiated, and outlives this object. Only composite frames after `composite_time` are
@@ -44,6 +45,9 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   void HandleMediaChange() override { egress_.UpdateSlots(); }
   void SendMessage(std::string /*message*/) override {}
   void HandleSuperseded() override { callbacks_.on_superseded(); }
+  void HandleEviction(DepartureReason reason) override;
+  void HandleSettingsChange() override { AnnounceSources(); }
+  SubscriberDescription DescribeDelivery() const override { return egress_.DescribeDelivery(); }
 
  private:
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }
@@ -64,6 +68,8 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   const Callbacks callbacks_;
   bool is_started_ = false;
   bool is_camera_enabled_ = false;
+  bool is_microphone_enabled_ = false;
+  bool is_evicted_ = false;
   bool has_received_video_ = false;
   // After a dropped frame, nothing is decodable before the next keyframe.
   bool is_awaiting_keyframe_ = false;

@@ -27,6 +27,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       record_(std::move(record)),
       start_time_(context.scheduler.GetNow()),
       refresh_time_(start_time_),
+      eviction_timer_(context.scheduler, [this] { Evict(); }),
       admission_timer_(context.scheduler, [this] { ReportAdmission(); }),
       reinvite_timer_(context.scheduler, [this] { SendReinvite(); }),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
@@ -41,6 +42,11 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
                   [this] {
                     if (!std::exchange(is_superseded_, true))
                       maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+                  },
+              .on_evicted =
+                  [this](DepartureReason reason) {
+                    eviction_ = MakeEvictionError(reason);
+                    eviction_timer_.StartAfter({});
                   }}) {
   record_.dialog.local_sequence_number = record_.term * kSequenceNumbersPerTerm;
   record_.origin.version = uint64_t{record_.term} * kSequenceNumbersPerTerm;
@@ -77,7 +83,7 @@ std::string RoomSession::FormatVideoStatus() const {
 }
 
 void RoomSession::ReportAdmission() {
-  if (HasEnded() || !context_.membership.HasLease()) return;
+  if (HasEnded() || eviction_ || !context_.membership.HasLease()) return;
   const bool has_video_status = decision_ && decision_->mode != DeliveryMode::kPending;
   if (!pending_invite_) {
     if (!is_established_ || !has_video_status ||
@@ -259,6 +265,15 @@ void RoomSession::ReplicateRecord() {
   if (!pending_invite_) replicator_.ArchiveRecord();
 }
 
+// Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
+void RoomSession::Evict() {
+  if (HasEnded()) return;
+  if (pending_invite_)
+    return RefuseInvite(CreateRefusal(pending_invite_->request, *eviction_, GetLocalTag()));
+  SendBye(eviction_->message);
+  EndSession(eviction_->message);
+}
+
 void RoomSession::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
   if (pending_invite_ && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
@@ -288,11 +303,14 @@ void RoomSession::RunMaintenance() {
 void RoomSession::HangUp(std::string_view cause) {
   // A standby may own the call by now. If none does, the next maintenance or silence timeout ends it.
   if (HasEnded() || (!context_.membership.HasLease() && is_established_)) return;
+  if (context_.membership.HasLease()) SendBye(cause);
+  EndSession(cause);
+}
+
+void RoomSession::SendBye(std::string_view cause) {
   SipMessage bye = record_.dialog.CreateRequest("BYE");
   bye.AddHeader("Reason", fmt::format("SIP;text={:?}", cause));
-  if (context_.membership.HasLease())
-    context_.endpoint.SendRequest(std::move(bye), record_.dialog.next_hop, [](const SipMessage&) {});
-  EndSession(cause);
+  context_.endpoint.SendRequest(std::move(bye), record_.dialog.next_hop, [](const SipMessage&) {});
 }
 
 void RoomSession::EndSession(std::string_view cause) {

@@ -53,8 +53,10 @@ class RoomSession {
   void SendFastUpdate();
 
   void ReplicateRecord();
+  void Evict();
   void RunMaintenance();
   void HangUp(std::string_view cause);
+  void SendBye(std::string_view cause);
   void EndSession(std::string_view cause);
   bool HasEnded() const { return end_timer_.IsRunning(); }
 
@@ -69,6 +71,8 @@ class RoomSession {
   bool is_superseded_ = false;
   Timestamp refresh_time_;
   std::optional<DeliveryDecision> decision_;
+  std::optional<Error> eviction_;
+  Timer eviction_timer_;
   Timer admission_timer_;
   Timer reinvite_timer_;
   Timer maintenance_timer_;

@@ -158,6 +158,17 @@ std::string FormatReconnect(std::string_view reason) {
 
 std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }
 
+std::string FormatEviction(DepartureReason reason) {
+  json::object fields = ConvertError(MakeEvictionError(reason));
+  fields["reason"] = GetName(reason);
+  return FormatMessage("error", std::move(fields));
+}
+
+std::string FormatMuted(const std::set<SourceKind>& kinds) {
+  return FormatMessage("muted",
+                       {{"kinds", ConvertToArray(kinds, [](SourceKind kind) { return GetName(kind); })}});
+}
+
 std::string FormatPong() { return FormatMessage("pong", {}); }
 
 }  // namespace ronde

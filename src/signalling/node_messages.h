@@ -39,6 +39,9 @@ std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);
 std::string FormatReconnect(std::string_view reason);
 std::string FormatError(const Error& error);
+// Returns an `error` message with a `reason`.
+std::string FormatEviction(DepartureReason reason);
+std::string FormatMuted(const std::set<SourceKind>& kinds);
 std::string FormatPong();
 
 }  // namespace ronde

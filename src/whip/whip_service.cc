@@ -93,7 +93,9 @@ class WhipService::Session final : public WebSocket {
     if (!responder_) return;
     const json::value message = json::parse(text, {}, {.allow_invalid_utf8 = true});
     const std::string type = GetString(message, "type");
-    if (type == "joined") std::exchange(responder_, nullptr)(ConvertJoined(message, url_));
+    if (type == "joined") answer_ = ConvertJoined(message, url_);
+    // Only this message shows that the participant was not removed from the call.
+    if (type == "call") std::exchange(responder_, nullptr)(std::move(answer_));
     if (type == "error") std::exchange(responder_, nullptr)(ConvertError(message));
   }
 
@@ -102,6 +104,7 @@ class WhipService::Session final : public WebSocket {
   const std::string id_;
   const std::string url_;
   HttpResponder responder_;
+  HttpResponse answer_;
   Callbacks callbacks_;
 };
 

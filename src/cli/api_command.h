@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cli/cluster_client.h"
+#include "cli/command.h"
+
+namespace ronde {
+
+// The options of the commands that send API requests. Each uses those that it needs.
+struct ApiOptions {
+  ClusterClient client;
+  bool print_json = false;
+  std::string call_id;
+  std::string identity;
+  std::string kind = "microphone";
+  std::optional<int> ttl_s;
+
+  // Returns the path of the call, followed by `suffix`.
+  Result<std::string> GetCallPath(std::string_view suffix) const;
+  // Adds --ttl to `fields`.
+  Result<boost::json::value> SendChange(const std::string& path, boost::json::object fields = {}) const;
+  // Prints `response` or `text`. Returns exit code 3, with a warning, if a node did not answer.
+  int PrintResult(const boost::json::value& response, std::string_view text) const;
+};
+
+using ApiHandler = std::function<Result<int>(const ApiOptions&)>;
+
+struct ApiSubcommand {
+  CLI::App& command;
+  ApiOptions& options;
+
+  ApiSubcommand& RequireCallId();
+  ApiSubcommand& AddTtlOption();
+};
+
+// Adds a subcommand with --json and the options of ClusterClient.
+ApiSubcommand AddApiSubcommand(CLI::App& parent, const char* name, const char* description,
+                               ApiHandler handler);
+
+// Each adds subcommands to the command of the same name.
+void AddCallSubcommands(CLI::App& call);
+void AddExplainSubcommand(CLI::App& call);
+void AddNodeListSubcommand(CLI::App& node);
+
+}  // namespace ronde

@@ -1,0 +1,57 @@
+#include <fmt/format.h>
+
+#include "cli/api_command.h"
+#include "cli/text_table.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+Result<int> CreateCall(const ApiOptions& options) {
+  json::object fields;
+  if (!options.call_id.empty()) fields["call_id"] = options.call_id;
+  const Result<json::value> call = options.SendChange("/v1/calls", fields);
+  if (!call) return call.GetError();
+  return options.PrintResult(*call, FormatCell(call->at("call_id")) + "\n");
+}
+
+Result<int> ListCalls(const ApiOptions& options) {
+  const Result<json::value> listing = options.client.ReadAllPages("/v1/calls?", "calls");
+  if (!listing) return listing.GetError();
+  return options.PrintResult(*listing,
+                             FormatObjectTable(listing->at("calls"), {{"CALL", "/call_id"},
+                                                                      {"STATE", "/state"},
+                                                                      {"PARTICIPANTS", "/participant_count"},
+                                                                      {"EDGES", "/edge_count"},
+                                                                      {"ENCODES", "/rendition_count"},
+                                                                      {"REFUSED", "/refused_rendition_count"},
+                                                                      {"CONTROLLER", "/controller_node"},
+                                                                      {"RECORDING", "/recording_id"}}));
+}
+
+Result<int> EndCall(const ApiOptions& options) {
+  const Result<std::string> path = options.GetCallPath("/end");
+  if (!path) return path.GetError();
+  const Result<json::value> call = options.SendChange(*path);
+  if (!call) return call.GetError();
+  return options.PrintResult(
+      *call, fmt::format("{} ended{}\n", options.call_id,
+                         call->at("had_participants") == true ? "" : " (it had no participants)"));
+}
+
+}  // namespace
+
+void AddCallSubcommands(CLI::App& call) {
+  ApiSubcommand create =
+      AddApiSubcommand(call, "create", "Create a call, or reopen an ended one, and print its ID", CreateCall);
+  create.AddTtlOption().command.add_option("call,--call", create.options.call_id,
+                                           "Call ID; default: a random one");
+  AddApiSubcommand(call, "list", "List the calls of all nodes", ListCalls);
+  AddApiSubcommand(call, "end", "Disconnect everyone, stop the recording, and refuse further joins", EndCall)
+      .RequireCallId()
+      .AddTtlOption();
+  AddExplainSubcommand(call);
+}
+
+}  // namespace ronde

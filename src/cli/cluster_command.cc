@@ -1,0 +1,65 @@
+#include <fmt/format.h>
+
+#include "cli/api_command.h"
+#include "cli/text_table.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+Result<int> ListNodes(const ApiOptions& options) {
+  const Result<json::value> listing = options.client.ReadAllPages("/v1/nodes?", "nodes");
+  if (!listing) return listing.GetError();
+  return options.PrintResult(
+      *listing, FormatObjectTable(listing->at("nodes"), {{"NODE", "/node_id"},
+                                                         {"ZONE", "/zone"},
+                                                         {"STATE", "/state"},
+                                                         {"SLOTS USED", "/load/slots_used"},
+                                                         {"SLOTS", "/slots_total"},
+                                                         {"PARTICIPANTS", "/load/participant_count"},
+                                                         {"CALLS", "/load/call_count"},
+                                                         {"RECORDINGS", "/load/recording_writer_count"},
+                                                         {"URL", "/public_url"}}));
+}
+
+Result<int> PrintClusterStatus(const ApiOptions& options) {
+  const Result<json::value> status = options.client.SendApiRequest("GET", "/v1/cluster");
+  if (!status) return status.GetError();
+  const auto get = [&](std::string_view pointer) { return FormatCell(status->at_pointer(pointer)); };
+  const auto get_reachability = [&](std::string_view key) {
+    return status->at(key) == true ? "reachable" : "unreachable";
+  };
+  std::vector<std::string> zones;
+  for (const auto& [zone, count] : status->at("node_counts_by_zone").as_object())
+    zones.push_back(fmt::format("{} ({})", FormatCell(zone), FormatCell(count)));
+  TextTable table(
+      {"Nodes", fmt::format("{} registered, {} cut off, {} not answering", get("/node_count"),
+                            get("/cut_off_node_count"), status->at("unreachable_nodes").as_array().size())});
+  table.AddRow({"Zones", fmt::to_string(fmt::join(zones, ", "))});
+  table.AddRow({"Control hosts",
+                fmt::format("monitors {}, etcd {} (from node {})", get_reachability("are_monitors_reachable"),
+                            get_reachability("is_metadata_store_reachable"), get("/answering_node"))});
+  table.AddRow({"Encoder slots", fmt::format("{} of {} used, {} encodes refused", get("/load/slots_used"),
+                                             get("/slots_total"), get("/load/refused_rendition_count"))});
+  table.AddRow({"Calls", fmt::format("{} with {} participants", get("/load/call_count"),
+                                     get("/load/participant_count"))});
+  table.AddRow(
+      {"Recordings", fmt::format("{} calls recorded, {} being written", get("/load/recorded_call_count"),
+                                 get("/load/recording_writer_count"))});
+  table.AddRow({"Webhooks", fmt::format("{} events waiting", get("/load/pending_webhook_count"))});
+  return options.PrintResult(*status, table.Format());
+}
+
+}  // namespace
+
+void AddNodeListSubcommand(CLI::App& node) {
+  AddApiSubcommand(node, "list", "List the registered nodes and their load", ListNodes);
+}
+
+void AddClusterCommand(CLI::App& app) {
+  AddApiSubcommand(*app.add_subcommand("cluster", "Inspect the whole cluster")->require_subcommand(1),
+                   "status", "Summarise nodes, slots, calls and recordings", PrintClusterStatus);
+}
+
+}  // namespace ronde
