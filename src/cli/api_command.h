@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 

@@ -136,18 +136,25 @@ TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge)
   world_.RunFor(500ms);
   FakeNode& node = GetNode(3).node;
   const ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
-  CallController successor(context, GetNode(3).recording, "other");
+  CallController successor(context, GetNode(3).recording, GetNode(3).controllers.GetSettingsStore(), nullptr,
+                           "other");
+  const auto send_report = [&](NodeIdentity edge_node, const EdgeReport& report) {
+    std::optional<EdgeReportResponse> response;
+    successor.HandleReport(edge_node, report, [&](const auto& result) { response = *result; });
+    EXPECT_TRUE(world_.RunUntil([&] { return response.has_value(); }, 10ms));
+    return response.value_or(EdgeReportResponse());
+  };
   // The first report comes from the edge of a resumed participant, which has no earlier state.
   const Participant resumed{
       .id = ParticipantId{3}, .generation = 2, .edge_node = node.record.identity, .identity = "3"};
-  successor.HandleReport(node.record.identity, {.participants = {resumed}});
+  send_report(node.record.identity, {.participants = {resumed}});
   world_.RunFor(1ms);
 
   const EdgeReport report{.participants = GetNode(1).participants,
                           .previous_state = GetNode(1).link.GetState()};
-  EXPECT_FALSE(successor.HandleReport(GetNode(1).node.record.identity, report).state);
+  EXPECT_FALSE(send_report(GetNode(1).node.record.identity, report).state);
   world_.RunFor(10ms);
-  EXPECT_THAT(successor.HandleReport(GetNode(1).node.record.identity, report).state,
+  EXPECT_THAT(send_report(GetNode(1).node.record.identity, report).state,
               testing::Optional(testing::Field(&CallState::publishers, testing::SizeIs(2))));
 }
 
