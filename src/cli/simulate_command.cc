@@ -24,7 +24,7 @@ struct RandomFaultArguments {
 };
 
 Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults,
-                     double media_share) {
+                     const SimulationOptions& options) {
   // All simulated nodes share this process's log.
   if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
   if (random_faults.seed_range) {
@@ -32,7 +32,7 @@ Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArgume
     return seeds ? RunRandomFaults(*seeds, random_faults.job_count, arguments.overrides) : seeds.GetError();
   }
   if (!arguments.workload_path.empty())
-    return RunWorkloadFile(arguments, std::bind_front(RunSampledSimulation, media_share));
+    return RunWorkloadFile(arguments, std::bind_front(RunConfiguredSimulation, options));
   if (!random_faults.is_enabled)
     return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
   const std::string text = GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
@@ -65,16 +65,21 @@ void AddSimulateCommand(CLI::App& app) {
                 "Print the seed's workload file instead of running it")
       ->needs(is_random)
       ->excludes(seeds);
-  // Below 1, a cluster of hundreds of nodes fits one thread. It is off by default because the promises are
-  // then checked in the sample only; see journal/media_sampling.md.
-  const auto media_share = std::make_shared<double>(1);
+  const auto options = std::make_shared<SimulationOptions>();
+  options->thread_count = CountUsableCores();
   simulate
-      .add_option("--media-share", *media_share,
-                  "Simulate media in this share of the calls, and only the control plane in the others")
+      .add_option("--media-share", options->media_share,
+                  "Simulate media in this share of the calls, and only the control plane in the others; by "
+                  "default 1, or 0.01 above a million participant-seconds")
       ->check(CLI::Range(0.0, 1.0))
       ->excludes(is_random);
-  SetCommandHandler(simulate, [arguments, random_faults, media_share] {
-    return Simulate(*arguments, *random_faults, *media_share);
+  simulate
+      .add_option("--threads", options->thread_count,
+                  "Threads of a large run, by default one per core; the result is the same for any number")
+      ->check(CLI::Range(1, 1024))
+      ->excludes(is_random);
+  SetCommandHandler(simulate, [arguments, random_faults, options] {
+    return Simulate(*arguments, *random_faults, *options);
   });
 }
 

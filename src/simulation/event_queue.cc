@@ -6,9 +6,16 @@
 #include "base/check.h"
 
 namespace ronde {
+namespace {
+
+// Matches no slot, since versions start at 1.
+constexpr TaskId kDroppedTaskId{1};
+
+}  // namespace
 
 TaskId EventQueue::ScheduleTask(Timestamp deadline, std::function<void()> task, TaskGroup* group) {
   RONDE_CHECK(task != nullptr);
+  if (group != nullptr && group->is_closed_) return kDroppedTaskId;
   if (free_slot_indices_.empty()) {
     free_slot_indices_.push_back(slots_.size());
     slots_.emplace_back();
@@ -28,7 +35,7 @@ void EventQueue::CancelTask(TaskId task_id) {
 }
 
 bool EventQueue::RunNextTask(Timestamp limit) {
-  while (!heap_.empty() && heap_.front().deadline <= limit) {
+  while (!heap_.empty() && std::max(heap_.front().deadline, busy_end_time_) <= limit) {
     std::pop_heap(heap_.begin(), heap_.end(), std::greater<>());
     const ScheduledTask entry = heap_.back();
     heap_.pop_back();
@@ -38,7 +45,7 @@ bool EventQueue::RunNextTask(Timestamp limit) {
       slot->group->deferred_entries_.push_back(entry);
       continue;
     }
-    now_ = std::max(now_, entry.deadline);
+    now_ = std::max({now_, entry.deadline, busy_end_time_});
     const std::function<void()> task = ReleaseSlot(*slot);
     task();
     return true;
@@ -57,8 +64,10 @@ void EventQueue::CancelGroup(const TaskGroup& group) {
   CancelMatchingTasks([&](const Slot& slot) { return slot.group == &group; });
 }
 
-void EventQueue::CancelAllTasks() {
+bool EventQueue::CancelAllTasks() {
+  const bool has_tasks = free_slot_indices_.size() < slots_.size();
   while (free_slot_indices_.size() < slots_.size()) CancelMatchingTasks([](const Slot&) { return true; });
+  return has_tasks;
 }
 
 EventQueue::Slot* EventQueue::FindSlot(TaskId task_id) {

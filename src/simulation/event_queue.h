@@ -19,11 +19,15 @@ struct ScheduledTask {
 class TaskGroup {
  public:
   bool IsPaused() const { return is_paused_; }
+  // A closed group drops the tasks that are scheduled in it.
+  bool IsClosed() const { return is_closed_; }
+  void SetClosed(bool is_closed) { is_closed_ = is_closed; }
 
  private:
   friend class EventQueue;
 
   bool is_paused_ = false;
+  bool is_closed_ = false;
   std::vector<ScheduledTask> deferred_entries_;
 };
 
@@ -40,11 +44,14 @@ class EventQueue {
   // returns false.
   bool RunNextTask(Timestamp limit);
 
+  // No task starts before `time`, because the thread that this queue stands for is busy until then.
+  void SetBusyUntil(Timestamp time) { busy_end_time_ = time; }
+
   // The tasks of a paused group that become due run, in order, when it resumes.
   void SetGroupPaused(TaskGroup& group, bool is_paused);
   void CancelGroup(const TaskGroup& group);
-  // Also cancels the tasks that the destructors of cancelled tasks schedule.
-  void CancelAllTasks();
+  // Also cancels the tasks that the destructors of cancelled tasks schedule. Returns false if there was none.
+  bool CancelAllTasks();
 
  private:
   struct Slot {
@@ -60,6 +67,7 @@ class EventQueue {
 
   // Starts well above zero, so that a default-constructed Timestamp is in the distant past.
   Timestamp now_{1000s};
+  Timestamp busy_end_time_;
   uint64_t next_sequence_ = 0;
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indices_;

@@ -1,6 +1,6 @@
 #include "simulation/simulated_connection.h"
 
-#include <deque>
+#include <vector>
 
 #include "simulation/simulated_world.h"
 
@@ -16,31 +16,52 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
  public:
   Channel(SimulatedHost& source, SimulatedHost& destination) : source_(source), destination_(destination) {}
 
-  void Send(std::function<void()> task) {
-    if (const std::shared_ptr<Backlog> backlog = backlog_.lock()) {
-      backlog->push_back(std::move(task));
-    } else {
-      Transmit(std::make_shared<Backlog>(1, std::move(task)));
-    }
+  struct Segment {
+    std::function<void()> task;
+    // The kernel handles it, even while the process is paused or after its crash.
+    bool is_handshake = false;
+  };
+
+  void Send(Segment segment) {
+    if (const std::shared_ptr<Backlog> backlog = backlog_.lock())
+      return backlog->push_back(std::move(segment));
+    if (UpdateArrivalTime()) return DeliverSegment(std::move(segment));
+    const auto backlog = std::make_shared<Backlog>();
+    backlog->push_back(std::move(segment));
+    ScheduleRetransmission(backlog);
   }
 
- private:
-  using Backlog = std::deque<std::function<void()>>;
+  SimulatedHost& GetSource() { return source_; }
+  SimulatedHost& GetDestination() { return destination_; }
 
-  void Transmit(const std::shared_ptr<Backlog>& backlog) {
-    SimulatedWorld& world = source_.GetWorld();
-    const std::optional<Timestamp> arrival_time =
-        world.GetNetwork().GenerateArrivalTime(source_, destination_);
-    if (!arrival_time) {
-      backlog_ = backlog;
-      world.GetEventQueue().ScheduleTask(world.GetNow() + kRetransmissionTimeout,
-                                         [self = shared_from_this(), backlog] { self->Transmit(backlog); });
-      return;
-    }
-    backlog_.reset();
-    last_arrival_time_ = std::max(last_arrival_time_, *arrival_time);
-    for (std::function<void()>& task : *backlog)
-      destination_.ScheduleTask(last_arrival_time_, std::move(task));
+ private:
+  using Backlog = std::vector<Segment>;
+
+  // Returns false if the link is blocked.
+  bool UpdateArrivalTime() {
+    const std::optional<Timestamp> time =
+        source_.GetWorld().GetNetwork().GenerateArrivalTime(source_, destination_);
+    if (time) last_arrival_time_ = std::max(last_arrival_time_, *time);
+    return time.has_value();
+  }
+
+  void DeliverSegment(Segment segment) {
+    if (!segment.is_handshake)
+      return source_.SendTask(destination_, last_arrival_time_, std::move(segment.task));
+    source_.GetWorld().SendTask(source_.GetShard(), destination_.GetShard(), last_arrival_time_,
+                                std::move(segment.task));
+  }
+
+  void ScheduleRetransmission(const std::shared_ptr<Backlog>& backlog) {
+    backlog_ = backlog;
+    source_.GetShard().GetEventQueue().ScheduleTask(source_.GetNow() + kRetransmissionTimeout,
+                                                    [self = shared_from_this(), backlog] {
+                                                      if (!self->UpdateArrivalTime())
+                                                        return self->ScheduleRetransmission(backlog);
+                                                      self->backlog_.reset();
+                                                      for (Segment& segment : *backlog)
+                                                        self->DeliverSegment(std::move(segment));
+                                                    });
   }
 
   SimulatedHost& source_;
@@ -49,36 +70,50 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
   Timestamp last_arrival_time_;
 };
 
-std::pair<SimulatedConnection::Pointer, SimulatedConnection::Pointer> SimulatedConnection::CreatePair(
-    SimulatedHost& client, SimulatedHost& server) {
+// Each end is used, and destroyed once it is open, only by the thread that runs its host.
+SimulatedConnection::Pointer SimulatedConnection::Connect(SimulatedHost& client, SimulatedHost& server,
+                                                          std::function<void(const Pointer&)> on_accept) {
   auto client_end = std::make_shared<SimulatedConnection>();
   auto server_end = std::make_shared<SimulatedConnection>();
   client_end->Open(client, server, server_end);
-  server_end->Open(server, client, client_end);
-  return {std::move(client_end), std::move(server_end)};
+  if (client.IsCrashed()) return client_end;
+  auto accept = [&client, &server, server_end = std::move(server_end), peer = std::weak_ptr(client_end),
+                 on_accept = std::move(on_accept)]() mutable {
+    server_end->Open(server, client, peer);
+    server.ScheduleTask(server.GetNow(), [server_end, on_accept = std::move(on_accept)] {
+      if (server_end->channel_ != nullptr) on_accept(server_end);
+    });
+  };
+  client_end->channel_->Send({std::move(accept), true});
+  return client_end;
 }
 
-void SimulatedConnection::Send(std::function<void(SimulatedConnection&)> on_arrival) {
+void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnection&)> on_arrival) {
   // A task that is dropped at once may own this object.
   const std::shared_ptr<Channel> channel = channel_;
   if (channel == nullptr) return;
-  channel->Send([weak_peer = peer_, on_arrival = std::move(on_arrival)] {
-    const Pointer peer = weak_peer.lock();
-    if (peer != nullptr && peer->channel_ != nullptr) on_arrival(*peer);
-  });
+  if (HostResources* resources = channel->GetSource().GetResources()) resources->SendStreamMessage(size);
+  channel->Send(
+      {[&host = channel->GetDestination(), size, weak_peer = peer_, on_arrival = std::move(on_arrival)] {
+        const Pointer peer = weak_peer.lock();
+        if (peer == nullptr || peer->channel_ == nullptr) return;
+        if (HostResources* resources = host.GetResources()) resources->ReceiveStreamMessage(size);
+        on_arrival(*peer);
+      }});
 }
 
 void SimulatedConnection::Close() {
-  Send([](SimulatedConnection& peer) {
+  Send(0, [](SimulatedConnection& peer) {
     peer.channel_ = nullptr;
     if (const std::function<void()> callback = peer.on_close) callback();
   });
   channel_ = nullptr;
 }
 
-void SimulatedConnection::Open(SimulatedHost& host, SimulatedHost& peer_host, const Pointer& peer) {
+void SimulatedConnection::Open(SimulatedHost& host, SimulatedHost& peer_host,
+                               std::weak_ptr<SimulatedConnection> peer) {
   channel_ = std::make_shared<Channel>(host, peer_host);
-  peer_ = peer;
+  peer_ = std::move(peer);
   crash_observer_ = host.AddCrashObserver([this] { Close(); });
   if (host.IsCrashed()) Close();
 }

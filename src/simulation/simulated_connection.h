@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 #include <string_view>
-#include <utility>
 
 #include "base/lifetime.h"
 
@@ -17,13 +16,15 @@ class SimulatedConnection {
  public:
   using Pointer = std::shared_ptr<SimulatedConnection>;
 
-  // Returns the client's end and the server's end. The end of a crashed host is closed.
-  static std::pair<Pointer, Pointer> CreatePair(SimulatedHost& client, SimulatedHost& server);
+  // Returns the client's end. `on_accept` receives the other end on the server's host. A server that has
+  // crashed closes the connection, and one that is paused accepts it when it resumes.
+  static Pointer Connect(SimulatedHost& client, SimulatedHost& server,
+                         std::function<void(const Pointer& server_end)> on_accept);
 
   ~SimulatedConnection() { Close(); }
 
-  // `on_arrival` is dropped if the peer's end is closed by then.
-  void Send(std::function<void(SimulatedConnection& peer)> on_arrival);
+  // `on_arrival` is dropped if the peer's end is closed by then. It stands for `size` bytes.
+  void Send(size_t size, std::function<void(SimulatedConnection& peer)> on_arrival);
   void Close();
 
   std::function<void(std::string_view message)> on_message;
@@ -33,7 +34,7 @@ class SimulatedConnection {
  private:
   class Channel;
 
-  void Open(SimulatedHost& host, SimulatedHost& peer_host, const Pointer& peer);
+  void Open(SimulatedHost& host, SimulatedHost& peer_host, std::weak_ptr<SimulatedConnection> peer);
 
   std::shared_ptr<Channel> channel_;  // Null once closed.
   std::weak_ptr<SimulatedConnection> peer_;

@@ -30,27 +30,28 @@ class SimulatedWorkerPool : public WorkerPool {
 
 }  // namespace
 
-SimulatedHost::SimulatedHost(SimulatedWorld& world, uint32_t ip)
+SimulatedHost::SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index)
     : world_(world),
-      ip_(ip),
+      shard_(shard),
+      index_(index),
       random_source_(world.GetRandomSource().GenerateInteger()),
-      disk_(*this, world.GetRandomSource()),
+      disk_(*this, shard.GetRandomSource()),
       metadata_store_(world.GetMetadataService().CreateClient(*this)),
       worker_pool_(std::make_unique<SimulatedWorkerPool>(*this)) {}
-
-Timestamp SimulatedHost::GetNow() const { return world_.GetNow(); }
 
 WallTime SimulatedHost::GetWallTime() const {
   return kWallTimeOrigin + GetNow().time_since_epoch() + wall_clock_offset_;
 }
 
 TaskId SimulatedHost::ScheduleTask(Timestamp deadline, std::function<void()> task) {
-  const TaskId task_id = world_.GetEventQueue().ScheduleTask(deadline, std::move(task), &task_group_);
-  if (is_crashed_) CancelTask(task_id);
-  return task_id;
+  return shard_.GetEventQueue().ScheduleTask(deadline, std::move(task), &task_group_);
 }
 
-void SimulatedHost::CancelTask(TaskId task_id) { world_.GetEventQueue().CancelTask(task_id); }
+void SimulatedHost::SendTask(SimulatedHost& destination, Timestamp deadline, std::function<void()> task) {
+  world_.SendTask(shard_, destination.shard_, deadline, std::move(task), &destination.task_group_);
+}
+
+void SimulatedHost::CancelTask(TaskId task_id) { shard_.GetEventQueue().CancelTask(task_id); }
 
 Result<std::unique_ptr<DatagramSocket>> SimulatedHost::CreateDatagramSocket() { return BindDatagramSocket(); }
 
@@ -72,16 +73,17 @@ Registration SimulatedHost::ServeHttp(uint16_t port, HttpService& service) {
   return world_.GetNetwork().ServeHttp(*this, port, service);
 }
 
-void SimulatedHost::Pause() { world_.GetEventQueue().SetGroupPaused(task_group_, true); }
-void SimulatedHost::Resume() { world_.GetEventQueue().SetGroupPaused(task_group_, false); }
+void SimulatedHost::Pause() { shard_.GetEventQueue().SetGroupPaused(task_group_, true); }
+void SimulatedHost::Resume() { shard_.GetEventQueue().SetGroupPaused(task_group_, false); }
 
 void SimulatedHost::Crash() {
-  is_crashed_ = true;
+  task_group_.SetClosed(true);
   // An observer may cancel other observers.
   while (!crash_observers_.empty()) crash_observers_.extract(crash_observers_.begin()).mapped()();
-  world_.GetEventQueue().CancelGroup(task_group_);
+  shard_.GetEventQueue().CancelGroup(task_group_);
   Resume();
   disk_.LosePower();
+  if (resources_) resources_->DropBacklog();
 }
 
 Registration SimulatedHost::AddCrashObserver(std::function<void()> on_crash) {

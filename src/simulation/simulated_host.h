@@ -2,13 +2,14 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "io/client_network.h"
 #include "io/metadata_store.h"
 #include "io/worker_pool.h"
-#include "simulation/event_queue.h"
-#include "simulation/random_source.h"
+#include "simulation/host_resources.h"
+#include "simulation/shard.h"
 #include "simulation/simulated_disk.h"
 
 namespace ronde {
@@ -18,10 +19,12 @@ class SimulatedWorld;
 // One simulated machine that runs one single-threaded process.
 class SimulatedHost : public Scheduler, public ClientNetwork {
  public:
-  // Use `SimulatedWorld::AddHost`.
-  SimulatedHost(SimulatedWorld& world, uint32_t ip);
+  static constexpr uint32_t kFirstIp = 0x0a000001;
 
-  Timestamp GetNow() const override;
+  // Use `SimulatedWorld::AddHost`.
+  SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index);
+
+  Timestamp GetNow() const override { return shard_.GetEventQueue().GetNow(); }
   WallTime GetWallTime() const override;
   uint64_t GenerateRandom() override { return random_source_.GenerateInteger(); }
   TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override;
@@ -33,8 +36,13 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   void SendHttpRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
                        std::function<void(Result<HttpResponse>)> callback) override;
 
-  uint32_t GetIp() const { return ip_; }
-  SocketAddress GetAddress(uint16_t port) const { return SocketAddress::FromIpv4(ip_, port); }
+  // Schedules a task on another host, which drops it if it has crashed.
+  void SendTask(SimulatedHost& destination, Timestamp deadline, std::function<void()> task);
+
+  // Hosts are numbered in the order of their creation.
+  uint32_t GetIndex() const { return index_; }
+  uint32_t GetIp() const { return kFirstIp + index_; }
+  SocketAddress GetAddress(uint16_t port) const { return SocketAddress::FromIpv4(GetIp(), port); }
   // `port` must be free. Zero selects an ephemeral port.
   std::unique_ptr<DatagramSocket> BindDatagramSocket(uint16_t port = 0);
   // `port` must be free.
@@ -45,6 +53,11 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   // Has one core per work item, so an item completes after exactly its `cpu_burn`.
   WorkerPool& GetWorkerPool() { return *worker_pool_; }
   SimulatedWorld& GetWorld() { return world_; }
+  Shard& GetShard() { return shard_; }
+  // Gives the host a finite CPU and network interface. It must have a shard of its own.
+  void LimitResources(const HostCapacity& capacity) { resources_.emplace(shard_.GetEventQueue(), capacity); }
+  // Null if they are unlimited.
+  HostResources* GetResources() { return resources_ ? &*resources_ : nullptr; }
 
   // Like SIGSTOP and SIGCONT: tasks and input wait, and the clocks advance.
   void Pause();
@@ -53,18 +66,20 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   // Drops the tasks, sockets, watches and unsynced writes, and closes the connections. Until `Restart`,
   // whatever the old components do has no effect: destroy them in between.
   void Crash();
-  void Restart() { is_crashed_ = false; }
-  bool IsCrashed() const { return is_crashed_; }
+  void Restart() { task_group_.SetClosed(false); }
+  bool IsCrashed() const { return task_group_.IsClosed(); }
   Registration AddCrashObserver(std::function<void()> on_crash);
 
   void StepWallClock(TimeDelta offset) { wall_clock_offset_ += offset; }
 
  private:
   SimulatedWorld& world_;
-  const uint32_t ip_;
+  Shard& shard_;
+  const uint32_t index_;
+  // Other threads read the members above.
+  alignas(64) TaskGroup task_group_;
+  std::optional<HostResources> resources_;
   RandomSource random_source_;
-  TaskGroup task_group_;
-  bool is_crashed_ = false;
   TimeDelta wall_clock_offset_{};
   uint64_t next_observer_id_ = 0;
   std::map<uint64_t, std::function<void()>> crash_observers_;

@@ -20,7 +20,8 @@ class SimulatedWebSocket : public WebSocket {
     connection_->on_close = std::move(callbacks.on_close);
   }
   void SendMessage(std::string message) override {
-    connection_->Send([message = std::move(message)](SimulatedConnection& peer) {
+    const size_t size = message.size();
+    connection_->Send(size, [message = std::move(message)](SimulatedConnection& peer) {
       if (const auto on_message = peer.on_message) on_message(message);
     });
   }
@@ -58,17 +59,18 @@ void StartRequest(SimulatedHost& client, const SocketAddress& server, TimeDelta 
   if (server_host == nullptr) return;
 
   const std::weak_ptr weak_request = request;
-  SimulatedConnection::Pointer server_end;
-  std::tie(request->connection, server_end) = SimulatedConnection::CreatePair(client, *server_host);
+  request->connection =
+      SimulatedConnection::Connect(client, *server_host, [=](const SimulatedConnection::Pointer& server_end) {
+        if (HttpService* service =
+                server_host->GetWorld().GetNetwork().FindHttpService(*server_host, server.port))
+          serve(*service, server_end, weak_request);
+      });
   request->connection->on_close = [weak_request, server] {
     if (const auto pending = weak_request.lock()) {
       pending->Complete(
           Error{ErrorCode::kUnavailable, fmt::format("server={} closed the connection", server.ToString())});
     }
   };
-  request->connection->Send([=, &network = client.GetWorld().GetNetwork()](SimulatedConnection&) {
-    if (HttpService* service = network.FindHttpService(server)) serve(*service, server_end, weak_request);
-  });
 }
 
 }  // namespace
@@ -78,7 +80,8 @@ void SendSimulatedHttpRequest(SimulatedHost& client, const SocketAddress& server
   const auto serve = [request = std::move(request)](HttpService& service, const auto& server_end,
                                                     const auto& weak_request) {
     service.HandleRequest(request, [server_end, weak_request](HttpResponse response) {
-      server_end->Send([weak_request, response = std::move(response)](SimulatedConnection&) {
+      const size_t size = response.body.size();
+      server_end->Send(size, [weak_request, response = std::move(response)](SimulatedConnection&) {
         if (const auto pending = weak_request.lock()) pending->Complete(response);
       });
     });
@@ -91,7 +94,7 @@ void ConnectSimulatedWebSocket(SimulatedHost& client, const SocketAddress& serve
                                std::function<void(Result<std::unique_ptr<WebSocket>>)> callback) {
   const auto serve = [target = std::move(target)](HttpService& service, const auto& server_end,
                                                   const auto& weak_request) {
-    server_end->Send([weak_request](SimulatedConnection&) {
+    server_end->Send(0, [weak_request](SimulatedConnection&) {
       if (const auto pending = weak_request.lock()) {
         pending->Complete(
             std::unique_ptr<WebSocket>(std::make_unique<SimulatedWebSocket>(pending->connection)));

@@ -4,12 +4,18 @@
 
 #include <algorithm>
 
-#include "simulation/simulated_host.h"
+#include "simulation/simulated_world.h"
 
 namespace ronde {
 namespace {
 
 constexpr size_t kMaxOperationCount = 128;
+
+// Fitted to five etcd 3.4 members on one machine: a lone transaction takes 2.9 ms, 5,250 of one key pass per
+// second, and 1,030 of 24 keys. Reads were not measured, and cost as much as writes.
+constexpr TimeDelta kCommitLatency = 2700us;
+constexpr TimeDelta kTransactionCost = 156us;
+constexpr TimeDelta kKeyCost = 34us;
 
 Status ValidateTransaction(const MetadataTransaction& transaction) {
   const size_t operation_count =
@@ -30,15 +36,6 @@ Status ValidateTransaction(const MetadataTransaction& transaction) {
 
 }  // namespace
 
-struct SimulatedMetadataService::Watch : std::enable_shared_from_this<Watch> {
-  SimulatedHost* host = nullptr;
-  std::string prefix;
-  std::function<void(const MetadataChanges&)> callback;
-  bool needs_snapshot = true;
-  Timestamp last_delivery_time;
-  Registration crash_observer;
-};
-
 class SimulatedMetadataService::Client : public MetadataStore {
  public:
   Client(SimulatedMetadataService& service, SimulatedHost& host) : service_(service), host_(host) {}
@@ -54,8 +51,8 @@ class SimulatedMetadataService::Client : public MetadataStore {
     });
     if (!service_.IsConnected(host_)) return;
 
-    RandomSource& random = service_.random_source_;
-    TimeDelta delay = service_.GenerateLatency();
+    RandomSource& random = host_.GetShard().GetRandomSource();
+    TimeDelta delay = service_.GenerateLatency(random);
     std::weak_ptr<Request> weak_request = request;
     if (random.GenerateBoolean(service_.unknown_outcome_probability_)) {
       weak_request.reset();
@@ -63,24 +60,30 @@ class SimulatedMetadataService::Client : public MetadataStore {
       if (random.GenerateBoolean(0.5))
         delay += kTransactionTimeout + random.GenerateDelay(kTransactionTimeout);
     }
-    service_.event_queue_.ScheduleTask(host_.GetNow() + delay,
-                                       [this, transaction = std::move(transaction), weak_request] {
-                                         ServeTransaction(transaction, weak_request);
-                                       });
+    SendToService(delay, [this, transaction = std::move(transaction), weak_request]() mutable {
+      if (!service_.is_available_) return;
+      const Timestamp apply_time = service_.QueueTransaction(transaction);
+      service_.world_.GetEventQueue().ScheduleTask(
+          apply_time, [this, transaction = std::move(transaction), weak_request] {
+            ServeTransaction(transaction, weak_request);
+          });
+    });
   }
 
   Registration WatchPrefix(std::string prefix,
                            std::function<void(const MetadataChanges&)> callback) override {
     if (host_.IsCrashed()) return {};
-    const uint64_t watch_id = service_.next_watch_id_++;
-    const auto cancel_watch = [&service = service_, watch_id] { service.watches_.erase(watch_id); };
-    Watch& watch = *(service_.watches_[watch_id] = std::make_shared<Watch>());
-    watch.host = &host_;
-    watch.prefix = std::move(prefix);
-    watch.callback = std::move(callback);
-    watch.crash_observer = host_.AddCrashObserver(cancel_watch);
-    service_.SendMissingSnapshots();
-    return Registration(cancel_watch);
+    const std::pair watch_id(host_.GetIndex(), watch_count_++);
+    auto owned_callback = std::make_shared<std::function<void(const MetadataChanges&)>>(std::move(callback));
+    SendToService({}, [this, watch_id, watch = Watch{&host_, std::move(prefix), owned_callback}] {
+      service_.watches_.emplace(watch_id, watch);
+      service_.SendMissingSnapshots();
+    });
+    auto watch = std::make_shared<Registration>([this, watch_id, owned_callback] {
+      SendToService({}, [this, watch_id] { service_.watches_.erase(watch_id); });
+    });
+    auto crash_observer = std::make_shared<Registration>(host_.AddCrashObserver([watch] { *watch = {}; }));
+    return Registration([watch, crash_observer] { *watch = {}; });
   }
 
  private:
@@ -89,21 +92,26 @@ class SimulatedMetadataService::Client : public MetadataStore {
     TaskId timeout_task_id{};
   };
 
+  void SendToService(TimeDelta delay, std::function<void()> task) {
+    SimulatedWorld& world = service_.world_;
+    world.SendTask(host_.GetShard(), world.GetSerialShard(), host_.GetNow() + delay, std::move(task));
+  }
+
   void ServeTransaction(const MetadataTransaction& transaction, const std::weak_ptr<Request>& weak_request) {
     if (!service_.is_available_) return;
     Result<MetadataResponse> response = service_.ApplyTransaction(transaction);
     if (!service_.IsConnected(host_)) return;
-    host_.ScheduleTask(host_.GetNow() + service_.GenerateLatency(),
-                       [this, weak_request, response = std::move(response)] {
-                         const std::shared_ptr<Request> request = weak_request.lock();
-                         if (request == nullptr) return;
-                         host_.CancelTask(request->timeout_task_id);
-                         request->callback(response);
-                       });
+    host_.ScheduleTask(service_.GenerateArrivalTime(), [this, weak_request, response = std::move(response)] {
+      const std::shared_ptr<Request> request = weak_request.lock();
+      if (request == nullptr) return;
+      host_.CancelTask(request->timeout_task_id);
+      request->callback(response);
+    });
   }
 
   SimulatedMetadataService& service_;
   SimulatedHost& host_;
+  uint64_t watch_count_ = 0;
 };
 
 void SimulatedMetadataService::SetLatency(TimeDelta latency, TimeDelta jitter) {
@@ -161,6 +169,18 @@ bool SimulatedMetadataService::IsConnected(const SimulatedHost& host) const {
   return is_available_ && !unreachable_ips_.contains(host.GetIp());
 }
 
+Timestamp SimulatedMetadataService::QueueTransaction(const MetadataTransaction& transaction) {
+  ++(transaction.writes.empty() ? load_.read_count : load_.write_count);
+  if (!is_throughput_limited_) return world_.GetNow();
+  const TimeDelta cost = kTransactionCost + kKeyCost * (transaction.writes.size() + transaction.reads.size());
+  load_.busy_time += cost;
+  return log_queue_.AddJob(world_.GetNow(), cost) + kCommitLatency;
+}
+
+Timestamp SimulatedMetadataService::GenerateArrivalTime() {
+  return world_.GetNow() + GenerateLatency(world_.GetRandomSource());
+}
+
 void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& writes) {
   std::vector<const MetadataWrite*> effective_writes;
   for (const MetadataWrite& write : writes) {
@@ -171,10 +191,10 @@ void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& wri
   if (effective_writes.empty()) return;
   ++revision_;
 
-  for (const auto& [watch_id, watch] : watches_) {
+  for (auto& [watch_id, watch] : watches_) {
     MetadataChanges changes{.revision = revision_};
     for (const MetadataWrite* write : effective_writes) {
-      if (!write->key.starts_with(watch->prefix)) continue;
+      if (!write->key.starts_with(watch.prefix)) continue;
       if (write->value) {
         changes.updated.push_back(entries_.at(write->key));
       } else {
@@ -182,26 +202,27 @@ void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& wri
       }
     }
     if (changes.updated.empty() && changes.deleted_keys.empty()) continue;
-    watch->needs_snapshot = !IsConnected(*watch->host);
-    if (!watch->needs_snapshot) SendChanges(*watch, std::move(changes));
+    watch.needs_snapshot = !IsConnected(*watch.host);
+    if (!watch.needs_snapshot) SendChanges(watch, std::move(changes));
   }
 }
 
 void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes) {
-  watch.last_delivery_time = std::max(watch.last_delivery_time, event_queue_.GetNow() + GenerateLatency());
+  watch.last_delivery_time = std::max(watch.last_delivery_time, GenerateArrivalTime());
+  ++load_.watch_event_count;
   watch.host->ScheduleTask(watch.last_delivery_time,
-                           [weak_watch = watch.weak_from_this(), changes = std::move(changes)] {
-                             if (const auto active_watch = weak_watch.lock()) active_watch->callback(changes);
+                           [weak_callback = watch.callback, changes = std::move(changes)] {
+                             if (const auto callback = weak_callback.lock()) (*callback)(changes);
                            });
 }
 
 void SimulatedMetadataService::SendMissingSnapshots() {
-  for (const auto& [watch_id, watch] : watches_) {
-    if (!watch->needs_snapshot || !IsConnected(*watch->host)) continue;
-    watch->needs_snapshot = false;
-    SendChanges(*watch, {.is_snapshot = true,
-                         .revision = revision_,
-                         .updated = ReadRange({.key = watch->prefix, .is_prefix = true})});
+  for (auto& [watch_id, watch] : watches_) {
+    if (!watch.needs_snapshot || !IsConnected(*watch.host)) continue;
+    watch.needs_snapshot = false;
+    SendChanges(watch, {.is_snapshot = true,
+                        .revision = revision_,
+                        .updated = ReadRange({.key = watch.prefix, .is_prefix = true})});
   }
 }
 

@@ -5,22 +5,35 @@
 #include <set>
 
 #include "io/metadata_store.h"
-#include "simulation/event_queue.h"
 #include "simulation/random_source.h"
+#include "simulation/service_queue.h"
 
 namespace ronde {
 
 class SimulatedHost;
+class SimulatedWorld;
 
 // The etcd cluster that all hosts share through `SimulatedHost::GetMetadataStore`. Its faults are
-// independent of those of the network.
+// independent of those of the network. It runs on the serial shard.
 class SimulatedMetadataService {
  public:
   // After this time, a transaction without a response fails with kTimeout.
   static constexpr TimeDelta kTransactionTimeout = 1s;
 
-  SimulatedMetadataService(EventQueue& event_queue, RandomSource& random_source)
-      : event_queue_(event_queue), random_source_(random_source) {}
+  // Cumulative, for the transactions of hosts.
+  struct Load {
+    uint64_t read_count = 0;   // Transactions without writes.
+    uint64_t write_count = 0;  // The other transactions.
+    uint64_t watch_event_count = 0;
+    ServiceQueue::Cost busy_time{};
+  };
+
+  explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}
+
+  // Adds the commit latency and the throughput limit of a real etcd cluster.
+  void LimitThroughput() { is_throughput_limited_ = true; }
+  const Load& GetLoad() const { return load_; }
+  size_t GetKeyCount() const { return entries_.size(); }
 
   // A request, a response and a watch event each take `latency` plus up to `jitter`. The default is 1 ms.
   void SetLatency(TimeDelta latency, TimeDelta jitter = {});
@@ -40,16 +53,26 @@ class SimulatedMetadataService {
 
  private:
   class Client;
-  struct Watch;
+  struct Watch {
+    SimulatedHost* host = nullptr;
+    std::string prefix;
+    // Owned and called by the host's thread.
+    std::weak_ptr<std::function<void(const MetadataChanges&)>> callback;
+    bool needs_snapshot = true;
+    Timestamp last_delivery_time;
+  };
 
   bool IsConnected(const SimulatedHost& host) const;
-  TimeDelta GenerateLatency() { return latency_ + random_source_.GenerateDelay(jitter_); }
+  TimeDelta GenerateLatency(RandomSource& random) const { return latency_ + random.GenerateDelay(jitter_); }
+  // Returns when the transaction, which arrives now, is applied.
+  Timestamp QueueTransaction(const MetadataTransaction& transaction);
+  // Returns when a message that the service sends now arrives.
+  Timestamp GenerateArrivalTime();
   void ApplyWrites(const std::vector<MetadataWrite>& writes);
   void SendChanges(Watch& watch, MetadataChanges changes);
   void SendMissingSnapshots();
 
-  EventQueue& event_queue_;
-  RandomSource& random_source_;
+  SimulatedWorld& world_;
   TimeDelta latency_ = 1ms;
   TimeDelta jitter_{};
   bool is_available_ = true;
@@ -59,8 +82,11 @@ class SimulatedMetadataService {
   Revision revision_ = 1;
   uint64_t transaction_count_ = 0;
   std::map<std::string, MetadataEntry> entries_;
-  uint64_t next_watch_id_ = 0;
-  std::map<uint64_t, std::shared_ptr<Watch>> watches_;
+  // By the host's index and its own count of watches.
+  std::map<std::pair<uint32_t, uint64_t>, Watch> watches_;
+  bool is_throughput_limited_ = false;
+  ServiceQueue log_queue_;
+  Load load_;
 };
 
 }  // namespace ronde

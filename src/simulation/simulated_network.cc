@@ -14,11 +14,11 @@ constexpr TimeDelta kMaxReceiveQueueDelay = 5s;
 
 // Keeps `value` in `table` until the registration is destroyed or the host crashes.
 template <typename Table, typename Value>
-Registration BindPort(SimulatedHost& host, Table& table, const SocketAddress& address, Value* value) {
+Registration BindPort(SimulatedHost& host, Table& table, uint16_t port, Value* value) {
   if (host.IsCrashed()) return {};
-  const bool is_port_free = table.emplace(address, value).second;
+  const bool is_port_free = table.emplace(port, value).second;
   RONDE_CHECK(is_port_free);
-  auto binding = std::make_shared<Registration>([&table, address] { table.erase(address); });
+  auto binding = std::make_shared<Registration>([&table, port] { table.erase(port); });
   auto crash_observer = std::make_shared<Registration>(host.AddCrashObserver([binding] { *binding = {}; }));
   return Registration([binding, crash_observer] { *binding = {}; });
 }
@@ -31,7 +31,7 @@ class SimulatedNetwork::Socket : public DatagramSocket {
       : network_(network),
         host_(host),
         address_(address),
-        binding_(BindPort(host, network.sockets_, address, this)) {}
+        binding_(BindPort(host, network.GetHostState(host).sockets, address.port, this)) {}
 
   SocketAddress GetLocalAddress() const override { return address_; }
   void SetReceiver(Receiver receiver) override {
@@ -42,44 +42,57 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
     message_ = std::make_shared<Bytes>(size);
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
-    if (destination_host == nullptr || network_.FindSocket(address_) != this) return *message_;
-    for (size_t offset = 0; offset < size; offset += segment_size) {
-      TransmitDatagram(*destination_host, destination,
-                       ByteView(*message_).subspan(offset, std::min(segment_size, size - offset)));
+    if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
+    HostResources* resources = host_.GetResources();
+    const Timestamp departure_time =
+        resources ? resources->SendMessage(address_.port, size, segment_size) : host_.GetNow();
+    const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
+    for (size_t offset = 0; offset < size && !conditions.is_blocked; offset += segment_size) {
+      TransmitDatagram({address_, destination, message_,
+                        ByteView(*message_).subspan(offset, std::min(segment_size, size - offset)),
+                        network_.AddLinkDelay(host_, *destination_host, conditions, departure_time)},
+                       *destination_host, conditions);
     }
     return *message_;
   }
 
  private:
-  void TransmitDatagram(SimulatedHost& destination_host, const SocketAddress& destination,
-                        ByteView datagram) {
-    const std::optional<Timestamp> arrival_time = network_.GenerateArrivalTime(host_, destination_host);
-    const LinkConditions conditions =
-        network_.GetLink(host_, destination_host).conditions.value_or(network_.default_conditions_);
-    RandomSource& random = network_.world_.GetRandomSource();
-    if (!arrival_time || random.GenerateBoolean(conditions.loss_probability)) return;
+  struct Datagram {
+    SocketAddress source;
+    SocketAddress destination;
+    std::shared_ptr<Bytes> message;
+    ByteView data;  // Within `message`.
+    Timestamp arrival_time;
+  };
 
-    const auto schedule_copy = [&](bool is_delayed) {
-      const Timestamp time =
-          *arrival_time + (is_delayed ? random.GenerateDelay(conditions.reordering_delay) : 0us);
-      destination_host.ScheduleTask(
-          time, [&network = network_, source = address_, destination, message = message_, datagram, time] {
-            DeliverDatagram(network, source, destination, datagram, time);
-          });
+  void TransmitDatagram(Datagram datagram, SimulatedHost& destination_host,
+                        const LinkConditions& conditions) {
+    RandomSource& random = host_.GetShard().GetRandomSource();
+    if (random.GenerateBoolean(conditions.loss_probability)) return;
+    const auto send_copy = [&](Datagram copy, bool is_delayed) {
+      if (is_delayed) copy.arrival_time += random.GenerateDelay(conditions.reordering_delay);
+      const Timestamp arrival_time = copy.arrival_time;
+      host_.SendTask(destination_host, arrival_time, [&destination_host, copy = std::move(copy)] {
+        DeliverDatagram(destination_host, copy);
+      });
     };
-    schedule_copy(random.GenerateBoolean(conditions.reordering_probability));
-    if (random.GenerateBoolean(conditions.duplication_probability)) schedule_copy(true);
+    if (random.GenerateBoolean(conditions.duplication_probability)) send_copy(datagram, true);
+    send_copy(std::move(datagram), random.GenerateBoolean(conditions.reordering_probability));
   }
 
-  static void DeliverDatagram(SimulatedNetwork& network, const SocketAddress& source,
-                              const SocketAddress& destination, ByteView datagram, Timestamp arrival_time) {
-    if (network.datagram_filter_ && !network.datagram_filter_(source, destination, datagram)) return;
-    const Socket* socket = network.FindSocket(destination);
-    if (socket == nullptr || network.world_.GetNow() - arrival_time > kMaxReceiveQueueDelay) return;
+  static void DeliverDatagram(SimulatedHost& host, const Datagram& datagram) {
+    SimulatedNetwork& network = host.GetWorld().GetNetwork();
+    const DatagramFilter& filter = network.datagram_filter_;
+    if (filter && !filter(datagram.source, datagram.destination, datagram.data)) return;
+    const Socket* socket = network.FindSocket(host, datagram.destination.port);
+    if (socket == nullptr || host.GetNow() - datagram.arrival_time > kMaxReceiveQueueDelay) return;
+    if (HostResources* resources = host.GetResources())
+      resources->ReceiveDatagram(datagram.destination.port, datagram.data.size());
     // The receiver may destroy its socket, and may modify the datagram, which a duplicate shares.
     const std::shared_ptr<Receiver> receiver = socket->receiver_;
-    network.receive_buffer_.assign(datagram.begin(), datagram.end());
-    if (receiver) (*receiver)(source, network.receive_buffer_, arrival_time);
+    Bytes& buffer = host.GetShard().GetReceiveBuffer();
+    buffer.assign(datagram.data.begin(), datagram.data.end());
+    if (receiver) (*receiver)(datagram.source, buffer, datagram.arrival_time);
   }
 
   SimulatedNetwork& network_;
@@ -89,6 +102,17 @@ class SimulatedNetwork::Socket : public DatagramSocket {
   std::shared_ptr<Bytes> message_;  // The latest message, which the caller is filling.
   Registration binding_;
 };
+
+void SimulatedNetwork::SetDefaultConditions(const LinkConditions& conditions) {
+  topology_ = [conditions](const SimulatedHost&, const SimulatedHost&) { return conditions; };
+}
+
+void SimulatedNetwork::SetTopology(Topology topology) {
+  topology_ = std::move(topology);
+  for (HostState& host : hosts_) {
+    for (auto& [index, link] : host.links) link.last_arrival_time = {};
+  }
+}
 
 void SimulatedNetwork::SetConditions(const SimulatedHost& source, const SimulatedHost& destination,
                                      const std::optional<LinkConditions>& conditions) {
@@ -108,41 +132,66 @@ void SimulatedNetwork::SetPartitioned(const SimulatedHost& first, const Simulate
   SetBlocked(second, first, is_partitioned);
 }
 
-std::optional<Timestamp> SimulatedNetwork::GenerateArrivalTime(const SimulatedHost& source,
+std::optional<Timestamp> SimulatedNetwork::GenerateArrivalTime(SimulatedHost& source,
                                                                const SimulatedHost& destination) {
-  Link& link = GetLink(source, destination);
-  if (link.is_blocked) return std::nullopt;
-  const LinkConditions& conditions = link.conditions ? *link.conditions : default_conditions_;
-  const TimeDelta delay = conditions.delay + world_.GetRandomSource().GenerateDelay(conditions.jitter);
-  link.last_arrival_time = std::max(link.last_arrival_time, world_.GetNow() + delay);
-  return link.last_arrival_time;
+  const LinkConditions conditions = GetConditions(source, destination);
+  if (conditions.is_blocked) return std::nullopt;
+  return AddLinkDelay(source, destination, conditions, source.GetNow());
+}
+
+LinkConditions SimulatedNetwork::GetConditions(const SimulatedHost& source,
+                                               const SimulatedHost& destination) {
+  const auto& links = GetHostState(source).links;
+  const auto entry = links.find(destination.GetIndex());
+  if (entry == links.end()) return topology_(source, destination);
+  const Link& link = entry->second;
+  LinkConditions conditions = link.conditions ? *link.conditions : topology_(source, destination);
+  conditions.is_blocked |= link.is_blocked;
+  return conditions;
+}
+
+// Only jitter could reorder packets, so the other links of a large cluster need no state.
+Timestamp SimulatedNetwork::AddLinkDelay(SimulatedHost& source, const SimulatedHost& destination,
+                                         const LinkConditions& conditions, Timestamp departure_time) {
+  const Timestamp time = departure_time + conditions.delay;
+  if (conditions.jitter == 0us) return time;
+  Timestamp& last_time = GetLink(source, destination).last_arrival_time;
+  last_time =
+      std::max(last_time, time + source.GetShard().GetRandomSource().GenerateDelay(conditions.jitter));
+  return last_time;
 }
 
 std::unique_ptr<DatagramSocket> SimulatedNetwork::BindDatagramSocket(SimulatedHost& host, uint16_t port) {
   SocketAddress address = host.GetAddress(port);
-  while (port == 0 && (address.port == 0 || sockets_.contains(address))) {
-    address.port = kFirstEphemeralPort + world_.GetRandomSource().GenerateBelow(kEphemeralPortCount);
+  while (port == 0 && (address.port == 0 || IsDatagramPortBound(host, address.port))) {
+    address.port = kFirstEphemeralPort + host.GetShard().GetRandomSource().GenerateBelow(kEphemeralPortCount);
   }
   return std::make_unique<Socket>(*this, host, address);
 }
 
 Registration SimulatedNetwork::ServeHttp(SimulatedHost& host, uint16_t port, HttpService& service) {
-  return BindPort(host, http_services_, host.GetAddress(port), &service);
+  return BindPort(host, GetHostState(host).http_services, port, &service);
 }
 
-HttpService* SimulatedNetwork::FindHttpService(const SocketAddress& address) const {
-  const auto iterator = http_services_.find(address);
-  return iterator == http_services_.end() ? nullptr : iterator->second;
+HttpService* SimulatedNetwork::FindHttpService(const SimulatedHost& host, uint16_t port) {
+  const auto& services = GetHostState(host).http_services;
+  const auto entry = services.find(port);
+  return entry == services.end() ? nullptr : entry->second;
 }
 
-SimulatedNetwork::Socket* SimulatedNetwork::FindSocket(const SocketAddress& address) const {
-  const auto iterator = sockets_.find(address);
-  return iterator == sockets_.end() ? nullptr : iterator->second;
+SimulatedNetwork::Socket* SimulatedNetwork::FindSocket(const SimulatedHost& host, uint16_t port) {
+  const auto& sockets = GetHostState(host).sockets;
+  const auto entry = sockets.find(port);
+  return entry == sockets.end() ? nullptr : entry->second;
+}
+
+SimulatedNetwork::HostState& SimulatedNetwork::GetHostState(const SimulatedHost& host) {
+  return hosts_[host.GetIndex()];
 }
 
 SimulatedNetwork::Link& SimulatedNetwork::GetLink(const SimulatedHost& source,
                                                   const SimulatedHost& destination) {
-  return links_[uint64_t{source.GetIp()} << 32 | destination.GetIp()];
+  return GetHostState(source).links[destination.GetIndex()];
 }
 
 }  // namespace ronde

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <unordered_map>
@@ -22,6 +23,7 @@ struct LinkConditions {
   double duplication_probability = 0;
   double reordering_probability = 0;
   TimeDelta reordering_delay = 10ms;  // The maximum extra delay of a reordered or duplicated datagram.
+  bool is_blocked = false;            // Datagrams are lost, and connections stall.
 };
 
 // The links between hosts, and the ports that are bound on them.
@@ -31,9 +33,18 @@ class SimulatedNetwork {
   using DatagramFilter =
       std::function<bool(const SocketAddress& source, const SocketAddress& destination, ByteView datagram)>;
 
-  explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) {}
+  // Runs for each packet, on the sender's thread.
+  using Topology =
+      std::function<LinkConditions(const SimulatedHost& source, const SimulatedHost& destination)>;
 
-  void SetDefaultConditions(const LinkConditions& conditions) { default_conditions_ = conditions; }
+  explicit SimulatedNetwork(SimulatedWorld& world) : world_(world) { SetDefaultConditions({}); }
+
+  // Only `SimulatedWorld` calls this.
+  void AddHost() { hosts_.emplace_back(); }
+
+  void SetDefaultConditions(const LinkConditions& conditions);
+  // Sets the default conditions of each link. Later packets do not wait for those in flight.
+  void SetTopology(Topology topology);
   // Applies to one direction. No value restores the default.
   void SetConditions(const SimulatedHost& source, const SimulatedHost& destination,
                      const std::optional<LinkConditions>& conditions);
@@ -43,13 +54,15 @@ class SimulatedNetwork {
   void SetDatagramFilter(DatagramFilter filter) { datagram_filter_ = std::move(filter); }
 
   // Returns when a packet that is sent now arrives, or nothing if the link is blocked.
-  std::optional<Timestamp> GenerateArrivalTime(const SimulatedHost& source, const SimulatedHost& destination);
+  std::optional<Timestamp> GenerateArrivalTime(SimulatedHost& source, const SimulatedHost& destination);
 
   std::unique_ptr<DatagramSocket> BindDatagramSocket(SimulatedHost& host, uint16_t port);
   Registration ServeHttp(SimulatedHost& host, uint16_t port, HttpService& service);
-  HttpService* FindHttpService(const SocketAddress& address) const;
+  HttpService* FindHttpService(const SimulatedHost& host, uint16_t port);
 
-  bool IsDatagramPortBound(const SocketAddress& address) const { return sockets_.contains(address); }
+  bool IsDatagramPortBound(const SimulatedHost& host, uint16_t port) {
+    return FindSocket(host, port) != nullptr;
+  }
 
  private:
   class Socket;
@@ -59,17 +72,24 @@ class SimulatedNetwork {
     Timestamp last_arrival_time;
   };
 
+  // Only the host's own thread uses it. No run depends on the order of the maps.
+  struct alignas(64) HostState {
+    std::unordered_map<uint32_t, Link> links;  // By the destination's index; only those with state.
+    std::unordered_map<uint16_t, Socket*> sockets;
+    std::unordered_map<uint16_t, HttpService*> http_services;
+  };
+
+  HostState& GetHostState(const SimulatedHost& host);
   Link& GetLink(const SimulatedHost& source, const SimulatedHost& destination);
-  Socket* FindSocket(const SocketAddress& address) const;
+  LinkConditions GetConditions(const SimulatedHost& source, const SimulatedHost& destination);
+  Timestamp AddLinkDelay(SimulatedHost& source, const SimulatedHost& destination,
+                         const LinkConditions& conditions, Timestamp departure_time);
+  Socket* FindSocket(const SimulatedHost& host, uint16_t port);
 
   SimulatedWorld& world_;
-  LinkConditions default_conditions_;
+  Topology topology_;
   DatagramFilter datagram_filter_;
-  Bytes receive_buffer_;
-  // These are never iterated, so their order cannot affect a run.
-  std::unordered_map<uint64_t, Link> links_;
-  std::unordered_map<SocketAddress, Socket*, SocketAddressHash> sockets_;
-  std::unordered_map<SocketAddress, HttpService*, SocketAddressHash> http_services_;
+  std::deque<HostState> hosts_;
 };
 
 }  // namespace ronde

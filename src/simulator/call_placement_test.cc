@@ -18,7 +18,7 @@ RunHistory SimulateCalls(std::string_view placement, std::string_view calls, dou
       "duration_s = 9\nwarmup_s = 3\ncluster = {{ nodes = 6, placement = '{}' }}\n{}", placement, calls);
   const Result<Workload> workload = ParseWorkload(text, "test.toml", {});
   if (!workload) throw std::invalid_argument(workload.GetError().message);
-  return *RunSampledSimulation(media_share, *CreateRunPlan(*workload));
+  return *RunConfiguredSimulation({.media_share = media_share}, *CreateRunPlan(*workload));
 }
 
 // Returns each call's participant counts by node, at the end of the run.

@@ -24,8 +24,17 @@ ClusterConditions::ClusterConditions(SimulatedWorld& world, const WorkloadCluste
       zone_count_(config.zone_count),
       hosts_(std::move(hosts)),
       partitions_(hosts_.size()) {
-  world_.GetNetwork().SetDefaultConditions({.delay = kInterZoneDelay});
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    indexes_by_host_.resize(std::max<size_t>(indexes_by_host_.size(), hosts_[index]->GetIndex() + 1));
+    indexes_by_host_[hosts_[index]->GetIndex()] = index;
+  }
   ApplyConditions();
+}
+
+ClusterConditions::~ClusterConditions() { world_.GetNetwork().SetDefaultConditions({}); }
+
+std::optional<size_t> ClusterConditions::FindHostIndex(const SimulatedHost& host) const {
+  return host.GetIndex() < indexes_by_host_.size() ? indexes_by_host_[host.GetIndex()] : std::nullopt;
 }
 
 size_t ClusterConditions::GetZone(size_t host_index) const {
@@ -93,7 +102,8 @@ bool ClusterConditions::IsBlocked(size_t source, size_t destination) const {
 }
 
 LinkConditions ClusterConditions::GetLinkConditions(size_t source, size_t destination) const {
-  LinkConditions link{.delay = GetZone(source) == GetZone(destination) ? kIntraZoneDelay : kInterZoneDelay};
+  LinkConditions link{.delay = GetZone(source) == GetZone(destination) ? kIntraZoneDelay : kInterZoneDelay,
+                      .is_blocked = IsBlocked(source, destination)};
   for (const auto& [event_index, fault] : faults_) {
     const WorkloadEvent& event = *fault.event;
     if (event.action != EventAction::kImpairNetwork || !fault.AffectsLink(source, destination)) continue;
@@ -117,13 +127,16 @@ bool ClusterConditions::CanReachMetadata(size_t node_index) const {
 }
 
 void ClusterConditions::ApplyConditions() {
+  world_.GetNetwork().SetTopology([this](const SimulatedHost& source, const SimulatedHost& destination) {
+    const std::optional<size_t> source_index = FindHostIndex(source);
+    const std::optional<size_t> destination_index = FindHostIndex(destination);
+    if (source_index && destination_index) return GetLinkConditions(*source_index, *destination_index);
+    // Clients emulate their own access links, so theirs is the shortest delay that the world allows.
+    return LinkConditions{.delay = world_.IsSharded() ? SimulatedWorld::kWindowDuration : 0us};
+  });
   SimulatedMetadataService& metadata_service = world_.GetMetadataService();
   for (size_t source = 0; source < hosts_.size(); ++source) {
     SimulatedHost& host = *hosts_[source];
-    for (size_t destination = 0; destination < hosts_.size(); ++destination) {
-      world_.GetNetwork().SetBlocked(host, *hosts_[destination], IsBlocked(source, destination));
-      world_.GetNetwork().SetConditions(host, *hosts_[destination], GetLinkConditions(source, destination));
-    }
     metadata_service.SetReachable(
         host, source < node_count_ ? CanReachMetadata(source) : !IsControlHostCutOff(source - node_count_));
     TimeDelta disk_latency = kDiskLatency;

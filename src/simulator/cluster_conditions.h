@@ -14,6 +14,9 @@ class ClusterConditions {
  public:
   // `hosts` has the nodes, then the control hosts.
   ClusterConditions(SimulatedWorld& world, const WorkloadCluster& config, std::vector<SimulatedHost*> hosts);
+  ClusterConditions(const ClusterConditions&) = delete;
+  ClusterConditions& operator=(const ClusterConditions&) = delete;
+  ~ClusterConditions();
 
   void SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked);
   // See ClusterDriver::SetSimulatedFault.
@@ -37,6 +40,8 @@ class ClusterConditions {
     bool is_input_blocked = false;
   };
 
+  // Returns an index of `hosts_`.
+  std::optional<size_t> FindHostIndex(const SimulatedHost& host) const;
   size_t GetZone(size_t host_index) const;
   Fault CreateFault(const WorkloadEvent& event, const NodeEventRecord& targets) const;
   bool IsBlocked(size_t source, size_t destination) const;
@@ -48,8 +53,9 @@ class ClusterConditions {
   const size_t node_count_;
   const size_t zone_count_;
   const std::vector<SimulatedHost*> hosts_;
-  std::vector<NodePartition> partitions_;  // Indexed like `hosts_`.
-  std::map<uint32_t, Fault> faults_;       // By event index.
+  std::vector<std::optional<size_t>> indexes_by_host_;  // By `SimulatedHost::GetIndex`.
+  std::vector<NodePartition> partitions_;               // Indexed like `hosts_`.
+  std::map<uint32_t, Fault> faults_;                    // By event index.
 };
 
 }  // namespace ronde

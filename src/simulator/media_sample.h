@@ -1,30 +1,30 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "history/run_history.h"
+#include "simulation/simulated_host.h"
 
 namespace ronde {
 
-class PacketlessConnection;
-
-// Stands in for the UDP path between a client without media and its node.
-struct PacketlessLink {
-  DataRate downlink_rate;
-  // Runs when a client with media would stop receiving packets from the node.
-  std::function<void()> on_silence;
-  PacketlessConnection* connection = nullptr;  // The node's end, while it exists.
+// What a node knows of a client without media, in place of the packets that they would exchange.
+struct PacketlessClient {
+  SimulatedHost* host = nullptr;
+  // Runs on `host` when a client with media would stop receiving packets on the connection of `generation`.
+  std::function<void(uint32_t generation)> on_silence;
 };
 
-// The calls of a simulation that have no media, and the links of their clients.
+// The calls of a simulation that have no media, and their clients. It changes only on the serial shard.
 struct MediaSample {
+  const RunPlan& plan;
+  Timestamp start_time;  // Of the run.
   std::unordered_set<CallId> calls_without_media;
-  // By the ICE username fragment of the client's offer.
-  std::unordered_map<std::string, std::weak_ptr<PacketlessLink>> links;
+  std::vector<PacketlessClient> clients;  // Indexed by ClientIndex.
 };
+
+// Returns 1, unless the plan is too large to simulate all its media.
+double GetDefaultMediaShare(const RunPlan& plan);
 
 // See `RemoveMediaOutsideSample`.
 MediaSample SelectMediaSample(double media_share, RunHistory& history);

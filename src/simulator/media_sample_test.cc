@@ -33,7 +33,8 @@ RunPlan CreatePlan(std::string_view events) {
 }
 
 boost::json::value SimulateSample(std::string_view events) {
-  const RunReport report = CreateRunReport(*RunSampledSimulation(0.125, CreatePlan(events)));
+  const RunReport report =
+      CreateRunReport(*RunConfiguredSimulation({.media_share = 0.125}, CreatePlan(events)));
   EXPECT_TRUE(report.is_successful) << report.summary;
   return boost::json::parse(FormatReportJson(report));
 }

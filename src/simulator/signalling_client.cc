@@ -11,10 +11,12 @@
 namespace ronde {
 namespace {
 
-std::string FindUfrag(std::string_view sdp) {
+void ReplaceUfrags(std::string& sdp, const std::string& ufrag) {
   constexpr std::string_view kPrefix = "a=ice-ufrag:";
-  sdp.remove_prefix(sdp.find(kPrefix) + kPrefix.size());
-  return std::string(sdp.substr(0, sdp.find('\r')));
+  for (size_t start = sdp.find(kPrefix); start != std::string::npos; start = sdp.find(kPrefix, start)) {
+    start += kPrefix.size();
+    sdp.replace(start, sdp.find('\r', start) - start, ufrag);
+  }
 }
 
 void IgnoreEvents(EmulatedWebSocket& web_socket) {
@@ -30,49 +32,37 @@ bool HasDenial(const SlotsMessageRecord& message) {
 }  // namespace
 
 SignallingClient::SignallingClient(const ClientEnvironment& environment, ClientIndex client_index,
-                                   MediaSample& sample, ClientHistory& history)
+                                   PacketlessClient& packetless, ClientHistory& history)
     : environment_(environment),
       client_index_(client_index),
-      sample_(sample),
+      packetless_(packetless),
       history_(history),
       access_link_{{environment.scheduler, {}}, {environment.scheduler, {}}},
       backoff_(environment.scheduler),
-      plan_timer_(environment.scheduler, [this] { AdvancePlan(); }),
+      plan_timer_(environment.scheduler, [this] { state_ == State::kWaiting ? Join() : Leave(); }),
       state_timer_(environment.scheduler, [this] { HandleTimeout(); }) {
   const ClientConditions conditions = ComputeClientConditions(GetClientProfile(GetPlan().kind), {}, {});
   access_link_.uplink.SetConditions(conditions.uplink);
   access_link_.downlink.SetConditions(conditions.downlink);
+  packetless.on_silence = [this](uint32_t generation) {
+    if (generation == generation_) HandleSilence();
+  };
   plan_timer_.StartAt(environment.clock.ToTimestamp(GetPlan().join_time));
 }
 
-// Runs at the join, at the start of each of the client's speaker turns, and at the leave.
-void SignallingClient::AdvancePlan() {
-  const RunTime now = environment_.clock.GetNow();
-  if (state_ == State::kWaiting) {
-    connector_.emplace(environment_.scheduler, environment_.network, access_link_,
-                       environment_.endpoints.http_addresses,
-                       std::bind_front(&SignallingClient::SendJoin, this));
-    state_ = State::kConnecting;
-    history_.connections.push_back({.attempt_time = now});
-    connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
-  } else if (now >= GetPlan().leave_time) {
-    return Leave();
-  } else if (link_ && link_->connection) {
-    link_->connection->StartSpeech();
-  }
-  const std::vector<SpeakerTurn>& turns = environment_.plan.calls[GetPlan().call_index].speaker_turns;
-  while (turn_index_ < turns.size() &&
-         (turns[turn_index_].client_index != client_index_ || turns[turn_index_].start_time <= now)) {
-    ++turn_index_;
-  }
-  const RunTime next_turn_time = turn_index_ < turns.size() ? turns[turn_index_].start_time : RunTime::max();
-  plan_timer_.StartAt(environment_.clock.ToTimestamp(std::min(next_turn_time, GetPlan().leave_time)));
+void SignallingClient::Join() {
+  connector_.emplace(environment_.scheduler, environment_.network, access_link_,
+                     environment_.endpoints.http_addresses,
+                     std::bind_front(&SignallingClient::SendJoin, this));
+  state_ = State::kConnecting;
+  history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
+  connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
+  plan_timer_.StartAt(environment_.clock.ToTimestamp(GetPlan().leave_time));
 }
 
 void SignallingClient::Leave() {
   state_ = State::kLeft;
   connector_.reset();
-  CloseLink();
   ConnectionRecord& record = history_.connections.back();
   if (!record.end_time) record.end_time = environment_.clock.GetNow();
   if (record.end_reason.empty()) record.end_reason = "left";
@@ -92,12 +82,9 @@ void SignallingClient::StartConnecting(size_t parallel_count) {
 
 void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   const ClientMedia media(environment_, client_index_, history_);
-  const std::string sdp =
+  std::string sdp =
       ClientOffer(environment_.scheduler, environment_.dtls_context, media.GetTracks()).GetSdp();
-  ufrag_ = FindUfrag(sdp);
-  link_ = std::make_shared<PacketlessLink>(access_link_.downlink.GetConditions().rate,
-                                           [this] { HandleSilence(); });
-  sample_.links[ufrag_] = link_;
+  ReplaceUfrags(sdp, PacketlessIdentity{client_index_, ++generation_}.FormatUfrag());
 
   web_socket_ = std::move(web_socket);
   web_socket_->SetCallbacks({.on_message =
@@ -108,7 +95,7 @@ void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
                                  },
                              .on_close = [this] { Fail("websocket closed"); }});
   web_socket_->SendMessage(FormatJoin(
-      CreateJoinCredentials(environment_, client_index_, resume_token_, ++generation_, {}), sdp, media));
+      CreateJoinCredentials(environment_, client_index_, resume_token_, generation_, {}), sdp, media));
   state_ = State::kJoining;
   was_silent_while_joining_ = false;
   state_timer_.StartAfter(backoff_.GetJoinTimeout());
@@ -181,15 +168,9 @@ void SignallingClient::Fail(std::string reason, const std::string& error_code) {
       state_ == State::kJoining ? backoff_.RecordFailedJoin(error_code) : backoff_.RecordLostSession();
   if (error_code == "unauthenticated") resume_token_.clear();
   state_ = State::kFailed;
-  CloseLink();
   history_.connections.back().end_time = environment_.clock.GetNow();
   history_.connections.back().end_reason = std::move(reason);
   state_timer_.StartAfter(delay);
-}
-
-void SignallingClient::CloseLink() {
-  sample_.links.erase(ufrag_);
-  link_.reset();
 }
 
 }  // namespace ronde

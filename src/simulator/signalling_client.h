@@ -9,18 +9,18 @@
 
 namespace ronde {
 
-// A participant outside the media sample. It joins, speaks, fails over and leaves at its planned times, with
-// the signalling of a SyntheticClient and a PacketlessLink.
+// A participant outside the media sample. It joins, fails over and leaves with the signalling of a
+// SyntheticClient. Its node gives it a PacketlessConnection.
 class SignallingClient {
  public:
   // The references must outlive this object.
-  SignallingClient(const ClientEnvironment& environment, ClientIndex client_index, MediaSample& sample,
-                   ClientHistory& history);
-  ~SignallingClient() { CloseLink(); }
+  SignallingClient(const ClientEnvironment& environment, ClientIndex client_index,
+                   PacketlessClient& packetless, ClientHistory& history);
+  ~SignallingClient() { packetless_.on_silence = nullptr; }
 
  private:
   const PlannedClient& GetPlan() const { return environment_.plan.clients[client_index_]; }
-  void AdvancePlan();
+  void Join();
   void Leave();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
@@ -28,13 +28,12 @@ class SignallingClient {
   void HandleSilence();
   void HandleTimeout();
   void Fail(std::string reason, const std::string& error_code = {});
-  void CloseLink();
 
   enum class State : uint8_t { kWaiting, kConnecting, kJoining, kJoined, kSilent, kPinging, kFailed, kLeft };
 
   const ClientEnvironment& environment_;
   const ClientIndex client_index_;
-  MediaSample& sample_;
+  PacketlessClient& packetless_;
   ClientHistory& history_;
   AccessLink access_link_;
   ReconnectBackoff backoff_;
@@ -42,11 +41,8 @@ class SignallingClient {
   std::unique_ptr<EmulatedWebSocket> web_socket_;
   // Stays open until another node has accepted the resume, so that the participant remains in the call.
   std::unique_ptr<EmulatedWebSocket> previous_web_socket_;
-  std::shared_ptr<PacketlessLink> link_;
-  std::string ufrag_;
   std::string resume_token_;
   uint32_t generation_ = 0;
-  size_t turn_index_ = 0;
   State state_ = State::kWaiting;
   bool was_silent_while_joining_ = false;
   Timer plan_timer_;

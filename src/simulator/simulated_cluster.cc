@@ -29,7 +29,7 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
       config_(config),
       sample_(sample),
       endpoints_{.keys = CreateSimulationKeys()},
-      operator_host_(world.AddHost()),
+      operator_host_(world.AddSerialHost()),
       election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
   for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
     control_hosts_.push_back({world.AddHost()});
@@ -49,13 +49,18 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
   for (int node_index = 0; node_index < config.node_count; ++node_index) StartNode(node_index);
 }
 
-SimulatedHost& SimulatedCluster::AddClientHost() {
-  SimulatedHost& host = world_.AddHost();
-  for (const NodeHost& node : nodes_) {
-    world_.GetNetwork().SetConditions(host, node.host, LinkConditions{.delay = {}});
-    world_.GetNetwork().SetConditions(node.host, host, LinkConditions{.delay = {}});
+SimulatedCluster::~SimulatedCluster() {
+  if (!world_.IsSharded()) return;
+  // Freeing the memory of hundreds of nodes takes long on one thread.
+  for (NodeHost& node : nodes_) {
+    node.host.GetShard().GetEventQueue().SetBusyUntil({});
+    node.host.GetShard().GetEventQueue().ScheduleTask({}, [&node] {
+      node.host.Crash();
+      node.process.reset();
+      node.host.GetDisk().Wipe();
+    });
   }
-  return host;
+  world_.RunFor(1us);
 }
 
 Status SimulatedCluster::WaitUntilReady() {
@@ -89,7 +94,7 @@ void SimulatedCluster::StartNode(int node_index) {
   process.room_network = {
       .listeners = {.udp = process.sip_socket.get(), .address = host.GetAddress(kSipPort)},
       .bind_rtp_port = [&host](uint16_t port) -> Result<std::unique_ptr<DatagramSocket>> {
-        if (host.GetWorld().GetNetwork().IsDatagramPortBound(host.GetAddress(port)))
+        if (host.GetWorld().GetNetwork().IsDatagramPortBound(host, port))
           return Error{ErrorCode::kConflict, fmt::format("port={} is in use", port)};
         return host.BindDatagramSocket(port);
       }};

@@ -23,11 +23,11 @@ class SimulatedCluster : public ClusterDriver {
  public:
   // `world` and `sample` must outlive this object. Without a sample, every call has media.
   SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config, const MediaSample* sample = nullptr);
+  ~SimulatedCluster() override;
 
   // Runs the world until every node answers GET /readyz.
   Status WaitUntilReady();
-  // Adds a host that reaches every node without delay: clients emulate their own access links.
-  SimulatedHost& AddClientHost();
+  SimulatedHost& AddClientHost() { return world_.AddHost(); }
   SimulatedHost& GetNodeHost(int node_index) { return nodes_.at(node_index).host; }
   const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
 

@@ -13,8 +13,12 @@
 namespace ronde {
 namespace {
 
-// Far below a host's count of ephemeral ports.
-constexpr size_t kClientsPerHost = 2000;
+// A smaller run has too few tasks in a window to gain from threads.
+constexpr size_t kMinShardedClientCount = 300;
+constexpr int kMinShardedNodeCount = 20;
+// A sharded run spreads its clients over many hosts, so that the threads get equal work.
+constexpr size_t kMinClientsPerHost = 16;
+constexpr size_t kMaxClientHostCount = 512;
 constexpr TimeDelta kStepDuration = 100ms;
 
 class RunTimeFormatter : public spdlog::custom_flag_formatter {
@@ -38,53 +42,59 @@ Registration LogWithRunTime(const RunClock& clock) {
   formatter->add_flag<RunTimeFormatter>('*', clock).set_pattern("%* %l %v");
   const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
   auto logger =
-      std::make_shared<spdlog::logger>("simulation", std::make_shared<spdlog::sinks::stderr_sink_st>());
+      std::make_shared<spdlog::logger>("simulation", std::make_shared<spdlog::sinks::stderr_sink_mt>());
   logger->set_formatter(std::move(formatter));
   logger->set_level(previous_logger->level());
   spdlog::set_default_logger(std::move(logger));
   return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
 }
 
-// The clients without media that run on one host.
-class SignallingClientGroup {
+// The clients that run on one host: those whose index modulo `host_count` is `host_index`.
+class HostedClients {
  public:
-  SignallingClientGroup(SimulatedHost& host, Counters& counters, const ClusterEndpoints& endpoints,
-                        MediaSample& sample, RunHistory& history, size_t group_index, size_t group_count)
-      : clock_(host, host.GetNow()),
-        environment_{host, host, clock_, dtls_context_, counters, endpoints, history.plan} {
-    for (size_t index = group_index; index < history.clients.size(); index += group_count) {
+  HostedClients(SimulatedHost& host, const ClusterEndpoints& endpoints, MediaSample& sample,
+                RunHistory& history, size_t host_index, size_t host_count)
+      : clock_(host, sample.start_time),
+        environment_{host, host, clock_, dtls_context_, counters_, endpoints, history.plan},
+        media_clients_(host, host, counters_, sample.start_time, endpoints, history, host_index, host_count) {
+    for (size_t index = host_index; index < history.clients.size(); index += host_count) {
       ClientHistory& client = history.clients[index];
-      if (!client.has_media)
-        clients_.emplace_back(environment_, static_cast<ClientIndex>(index), sample, client);
+      if (client.has_media) continue;
+      sample.clients[index].host = &host;
+      signalling_clients_.emplace_back(environment_, static_cast<ClientIndex>(index), sample.clients[index],
+                                       client);
     }
   }
 
  private:
+  Counters counters_;
   const RunClock clock_;
   const DtlsContext dtls_context_;
   const ClientEnvironment environment_;
-  std::list<SignallingClient> clients_;
+  ClientGroup media_clients_;
+  std::list<SignallingClient> signalling_clients_;
 };
 
-Status RunPlanInWorld(RunHistory& history, double media_share, const ProgressCallback& on_progress) {
-  MediaSample sample = SelectMediaSample(media_share, history);
-  SimulatedWorld world(history.plan.workload.seed);
-  SimulatedCluster cluster(world, history.plan.workload.cluster, &sample);
+Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
+                      const ProgressCallback& on_progress) {
+  const Workload& workload = history.plan.workload;
+  MediaSample sample =
+      SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)), history);
+  const bool is_sharded =
+      history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
+  SimulatedWorld world(workload.seed, is_sharded ? std::optional(options.thread_count) : std::nullopt);
+  SimulatedCluster cluster(world, workload.cluster, &sample);
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
 
-  Counters client_counters;
-  std::list<ClientGroup> groups;
-  std::list<SignallingClientGroup> signalling_groups;
-  const size_t group_count = history.clients.size() / kClientsPerHost + 1;
-  for (size_t group_index = 0; group_index < group_count; ++group_index) {
-    SimulatedHost& host = cluster.AddClientHost();
-    groups.emplace_back(host, host, client_counters, world.GetNow(), cluster.GetEndpoints(), history,
-                        group_index, group_count);
-    if (sample.calls_without_media.empty()) continue;
-    signalling_groups.emplace_back(host, client_counters, cluster.GetEndpoints(), sample, history,
-                                   group_index, group_count);
-  }
-  SimulatedHost& host = cluster.AddClientHost();
+  sample.start_time = world.GetNow();
+  const size_t host_count =
+      is_sharded ? std::clamp<size_t>(history.clients.size() / kMinClientsPerHost, 1, kMaxClientHostCount)
+                 : 1;
+  std::list<HostedClients> clients;
+  for (size_t host_index = 0; host_index < host_count; ++host_index)
+    clients.emplace_back(cluster.AddClientHost(), cluster.GetEndpoints(), sample, history, host_index,
+                         host_count);
+  SimulatedHost& host = world.AddSerialHost();
   const RunClock clock(host, world.GetNow());
   const Registration logging = LogWithRunTime(clock);
   const RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
@@ -95,14 +105,13 @@ Status RunPlanInWorld(RunHistory& history, double media_share, const ProgressCal
 }  // namespace
 
 Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress) {
-  return RunSampledSimulation(1, std::move(plan), on_progress);
+  return RunConfiguredSimulation({}, std::move(plan), on_progress);
 }
 
-Result<RunHistory> RunSampledSimulation(double media_share, RunPlan plan,
-                                        const ProgressCallback& on_progress) {
+Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, RunPlan plan,
+                                           const ProgressCallback& on_progress) {
   RunHistory history(std::move(plan), RunMode::kSimulate);
-  if (const Status status = RunPlanInWorld(history, media_share, on_progress); !status)
-    return status.GetError();
+  if (const Status status = RunPlanInWorld(history, options, on_progress); !status) return status.GetError();
   return history;
 }
 

@@ -4,10 +4,15 @@
 
 namespace ronde {
 
+struct SimulationOptions {
+  // The control plane of every call is simulated, and media in this share of them; see `SelectMediaSample`.
+  std::optional<double> media_share;
+  size_t thread_count = 1;  // Has no effect on the history.
+};
+
 // Runs `plan` on a SimulatedCluster in virtual time. The plan and its workload's seed determine the history.
 Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress = {});
-// Simulates the control plane of every call, and media in `media_share` of them; see `SelectMediaSample`.
-Result<RunHistory> RunSampledSimulation(double media_share, RunPlan plan,
-                                        const ProgressCallback& on_progress = {});
+Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, RunPlan plan,
+                                           const ProgressCallback& on_progress = {});
 
 }  // namespace ronde
