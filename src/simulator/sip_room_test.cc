@@ -271,7 +271,7 @@ TEST_F(SipRoomTest, ExactlyOneStandbyTakesOverEachTime) {
   cluster_.SetNodePaused(0, true);
   ASSERT_TRUE(WaitForOwnTile(room));
   world_.RunFor(2s);
-  const SipDialog first_dialog = room.dialog;
+  SipDialog former_dialog;
   cluster_.SetNodePaused(0, false);
   for (size_t takeover_count = 1; takeover_count <= 3; ++takeover_count) {
     world_.RunFor(2s);
@@ -280,13 +280,15 @@ TEST_F(SipRoomTest, ExactlyOneStandbyTakesOverEachTime) {
     ASSERT_FALSE(room.counters.GetValues().contains("sip_foreign_rtp_packets"))
         << "a former owner has sent a packet";
     const int owner = GetOwner(room);
+    former_dialog = room.dialog;
     cluster_.KillNode(owner);
     ASSERT_TRUE(WaitForOwnTile(room));
     ASSERT_TRUE(cluster_.RestartNode(owner, EventDisk::kKept));
     EXPECT_GT(room.requests.back().sequence_number, room.requests[takeover_count - 1].sequence_number);
   }
-  // A request that still reaches a former owner must not end the call.
-  const SipDialog current_dialog = std::exchange(room.dialog, first_dialog);
+  // A request that still reaches a former owner, which has registered again, must not end the call.
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  const SipDialog current_dialog = std::exchange(room.dialog, former_dialog);
   EXPECT_EQ(room.SendRequest(room.CreateRequest("INFO")).status, 500);
   room.dialog = current_dialog;
   EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
