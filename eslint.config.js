@@ -3,7 +3,10 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 const pageGlobals = Object.fromEntries(
-  ["app", "lateTiles", "peerConnection", "sender", "viewer"].map((name) => [name, "readonly"]),
+  ["app", "delays", "lateTiles", "peerConnection", "sender", "standbys", "viewer"].map((name) => [
+    name,
+    "readonly",
+  ]),
 );
 
 export default typescript.config(

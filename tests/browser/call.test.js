@@ -91,6 +91,23 @@ for (const signal of ["SIGKILL", "SIGSTOP"]) {
   });
 }
 
+test("the preview shows the microphone's level, and the device menus stay available in the call", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const participant = await Participant.open(cluster, cluster.joinUrls[0], "red");
+  const { page } = participant;
+  await page.waitForFunction(() => document.querySelector("#microphone-level").value > 0.3, null, {
+    polling: 20,
+  });
+  await participant.clickButton("Join the call");
+  await page.getByText("Waiting for others").waitFor();
+  await participant.clickButton("People and chat");
+  await page.getByText("Devices").click();
+  const getTrackId = () => page.evaluate(() => peerConnection.getSenders()[0].track.id);
+  const initialTrackId = await getTrackId();
+  await page.selectOption("#microphone-device", { index: 2 });
+  await waitUntilPasses(async () => assert.notEqual(await getTrackId(), initialTrackId));
+});
+
 test("the page shows why a token is refused", async (context) => {
   const cluster = await Cluster.start(context);
   const { page } = await Participant.join(cluster, cluster.joinUrls[0].slice(0, -4), "red");

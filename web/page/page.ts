@@ -1,6 +1,7 @@
 import { Room, type RoomEvents } from "../sdk/src/index.js";
 import { DeviceControls } from "./device_controls.js";
 import { getElement, reportFailure, setPressed, showText } from "./dom.js";
+import { MicrophoneMeter } from "./microphone_meter.js";
 import { SidePanel } from "./side_panel.js";
 import { TileView } from "./tile_view.js";
 
@@ -23,6 +24,7 @@ const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
 const room = new Room();
 const tileView = new TileView(room);
 const sidePanel = new SidePanel(room);
+const microphoneMeter = new MicrophoneMeter();
 const token = new URLSearchParams(location.hash.slice(1)).get("token");
 let isUpdateScheduled = false;
 
@@ -45,6 +47,10 @@ function updatePage(): void {
   setPressed("camera", local.isCameraEnabled);
   setPressed("screen", local.isScreenShareEnabled);
   setPressed("record", room.isRecording);
+  const isInLobby = state === "new" || state === "connecting";
+  microphoneMeter.setTrack(isInLobby ? local.microphoneTrack : null);
+  if (!isInLobby && getElement("lobby").contains(getElement("devices")))
+    getElement("device-settings").append(getElement("devices"));
   tileView.update();
   sidePanel.update();
 }

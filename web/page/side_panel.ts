@@ -31,7 +31,8 @@ export class SidePanel {
     if (this.panel.hidden) return;
     const { localParticipant, remoteParticipants, participantCount } = this.room;
     const lines = [localParticipant, ...remoteParticipants.values()].map(
-      ({ name, isMicrophoneEnabled }) => name + (isMicrophoneEnabled ? "" : " (muted)"),
+      ({ name, isMicrophoneEnabled }, index) =>
+        name + (index === 0 ? " (you)" : "") + (isMicrophoneEnabled ? "" : " (muted)"),
     );
     if (participantCount > lines.length) lines.push(`and ${participantCount - lines.length} more`);
     getElement("people").replaceChildren(...lines.map((line) => createTextElement("li", line)));

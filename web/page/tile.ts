@@ -44,7 +44,7 @@ export class Tile {
   private readonly video = this.element.querySelector("video")!;
   private track: LocalVideoTrack | undefined;
 
-  update(content: TileContent, rectangle: Rectangle, isFloating: boolean): void {
+  update(content: TileContent, { isCropped, ...rectangle }: Rectangle, isFloating: boolean): void {
     const { name, track, delivery } = content;
     if (track !== this.track) this.track?.detach(this.video);
     this.track = track;
@@ -58,10 +58,11 @@ export class Tile {
       muted: content.isMuted,
       speaking: content.isSpeaking,
       floating: isFloating,
+      cropped: isCropped,
     };
     for (const [className, isSet] of Object.entries(classes))
       this.element.classList.toggle(className, Boolean(isSet));
-    for (const [side, value] of Object.entries({ ...rectangle }))
+    for (const [side, value] of Object.entries(rectangle))
       this.element.style.setProperty(side, `${Math.round(value)}px`);
     const hue = [...name].reduce((hash, character) => (31 * hash + character.codePointAt(0)!) % 360, 0);
     this.element.style.setProperty("--hue", `${hue}`);

@@ -1,22 +1,24 @@
 const ASPECT_RATIO = 16 / 9;
 const GAP = 8;
+const MIN_CROP_GAIN = 1.2;
 
 export interface Rectangle {
   left: number;
   top: number;
   width: number;
   height: number;
+  isCropped?: boolean;
 }
 
 /** Returns the largest equal tiles that fit in `area`, in centred rows. */
-export function layOutGrid(tileCount: number, area: Rectangle): Rectangle[] {
+function layOutGrid(tileCount: number, area: Rectangle, aspectRatio = ASPECT_RATIO): Rectangle[] {
   let [columnCount, width] = [1, 0];
   for (let candidateCount = 1; candidateCount <= tileCount; ++candidateCount) {
     const maxHeight = (area.height + GAP) / Math.ceil(tileCount / candidateCount) - GAP;
-    const candidateWidth = Math.min((area.width + GAP) / candidateCount - GAP, maxHeight * ASPECT_RATIO);
+    const candidateWidth = Math.min((area.width + GAP) / candidateCount - GAP, maxHeight * aspectRatio);
     if (candidateWidth > width) [columnCount, width] = [candidateCount, candidateWidth];
   }
-  const height = width / ASPECT_RATIO;
+  const height = width / aspectRatio;
   const rowCount = Math.ceil(tileCount / columnCount);
   return Array.from({ length: tileCount }, (_, index) => {
     const row = Math.floor(index / columnCount);
@@ -25,6 +27,15 @@ export function layOutGrid(tileCount: number, area: Rectangle): Rectangle[] {
     const top = area.top + (area.height + GAP) / 2 + (row - rowCount / 2) * (height + GAP);
     return { left, top, width, height };
   });
+}
+
+/** Returns a grid. On an upright screen, its tiles are cropped to squares if that enlarges the pictures. */
+export function layOutCameras(tileCount: number, area: Rectangle): Rectangle[] {
+  const [wide, square] = [layOutGrid(tileCount, area), layOutGrid(tileCount, area, 1)];
+  const isSquareLarger = tileCount > 1 && square[0]!.height > MIN_CROP_GAIN * wide[0]!.height;
+  return area.height > area.width && isSquareLarger
+    ? square.map((tile) => ({ ...tile, isCropped: true }))
+    : wide;
 }
 
 /** Returns one large tile, and thumbnails beside it or, on an upright screen, below it. */

@@ -1,7 +1,7 @@
 import type { RemoteParticipant, RemoteVideoTrack, Room } from "../sdk/src/index.js";
 import { getElement } from "./dom.js";
 import { Tile, type TileContent } from "./tile.js";
-import { layOutGrid, layOutPair, layOutSpeaker } from "./tile_layout.js";
+import { layOutCameras, layOutPair, layOutSpeaker } from "./tile_layout.js";
 
 // Without the user's own tile.
 const MAX_GRID_TILES = 8;
@@ -43,7 +43,7 @@ export class TileView {
 
     const area = { left: 0, top: 0, width: container.clientWidth, height: container.clientHeight };
     const isPair = contents.length === 2;
-    const layOut = layout === "speaker" && contents.length > 2 ? layOutSpeaker : layOutGrid;
+    const layOut = layout === "speaker" && contents.length > 2 ? layOutSpeaker : layOutCameras;
     const rectangles = isPair ? layOutPair(area) : layOut(contents.length, area);
     for (const [key, tile] of this.tilesByKey) {
       if (contents.some((content) => content.key === key)) continue;
@@ -97,12 +97,13 @@ export class TileView {
   private describeLocalCamera(): TileContent {
     const local = this.room.localParticipant;
     const isMuted = !local.isMicrophoneEnabled;
+    const isAlone = this.room.participantCount === 1;
     return {
       key: "local",
       name: local.name || "You",
       caption: "You",
       track: local.isCameraEnabled ? local.camera : undefined,
-      notice: local.isScreenShareEnabled ? "Sharing your screen" : "",
+      notice: local.isScreenShareEnabled ? "Sharing your screen" : isAlone ? "Waiting for others" : "",
       isLocal: true,
       isMuted,
       isSpeaking: local === this.room.activeSpeaker && !isMuted,

@@ -53,6 +53,11 @@ export class LocalParticipant implements ParticipantInfo {
     };
   }
 
+  /** For a level meter. Null while the microphone is off. */
+  get microphoneTrack(): MediaStreamTrack | null {
+    return this.sources.microphone.track;
+  }
+
   get isMicrophoneEnabled(): boolean {
     return this.sources.microphone.track !== null;
   }
