@@ -20,6 +20,9 @@ class ReceiveTrack {
   // Starts the layer afresh, with a new media SSRC.
   void BindSsrc(int layer_index, uint32_t ssrc);
   std::optional<uint32_t> GetSsrc(int layer_index) const { return layers_[layer_index].ssrc; }
+  bool IsKeyframeProgressing(int layer_index) const {
+    return layers_[layer_index].video && layers_[layer_index].video->IsKeyframeProgressing();
+  }
 
   void ReceivePacket(int layer_index, const RtpPacketView& packet, bool is_rtx, Timestamp arrival_time);
   void ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time);

@@ -19,6 +19,10 @@ class RtpReceiver {
   void ReceiveSenderReport(const SenderReport& report, Timestamp arrival_time);
   std::vector<ReportBlock> CreateReportBlocks(Timestamp now);
   std::optional<uint32_t> GetSsrc(int track_index, int layer_index) const;
+  // The layer must have an SSRC.
+  bool IsKeyframeProgressing(int track_index, int layer_index) const {
+    return tracks_[track_index]->IsKeyframeProgressing(layer_index);
+  }
 
   std::optional<Timestamp> GetNextDeadline() const { return deadline_; }
   void HandleTimeout(Timestamp now, RtcpWriter& writer);

@@ -141,6 +141,9 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
 bool RtpSession::RequestKeyframe(int track_index, int layer_index) {
   const std::optional<uint32_t> ssrc = implementation_->receiver.GetSsrc(track_index, layer_index);
   if (!ssrc) return false;
+  if (implementation_->options.merges_keyframe_requests &&
+      implementation_->receiver.IsKeyframeProgressing(track_index, layer_index))
+    return true;
   if (implementation_->parameters.requests_keyframes_by_fir) {
     implementation_->rtcp_writer.AddFir(*ssrc);
   } else {

@@ -26,6 +26,9 @@ struct RtpSessionOptions {
   TimeDelta feedback_interval = 100ms;
   // In IP bytes. Without it, each frame leaves at once as one batch.
   std::optional<DataRate> pacing_rate;
+  // A keyframe that is arriving answers a request, so none is sent. The caller must repeat a request until it
+  // gets a keyframe.
+  bool merges_keyframe_requests = false;
 };
 
 // Each callback is optional. A callback may call the sending methods of the session, but must not destroy it.

@@ -158,6 +158,37 @@ TEST_F(SenderVariantsTest, ReportsProbesOfUnknownSsrcsBeforeAnyMedia) {
   EXPECT_EQ(reported_count, kProbeCount);
 }
 
+TEST_F(SenderVariantsTest, RequestsNoKeyframeWhileOneKeepsArriving) {
+  const auto receive_part = [this](const Bytes& payload) {
+    ReceivePacket({.payload_type = kVp8PayloadType,
+                   .sequence_number = sequence_numbers_[0]++,
+                   .ssrc = 10,
+                   .mid = "v",
+                   .rid = "r0"},
+                  payload);
+  };
+  const auto is_request_sent = [this] {
+    const size_t packet_count = ingress_.receiver_rtcp_packets.size();
+    EXPECT_TRUE(ingress_.receiver->RequestKeyframe(kVideoTrack, 0));
+    return ingress_.receiver_rtcp_packets.size() > packet_count;
+  };
+  Bytes first_payload = {0x10};
+  AppendBytes(first_payload, kVp8Keyframe);
+  receive_part(first_payload);
+  for (int index = 0; index < 10; ++index) {
+    ingress_.RunFor(100ms);
+    EXPECT_FALSE(is_request_sent());
+    receive_part({0, 1});
+  }
+  ingress_.RunFor(200ms);
+  EXPECT_TRUE(is_request_sent());
+  receive_part({0, 1});
+  EXPECT_FALSE(is_request_sent());
+  ++sequence_numbers_[0];
+  receive_part({0, 1});
+  EXPECT_TRUE(is_request_sent());
+}
+
 TEST_F(SenderVariantsTest, CarriesRotationThatIsSignalledOnlyOnChanges) {
   Bytes keyframe = {0x10};
   AppendBytes(keyframe, kVp8Keyframe);

@@ -56,7 +56,8 @@ SessionPair::SessionPair(const Options& options) : options_(options) {
                                                   Timestamp time) { frame_send_times.push_back(time); }},
       forward_link_, counters);
   receiver = std::make_unique<RtpSession>(
-      receive_parameters, RtpSessionOptions{.random_seed = 2, .get_wall_time = get_wall_time},
+      receive_parameters,
+      RtpSessionOptions{.random_seed = 2, .get_wall_time = get_wall_time, .merges_keyframe_requests = true},
       RtpSessionCallbacks{
           .on_frame = [this](ReceivedFrame frame) { received_frames.push_back(std::move(frame)); },
           .on_keyframe_needed =

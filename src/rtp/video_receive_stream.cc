@@ -32,6 +32,7 @@ TimeDelta GetKeyframeDelay(TimeDelta round_trip_time) {
 
 void VideoReceiveStream::AddPacket(VideoPacket packet, FrameAssembler::Output& output) {
   suspected_loss_time_.reset();
+  is_stalled_ = false;
   const bool is_first_packet = !highest_sequence_number_;
   if (is_first_packet) highest_sequence_number_ = packet.sequence_number;
   packet.sequence_number = UnwrapNear<16>(packet.sequence_number, *highest_sequence_number_);
@@ -69,7 +70,8 @@ std::vector<uint16_t> VideoReceiveStream::HandleTimeout(Timestamp now, FrameAsse
   const int64_t next_number = assembler_.GetNextSequenceNumber();
   nack_generator_.RemovePacketsBefore(next_number);
   const std::optional<Timestamp> loss_time = GetTailLossTime();
-  if (loss_time && now - *loss_time >= kTailLossDelay)
+  is_stalled_ = loss_time && now - *loss_time >= kTailLossDelay;
+  if (is_stalled_)
     nack_generator_.AddMissingRange(next_number,
                                     next_number + (suspected_loss_time_ ? suspected_packet_count_ : 1));
   deadline_.reset();

@@ -34,6 +34,10 @@ class VideoReceiveStream {
   // Returns true if a keyframe should be requested now; at most twice a second.
   bool PollKeyframeNeeded(Timestamp now);
   bool IsReceivingKeyframe() const { return assembler_.IsReceivingKeyframe(); }
+  // True while the packets of a keyframe keep arriving, with none missing.
+  bool IsKeyframeProgressing() const {
+    return IsReceivingKeyframe() && !assembler_.GetGapStartTime() && !is_stalled_;
+  }
 
  private:
   // Since when packets after the highest received one may be missing.
@@ -47,6 +51,7 @@ class VideoReceiveStream {
   std::optional<Timestamp> deadline_;
   std::optional<Timestamp> suspected_loss_time_;  // Reset by any packet.
   int suspected_packet_count_ = 0;
+  bool is_stalled_ = false;  // A tail loss has been assumed since the latest packet.
   std::optional<Timestamp> last_keyframe_needed_time_;
 };
 

@@ -34,7 +34,8 @@ std::unique_ptr<PeerConnection> ConnectionTable::CreateConnection(AnsweredOffer 
   ice_agent->SetRoute(Registration([this, ufrag = entry->first] { connections_by_ufrag_.erase(ufrag); }));
   auto owned_connection = std::make_unique<PeerConnection>(
       environment_, std::move(offer.session), std::move(ice_agent),
-      PeerConnectionOptions{.estimates_bandwidth = true}, std::move(callbacks));
+      PeerConnectionOptions{.estimates_bandwidth = true, .merges_keyframe_requests = true},
+      std::move(callbacks));
   connection = owned_connection.get();
   return owned_connection;
 }

@@ -98,7 +98,8 @@ class PeerConnection::Implementation : private PacketSink {
             .get_wall_time = [&scheduler] { return scheduler.GetWallTime(); },
             .transport_overhead = ip_header_size + kUdpHeaderSize + AesGcm::kTagSize,
             .feedback_interval = options.feedback_interval,
-            .pacing_rate = options.pacing_rate};
+            .pacing_rate = options.pacing_rate,
+            .merges_keyframe_requests = options.merges_keyframe_requests};
   }
 
   RtpSessionCallbacks TakeSessionCallbacks() {

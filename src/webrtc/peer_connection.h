@@ -41,6 +41,8 @@ struct PeerConnectionOptions {
   std::optional<DataRate> pacing_rate;
   // Runs a BandwidthEstimator on the peer's feedback, and sends its probes. WebRtcServer turns it on.
   bool estimates_bandwidth = false;
+  // See RtpSessionOptions. WebRtcServer turns it on.
+  bool merges_keyframe_requests = false;
 };
 
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
