@@ -16,6 +16,8 @@ constexpr TimeDelta kLayerStartTimeout = 300ms;
 constexpr TimeDelta kLayerCheckInterval = 250ms;
 // A sender starts with a keyframe, so an earlier request would only use up the rate limit.
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
+// A screen's first keyframe follows those of the camera, and a second one would stall it for as long again.
+constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
 
 }  // namespace
 
@@ -50,7 +52,8 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
 void VideoIngress::HandleConnected() {
   const Timestamp now = context_.scheduler.GetNow();
   for (Layer& layer : layers_) layer.activity_time = layer.demand_end_time = now;
-  first_request_time_ = now + kInitialKeyframeWait;
+  first_request_time_ =
+      now + (source_.id.kind == SourceKind::kScreen ? kInitialScreenKeyframeWait : kInitialKeyframeWait);
   keyframe_timer_.StartAt(*first_request_time_);
   layer_timer_.StartPeriodic(kLayerCheckInterval);
 }
@@ -58,7 +61,10 @@ void VideoIngress::HandleConnected() {
 void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time) {
   if (layer_index >= std::ssize(layers_)) return;
   Layer& layer = layers_[layer_index];
-  if (!first_frame_time_) first_frame_time_ = context_.scheduler.GetNow();
+  if (!first_frame_time_) {
+    first_frame_time_ = context_.scheduler.GetNow();
+    if (source_.id.kind == SourceKind::kScreen) first_request_time_ = first_frame_time_;
+  }
   started_layers_ |= 1 << layer_index | frame->incoming_keyframe_layers;
   // A lower spatial layer substitutes for one that the sender does not deliver.
   if (!has_spatial_layers_ || frame->spatial_layer >= layer_index) {
