@@ -22,12 +22,11 @@ boost::json::object DescribeLayer(const VideoFormat& format) {
 }
 
 ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex client_index,
-                         ClientHistory& history) {
+                         ClientHistory& history, bool uses_sip) {
   const PlannedClient& client = environment.plan.clients[client_index];
   const ClientProfile& profile = GetClientProfile(client.kind);
   if (!client.is_muted) AddMicrophone(environment, client_index, history);
   // The tracks of a SIP call have fixed indexes, and are not offered from `tracks_`.
-  const bool uses_sip = client.kind == ClientKind::kRoom && history.has_media;
   if (uses_sip) tracks_.resize(SipMediaConnection::kVideoSendTrack);
   if (client.has_camera) {
     AddVideoSource(environment, history,

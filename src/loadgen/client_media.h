@@ -18,7 +18,8 @@ boost::json::object DescribeLayer(const VideoFormat& format);
 // The tracks of one client and the senders behind them. They are the same on each of its connections.
 class ClientMedia {
  public:
-  ClientMedia(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history);
+  ClientMedia(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history,
+              bool uses_sip = false);
 
   const std::vector<OfferedTrack>& GetTracks() const { return tracks_; }
   // The `sources` of a `join` message.

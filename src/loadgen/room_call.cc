@@ -191,6 +191,7 @@ void RoomCall::UpdatePacingRate() {
 
 void RoomCall::CheckLiveness() {
   if (!connection_) return EndCall("no answer to INVITE");
+  if (!room_.history.has_media) return liveness_timer_.Stop();  // Only a takeover can move it.
   const Timestamp deadline = std::max(connection_->GetLastReceiveTime(), negotiation_time_) + kMediaTimeout;
   if (scheduler_.GetNow() < deadline) return liveness_timer_.StartAt(deadline);
   EndCall("media timeout");

@@ -15,7 +15,7 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
       events_(std::move(events)),
       history_(history),
       link_{{scheduler_, {}}, {scheduler_, {}}},
-      media_(environment_, client_index, history),
+      media_(environment_, client_index, history, /*uses_sip=*/planned_client_.kind == ClientKind::kRoom),
       event_timer_(scheduler_, [this] { ApplyEvents(); }),
       keyframe_request_timer_(scheduler_,
                               [this] {
