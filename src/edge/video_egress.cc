@@ -9,6 +9,13 @@ namespace {
 
 // The estimator's first probes have finished by then.
 constexpr TimeDelta kMeasurementTime = 1s;
+// A fast link has answered the first probe by then.
+constexpr TimeDelta kFirstEstimateTimeout = 150ms;
+// A keyframe of this age is still cached when the handshake ends. The second value is for a small view, whose
+// link may be too slow for a long replay.
+constexpr TimeDelta kMaxPrefetchedKeyframeAge = 900ms;
+constexpr TimeDelta kMaxSmallViewKeyframeAge = 100ms;
+constexpr DataRate kUnlimitedBudget = DataRate::FromKbps(1'000'000);
 // While a view is not served in full, the budget can rise without a new estimate.
 constexpr TimeDelta kUpgradeCheckInterval = 250ms;
 // Keeps arithmetic on a camera's position in range, whatever the wall clock of its node shows. The caller
@@ -40,6 +47,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
                 HandleSentTiles(call_.GetTiles(frame));
               },
               call.GetCallId()},
+      prefetcher_(context.scheduler, context.router),
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
@@ -83,10 +91,12 @@ void VideoEgress::AdvancePositions(const SourcePositions& positions) {
 
 void VideoEgress::HandleConnected() {
   connect_time_ = context_.scheduler.GetNow();
+  prefetcher_.HandleConnected();
   UpdateSlots();
 }
 
 void VideoEgress::HandleEstimateChange() {
+  has_estimate_ = true;
   if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_) UpdateSlots();
 }
 
@@ -99,18 +109,42 @@ DataRate VideoEgress::GetAvailableRate() const {
   return client_.connection.GetBandwidthEstimate() - kNonVideoRate;
 }
 
+bool VideoEgress::IsAwaitingEstimate() const {
+  return !has_estimate_ && !link_.is_budget_measured && connect_time_ &&
+         context_.scheduler.GetNow() < *connect_time_ + kFirstEstimateTimeout;
+}
+
+void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan) {
+  SubscriberLink fast_link = link_;
+  fast_link.budget = kUnlimitedBudget;
+  const DeliveryPlan full_plan = PlanDelivery(requests, call_.GetMedia(), fast_link, viewer_);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const bool is_transcoded = plan.decisions[index].demanded_rendition.has_value();
+    const std::optional<DeliveryOption>& option = (is_transcoded ? plan : full_plan).decisions[index].option;
+    if (!option || option->source == kCompositeSource) continue;
+    const bool is_small_view = is_transcoded || full_plan.allocated_rate <= link_.budget;
+    prefetcher_.AddStream(option->location,
+                          is_small_view ? kMaxSmallViewKeyframeAge : kMaxPrefetchedKeyframeAge);
+  }
+}
+
 void VideoEgress::UpdateSlots() {
   const Timestamp now = context_.scheduler.GetNow();
   const CallMedia media = call_.GetMedia();
   link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
   link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
                              (connect_time_ && now - *connect_time_ >= kMeasurementTime);
-  DeliveryPlan plan =
-      PlanDelivery(SelectSubscriptions(view_, media.sources, viewer_, slots_.size()), media, link_, viewer_);
+  const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slots_.size());
+  DeliveryPlan plan = PlanDelivery(requests, media, link_, viewer_);
+  if (!connect_time_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
   allocated_rate_ = plan.allocated_rate;
   desired_rate_ = plan.desired_rate;
   client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(desired_rate_) * 1.01 + kNonVideoRate);
   if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);
+
+  // Starting on small layers for a moment would cost each of them a keyframe.
+  const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
+  if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
 
   const auto decisions = AssignSlots(std::move(plan.decisions));
   bool has_changed = false;
@@ -119,7 +153,7 @@ void VideoEgress::UpdateSlots() {
       has_changed = true;
       ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);
     }
-    slots_[index].ApplyDecision(decisions[index], link_.budget);
+    slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred);
   }
   if (has_changed) SendSlots();
 

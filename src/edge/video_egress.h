@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "edge/edge_call.h"
+#include "edge/stream_prefetcher.h"
 #include "edge/video_slot.h"
 #include "policy/delivery_policy.h"
 #include "policy/video_budget.h"
@@ -38,6 +39,8 @@ class VideoEgress {
 
  private:
   DataRate GetAvailableRate() const;
+  void PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan);
+  bool IsAwaitingEstimate() const;
   // Returns each slot's new decision. A source keeps its slot.
   std::vector<std::optional<DeliveryDecision>> AssignSlots(std::vector<DeliveryDecision> decisions) const;
   void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
@@ -50,12 +53,14 @@ class VideoEgress {
   const ParticipantId viewer_;
   VideoSlot::Client client_;
   std::deque<VideoSlot> slots_;
+  StreamPrefetcher prefetcher_;
   View view_;
   SubscriberLink link_;
   VideoBudget budget_;
   DataRate allocated_rate_;
   DataRate desired_rate_;
   std::optional<Timestamp> connect_time_;
+  bool has_estimate_ = false;
   std::vector<SourceId> late_tiles_;
   std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
   std::function<void(CaptureTime)> composite_time_observer_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster_testing/fake_cluster.h"
+#include "edge/stream_prefetcher.h"
 #include "edge/video_ingress.h"
 #include "edge/video_slot.h"
 #include "policy/delivery_policy.h"
@@ -33,10 +34,11 @@ class RecordingConnection : public MediaConnection {
     requested_layers |= 1 << layer_index;
     return true;
   }
-  DataRate GetBandwidthEstimate() const override { return {}; }
+  DataRate GetBandwidthEstimate() const override { return estimate; }
   void SetDesiredRate(DataRate) override {}
 
   RtpParameters parameters{.tracks = {{.mid = "0"}}};
+  DataRate estimate;
   std::vector<SentFrame> sent_frames;
   int keyframe_request_count = 0;
   unsigned requested_layers = 0;
@@ -79,8 +81,9 @@ class VideoPathTest : public testing::Test {
     ingress_->HandleConnected();
   }
 
-  Viewer& AddViewer(uint16_t height, size_t node_index = 1) {
-    ApplyPolicy(viewers_.emplace_back(contexts_[node_index], height));
+  Viewer& AddViewer(uint16_t height, size_t node_index = 1, DataRate estimate = {}) {
+    viewers_.emplace_back(contexts_[node_index], height).connection.estimate = estimate;
+    ApplyPolicy(viewers_.back());
     return viewers_.back();
   }
 
@@ -89,7 +92,7 @@ class VideoPathTest : public testing::Test {
     const std::array requests = {SubscriptionRequest{source.id, viewer.requested_height, 30, true}};
     const SubscriberLink link{DataRate::FromKbps(10'000)};
     viewer.slot.ApplyDecision(PlanDelivery(requests, {{&source, 1}}, link, ParticipantId{2}).decisions[0],
-                              link.budget);
+                              link.budget, false);
   }
 
   // A layer starts and resumes with a keyframe. The largest layer lags by `top_layer_lag_`.
@@ -106,6 +109,7 @@ class VideoPathTest : public testing::Test {
                                                          .position = {1, capture_time},
                                                          .is_keyframe = (keyframe_layers >> index & 1) != 0,
                                                          .height = static_cast<uint16_t>(180 << index)});
+        frame->payload.resize(1000);
         chains_[index].LinkFrame(*frame, false);
         ingress_->HandleFrame(index, frame, world_.GetNow());
       }
@@ -217,6 +221,61 @@ TEST_F(VideoPathTest, SharesOneKeyframeLimitAndKeepsLowerLayersActiveForSpatialL
   world_.RunFor(3s);
   EXPECT_EQ(sender_.requested_layers, 0b001);
   EXPECT_THAT(layer_messages_, testing::ElementsAre(testing::HasSubstr("[true,true,false]")));
+}
+
+TEST_F(VideoPathTest, StartsLateViewerFromCachedFramesWithCompressedTimestamps) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(20);
+  const int request_count = sender_.keyframe_request_count;
+  const auto& frames = AddViewer(360, 1, DataRate::FromKbps(2000)).connection.sent_frames;
+  const size_t replay_count = frames.size();
+  ASSERT_GT(replay_count, 10);
+  EXPECT_TRUE(frames[0].frame->is_keyframe);
+  EXPECT_EQ(frames.back().rtp_timestamp - frames[0].rtp_timestamp, 90 * (replay_count - 1));
+  SendPictures(10);
+  ASSERT_GE(frames.size(), replay_count + 10);
+  EXPECT_NEAR(frames[replay_count].rtp_timestamp - frames[replay_count - 1].rtp_timestamp, 3000, 1);
+  EXPECT_EQ(sender_.keyframe_request_count, request_count);
+}
+
+TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrCacheHasExpired) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  for (const auto& [picture_count, estimate_kbps] : {std::pair{20, 300}, {60, 20'000}}) {
+    SendPictures(picture_count);
+    const Viewer& viewer = AddViewer(360, 1, DataRate::FromKbps(estimate_kbps));
+    EXPECT_EQ(viewer.GetHeight(), 0);
+    SendPictures(2);
+    EXPECT_EQ(viewer.GetHeight(), 360);
+  }
+}
+
+TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {
+  StartSender(SourceKind::kCamera);
+  const Viewer& first_viewer = AddViewer(360);
+  SendPictures(20);
+  const FramePosition position = first_viewer.connection.sent_frames.at(5).frame->position;
+  Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+  viewer.connection.estimate = DataRate::FromKbps(20'000);
+  viewer.client.positions[ingress_->GetSource().id] = position;
+  ApplyPolicy(viewer);
+  SendPictures(3);
+  EXPECT_TRUE(viewer.connection.sent_frames.at(0).frame->is_keyframe);
+  EXPECT_GT(viewer.connection.sent_frames[0].frame->position, position);
+}
+
+TEST_F(VideoPathTest, PrefetchesKeyframeToViewersNodeAndThenUnsubscribes) {
+  StartSender(SourceKind::kCamera);
+  SendPictures(90);
+  StreamPrefetcher prefetcher(contexts_[1].scheduler, routers_[1]);
+  prefetcher.AddStream(ingress_->GetSource().GetLayerLocation(1), 1s);
+  SendPictures(3);
+  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,true,false]"));
+  EXPECT_EQ(AddViewer(360, 1, DataRate::FromKbps(2000)).GetHeight(), 360);
+  viewers_.clear();
+  SendPictures(120);
+  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,false,false]"));
 }
 
 }  // namespace

@@ -10,6 +10,9 @@ namespace {
 // they persist. A receiver repeats a request that is ignored.
 constexpr TimeDelta kMinKeyframeRequestSpacing = 250ms;
 constexpr TimeDelta kMaxKeyframeRequestSpacing = 2s;
+// The queueing delay that replayed frames may cause on the client's link. A longer one serves more viewers
+// from the cache, and overflows more queues.
+constexpr TimeDelta kMaxReplayDuration = 200ms;
 
 }  // namespace
 
@@ -19,9 +22,12 @@ VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index
       track_index_(track_index),
       start_timer_(context.scheduler, [this] { ApplyTarget(); }) {}
 
-void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget) {
+void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
+                              bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
-  if (!decision || !decision->option || !client_.connection.IsConnected()) return switcher_.reset();
+  if (!decision || !decision->option || !client_.connection.IsConnected() ||
+      (is_start_deferred && !switcher_))
+    return switcher_.reset();
 
   const DeliveryOption& option = *decision->option;
   if (!switcher_ || source_ != option.source) {
@@ -46,7 +52,16 @@ void VideoSlot::ApplyTarget() {
     const Timestamp start_time = client_.shown_tiles.GetEarliestStartTime(option.rendition->rung);
     if (context_.scheduler.GetNow() < start_time) return start_timer_.StartAt(start_time);
   }
-  switcher_->SetTarget({option.location, option.layer_index, option.max_temporal_layer});
+  const Timestamp now = context_.scheduler.GetNow();
+  const DataRate estimate = client_.connection.GetBandwidthEstimate();
+  const Timestamp replay_start_time = std::max(client_.replay_end_time, now);
+  const size_t replay_size = switcher_->SetTarget(
+      {option.location, option.layer_index, option.max_temporal_layer},
+      std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0));
+  if (replay_size == 0) return;
+  client_.replay_end_time =
+      replay_start_time + estimate.GetTransmissionTime(static_cast<int64_t>(replay_size));
+  context_.counters.Increment("edge_keyframe_replays");
 }
 
 void VideoSlot::RefreshPosition() {
@@ -80,9 +95,11 @@ bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
 
 void VideoSlot::SendFrame(const FramePointer& frame) {
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);
-  const SlotClock::Tick tick = clock_.AdvanceClock(source_, frame->position, context_.scheduler.GetNow());
+  const FramePosition playback_position{frame->position.generation,
+                                        frame->position.capture_time + switcher_->GetReplayShift()};
+  const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
-    client_.send_message(FormatSlotTiming(GetMid(), source_, frame->position, tick.rtp_timestamp));
+    client_.send_message(FormatSlotTiming(GetMid(), source_, playback_position, tick.rtp_timestamp));
   client_.positions[source_] = frame->position;
   client_.connection.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
 }

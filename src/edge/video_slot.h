@@ -22,12 +22,15 @@ class VideoSlot {
     std::function<void(const FramePointer&)> on_composite_frame;
     CallId call_id;
     ShownTiles shown_tiles;
+    // When the link will have carried the replayed frames.
+    Timestamp replay_end_time;
   };
 
   VideoSlot(const EdgeContext& context, Client& client, int track_index);
 
   // No value frees the slot. Frames flow once the connection is up and this is called again.
-  void ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget);
+  void ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
+                     bool is_start_deferred);
   // Takes `Client::positions` into account after the client has reported later ones.
   void RefreshPosition();
   void HandleKeyframeRequest();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "relay/keyframe_cache.h"
+
 namespace ronde {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr TimeDelta kMaxLag = 1s;
 // A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
 // publisher's rate limit has only deferred.
 constexpr TimeDelta kKeyframeRetryInterval = 1s;
+constexpr TimeDelta kReplayInterval = 1ms;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
   return layer_index && (layer_mask >> *layer_index & 1) != 0;
@@ -37,7 +40,7 @@ StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
       last_position_(last_position),
       hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
 
-void StreamSwitcher::SetTarget(const StreamTarget& target) {
+size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size) {
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
     return input && input->target.location.stream_id == stream_id;
@@ -50,7 +53,7 @@ void StreamSwitcher::SetTarget(const StreamTarget& target) {
   if (is_same_stream(input)) {
     const bool has_moved = input->target.location != target.location;
     input->target = target;
-    if (!has_moved) return;
+    if (!has_moved) return 0;
     input->subscription->UpdateLocation(target.location);
   } else {
     has_missed_keyframe_ = false;
@@ -60,8 +63,30 @@ void StreamSwitcher::SetTarget(const StreamTarget& target) {
                                             }})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
+  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size)) return replay_size;
   input->subscription->RequestKeyframe();
   keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
+  return 0;
+}
+
+size_t StreamSwitcher::ReplayCachedFrames(size_t max_size) {
+  const std::span<const FramePointer> frames =
+      pending_->subscription->GetCachedFrames(KeyframeCache::kMaxAge);
+  size_t size = 0;
+  for (const FramePointer& frame : frames) size += frame->payload.size();
+  if (size == 0 || size > max_size || keyframe_filter_ ||
+      !IsAfterLastPosition(frames.front()->position, kSamePictureMargin)) {
+    return 0;
+  }
+  current_ = std::exchange(pending_, std::nullopt);
+  newest_position_ = frames.back()->position;
+  CaptureTime replay_time = newest_position_.capture_time - kReplayInterval * std::ssize(frames);
+  for (const FramePointer& frame : frames) {
+    replay_time += kReplayInterval;
+    replay_shift_ = std::max(replay_time - frame->position.capture_time, TimeDelta());
+    DeliverFrame(frame);
+  }
+  return size;
 }
 
 void StreamSwitcher::Stop() {

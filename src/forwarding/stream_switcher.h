@@ -33,7 +33,12 @@ class StreamSwitcher {
   // A stream starts only at a keyframe for which `filter` returns true. It judges by the frames delivered so
   // far, so frames that are still held at the switch are dropped.
   void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
-  void SetTarget(const StreamTarget& target);
+  // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes. Returns the
+  // number of bytes that it has replayed.
+  size_t SetTarget(const StreamTarget& target, size_t max_replay_size = 0);
+  // During `on_frame`: the time to add to a replayed frame's capture time, so that a receiver does not take
+  // the replay for the pace of the stream and delay its playback.
+  TimeDelta GetReplayShift() const { return replay_shift_; }
   // Stops delivery at once. The next `SetTarget` starts from a keyframe.
   void Stop();
   // For a consumer whose decoder lost its state.
@@ -48,6 +53,7 @@ class StreamSwitcher {
     std::unique_ptr<Subscription> subscription;
   };
 
+  size_t ReplayCachedFrames(size_t max_size);
   void HandleFrame(StreamId stream_id, const FramePointer& frame);
   void HandleCurrentFrame(const FramePointer& frame);
   void HandlePendingFrame(const FramePointer& frame);
@@ -71,6 +77,7 @@ class StreamSwitcher {
   FramePosition newest_position_;
   TimeDelta pending_lag_{};
   Timestamp keyframe_retry_time_;  // Of the pending stream.
+  TimeDelta replay_shift_{};
   Timer hold_timer_;
 };
 

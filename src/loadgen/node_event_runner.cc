@@ -119,6 +119,12 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
     candidates.call_id = plan.calls[*planned_event.call_index].call_id;
     candidates.replica_indexes = callbacks_.get_recording_replicas(*planned_event.call_index);
   }
+  // A few calls that are kept together can leave a whole zone without a participant.
+  if (event.target == EventTarget::kZone && cluster.GetNodePlacement() == PlacementStrategy::kTogether) {
+    std::ranges::stable_partition(candidates.node_indexes, [&](int node_index) {
+      return candidates.statuses[node_index] && candidates.statuses[node_index]->participant_count > 0;
+    });
+  }
   std::vector<int> node_indexes = SelectTargetNodes(event.target, *event.count, candidates);
   if (event.action == EventAction::kPartitionLink && !node_indexes.empty()) {
     std::erase(candidates.node_indexes, node_indexes.front());

@@ -113,6 +113,7 @@ void RelayStream::HandleNodeRevoked(const NodeIdentity& node) {
 }
 
 void RelayStream::HandleTick() {
+  cache_.RemoveExpiredFrames(context_.scheduler.GetNow());
   unused_ticks_ = publisher_ || HasConsumers() ? 0 : unused_ticks_ + 1;
   if (!children_.IsEmpty()) {
     children_.HandleTick();
@@ -140,6 +141,7 @@ void RelayStream::SetLocation(const StreamLocation& location) {
   if (subscriber_count_ > 0) RequestKeyframe();
   location_ = location;
   last_sequence_ = 0;
+  cache_.Clear();
   upstream_.reset();
   context_.messenger.SendToMany(children_.GetNodeIds(), RouteMessage{.location = location});
   children_.RemoveAllChildren();
@@ -157,6 +159,7 @@ void RelayStream::DistributeFrame(const FrameMessage& message) {
   highest_position_ = std::max(highest_position_, std::optional(frame->position));
   needs_keyframe_after_move_ = HasConsumers();
   if (frame->is_keyframe) needs_keyframe_ = false;
+  cache_.AddFrame(frame, context_.scheduler.GetNow());
   if (!children_.IsEmpty()) context_.messenger.SendToMany(children_.GetNodeIds(), message);
   // A callback may append subscribers; they start with the next frame.
   const size_t end_index = subscribers_.size();
@@ -179,6 +182,7 @@ void RelayStream::ApplyUpdate() {
 void RelayStream::UpdateUpstream() {
   if (!HasConsumers() || location_->origin.id == context_.self.id ||
       context_.membership.IsRevoked(location_->origin)) {
+    if (upstream_) cache_.Clear();
     upstream_.reset();
   } else if (!upstream_) {
     upstream_.emplace(context_, *location_);

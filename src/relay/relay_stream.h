@@ -2,6 +2,7 @@
 
 #include "io/timer.h"
 #include "relay/child_set.h"
+#include "relay/keyframe_cache.h"
 #include "relay/upstream_link.h"
 
 namespace ronde {
@@ -34,6 +35,9 @@ class RelayStream {
   void UpdateLocation(const StreamLocation& location);
   void RequestKeyframe();
   void ReportPosition(FramePosition position);
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const {
+    return cache_.GetFrames(context_.scheduler.GetNow() - max_age);
+  }
 
   void HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message);
   void HandleUnsubscribe(const NodeIdentity& sender);
@@ -73,6 +77,7 @@ class RelayStream {
   std::optional<FramePosition> highest_position_;
   bool has_unreported_position_ = false;
 
+  KeyframeCache cache_;
   bool needs_keyframe_ = false;
   // True if the consumers have received or requested frames, so that a new parent owes them a keyframe.
   bool needs_keyframe_after_move_ = false;

@@ -52,6 +52,10 @@ class SubscriptionHandle : public Subscription {
   void ReportPosition(FramePosition position) override {
     if (const auto stream = stream_.lock()) stream->ReportPosition(position);
   }
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const override {
+    const auto stream = stream_.lock();
+    return stream ? stream->GetCachedFrames(max_age) : std::span<const FramePointer>();
+  }
 
  private:
   const std::weak_ptr<RelayStream> stream_;

@@ -49,7 +49,8 @@ void ConvertToAnswer(MediaDescription& section, std::set<uint32_t>& used_ssrcs, 
 
 NegotiatedSession NegotiateOffer(const SessionDescription& offer, SessionDescription& answer,
                                  Scheduler& scheduler) {
-  const bool is_dtls_client = offer.setup_role == SetupRole::kPassive;
+  // The first flight then follows the STUN response, and the client can send one round trip sooner.
+  const bool is_dtls_client = offer.setup_role != SetupRole::kActive;
   answer.setup_role = is_dtls_client ? SetupRole::kActive : SetupRole::kPassive;
   answer.is_reduced_size_rtcp = offer.is_reduced_size_rtcp;
   answer.allows_two_byte_extensions = offer.allows_two_byte_extensions;

@@ -143,8 +143,8 @@ TEST_F(PeerConnectionTest, ConnectsInThreeRoundTrips) {
   EXPECT_EQ(node.connection->GetParameters().FindTrack("3"), std::nullopt);
 }
 
-TEST_F(PeerConnectionTest, ActsAsDtlsClientForPassiveOffer) {
-  Negotiate("a=setup:actpass", "a=setup:passive");
+TEST_F(PeerConnectionTest, ActsAsDtlsServerForActiveOffer) {
+  Negotiate("a=setup:actpass", "a=setup:active");
   EXPECT_TRUE(WaitUntilConnected());
 }
 
