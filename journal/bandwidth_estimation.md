@@ -56,6 +56,27 @@ other group.
 - **Noise-sized probes cost something.** A 300 kbps link with 400 ms of jitter, whose subscriber asks for 720p, now drops 10 media
   packets a minute (median) instead of none. A phone that asks for 180p is not probed after the start.
 
+## A token bucket that holds a whole detection probe
+
+Real browsers behind `tc tbf` (300 kbps, 3 kB burst) took 3.2 to 6.9 s to return to 720p after 15 s, but 0.7 and 1.0 s after 8 s. I suspected the
+sender's own estimate; a trace showed it unchanged at 5.4 Mbps. The 2.7 kB detection probe fitted in the bucket, so each one arrived at 19 to
+38 Mbps and each measurement refuted it. The back-off for noise then ignored up to 7 detections, including those after the real recovery.
+
+A refuted detection that arrived at 16 times the estimate, and whose first packet was not delayed, now adds 1.5 kB to later ones, up to 4.5 kB of burst.
+Always sending the larger probe would double the cost on every slow link, so I did not try it. In the closed-loop test with that bucket, five seeds
+recovered after 6.7 to 15.9 s before, and within 3 s after.
+
+## Probes without RTX
+
+A viewer without RTX got no probes, and so stayed at its first estimate. Padding now takes sequence numbers of the last video slot, as libwebrtc's
+senders do. The alternative, treating such a viewer like one without `transport-cc`, would have given up the delay signal; I did not build it.
+
+## Where the time to a smaller layer goes
+
+In six traces of a fall to 300 kbps with a 200 ms queue, the estimate fell after 278 to 474 ms, and the first smaller picture was shown after 631 to
+960 ms. The difference is the full queue and the keyframe. Packets that seem to be retransmissions of the old layer still enter the queue until that
+keyframe; stopping them at the decision was not tried.
+
 ## Not solved
 
 - On a link barely above the audio rate (60 kbps), detection probes fill the queue, and audio waits 1.6 s.

@@ -50,10 +50,27 @@ The report of the simulated `tests/faults/tower_dip.toml` is identical before an
 - The load generator's VP8 has no picture data, so the browser beside 2,000 participants showed nothing. Four rooms send H.264 instead.
 - At load 90, three runs of the switch test waited in vain for an exact height. The likely cause is the sender scaling down for lack of CPU; I
   did not record the heights. The tests now ask for `maintain-resolution`.
+- The uplink's audio loss was read from the viewer's `packetsLost`, which was always 0 because the node renumbers audio. The test now counts
+  packets against the clock, and shows 3%.
+- With the first standby paused and the browser's node killed, Chromium's gap was 132 ms and Firefox's 1,544 ms. All nodes had one IP address,
+  and the likely cause is that Firefox opens one WebSocket per address at a time.
+- On three cores, Firefox did not start its third layer within 10 s.
 
-## Open: one unreadable picture
+The unreadable picture of the switch test has [its own entry](discarded_frames.md).
 
-In one run of the switch test at load 70, Firefox displayed a picture of Chromium's camera whose number could not be read. The image was not kept.
-It did not recur in five further runs that reached the check: under load, pinned to three cores, and with Firefox reading the video every 4 ms to
-provoke a blank `drawImage`. So I cannot say whether the node, the starved encoder or the read-back caused it. The check stays strict, and its message
-now includes the image. On three cores, Firefox also did not start its third layer within 10 s.
+## A screen stalled on its own second keyframe
+
+A screen's keyframe is 120 kB, which the synthetic uplink of 5 Mbps paces out in 270 ms; with the frame interval, viewers see a gap of up to
+470 ms. The sender's history showed two needless keyframes. The 600 ms retry of a request fired while its answer was arriving. And the first
+request, 150 ms after connecting, came while the first keyframe still waited behind those of the camera.
+
+`ronde simulate` with 40 calls of 5 browsers, each with a screen, 20 s and one killed node; seeds 1, 2 and 3:
+
+| Version | Screen keyframes | Gaps over 410 ms, except across the kill | Longest resume, ms |
+|---|---|---|---|
+| Before | 191, 184, 203 | 248, 224, 313 | 1,415, 1,266, 1,343 |
+| No request while a keyframe arrives | 161, 156, 160 | 160, 159, 184 | 1,230, 1,266, 1,228 |
+| Also 500 ms for a screen's first keyframe | 120, 117, 125 | 126, 133, 165 | 985, 1,158, 1,127 |
+
+The last row also includes a few unrelated commits. The longest gap stayed at 474 ms, so this workload did not reproduce the 0.5 to
+0.8 s of the independent check. The remaining gaps are keyframes for new viewers.

@@ -22,23 +22,39 @@ async function joinSite(site, nodeIndex, identity, { host, ...options } = {}) {
 /** Limits the signalling and the media of node 1 in both directions. Returns a function that undoes it. */
 function limitLink(rateKbps, lossPercent) {
   const ports = [20001, 20003];
-  runShell(
-    "tc qdisc add dev lo root handle 1: htb; nft add table ip loss; nft 'add chain ip loss input { type filter hook input priority 0; }'",
-  );
+  const commands = ["qdisc add dev lo root handle 1: htb"];
   for (const [classId, field] of [
     ["1:1", "sport"],
     ["1:2", "dport"],
   ]) {
-    runShell(`
-      tc class add dev lo parent 1: classid ${classId} htb rate 1gbit quantum 1500
-      tc qdisc add dev lo parent ${classId} tbf rate ${rateKbps}kbit burst 3k latency 200ms`);
-    for (const port of ports) {
-      runShell(`
-        tc filter add dev lo parent 1: protocol ip u32 match ip ${field} ${port} 0xffff flowid ${classId}
-        nft add rule ip loss input th ${field} ${port} numgen random mod 100 lt ${lossPercent} drop`);
-    }
+    commands.push(
+      `class add dev lo parent 1: classid ${classId} htb rate 1gbit quantum 1500`,
+      `qdisc add dev lo parent ${classId} tbf rate ${rateKbps}kbit burst 3k latency 200ms`,
+      ...ports.map(
+        (port) =>
+          `filter add dev lo parent 1: protocol ip u32 match ip ${field} ${port} 0xffff flowid ${classId}`,
+      ),
+    );
   }
+  const lossRules = ["sport", "dport"].map(
+    (field) => `th ${field} { ${ports} } numgen random mod 100 lt ${lossPercent} drop;`,
+  );
+  // The rate falls last and in one step, so that the caller knows when.
+  runShell(`
+    nft 'table ip loss { chain input { type filter hook input priority 0; ${lossRules.join(" ")} }; }'
+    echo '${commands.join("\n")}' | tc -batch -`);
   return () => runShell("tc qdisc delete dev lo root 2>/dev/null && nft delete table ip loss || true");
+}
+
+/** Returns the percentage lost in HOLD_TIME_S. A node renumbers audio, so `packetsLost` would miss the uplink. */
+async function measureAudioLoss(client) {
+  const initialCount = await client.sumStats("audio", "packetsReceived");
+  const startTime = performance.now();
+  await setTimeout(HOLD_TIME_S * 1000);
+  const receivedCount = (await client.sumStats("audio", "packetsReceived")) - initialCount;
+  assert.ok(receivedCount > 0, "the audio stopped");
+  const expectedCount = (AUDIO_PACKET_RATE * (performance.now() - startTime)) / 1000;
+  return Math.max(0, 100 * (1 - receivedCount / expectedCount));
 }
 
 for (const [browserName, senderName] of [
@@ -69,24 +85,10 @@ for (const [browserName, senderName] of [
 
     const measure = async (direction, client, identity) => {
       const startIndex = (await client.listPictures(identity)).length;
-      const initialCount = await client.sumStats("audio", "packetsReceived");
-      const startTime = performance.now();
-      await setTimeout(HOLD_TIME_S * 1000);
-      const receivedCount = (await client.sumStats("audio", "packetsReceived")) - initialCount;
-      // A node renumbers audio packets, so `packetsLost` would miss the loss on the uplink.
-      const lostCount =
-        Math.round((AUDIO_PACKET_RATE * (performance.now() - startTime)) / 1000) - receivedCount;
+      reportMeasurement(context, `${direction} audio_loss_percent`, await measureAudioLoss(client), 5);
       const frameRate = (await client.listPictures(identity, startIndex)).length / HOLD_TIME_S;
-      context.diagnostic(
-        `${direction}: frame_rate=${frameRate.toFixed(1)} audio_packets=${receivedCount} lost=${lostCount}`,
-      );
-      assert.ok(frameRate > 0 && receivedCount > 0, `the ${direction} stopped`);
-      reportMeasurement(
-        context,
-        `${direction} audio_loss_percent`,
-        (100 * lostCount) / (receivedCount + lostCount),
-        5,
-      );
+      context.diagnostic(`${direction}: frame_rate=${frameRate.toFixed(1)}`);
+      assert.ok(frameRate > 0, `the video of the ${direction} stopped`);
       reportMeasurement(
         context,
         `${direction} max_picture_gap_ms`,
@@ -137,6 +139,26 @@ for (const browserName of ["chromium", "firefox"]) {
     assert.equal(rtxSsrc, undefined);
   });
 }
+
+test("audio continues on a link below the lowest layer, and the paused video returns", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=2", `--ip=${PRIVATE_IP}`, "--encoder-slots=0"]);
+  const [, phone] = await Promise.all([
+    SdkClient.join(cluster, 0, "sender"),
+    SdkClient.join(cluster, 1, "phone", { cameraHeight: 0, hasMicrophone: false }),
+  ]);
+  await phone.waitForPictures("sender", 180, 40);
+  const removeLimit = limitLink(90, 0);
+  context.after(removeLimit);
+  await phone.waitForEvent("trackRefused sender bandwidth_limited");
+  reportMeasurement(context, "audio_loss_percent", await measureAudioLoss(phone), 5);
+
+  removeLimit();
+  const recoveryTime = performance.now();
+  await phone.waitForPictures("sender", 180, 1);
+  reportMeasurement(context, "video_back_ms", performance.now() - recoveryTime, 5000);
+  await phone.verifyPictures("sender");
+  assert.deepEqual(await phone.listEvents("reconnecting"), []);
+});
 
 test("a browser continues after its address changes", async (context) => {
   const site = await Site.start(context, { hasIpv6: false });
