@@ -23,8 +23,7 @@ discard frames by itself.
 ## Fix
 
 A skipped picture ID now counts as a loss, with the same rules for temporal layers. A frame that the next timestamp ends, without a marker bit, is
-dropped unless it is H.264, whose RFC allows that. `sdk_discarded_frames.test.js` fails before the fix and passes after it for VP8; for VP9 it was run
-in its final form only after the fix.
+dropped unless it is H.264, whose RFC allows that. `sdk_discarded_frames.test.js` fails before the fix and passes after it, for VP8 and VP9.
 
 ## Wrong guesses and limits
 

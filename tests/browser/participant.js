@@ -109,7 +109,9 @@ export class Participant {
       tiles.sort(
         (first, second) => first.caption.localeCompare(second.caption) || second.height - first.height,
       );
-      assert.deepEqual(tiles, expectedTiles);
+      // The node's decisions tell a low estimate from a sender that has reduced its resolution.
+      const deliveries = await this.page.locator("[data-mode] .delivery").allTextContents();
+      assert.deepEqual(tiles, expectedTiles, JSON.stringify({ tiles, expectedTiles, deliveries }));
     });
   }
 
