@@ -15,7 +15,7 @@ constexpr std::string_view kIndexExtension = ".index";
 
 // An index entry, at `index * kEntrySize`. It never spans two disk sectors.
 //
-//   | version: 1 | SegmentInfo: 53 | zeros: 2 | hash of the first 56 bytes, seeded by the file name: 8 |
+//   | version: 1 | SegmentInfo: 54 | zeros: 1 | hash of the first 56 bytes, seeded by the file name: 8 |
 constexpr size_t kEntrySize = 64;
 constexpr size_t kHashOffset = 56;
 constexpr uint8_t kFormatVersion = 1;

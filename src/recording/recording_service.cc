@@ -21,6 +21,7 @@ struct RecordingService::Components {
         store(context, files,
               {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
                .on_corruption_found = CreateCheckCallback()}),
+        tail_store(context),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler)),
         tasks(environment.scheduler) {
     tasks.AddTask(SweepRecordings(context, environment.retention));
@@ -36,6 +37,7 @@ struct RecordingService::Components {
   LedgerFiles files;
   RepairScheduler repair_scheduler;
   SegmentStore store;
+  TailStore tail_store;
   WriterHost writer_host;
   TaskSet tasks;
 };

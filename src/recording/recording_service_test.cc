@@ -90,7 +90,7 @@ TEST_F(RecordingServiceTest, MarksGapAtStartWhenNoWriterOpenedALedgerDuringMetad
 
 TEST_F(RecordingServiceTest, MarksGapAtStartWhenFirstWriterSavedNothing) {
   cluster.StartEncoder(1, id);
-  world.RunFor(1s);
+  world.RunFor(400ms);
   cluster.KillNode(1);
   cluster.StartEncoder(2, id);
   world.RunFor(3s);

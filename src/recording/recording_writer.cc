@@ -31,6 +31,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
     : context_(context),
       config_(std::move(config)),
       ledger_id_{config_.recording_id, config_.epoch},
+      tail_sender_(context),
       selector_(config_.recording_id),
       membership_observer_(
           context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) {
@@ -55,8 +56,18 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
   if (const uint64_t dropped_count = assembler_.GetDroppedFrameCount() - previous_dropped_count) {
     context_.counters.GetCounter("recording_frames_dropped") += dropped_count;
   }
-  if (assembler_.GetOldestSegment()) WakeTask();
+  tail_sender_.AddFrame(*frame);
+  if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
+    tail_sender_.SkipSegment(segment->info);
+    WakeTask();
+  }
+  tail_sender_.SendDueFrames(ledger_id_, write_set_);
   return needs_keyframe;
+}
+
+void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
+  assembler_.AddAudio(time, packet);
+  tail_sender_.AddAudio(time, *packet);
 }
 
 void RecordingWriter::FinishLedger() {
@@ -80,7 +91,7 @@ Task<Status> RecordingWriter::OpenLedger() {
       if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
         config_.schedule_check(0s);
       }
-      co_return kOk;
+      co_return co_await AdoptUnsavedTail(*stored);
     }
     if (!IsRetryable(stored.GetError())) co_return stored.GetError();
     co_await SleepFor(context_.scheduler, kMinRetryDelay);
@@ -114,6 +125,18 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
                             .open_time = open_time,
                             .write_set = write_set_});
   return Change::kWrite;
+}
+
+Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
+  if (ledger_id_.number == 0) co_return kOk;
+  const LedgerState state = recording.record.ledgers[ledger_id_.number - 1].state;
+  if (state != LedgerState::kRecovering && state != LedgerState::kRecovered) co_return kOk;
+  const CaptureTime end_time(recording.record.ledgers[ledger_id_.number].open_time.time_since_epoch());
+  std::vector<Segment> segments =
+      co_await RecoverUnsavedTail(context_, recording, ledger_id_.number - 1, end_time);
+  context_.counters.GetCounter("recording_tail_segments_recovered") += segments.size();
+  assembler_.PrependSegments(std::move(segments));
+  co_return kOk;
 }
 
 Task<Status> RecordingWriter::SaveSegments() {
@@ -172,6 +195,7 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
   }
   if (!result) co_return result;
   ++saved_count_;
+  tail_sender_.MarkSaved(segment->info);
   context_.counters.Increment("recording_segments_saved");
   acknowledging_nodes_.clear();
   assembler_.RemoveOldestSegment();

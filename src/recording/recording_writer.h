@@ -5,6 +5,7 @@
 #include "recording/recording_context.h"
 #include "recording/replica_selector.h"
 #include "recording/segment_assembler.h"
+#include "recording/unsaved_tail.h"
 
 namespace ronde {
 
@@ -27,7 +28,7 @@ class RecordingWriter {
 
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
-  void AddAudio(CaptureTime time, const FramePointer& packet) { assembler_.AddAudio(time, packet); }
+  void AddAudio(CaptureTime time, const FramePointer& packet);
   // Takes no more frames, saves the buffered ones and closes the ledger.
   void FinishLedger();
   uint32_t GetSavedCount() const { return saved_count_; }
@@ -36,6 +37,7 @@ class RecordingWriter {
   Task<Status> OpenLedger();
   Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time,
                                                 bool may_fence_live_writer);
+  Task<Status> AdoptUnsavedTail(StoredRecording recording);
   Task<Status> SaveSegments();
   Task<Status> AppendSegment(std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
@@ -51,6 +53,7 @@ class RecordingWriter {
   const Config config_;
   LedgerId ledger_id_;
   SegmentAssembler assembler_;
+  TailSender tail_sender_;
   ReplicaSelector selector_;
   uint32_t saved_count_ = 0;
   std::optional<Timestamp> flush_deadline_;

@@ -18,10 +18,12 @@ struct SegmentInfo {
   bool follows_dropped_frames = false;
   uint64_t checksum = 0;        // Of `Segment::data`.
   uint64_t video_checksum = 0;  // Of the Annex B stream.
+  // The frames are those that the previous ledger's writer left unsaved, and have its epoch and timeline.
+  bool is_from_predecessor = false;
 
   bool operator==(const SegmentInfo&) const = default;
   RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,
-                  checksum, video_checksum)
+                  checksum, video_checksum, is_from_predecessor)
 };
 
 struct Segment {

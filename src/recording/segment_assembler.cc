@@ -79,17 +79,29 @@ void SegmentAssembler::CompleteSegment(CaptureTime end_time) {
   if (queued_bytes_ + frame_bytes_ > kMaxQueuedBytes || next_index_ == kMaxLedgerSegments) {
     DropFrames(frames_.size());
   } else {
-    auto segment = std::make_shared<Segment>(
-        EncodeSegment(frames_, end_time, audio_.TakeTrack(frames_.front()->position.capture_time, end_time)));
-    segment->info.index = next_index_++;
-    segment->info.file_offset = next_file_offset_;
-    segment->info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
-    next_file_offset_ += segment->data.size();
-    queued_bytes_ += segment->data.size();
-    queue_.push_back(std::move(segment));
+    Segment segment =
+        EncodeSegment(frames_, end_time, audio_.TakeTrack(frames_.front()->position.capture_time, end_time));
+    segment.info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
+    QueueSegment(std::move(segment));
   }
   frames_.clear();
   frame_bytes_ = 0;
+}
+
+void SegmentAssembler::QueueSegment(Segment segment) {
+  segment.info.index = next_index_++;
+  segment.info.file_offset = next_file_offset_;
+  next_file_offset_ += segment.data.size();
+  queued_bytes_ += segment.data.size();
+  queue_.push_back(std::make_shared<Segment>(std::move(segment)));
+}
+
+void SegmentAssembler::PrependSegments(std::vector<Segment> segments) {
+  RONDE_CHECK(next_index_ == queue_.size());
+  for (const auto& segment : std::exchange(queue_, {})) segments.push_back(*segment);
+  next_index_ = 0;
+  next_file_offset_ = queued_bytes_ = 0;
+  for (Segment& segment : segments) QueueSegment(std::move(segment));
 }
 
 void SegmentAssembler::DropFrames(size_t frame_count) {

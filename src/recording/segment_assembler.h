@@ -24,6 +24,9 @@ class SegmentAssembler {
   // Completes the segment in progress.
   void FlushSegment();
 
+  // Puts `segments` first in the ledger. No segment may have been removed yet.
+  void PrependSegments(std::vector<Segment> segments);
+
   // Returns the oldest unsaved segment, or null.
   std::shared_ptr<const Segment> GetOldestSegment() const;
   void RemoveOldestSegment();
@@ -34,6 +37,7 @@ class SegmentAssembler {
 
  private:
   void CompleteSegment(CaptureTime end_time);
+  void QueueSegment(Segment segment);
   void DropFrames(size_t frame_count);
 
   std::vector<FramePointer> frames_;

@@ -32,15 +32,20 @@ class TimelineBuilder {
           continue;
         }
         const SegmentInfo& info = entry->second;
-        if (!offset) offset = ComputeOffset(info.start_time);
+        std::optional<TimeDelta>& segment_offset = info.is_from_predecessor ? previous_offset_ : offset;
+        if (!segment_offset) segment_offset = ComputeOffset(info.start_time);
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
-        EndGap(info.start_time + *offset);
-        timeline_.segments.push_back({number * kMaxLedgerSegments + index, ledger.epoch,
-                                      info.start_time + *offset, info.end_time + *offset, *offset,
+        EndGap(info.start_time + *segment_offset);
+        end_time_ = info.end_time + *segment_offset;
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index,
+                                      info.is_from_predecessor ? previous_epoch_ : ledger.epoch,
+                                      info.start_time + *segment_offset, *end_time_, *segment_offset,
                                       info.frame_count, info.video_checksum, fragment.nodes});
-        end_time_ = info.end_time + *offset;
+        if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
       }
     }
+    previous_epoch_ = ledger.epoch;
+    previous_offset_ = offset;
 
     switch (ledger.state) {
       case LedgerState::kOpen:
@@ -100,6 +105,9 @@ class TimelineBuilder {
   RecordingTimeline& timeline_;
   std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
+  // Of the previous ledger.
+  Epoch previous_epoch_{};
+  std::optional<TimeDelta> previous_offset_;
 };
 
 void MarkMissingStart(CaptureTime video_start_time, RecordingTimeline& timeline) {
