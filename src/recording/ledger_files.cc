@@ -113,8 +113,7 @@ Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ListSegments(LedgerId ledger
   disk_.SyncFile(GetFileName(ledger_id, kIndexExtension), syncs.CreateCallback());
   const Status status = co_await syncs.Receive();
   if (!status) co_return status.GetError();
-  std::erase_if(*entries,
-                [&](const SegmentInfo& info) { return corrupt_segments_.contains({ledger_id, info.index}); });
+  std::erase_if(*entries, [&](const SegmentInfo& info) { return IsKnownCorrupt(ledger_id, info.index); });
   co_return entries;
 }
 

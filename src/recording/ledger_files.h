@@ -29,6 +29,9 @@ class LedgerFiles {
   // Returns, for each ledger, an upper bound of its segments' indexes.
   Task<Result<std::map<LedgerId, uint32_t>>> ListLedgers();
   Task<Status> RemoveLedger(LedgerId ledger_id);
+  bool IsKnownCorrupt(const LedgerId& ledger_id, uint32_t index) const {
+    return corrupt_segments_.contains({ledger_id, index});
+  }
 
  private:
   Task<Status> WriteDurably(std::string file_name, uint64_t offset, Bytes data);

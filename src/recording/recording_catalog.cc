@@ -4,42 +4,17 @@
 
 #include <algorithm>
 
-#include "base/serialization.h"
-
 namespace ronde {
 namespace {
 
-constexpr std::string_view kRecordingPrefix = "recordings/";
-constexpr uint8_t kFormatVersion = 2;
 constexpr TimeDelta kRetryTimeout = 2s;
 constexpr TimeDelta kRetryDelay = 100ms;
 // Each conflict means that another node's transaction succeeded.
 constexpr int kMaxConflictCount = 16;
+// About 8 MB. Repair and scrub visit recordings in the order of their keys.
+constexpr size_t kMaxCachedPageCount = 16;
 
 std::string GetActiveKey(const CallId& call_id) { return "active-recordings/" + call_id; }
-
-// "recordings/<call_id>/<suffix>": a call ID contains no '/', so a call's recordings share a prefix.
-std::string GetRecordKey(const CallId& call_id, const RecordingId& recording_id) {
-  return fmt::format("{}{}/{}", kRecordingPrefix, call_id, recording_id.substr(call_id.size() + 1));
-}
-
-std::string EncodeRecord(const RecordingRecord& record) {
-  Bytes value{kFormatVersion};
-  AppendSerialized(value, record);
-  return std::string(AsText(value));
-}
-
-Result<StoredRecording> DecodeEntry(const MetadataEntry& entry) {
-  if (entry.value.empty() || entry.value.front() != kFormatVersion) {
-    return Error{ErrorCode::kDataCorrupted,
-                 fmt::format("metadata key={:?} does not have format version={}", entry.key, kFormatVersion)};
-  }
-  Result<RecordingRecord> record = Deserialize<RecordingRecord>(AsBytes(entry.value).subspan(1));
-  if (!record) return record.GetError();
-  RecordingId recording_id = entry.key.substr(kRecordingPrefix.size());
-  std::ranges::replace(recording_id, '/', '-');
-  return StoredRecording{std::move(recording_id), std::move(*record), entry.revision};
-}
 
 }  // namespace
 
@@ -49,10 +24,12 @@ Error CreateNotFoundError(const RecordingId& recording_id) {
 
 Task<Result<StoredRecording>> RecordingCatalog::CreateRecording(CallId call_id) {
   if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
+  if (call_id == kArchiveCallId)
+    co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id)};
   const RecordingRecord record{.start_time = scheduler_.GetWallTime()};
   const RecordingId recording_id = CreateRecordingId(call_id, record.start_time, scheduler_.GenerateRandom());
   const std::string active_key = GetActiveKey(call_id);
-  const std::string record_key = GetRecordKey(call_id, recording_id);
+  const std::string record_key = GetRecordKey(recording_id);
   MetadataTransaction transaction;
   transaction.conditions = {{.key = active_key}, {.key = record_key}};
   transaction.writes = {{active_key, recording_id}, {record_key, EncodeRecord(record)}};
@@ -80,12 +57,46 @@ Task<Result<std::optional<RecordingId>>> RecordingCatalog::FindActiveRecording(C
 Task<Result<StoredRecording>> RecordingCatalog::ReadRecording(RecordingId recording_id) {
   const Result<CallId> call_id = ParseCallId(recording_id);
   if (!call_id) co_return call_id.GetError();
+  const std::string key = GetRecordKey(recording_id);
   MetadataTransaction transaction;
-  transaction.reads = {{.key = GetRecordKey(*call_id, recording_id)}};
+  transaction.reads = {{.key = key}, CreatePageLookup(key)};
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  if (response->reads.at(0).empty()) co_return CreateNotFoundError(recording_id);
-  co_return DecodeEntry(response->reads[0].front());
+  if (!response->reads.at(0).empty()) co_return DecodeEntry(response->reads[0].front());
+
+  const Result<PageReference> reference = DecodePageLookup(response->reads.at(1));
+  if (!reference) co_return reference.GetError();
+  const Result<PagePointer> page = co_await LoadPage(*reference);
+  if (!page) co_return page.GetError();
+  const auto entry = (*page)->find(key);
+  if (entry == (*page)->end()) co_return CreateNotFoundError(recording_id);
+  Result<StoredRecording> stored = DecodeEntry({key, entry->second});
+  if (stored) stored->page_condition = reference->GetCondition();
+  co_return stored;
+}
+
+Task<Result<RecordingCatalog::PagePointer>> RecordingCatalog::LoadPage(PageReference reference) {
+  if (!reference.page_id) co_return std::make_shared<const ArchivePage>();
+  const RecordingId& page_id = *reference.page_id;
+  if (const auto cached = cached_pages_.find(page_id); cached != cached_pages_.end())
+    co_return cached->second;
+
+  MetadataTransaction transaction;
+  transaction.reads = {{.key = GetRecordKey(page_id)}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  // Never kNotFound, which would deny the existence of the page's recordings.
+  Error error{ErrorCode::kUnavailable, fmt::format("archive page_id={} is not readable", page_id)};
+  if (response->reads.at(0).empty()) co_return error;
+  const Result<StoredRecording> stored = DecodeEntry(response->reads[0].front());
+  if (!stored || stored->record.ledgers.empty()) co_return error;
+  const LedgerId ledger_id = stored->record.GetLedgerId(page_id, 0);
+  const Result<Segment> segment =
+      co_await fetch_page_(ledger_id, stored->record.ledgers[0].fragments.at(0).nodes);
+  Result<ArchivePage> page = segment ? DecodePage(*segment) : segment.GetError();
+  if (!page) co_return Error{error.code, fmt::format("{}: {}", error.message, page.GetError().message)};
+  if (cached_pages_.size() >= kMaxCachedPageCount) cached_pages_.erase(cached_pages_.begin());
+  co_return cached_pages_[page_id] = std::make_shared<const ArchivePage>(std::move(*page));
 }
 
 Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId recording_id, Mutation mutation) {
@@ -99,15 +110,18 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     stored->record.UpdateStorageNodes();
 
     const CallId call_id = *ParseCallId(recording_id);
-    const std::string record_key = GetRecordKey(call_id, recording_id);
+    const std::string record_key = GetRecordKey(recording_id);
     MetadataTransaction transaction;
     transaction.conditions = {{record_key, stored->revision}};
+    // The key can be absent again because another update has been archived since.
+    if (stored->page_condition) transaction.conditions.push_back(*stored->page_condition);
     transaction.writes = {{record_key, EncodeRecord(stored->record)}};
     if (was_active && stored->record.stop_time) transaction.writes.push_back({.key = GetActiveKey(call_id)});
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {
       stored->revision = response->revision;
+      stored->page_condition.reset();
       co_return stored;
     }
   }
@@ -115,42 +129,67 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
                                                        recording_id, kMaxConflictCount)};
 }
 
-Task<Status> RecordingCatalog::RemoveTombstone(StoredRecording tombstone) {
-  RONDE_CHECK(tombstone.record.deletion_time.has_value());
-  const std::string record_key = GetRecordKey(*ParseCallId(tombstone.id), tombstone.id);
+Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::string start_after,
+                                                       int limit) {
   MetadataTransaction transaction;
-  transaction.conditions = {{record_key, tombstone.revision}};
-  transaction.writes = {{.key = record_key}};
-  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  transaction.reads = {{prefix, true, start_after, limit}, CreatePageLookup(start_after)};
+  Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  co_return kOk;
+  const Result<PageReference> reference = DecodePageLookup(response->reads.at(1));
+  if (!reference) co_return reference.GetError();
+  const std::vector<MetadataEntry>& entries = response->reads[0];
+  const std::string prefix_end = prefix.append(kPrefixEnd);
+  CatalogRange range{*reference, std::min(reference->end_key, prefix_end)};
+  if (std::ssize(entries) == limit) range.end_key = std::min(range.end_key, entries.back().key);
+  range.is_last = range.end_key == prefix_end;
+  range.page = co_await LoadPage(*reference);
+  if (!range.page) co_return range;
+
+  std::map<std::string_view, MetadataEntry> newest_entries;
+  const ArchivePage& page = **range.page;
+  for (auto entry = page.upper_bound(start_after); entry != page.end() && entry->first <= range.end_key;
+       ++entry)
+    newest_entries[entry->first] = {entry->first, entry->second};
+  for (const MetadataEntry& entry : entries) {
+    if (entry.key <= range.end_key) newest_entries[entry.key] = entry;
+  }
+  for (const auto& [key, entry] : newest_entries) {
+    Result<StoredRecording> stored = DecodeEntry(entry);
+    if (!stored) co_return stored.GetError();
+    range.recordings.push_back(std::move(*stored));
+  }
+  co_return range;
 }
 
 Task<Result<std::vector<StoredRecording>>> RecordingCatalog::ListRecordings(
     std::optional<CallId> call_id, std::optional<RecordingId> start_after, int limit) {
-  MetadataRange range{.key = std::string(kRecordingPrefix), .is_prefix = true, .limit = limit};
+  std::string prefix(kRecordingPrefix);
   if (call_id) {
     if (const Status status = ValidateCallId(*call_id); !status) co_return status.GetError();
-    range.key += *call_id + "/";
+    prefix += *call_id + "/";
   }
+  std::string cursor = prefix;
   if (start_after) {
     const Result<CallId> start_call_id = ParseCallId(*start_after);
     if (!start_call_id) co_return start_call_id.GetError();
-    range.start_after = GetRecordKey(*start_call_id, *start_after);
-    if (!range.start_after.starts_with(range.key)) {
+    cursor = GetRecordKey(*start_after);
+    if (!cursor.starts_with(prefix)) {
       co_return Error{ErrorCode::kInvalidArgument,
                       fmt::format("start_after={} is not a recording of call_id={}", *start_after, *call_id)};
     }
   }
-  MetadataTransaction transaction;
-  transaction.reads.push_back(std::move(range));
-  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
-  if (!response) co_return response.GetError();
+  const std::string archive_prefix = fmt::format("{}{}/", kRecordingPrefix, kArchiveCallId);
   std::vector<StoredRecording> recordings;
-  for (const MetadataEntry& entry : response->reads.at(0)) {
-    Result<StoredRecording> stored = DecodeEntry(entry);
-    if (!stored) co_return stored.GetError();
-    recordings.push_back(std::move(*stored));
+  for (bool is_last = false; !is_last && std::ssize(recordings) < limit;) {
+    if (cursor.starts_with(archive_prefix)) cursor = archive_prefix + std::string(kPrefixEnd);
+    Result<CatalogRange> range = co_await ReadRange(prefix, cursor, limit);
+    if (!range || !range->page) co_return range ? range->page.GetError() : range.GetError();
+    for (StoredRecording& stored : range->recordings) {
+      if (!IsArchivePage(stored.id) && std::ssize(recordings) < limit)
+        recordings.push_back(std::move(stored));
+    }
+    cursor = range->end_key;
+    is_last = range->is_last;
   }
   co_return recordings;
 }

@@ -17,7 +17,7 @@ constexpr TimeDelta kMaxPollInterval = 500ms;
 
 }  // namespace
 
-Task<Result<StoredRecording>> RequestStop(RecordingContext& context, const RecordingId& recording_id) {
+Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id) {
   return context.catalog.UpdateRecording(
       recording_id,
       [recording_id, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {

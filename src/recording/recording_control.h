@@ -7,7 +7,7 @@ namespace ronde {
 // The operations of RecordingService that change a recording's state. It documents them.
 
 // Makes the stop durable. It does not wait for the writer.
-Task<Result<StoredRecording>> RequestStop(RecordingContext& context, const RecordingId& recording_id);
+Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id);
 Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
                                                 StoredRecording stopping_recording);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);

@@ -299,7 +299,7 @@ TEST_F(RecordingFaultTest, ScrubRepairsCorruptionThatNobodyReads) {
   StopAndCheckRecording();
   cluster.GetDisk(replicas[0]).CorruptFiles();
   cluster.GetDisk(replicas[1]).CorruptFiles();
-  ExpectRepairWithin(70s);
+  ExpectRepairWithin(8s);
 }
 
 TEST_F(RecordingFaultTest, ReportsUnreachableSegmentsUntilReplicaReturns) {

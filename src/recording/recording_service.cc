@@ -4,6 +4,7 @@
 #include "recording/recording_reader.h"
 #include "recording/recording_sweeper.h"
 #include "recording/repair_scheduler.h"
+#include "recording/replica_client.h"
 #include "recording/scrubber.h"
 #include "recording/segment_store.h"
 #include "recording/timeline.h"
@@ -15,7 +16,10 @@ struct RecordingService::Components {
   Components(const RecordingEnvironment& environment, std::function<void(const CallId&)> change_callback)
       : on_recording_changed(std::move(change_callback)),
         context{environment.scheduler, environment.messenger, environment.membership, environment.counters,
-                RecordingCatalog(environment.scheduler, environment.metadata_store)},
+                RecordingCatalog(environment.scheduler, environment.metadata_store,
+                                 [this](const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
+                                   return FetchSegment(context, {ledger_id}, nodes);
+                                 })},
         files(environment.disk),
         repair_scheduler(context, files),
         store(context, files,
@@ -30,6 +34,19 @@ struct RecordingService::Components {
 
   std::function<void(const RecordingId&)> CreateCheckCallback() {
     return [this](const RecordingId& recording_id) { repair_scheduler.ScheduleCheck(recording_id, 0s); };
+  }
+
+  // Starts `create_task` for a client's `recording_id`, which cannot name a page of the archive.
+  template <typename T, typename... Arguments>
+  void RunRequest(Task<Result<T>> (*create_task)(RecordingContext&, RecordingId, Arguments...),
+                  const RecordingId& recording_id, std::type_identity_t<Callback<T>> callback,
+                  Arguments... arguments) {
+    const auto reject_request = [](RecordingId page_id) -> Task<Result<T>> {
+      co_return CreateNotFoundError(page_id);
+    };
+    tasks.AddTask(IsArchivePage(recording_id) ? reject_request(recording_id)
+                                              : create_task(context, recording_id, arguments...),
+                  std::move(callback));
   }
 
   const std::function<void(const CallId&)> on_recording_changed;
@@ -59,17 +76,17 @@ void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingS
 }
 
 void RecordingService::StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
-  components_->tasks.AddTask(RequestStop(components_->context, recording_id),
-                             [this, callback = std::move(callback)](const Result<StoredRecording>& stored) {
-                               if (!stored) return callback(stored.GetError());
-                               components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored),
-                                                          callback);
-                               components_->on_recording_changed(*ParseCallId(stored->id));
-                             });
+  components_->RunRequest(RequestStop, recording_id,
+                          [this, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+                            if (!stored) return callback(stored.GetError());
+                            components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored),
+                                                       callback);
+                            components_->on_recording_changed(*ParseCallId(stored->id));
+                          });
 }
 
 void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {
-  components_->tasks.AddTask(ronde::DeleteRecording(components_->context, recording_id), std::move(callback));
+  components_->RunRequest(ronde::DeleteRecording, recording_id, std::move(callback));
 }
 
 void RecordingService::FindActiveRecording(const CallId& call_id,
@@ -99,7 +116,7 @@ void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPa
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
-  components_->tasks.AddTask(ReadTimeline(components_->context, recording_id), std::move(callback));
+  components_->RunRequest(ReadTimeline, recording_id, std::move(callback));
 }
 
 void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,
@@ -112,13 +129,12 @@ void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t seg
 
 void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
                                          Callback<Segment> callback) {
-  components_->tasks.AddTask(ReadSavedSegment(components_->context, recording_id, segment_index),
-                             std::move(callback));
+  components_->RunRequest(ReadSavedSegment, recording_id, std::move(callback), segment_index);
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,
                                        Callback<VerificationReport> callback) {
-  components_->tasks.AddTask(VerifyCopies(components_->context, recording_id), std::move(callback));
+  components_->RunRequest(VerifyCopies, recording_id, std::move(callback));
 }
 
 }  // namespace ronde

@@ -32,6 +32,7 @@ class TimelineBuilder {
           continue;
         }
         const SegmentInfo& info = entry->second;
+        if (info.is_from_predecessor) CancelGapBeforeFirstFrame(info.start_time);
         std::optional<TimeDelta>& segment_offset = info.is_from_predecessor ? previous_offset_ : offset;
         if (!segment_offset) segment_offset = ComputeOffset(info.start_time);
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
@@ -86,6 +87,15 @@ class TimelineBuilder {
   // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
   TimeDelta ComputeOffset(CaptureTime start_time) const {
     return end_time_ ? std::max(0us, *end_time_ + kMinGapDuration - start_time) : 0us;
+  }
+
+  // The first writer saved nothing, but its frames were recovered from the first one on.
+  void CancelGapBeforeFirstFrame(CaptureTime start_time) {
+    if (!timeline_.segments.empty() || !timeline_.gaps.empty() || gap_reason_ != GapReason::kWriterFailed ||
+        start_time - *end_time_ > SegmentAssembler::kMaxFrameInterval)
+      return;
+    gap_reason_.reset();
+    end_time_.reset();
   }
 
   // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
