@@ -41,6 +41,17 @@ faults are still looser than "3 s from the fault". They apply only with `overlap
   The author of the random fault fixes checked this, and noted that an entry still expires early by its own transit time. That margin
   stays, because a tile does not name its layer.
 
+## A false resume violation
+
+One real run of `media_role_pairs.toml` reported a phone that resumed after 4,546 ms, with no slot, when the killed node returned.
+24 small simulations had not reproduced it, and the suspect was the speaker order after a lost controller. One of three full-size simulations did
+(seed 13 at ee414e8), and the suspect was wrong. The phone's view changed to a room's camera 0.7 s after the kill, and that needs a transcode.
+With two of five nodes down it was refused for the budget, 1.0 s after the fault, and served when the slots returned.
+
+The checker followed the view to the new source for the resume time, but looked for the refusal on the old one. It now follows both.
+The sample still counts in `resume_ms`, so such a run still misses the workload's `resume_ms.max`. The real run's history was not kept, so
+only its symptoms link it to this cause. This change is not part of the review above.
+
 ## Open
 
 `IsLeaseUnobtainable` ends when the control hosts restart, before etcd has a leader, which fails the seeds 1016 and 4506. The promises allow

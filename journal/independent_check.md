@@ -51,7 +51,7 @@ Every segment that was ever listed was in the final listing, with the same bytes
 - A viewer that reconnects and gets another rung of the composite can see a tile step back: once in 34 simulations aimed at it, by 1,033 ms.
   The new edge does not know which tiles the viewer saw. The checker reports it. [Fixed later](tile_order_after_reconnect.md).
 - A successor whose clock was 45 s ahead turned a failover into a gap of 47 s. The gap is marked, but its length is wrong. [Fixed later](cluster_clock.md).
-- 14 s after a disk was corrupted, 49 to 58 segments still had two intact copies. The scrub pauses for 60 s between passes.
+- 14 s after a disk was corrupted, 49 to 58 segments still had two intact copies. The scrub paused for 60 s between passes. It no longer does.
 - A screen share can freeze for 0.5 to 0.8 s just after its sender connects. These freezes were among the 8 late resumes above. [Two causes](browser_sdk.md#a-screen-stalled-on-its-own-second-keyframe) were removed later.
 - In simulation, a room whose downlink fell to 700 kbps froze for up to 5.4 s.
 

@@ -17,8 +17,8 @@ The alternatives in this table were considered, not built, so they have no numbe
 | Replicas watch the nodes that they share a recording with | A central auditor that scans etcd | A failure costs work only on the nodes that hold the remaining copies. The first bug below is the price. |
 | Tombstones, swept once all former replicas report no files | Delete files whose key is missing | After etcd is restored from a backup, that would delete saved recordings. |
 
-Closed recordings stay in etcd, with a value of 117 bytes each. At 100,000 a day that is bounded only by deletion; an
-archive outside etcd is not built.
+Closed recordings stay in etcd, with a value of 117 bytes each. At 100,000 a day that is bounded only by deletion, so
+they now move to an [archive](recording_archive.md).
 
 ## Bugs found
 

@@ -88,10 +88,11 @@ Task<Status> RecordingWriter::OpenLedger() {
     const Result<StoredRecording> stored =
         co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
     if (stored) {
+      const Status status = co_await AdoptUnsavedTail(*stored);
       if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
         config_.schedule_check(0s);
       }
-      co_return co_await AdoptUnsavedTail(*stored);
+      co_return status;
     }
     if (!IsRetryable(stored.GetError())) co_return stored.GetError();
     co_await SleepFor(context_.scheduler, kMinRetryDelay);
@@ -134,7 +135,8 @@ Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
   const CaptureTime end_time(recording.record.ledgers[ledger_id_.number].open_time.time_since_epoch());
   std::vector<Segment> segments =
       co_await RecoverUnsavedTail(context_, recording, ledger_id_.number - 1, end_time);
-  context_.counters.GetCounter("recording_tail_segments_recovered") += segments.size();
+  spdlog::info("event=recording_tail_recovered recording_id={} segment_count={}", recording.id,
+               segments.size());
   assembler_.PrependSegments(std::move(segments));
   co_return kOk;
 }
