@@ -57,11 +57,18 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
     context_.counters.GetCounter("recording_frames_dropped") += dropped_count;
   }
   tail_sender_.AddFrame(*frame);
-  if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
+  const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment();
+  if (segment) {
     tail_sender_.SkipSegment(segment->info);
     WakeTask();
   }
-  tail_sender_.SendDueFrames(ledger_id_, write_set_);
+  if (!tail_sender_.IsSendDue()) return needs_keyframe;
+  // A writer that is behind with its segments needs the bandwidth for them.
+  if (segment) {
+    tail_sender_.DiscardFrames();
+  } else {
+    tail_sender_.SendFrames(ledger_id_, write_set_);
+  }
   return needs_keyframe;
 }
 

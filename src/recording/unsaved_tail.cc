@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "recording/ledger_recovery.h"
 #include "recording/replica_client.h"
 
@@ -16,8 +17,8 @@ constexpr size_t kMaxUnsentAudioCount = 100;
 // Of one ledger at its replica. Newer frames are dropped.
 constexpr size_t kMaxTailBytes = 2 << 20;
 constexpr TimeDelta kTailLifetime = 5s;
-// The successor's own first segment waits meanwhile.
-constexpr TimeDelta kRecoveryTimeout = 1500ms;
+// The successor's own first segment waits meanwhile. A node's recoveries share its bulk lanes.
+constexpr TimeDelta kRecoveryTimeout = 4s;
 
 struct StoreTailMessage {
   static constexpr MessageType kType{"recording.store_tail", Lane::kBulk};
@@ -105,16 +106,19 @@ void TailSender::AddAudio(CaptureTime time, const Frame& packet) {
   frames_.audio.emplace_back(time, packet);
 }
 
-void TailSender::SendDueFrames(const LedgerId& ledger_id, const std::vector<NodeIdentity>& write_set) {
-  if (frames_.video.empty() ||
-      frames_.video.back().position.capture_time - frames_.video.front().position.capture_time <
-          kSendInterval)
-    return;
+bool TailSender::IsSendDue() const {
+  return !frames_.video.empty() &&
+         frames_.video.back().position.capture_time - frames_.video.front().position.capture_time >=
+             kSendInterval;
+}
+
+void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {
   const StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
-  const auto replica = std::ranges::find_if(
-      write_set, [&](const NodeIdentity& node) { return node != context_.membership.GetSelf().identity; });
-  if (replica != write_set.end() && context_.membership.HasLease())
-    context_.messenger.Send(replica->id, message);
+  std::erase(write_set, context_.membership.GetSelf().identity);
+  if (write_set.empty() || !context_.membership.HasLease()) return;
+  // The hash spreads one node's recordings over its links.
+  const size_t index = ComputeHash(AsBytes(ledger_id.recording_id)) % write_set.size();
+  context_.messenger.Send(write_set[index].id, message);
 }
 
 TailStore::TailStore(RecordingContext& context)

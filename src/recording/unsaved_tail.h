@@ -30,7 +30,9 @@ class TailSender {
   // The segment is being appended, so the rest of it need not be sent.
   void SkipSegment(const SegmentInfo& segment) { frames_.EraseSavedFrames(segment.end_time); }
   void MarkSaved(const SegmentInfo& segment) { saved_end_time_ = segment.end_time; }
-  void SendDueFrames(const LedgerId& ledger_id, const std::vector<NodeIdentity>& write_set);
+  bool IsSendDue() const;
+  void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
+  void DiscardFrames() { frames_ = {}; }
 
  private:
   RecordingContext& context_;
