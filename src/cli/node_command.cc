@@ -66,9 +66,11 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   const MediaAddresses& media_addresses = config->network.media;
   std::unique_ptr<DatagramSocket> media_socket;
   std::unique_ptr<WebRtcTransport> transport;
+  std::vector<RtpLoop*> rtp_loops;
   if (config->media_threads > 0) {
     auto threads = ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads);
     if (!threads) return threads.GetError();
+    rtp_loops = (*threads)->ListRtpLoops();
     transport = *std::move(threads);
   } else {
     auto socket = MediaSocket::Bind(loop, counters, media_addresses);
@@ -79,7 +81,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
   if (!peer_socket) return peer_socket.GetError();
-  const auto sip = SipListeners::Bind(loop, counters, *config);
+  const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();
   std::unique_ptr<MetadataStore> metadata_store =
       std::make_unique<EtcdStore>(loop, config->cluster.etcd_addresses);

@@ -4,15 +4,10 @@
 #include "platform/udp_socket.h"
 
 namespace ronde {
-namespace {
-
-// Holds a few keyframes.
-constexpr int kRtpBufferSize = 1 << 20;
-
-}  // namespace
 
 Result<std::unique_ptr<SipListeners>> SipListeners::Bind(EventLoop& loop, Counters& counters,
-                                                         const NodeProcessConfig& config) {
+                                                         const NodeProcessConfig& config,
+                                                         std::vector<RtpLoop*> rtp_loops) {
   if (!config.sip) return std::unique_ptr<SipListeners>();
   const SipConfig& sip = *config.sip;
   // GRO also selects the receive buffers that fit a large offer.
@@ -37,8 +32,10 @@ Result<std::unique_ptr<SipListeners>> SipListeners::Bind(EventLoop& loop, Counte
                       sip.rtp_ports,
                       [&loop, &counters, ip = sip.address.ip](uint16_t port) {
                         return CreateUdpSocket(loop, counters, {ip, port},
-                                               {.kernel_buffer_size = kRtpBufferSize});
-                      }};
+                                               {.kernel_buffer_size = kRtpSocketBufferSize});
+                      },
+                      std::move(rtp_loops),
+                      sip.address};
   return std::make_unique<SipListeners>(
       SipListeners{*std::move(udp), *std::move(tcp), *std::move(tls), std::move(network)});
 }

@@ -10,7 +10,8 @@ namespace ronde {
 struct SipListeners {
   // Returns null if `config` has no SIP address. `loop` and `counters` must outlive the result.
   static Result<std::unique_ptr<SipListeners>> Bind(EventLoop& loop, Counters& counters,
-                                                    const NodeProcessConfig& config);
+                                                    const NodeProcessConfig& config,
+                                                    std::vector<RtpLoop*> rtp_loops);
 
   std::unique_ptr<DatagramSocket> udp;
   std::unique_ptr<MessageStreams> tcp;

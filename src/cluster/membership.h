@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "base/units.h"
 #include "cluster/node_record.h"
 #include "io/metadata_store.h"
 
@@ -36,6 +37,8 @@ class Membership {
   // Whether this node may write renditions now. It reads the clock, so it is right after a pause too:
   // check it before each write. A lost lease can return.
   virtual bool HasLease() const = 0;
+  // The time until which `HasLease` holds, unless the lease is given up.
+  virtual Timestamp GetLeaseExpiryTime() const = 0;
   // Whether a majority of the monitors answers. A node can hold its lease without them.
   virtual bool IsControlPlaneReachable() const = 0;
 

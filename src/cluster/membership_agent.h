@@ -45,6 +45,7 @@ class MembershipAgent : public Membership {
   const std::vector<NodeRecord>& GetLiveNodes() const override;
   bool IsRevoked(const NodeIdentity& node) const override;
   bool HasLease() const override;
+  Timestamp GetLeaseExpiryTime() const override;
   bool IsControlPlaneReachable() const override;
   void SetLocalSlotsUsed(int slots_used) override;
   void SetLocalParticipantCount(int participant_count) override;
@@ -73,7 +74,6 @@ class MembershipAgent : public Membership {
   void UpdateLeaseState();
   void StopLease(State next_state);
   Timestamp GetMonitorLeaseExpiryTime() const;
-  Timestamp GetLeaseExpiryTime() const;
 
   Config config_;
   ClusterClock scheduler_;

@@ -23,6 +23,7 @@ class FakeMembership : public Membership {
   const std::vector<NodeRecord>& GetLiveNodes() const override { return live_nodes_; }
   bool IsRevoked(const NodeIdentity& node) const override { return revoked_nodes_.contains(node); }
   bool HasLease() const override { return has_lease_; }
+  Timestamp GetLeaseExpiryTime() const override { return has_lease_ ? Timestamp::max() : Timestamp::min(); }
   bool IsControlPlaneReachable() const override { return is_control_plane_reachable_; }
   void SetLocalSlotsUsed(int slots_used) override { loads_[self_.identity.id].slots_used = slots_used; }
   void SetLocalParticipantCount(int participant_count) override {

@@ -1,6 +1,7 @@
 #include "media_threads/media_thread.h"
 
 #include "media_threads/connection_proxy.h"
+#include "platform/udp_socket.h"
 
 namespace ronde {
 namespace {
@@ -60,6 +61,19 @@ void MediaThread::DestroyConnection(std::shared_ptr<ConnectionLink> link) {
     link->connection.reset();
     to_main_.PostTask([link] {});
   });
+}
+
+Result<RtpLoop::SocketOpener> MediaThread::BindSocket(const SocketAddress& address) {
+  return BindUdpSocket(loop_, counters_, address, {.kernel_buffer_size = kRtpSocketBufferSize});
+}
+
+bool MediaThread::PostSendTask(size_t /*payload_size*/, std::function<void()> task) {
+  if (to_thread_.IsCongested()) {
+    environment_.main_counters.Increment("media_thread_dropped_frames");
+    return false;
+  }
+  PostTask(std::move(task));
+  return true;
 }
 
 void MediaThread::CheckProgress() {

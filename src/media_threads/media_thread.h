@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "io/rtp_loop.h"
 #include "io/timer.h"
 #include "media_threads/batch_channel.h"
 #include "media_threads/connection_link.h"
@@ -12,7 +13,7 @@ namespace ronde {
 
 // One thread that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket. Its public
 // methods are called on the main thread.
-class MediaThread {
+class MediaThread final : public RtpLoop {
  public:
   // The referenced objects outlive the thread.
   struct Environment {
@@ -23,7 +24,7 @@ class MediaThread {
   };
 
   explicit MediaThread(const Environment& environment);
-  ~MediaThread();
+  ~MediaThread() override;
 
   // Binds `addresses`, which the other media threads share.
   Status Start(const MediaAddresses& addresses);
@@ -32,8 +33,15 @@ class MediaThread {
 
   // Returns false, and drops the frame, if the thread is congested.
   bool SendFrame(SendFrameTask task);
-  void PostTask(std::function<void()> task) { to_thread_.PostTask(std::move(task)); }
+  void PostTask(std::function<void()> task) override { to_thread_.PostTask(std::move(task)); }
   void DestroyConnection(std::shared_ptr<ConnectionLink> link);
+
+  Result<SocketOpener> BindSocket(const SocketAddress& address) override;
+  bool PostSendTask(size_t payload_size, std::function<void()> task) override;
+  Scheduler& GetScheduler() override { return loop_; }
+  Counters& GetCounters() override { return counters_; }
+  void PostReply(std::function<void()> task) override { to_main_.PostTask(std::move(task)); }
+  bool IsMainLoopCongested() const override { return to_main_.IsCongested(); }
 
  private:
   void CheckProgress();

@@ -4,9 +4,9 @@
 
 namespace ronde {
 
-Result<std::unique_ptr<WebRtcTransport>> ThreadedTransport::Start(EventLoop& main_loop, Counters& counters,
-                                                                  const MediaAddresses& addresses,
-                                                                  int thread_count) {
+Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& main_loop, Counters& counters,
+                                                                    const MediaAddresses& addresses,
+                                                                    int thread_count) {
   // A shared port would also be shared, silently, with another node that is configured to use it.
   if (const auto probe = MediaSocket::Bind(main_loop, counters, addresses); !probe) return probe.GetError();
   std::unique_ptr<ThreadedTransport> transport(new ThreadedTransport(main_loop, addresses.ListCandidates()));
@@ -21,6 +21,12 @@ Result<std::unique_ptr<WebRtcTransport>> ThreadedTransport::Start(EventLoop& mai
 
 ThreadedTransport::~ThreadedTransport() {
   for (MediaThread& thread : threads_) thread.Stop();
+}
+
+std::vector<RtpLoop*> ThreadedTransport::ListRtpLoops() {
+  std::vector<RtpLoop*> loops;
+  for (MediaThread& thread : threads_) loops.push_back(&thread);
+  return loops;
 }
 
 std::unique_ptr<MediaConnection> ThreadedTransport::CreateConnection(AnsweredOffer offer,

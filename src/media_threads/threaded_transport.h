@@ -12,12 +12,14 @@ namespace ronde {
 class ThreadedTransport final : public WebRtcTransport {
  public:
   // `main_loop` must not run once the transport is destroyed. Fails if one of `addresses` is in use.
-  static Result<std::unique_ptr<WebRtcTransport>> Start(EventLoop& main_loop, Counters& counters,
-                                                        const MediaAddresses& addresses, int thread_count);
+  static Result<std::unique_ptr<ThreadedTransport>> Start(EventLoop& main_loop, Counters& counters,
+                                                          const MediaAddresses& addresses, int thread_count);
   ~ThreadedTransport() override;
 
   std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
                                                     PeerConnectionCallbacks callbacks) override;
+  // The threads also serve SIP rooms.
+  std::vector<RtpLoop*> ListRtpLoops();
 
  private:
   ThreadedTransport(EventLoop& main_loop, std::vector<SocketAddress> announced_addresses)

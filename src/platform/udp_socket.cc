@@ -232,9 +232,9 @@ void SetBufferSizes(const FileDescriptor& socket, int size) {
 
 }  // namespace
 
-Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counters& counters,
-                                                        const SocketAddress& address,
-                                                        const UdpSocketOptions& options) {
+Result<std::function<std::unique_ptr<DatagramSocket>()>> BindUdpSocket(EventLoop& loop, Counters& counters,
+                                                                       const SocketAddress& address,
+                                                                       const UdpSocketOptions& options) {
   const int family = address.IsIpv4() ? AF_INET : AF_INET6;
   FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   NativeAddress local_address = ToNativeAddress(address, family);
@@ -248,7 +248,18 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
     return MakeSystemError("bind UDP address", address.ToString());
   }
   SetBufferSizes(descriptor, options.kernel_buffer_size);
-  return {std::make_unique<UdpSocket>(loop, counters, std::move(descriptor), local_address, options)};
+  return {[&loop, &counters, descriptor = std::make_shared<FileDescriptor>(std::move(descriptor)),
+           local_address, options] {
+    return std::make_unique<UdpSocket>(loop, counters, std::move(*descriptor), local_address, options);
+  }};
+}
+
+Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counters& counters,
+                                                        const SocketAddress& address,
+                                                        const UdpSocketOptions& options) {
+  const auto open_socket = BindUdpSocket(loop, counters, address, options);
+  if (!open_socket) return open_socket.GetError();
+  return (*open_socket)();
 }
 
 }  // namespace ronde

@@ -25,4 +25,9 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
                                                         const SocketAddress& address,
                                                         const UdpSocketOptions& options = {});
 
+// As `CreateUdpSocket`, for any thread. Call the result at most once, on the thread of `loop`.
+Result<std::function<std::unique_ptr<DatagramSocket>()>> BindUdpSocket(EventLoop& loop, Counters& counters,
+                                                                       const SocketAddress& address,
+                                                                       const UdpSocketOptions& options);
+
 }  // namespace ronde

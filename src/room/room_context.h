@@ -2,6 +2,7 @@
 
 #include "edge/edge_service.h"
 #include "room/room_network.h"
+#include "room/shared_lease.h"
 #include "sip/sip_endpoint.h"
 
 namespace ronde {
@@ -15,6 +16,9 @@ struct RoomContext : EdgeContext {
   const RoomNetwork& network;
   SipEndpoint& endpoint;
   RoomArchive& archive;
+  SharedLease& lease;
+  // Returns the loop for a new room's packets.
+  std::function<RtpLoop&()> select_rtp_loop;
 };
 
 }  // namespace ronde

@@ -6,8 +6,6 @@ namespace ronde {
 namespace {
 
 constexpr uint32_t kGenerationsPerTerm = 1000;
-// With nine tenths of the ports in use, all attempts fail for one call in 38,000.
-constexpr int kMaxBindAttempts = 100;
 
 }  // namespace
 
@@ -15,15 +13,12 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
     : context_(context),
       record_(record),
       callbacks_(std::move(callbacks)),
-      connection_(context.scheduler, context.counters, sockets_,
-                  {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses, std::nullopt,
-                   // Without the lease a standby may be sending already, and a room cannot tell two streams
-                   // apart by epoch.
-                   [&context] { return context.membership.HasLease(); }},
+      connection_(context, {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses},
                   {.on_frame = std::bind_front(&RoomMedia::HandleFrame, this),
                    .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
                    .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },
-                   .on_estimate_changed = [this] { participant_->HandleEstimateChange(); }}) {
+                   .on_estimate_changed = [this] { participant_->HandleEstimateChange(); },
+ .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
 }
@@ -38,9 +33,7 @@ Status RoomMedia::Initialize() {
         Role::kOffer);
   }
   if (Status status = ApplyDescription(record_.remote_sdp, Role::kOffer); !status) return status;
-  for (const auto& [kind, indexes] : record_.srtp_indexes) {
-    if (RtpChannel* channel = connection_.FindChannel(kind)) channel->ContinueSrtpStreams(indexes);
-  }
+  if (record_.term > 0) connection_.ContinueSrtpStreams(record_.srtp_indexes);
   return kOk;
 }
 
@@ -58,19 +51,16 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
     const std::optional<SipStream>& offered = local_.streams[kind];
     if (role == Role::kAnswer && !offered) remote.streams[kind].reset();
     if (!remote.streams[kind]) continue;
-    if (!sockets_[kind].rtp) {
-      Result<RtpSockets> sockets = BindSockets();
-      if (!sockets) return sockets.GetError();
-      sockets_[kind] = *std::move(sockets);
-    }
+    const Result<uint16_t> rtp_port = connection_.BindPorts(kind);
+    if (!rtp_port) return rtp_port.GetError();
     std::vector<SipFormat>& formats =
-        local.streams[kind].emplace(CreateLocalStream(kind, *remote.streams[kind])).encoding.formats;
+        local.streams[kind].emplace(CreateLocalStream(kind, *remote.streams[kind], *rtp_port)).encoding.formats;
     // The room sends with the payload types of the offer.
     if (role == Role::kAnswer)
       formats.insert(formats.end(), offered->encoding.formats.begin(), offered->encoding.formats.end());
   }
   uint32_t& generation = record_.admission.participant.generation;
-  if (connection_.RequiresRestart(remote)) {
+  if (connection_.IsRestart(remote)) {
     if ((generation + 1) % kGenerationsPerTerm == 0)
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("the call has changed its formats {} times", kGenerationsPerTerm)};
@@ -93,29 +83,10 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
   return kOk;
 }
 
-// Random ports keep the stream of a call that has ended out of a new one.
-Result<RtpSockets> RoomMedia::BindSockets() const {
-  const RoomNetwork& network = context_.network;
-  const int first_pair = (network.rtp_ports.first + 1) / 2;
-  const int pair_count = (network.rtp_ports.last + 1) / 2 - first_pair;
-  Error error;
-  for (int attempt = 0; attempt < kMaxBindAttempts; ++attempt) {
-    const auto port =
-        static_cast<uint16_t>(2 * (first_pair + context_.scheduler.GenerateRandom() % pair_count));
-    auto rtp = network.bind_rtp_port(port);
-    auto rtcp = rtp ? network.bind_rtp_port(port + 1) : rtp.GetError();
-    if (rtcp) return RtpSockets{*std::move(rtp), *std::move(rtcp)};
-    error = rtcp.GetError();
-  }
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("no free RTP port from {} to {}: {}", network.rtp_ports.first,
-                           network.rtp_ports.last, error.message)};
-}
-
-SipStream RoomMedia::CreateLocalStream(MediaKind kind, const SipStream& remote) const {
+SipStream RoomMedia::CreateLocalStream(MediaKind kind, const SipStream& remote, uint16_t rtp_port) const {
   SipStream stream{
       .section_index = remote.section_index,
-      .rtp_address = {context_.network.listeners.address.ip, sockets_[kind].rtp->GetLocalAddress().port},
+      .rtp_address = {context_.network.listeners.address.ip, rtp_port},
       .has_rtcp_mux = remote.has_rtcp_mux,
       .is_sending = remote.is_receiving,
       .is_receiving = remote.is_sending,
@@ -162,10 +133,7 @@ bool RoomMedia::IsReceivingVideo() const {
 
 void RoomMedia::UpdateRecord() {
   record_.composite_time = participant_->GetCompositeTime();
-  for (const MediaKind kind : kMediaKinds) {
-    if (const RtpChannel* channel = connection_.FindChannel(kind))
-      record_.srtp_indexes[kind] = channel->GetSrtpIndexes();
-  }
+  record_.srtp_indexes = connection_.PollProgress().srtp_indexes;
 }
 
 }  // namespace ronde

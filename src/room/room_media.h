@@ -5,7 +5,7 @@
 
 namespace ronde {
 
-// The offer and answer state of one room, with the ports, the connection and the participant that result.
+// The offer and answer state of one room, with the connection and the participant that result.
 class RoomMedia {
  public:
   enum class Role : uint8_t { kOffer, kAnswer };
@@ -30,18 +30,16 @@ class RoomMedia {
  private:
   Status Negotiate(SipDescription remote, Role role);
   void HandleFrame(const ReceivedFrame& received);
-  Result<RtpSockets> BindSockets() const;
-  SipStream CreateLocalStream(MediaKind kind, const SipStream& remote) const;
+  SipStream CreateLocalStream(MediaKind kind, const SipStream& remote, uint16_t rtp_port) const;
 
   const RoomContext& context_;
   RoomRecord& record_;
   const RoomParticipant::Callbacks callbacks_;
-  PerMediaKind<RtpSockets> sockets_;
   SipDescription local_;
   SipDescription remote_;
   std::string last_local_sdp_;
   bool is_started_ = false;
-  SipMediaConnection connection_;
+  RoomConnection connection_;
   std::optional<RoomParticipant> participant_;
 };
 

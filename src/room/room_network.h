@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/rtp_loop.h"
 #include "io/rtp_port_range.h"
 #include "sip/sip_transport.h"
 
@@ -9,8 +10,11 @@ namespace ronde {
 struct RoomNetwork {
   SipTransport::Listeners listeners;
   RtpPortRange rtp_ports;
-  // Fails if the port is in use.
+  // For the main loop. Fails if the port is in use.
   std::function<Result<std::unique_ptr<DatagramSocket>>(uint16_t port)> bind_rtp_port;
+  // If there are any, these handle RTP instead of the main loop, and bind the IP address of `rtp_address`.
+  std::vector<RtpLoop*> rtp_loops;
+  SocketAddress rtp_address;
 };
 
 }  // namespace ronde

@@ -6,13 +6,18 @@ namespace {
 constexpr TimeDelta kKeyframeRetryInterval = 300ms;
 // A larger step between two composite frames is a stall, or a writer that stepped above a reported position.
 constexpr TimeDelta kMaxTimelineStep = 250ms;
+// Above every rung.
+constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
+
+// Adds the headers of 30 frames/s in packets of up to 1,200 bytes.
+DataRate AddPacketOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
 
 void DiscardMessage(const std::string& /*message*/) {}
 
 }  // namespace
 
 RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& admission,
-                                 SipMediaConnection& connection, std::optional<CaptureTime> composite_time,
+                                 RoomConnection& connection, std::optional<CaptureTime> composite_time,
                                  Callbacks callbacks)
     : context_(context),
       call_(context.edge.GetCall(admission.call_id)),
@@ -101,10 +106,14 @@ void RoomParticipant::HandleKeyframeRequest() {
   egress_.HandleKeyframeRequest(SipMediaConnection::kVideoSendTrack);
 }
 
-bool RoomParticipant::SendFrame(int track_index, int layer_index, const FramePointer& frame,
+void RoomParticipant::HandleFrameDropped() {
+  keyframe_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kKeyframeRetryInterval);
+}
+
+bool RoomParticipant::SendFrame(int track_index, int /*layer_index*/, const FramePointer& frame,
                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   const auto send_frame = [&] {
-    return connection_.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc);
+    return connection_.SendFrame(track_index, frame, rtp_timestamp, csrc);
   };
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
   // A decoder that joins packets up to a marker bit may hold the start of the previous owner's last frame. A
@@ -112,15 +121,15 @@ bool RoomParticipant::SendFrame(int track_index, int layer_index, const FramePoi
   if (composite_time_ && composite_epoch_ == Epoch{}) {
     const Frame delimiter{
         .codec = Codec::kH264, .position = frame->position, .payload = {0, 0, 0, 1, 0x09, 0xf0}};
-    connection_.SendFrame(track_index, layer_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1,
+    connection_.SendFrame(track_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1,
                           csrc);
   }
+  if (frame->is_keyframe) keyframe_timer_.Stop();
   is_awaiting_keyframe_ = (is_awaiting_keyframe_ && !frame->is_keyframe) || !send_frame();
   if (is_awaiting_keyframe_) {
-    keyframe_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kKeyframeRetryInterval);
+    HandleFrameDropped();
     return false;
   }
-  if (frame->is_keyframe) keyframe_timer_.Stop();
   const std::optional<CaptureTime> previous_time =
       std::exchange(composite_time_, frame->position.capture_time);
   if (std::exchange(composite_epoch_, frame->epoch) != frame->epoch ||
@@ -129,16 +138,19 @@ bool RoomParticipant::SendFrame(int track_index, int layer_index, const FramePoi
   return true;
 }
 
-bool RoomParticipant::RequestKeyframe(int track_index, int layer_index) {
+bool RoomParticipant::RequestKeyframe(int /*track_index*/, int /*layer_index*/) {
   if (!has_received_video_ || !is_camera_enabled_) return false;
-  if (!connection_.RequestKeyframe(track_index, layer_index)) callbacks_.send_fast_update();
+  if (!connection_.RequestKeyframe()) callbacks_.send_fast_update();
   return true;
 }
 
 // The egress subtracts both again, which a stated limit of video alone does not need.
 DataRate RoomParticipant::GetBandwidthEstimate() const {
-  const DataRate limit = VideoBudget::AddHeadroom(connection_.GetBandwidthEstimate()) + kNonVideoRate;
-  return std::min(limit, connection_.GetMeasuredRate().value_or(limit));
+  const SipPathRates& rates = connection_.GetPathRates();
+  const DataRate video_limit =
+      std::min(connection_.GetSignalledRate().value_or(kUnlimitedRate), rates.video_limit.value_or(kUnlimitedRate));
+  const DataRate limit = VideoBudget::AddHeadroom(AddPacketOverhead(video_limit)) + kNonVideoRate;
+  return std::min(limit, rates.measured_rate.value_or(limit));
 }
 
 }  // namespace ronde

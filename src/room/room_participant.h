@@ -3,8 +3,7 @@
 #include "audio/audio_ingress.h"
 #include "edge/video_egress.h"
 #include "edge/video_ingress.h"
-#include "room/room_context.h"
-#include "sip/sip_media_connection.h"
+#include "room/room_connection.h"
 
 namespace ronde {
 
@@ -28,7 +27,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
 
   // `connection` is negotiated, and outlives this object. Only composite frames after `composite_time` are
   // sent.
-  RoomParticipant(const RoomContext& context, const Admission& admission, SipMediaConnection& connection,
+  RoomParticipant(const RoomContext& context, const Admission& admission, RoomConnection& connection,
                   std::optional<CaptureTime> composite_time, Callbacks callbacks);
   ~RoomParticipant() override;
 
@@ -39,6 +38,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   void HandleKeyframeNeeded();
   // The request is repeated, under the rate limit, until a keyframe is sent: a room may ask only once.
   void HandleKeyframeRequest();
+  void HandleFrameDropped();
   void HandleEstimateChange() { egress_.UpdateSlots(); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
@@ -64,7 +64,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   const RoomContext& context_;
   EdgeCall& call_;
   Participant participant_;
-  SipMediaConnection& connection_;
+  RoomConnection& connection_;
   const Callbacks callbacks_;
   bool is_started_ = false;
   bool is_camera_enabled_ = false;

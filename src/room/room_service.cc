@@ -11,7 +11,9 @@ namespace ronde {
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
                          std::string token_key)
     : token_key_(std::move(token_key)),
-      context_{edge.GetContext(), edge, metadata_store, network, endpoint_, archive_},
+      context_{edge.GetContext(), edge, metadata_store, network, endpoint_, archive_, lease_, std::bind_front(&RoomService::SelectRtpLoop, this)},
+      main_rtp_loop_(context_.scheduler, context_.counters, network),
+      lease_(context_.scheduler, context_.membership),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
       archive_(context_, token_key_),
@@ -85,6 +87,11 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
     record.admission.participant.identity = fmt::format("sip-{}", ToInteger(record.GetId()));
   CreateSession(std::move(record))->AcceptInvite(invite, peer);
   return std::nullopt;
+}
+
+RtpLoop& RoomService::SelectRtpLoop() {
+  const std::vector<RtpLoop*>& loops = context_.network.rtp_loops;
+  return loops.empty() ? main_rtp_loop_ : *loops[next_rtp_loop_index_++ % loops.size()];
 }
 
 RoomSession* RoomService::CreateSession(RoomRecord&& record) {

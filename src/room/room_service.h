@@ -1,5 +1,6 @@
 #pragma once
 
+#include "room/inline_rtp_loop.h"
 #include "room/room_recovery.h"
 #include "room/room_session.h"
 #include "room/room_standby.h"
@@ -26,11 +27,15 @@ class RoomService {
                                                        bool has_session);
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
+  RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);
 
   const std::string token_key_;
   const RoomContext context_;
+  InlineRtpLoop main_rtp_loop_;
+  size_t next_rtp_loop_index_ = 0;
+  SharedLease lease_;
   SipEndpoint endpoint_;
   RoomArchive archive_;
   std::map<SessionKey, RoomSession> sessions_;

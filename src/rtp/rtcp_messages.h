@@ -76,6 +76,7 @@ enum class RtcpType : uint8_t {
   kSenderReport = 200,
   kReceiverReport = 201,
   kSourceDescription = 202,
+  kApplication = 204,
   kTransportLayerFeedback = 205,
   kPayloadSpecificFeedback = 206,
 };

@@ -113,10 +113,14 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
   for (const SenderReport& report : messages.sender_reports)
     session.receiver.ReceiveSenderReport(report, arrival_time);
   for (const ReportBlock& block : messages.report_blocks) {
-    if (const auto sample = session.sender.HandleReportBlock(block, arrival_time))
+    std::optional<RoundTripSample> round_trip;
+    if (const auto sample = session.sender.HandleReportBlock(block, arrival_time)) {
       session.round_trip.from_reports = sample;
+      round_trip = {arrival_time - *sample - TimeDelta(1s) * block.delay_since_sender_report / 65536,
+                    *sample};
+    }
     if (session.callbacks.on_loss_report)
-      session.callbacks.on_loss_report(block.ssrc, block.fraction_lost / 256.0);
+      session.callbacks.on_loss_report(block.ssrc, block.fraction_lost / 256.0, round_trip);
   }
   if (session.callbacks.on_bitrate_limit && !messages.bitrate_limits.empty()) {
     for (const BitrateLimit& limit : messages.bitrate_limits)

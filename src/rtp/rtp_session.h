@@ -11,6 +11,7 @@
 #include "rtp/packet_result.h"
 #include "rtp/packet_sink.h"
 #include "rtp/received_frame.h"
+#include "rtp/round_trip_sample.h"
 #include "rtp/rtp_parameters.h"
 
 namespace ronde {
@@ -49,7 +50,8 @@ struct RtpSessionCallbacks {
   // The peer sent a TMMBR. The session acknowledges it.
   std::function<void(uint32_t ssrc, DataRate limit)> on_bitrate_limit;
   // A report block of the peer: `loss_share` of the packets since its previous report were lost.
-  std::function<void(uint32_t ssrc, double loss_share)> on_loss_report;
+  std::function<void(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip)>
+      on_loss_report;
 };
 
 // The plaintext media of one peer connection, for either role: packetization, frame assembly,

@@ -14,7 +14,11 @@ ScriptedRoom::ScriptedRoom(SimulatedWorld& world, SimulatedCluster& cluster, std
                std::bind_front(&ScriptedRoom::HandleRequest, this)),
       connection(host, counters, sockets, {.cname = "room"},
                  {.on_frame = [this](const ReceivedFrame& frame) { frames.push_back(frame); },
-                  .on_keyframe_needed = [] {},
+                  .on_keyframe_needed =
+                      [this] {
+                        if (requests_keyframes)
+                          connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0);
+                      },
                   .on_keyframe_requested = [this] { is_keyframe_requested_ = true; },
                   .on_estimate_changed = [] {}}),
       world_(world),

@@ -44,6 +44,7 @@ class ScriptedRoom {
   std::vector<SipMessage> requests;  // From the nodes, without ACKs.
   std::vector<ReceivedFrame> frames;
   int reinvite_status = 200;
+  bool requests_keyframes = false;  // After a loss.
 
  private:
   void HandleRequest(const SipMessage& request, const SipPeer& peer);

@@ -4,14 +4,22 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "bitstream/frame_stamp.h"
+#include "loadgen/emulated_socket.h"
+#include "loadgen/speech_payload.h"
 #include "simulator/scripted_room_test_support.h"
 #include "sip/room_headers.h"
 
 namespace ronde {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ContainsRegex;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::SizeIs;
 
 constexpr std::string_view kMode1 =
     "a=fmtp:97 profile-level-id=42e01f;packetization-mode=1\na=rtcp-fb:* nack pli\n";
@@ -66,12 +74,44 @@ class SipRoomTest : public ::testing::Test {
     return sum;
   }
 
+  std::vector<MetadataEntry> ListRoomKeys() {
+    std::optional<Result<MetadataResponse>> response;
+    cluster_.AddClientHost().GetMetadataStore().ExecuteTransaction(
+        {.reads = {{"/ronde/room", true}}}, [&](auto result) { response = std::move(result); });
+    RONDE_CHECK(world_.RunUntil([&] { return response.has_value(); }, 2s));
+    return (*response)->reads.front();
+  }
+
+  void RestartAllNodes() {
+    for (int index = 0; index < 5; ++index) cluster_.KillNode(index);
+    for (int index = 0; index < 5; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  }
+
+  // Puts the room's video and its RTCP behind `link_`.
+  ScriptedRoom& DialRoomBehindLink() {
+    ScriptedRoom& room = AddRoom();
+    link_.emplace(LinkModel(room.host, {DataRate::FromKbps(4000), 15ms}),
+                  LinkModel(room.host, {DataRate::FromKbps(4000), 15ms}));
+    for (auto* socket : {&room.sockets[MediaKind::kVideo].rtp, &room.sockets[MediaKind::kVideo].rtcp})
+      *socket = std::make_unique<EmulatedSocket>(room.host, *link_, std::move(*socket));
+    EXPECT_EQ(room.Dial(0, "call").status, 200);
+    room.requests_keyframes = true;
+    room.StartCamera();
+    world_.RunFor(3s);
+    return room;
+  }
+
+  void SetDownlinkRate(int kbps) { link_->downlink.SetConditions({DataRate::FromKbps(kbps), 15ms}); }
+
   static int GetOwner(const ScriptedRoom& room) {
-    return std::stoi(std::string(room.requests.back().FindHeader(kNodeIdHeader)));
+    const auto invite =
+        std::ranges::find(room.requests.rbegin(), room.requests.rend(), "INVITE", &SipMessage::method);
+    return std::stoi(std::string(invite->FindHeader(kNodeIdHeader)));
   }
 
   SimulatedWorld world_{1};
   SimulatedCluster cluster_;
+  std::optional<AccessLink> link_;
   std::deque<ScriptedRoom> rooms_;
 };
 
@@ -338,14 +378,141 @@ TEST_F(SipRoomTest, ContinuesSrtpAfterTheSequenceNumberHasWrapped) {
   // Without a picture, these only advance the packet index.
   const auto filler =
       std::make_shared<Frame>(Frame{.codec = Codec::kH264, .payload = {0, 0, 0, 1, 12, 0xff}});
-  for (int index = 0; index < 70'000; ++index) {
-    room.connection.SendFrame(SipMediaConnection::kVideoSendTrack, 0, filler, 0, std::nullopt);
-    if (index % 100 == 0) world_.RunFor(1ms);
-  }
+  const auto advance_index = [&] {
+    for (int index = 0; index < 70'000; ++index) {
+      room.connection.SendFrame(SipMediaConnection::kVideoSendTrack, 0, filler, 0, std::nullopt);
+      if (index % 100 == 0) world_.RunFor(1ms);
+    }
+  };
+  advance_index();
   world_.RunFor(2s);
   cluster_.KillNode(0);
   EXPECT_TRUE(WaitForOwnTile(room));
   EXPECT_EQ(SumCounter("srtp_authentication_failures"), 0);
+  // The archived packet index is now three rollovers old.
+  for (int round = 0; round < 3; ++round) advance_index();
+  RestartAllNodes();
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
+  const std::string key(40, 'B');
+  ScriptedRoom& room =
+      DialRoom(CreateSdp(fmt::format("{}a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:{}\n", kMode1, key)));
+  EXPECT_THAT(ListRoomKeys(), AllOf(SizeIs(2), Each(Field(&MetadataEntry::value, Not(HasSubstr(key))))));
+  for (size_t takeover_count = 1; takeover_count <= 2; ++takeover_count) {
+    RestartAllNodes();
+    ASSERT_TRUE(WaitForOwnTile(room));
+    world_.RunFor(2s);
+    EXPECT_EQ(room.CountRequests("INVITE"), takeover_count);
+  }
+  const auto get_capture_time = [](const ReceivedFrame& received) {
+    return ReadFrameStamp(Codec::kH264, received.frame->payload)->capture_time;
+  };
+  EXPECT_EQ(std::ranges::adjacent_find(room.frames, std::greater_equal(), get_capture_time),
+            room.frames.end());
+
+  // Only the key of the last owner remains, until that is revoked.
+  EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  world_.RunFor(1s);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
+  cluster_.KillNode(GetOwner(room));
+  world_.RunFor(2s);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(0));
+}
+
+TEST_F(SipRoomTest, DeletesTheArchivedRecordOfARoomThatHasVanished) {
+  DialRoom().host.Crash();
+  RestartAllNodes();
+  world_.RunFor(45s);
+  EXPECT_EQ(SumCounter("sip_takeovers"), 1);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
+}
+
+TEST_F(SipRoomTest, KeepsADelayedCameraFlaggedAfterATakeover) {
+  ScriptedRoom& room = DialRoomBehindLink();
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 400ms});
+  world_.RunFor(2s);
+  cluster_.KillNode(0);
+  world_.RunFor(4s);
+  const auto get_tiles = [&] {
+    return ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload)->tiles;
+  };
+  ASSERT_EQ(SumCounter("sip_takeovers"), 1);
+  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, true)));
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 15ms});
+  world_.RunFor(1s);
+  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, false)));
+}
+
+TEST_F(SipRoomTest, RegainsItsRungSoonWithoutTransportFeedback) {
+  ScriptedRoom& room = DialRoomBehindLink();
+  for (const auto& [kbps, height] : {std::pair(700, 360), std::pair(300, 180)}) {
+    SetDownlinkRate(kbps);
+    world_.RunFor(10s);
+    // The room stays on the highest rung that fits, without a freeze.
+    room.frames.clear();
+    world_.RunFor(15s);
+    EXPECT_GE(room.frames.size(), 15 * (height == 360 ? 29 : 14));
+    EXPECT_EQ(
+        std::ranges::count(room.frames, height, [](const auto& received) { return received.frame->height; }),
+        room.frames.size());
+    SetDownlinkRate(4000);
+    const Timestamp recovery_time = world_.GetNow();
+    EXPECT_TRUE(WaitForHeight(room, 720));
+    RecordProperty(fmt::format("recovery_ms_from_{}_kbps", kbps), (world_.GetNow() - recovery_time) / 1ms);
+    world_.RunFor(10s);
+  }
+}
+
+// A speaker's audio and video have the same capture clock, so their offset is the difference of their delays.
+TEST_F(SipRoomTest, MixesAudioWithin80MsOfTheComposite) {
+  const std::string sdp =
+      boost::replace_first_copy(CreateSdp(), "RTP/AVP 0", "RTP/AVP 111\na=rtpmap:111 opus/48000/2");
+  std::deque<Timer> microphones;
+  for (int index = 0; index < 3; ++index) {
+    ScriptedRoom& speaker = AddRoom(sdp);
+    const SipMessage answer = speaker.Dial(index, "call");
+    speaker.StartCamera();
+    const ParticipantId speaker_id{std::stoull(std::string(answer.FindHeader(kParticipantIdHeader)))};
+    microphones
+        .emplace_back(
+            speaker.host,
+            [&speaker, speaker_id] {
+              const auto time_ms = static_cast<uint32_t>(speaker.host.GetNow().time_since_epoch() / 1ms);
+              const Frame packet{.codec = Codec::kOpus, .payload = WriteSpeechPayload({speaker_id, time_ms})};
+              speaker.connection.SendFrame(SipMediaConnection::kAudioSendTrack, 0,
+                                           std::make_shared<Frame>(packet), 48 * time_ms, std::nullopt);
+            })
+        .StartPeriodic(20ms);
+    world_.RunFor(7ms);
+  }
+  ScriptedRoom& listener = AddRoom(sdp);
+  ASSERT_EQ(listener.Dial(3, "call").status, 200);
+  world_.RunFor(2s);
+  listener.frames.clear();
+  world_.RunFor(10s);
+
+  std::map<ParticipantId, TimeDelta> audio_delays;
+  std::vector<TimeDelta> offsets;
+  for (const ReceivedFrame& received : listener.frames) {
+    const TimeDelta now = received.arrival_time.time_since_epoch();
+    if (received.track_index == SipMediaConnection::kAudioReceiveTrack) {
+      for (const SpeechStamp& stamp : ReadSpeechStamps(received.frame->payload))
+        audio_delays[stamp.participant_id] = now - stamp.packet_number * 1ms;
+      continue;
+    }
+    const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, received.frame->payload);
+    for (const TileStamp& tile : stamp.tiles) {
+      if (audio_delays.contains(tile.source.participant_id))
+        offsets.push_back(now - tile.capture_time - audio_delays[tile.source.participant_id]);
+    }
+  }
+  ASSERT_GE(offsets.size(), 3 * 290);
+  const auto [min_offset, max_offset] = std::ranges::minmax(offsets);
+  EXPECT_GE(min_offset, -80ms);
+  EXPECT_LE(max_offset, 80ms);
+  RecordProperty("video_minus_audio_ms", fmt::format("{} to {}", min_offset / 1ms, max_offset / 1ms));
 }
 
 class SipBudgetTest : public SipRoomTest {

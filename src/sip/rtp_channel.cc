@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "congestion/loss_based_limit.h"
 #include "ice/datagram_kind.h"
+#include "rtp/rtcp_messages.h"
 
 namespace ronde {
 namespace {
@@ -14,7 +16,41 @@ std::optional<SrtpMasterKey> GetKey(const SipStream& stream) {
   return stream.crypto ? std::optional(stream.crypto->key) : std::nullopt;
 }
 
+// A compound packet that every receiver ignores: an empty receiver report, a CNAME, and an APP packet (RFC
+// 3550, sections 6.1 and 6.7). Unlike RTP padding, it cannot disturb a decoder or count as lost media.
+Bytes CreateRtcpPadding(uint32_t ssrc, const std::string& cname) {
+  Bytes packet;
+  const auto append_message = [&](uint8_t count, RtcpType type, Bytes body, size_t body_size) {
+    body.resize(body_size);
+    AppendBytes(packet, Bytes{static_cast<uint8_t>(0x80 | count), static_cast<uint8_t>(type)});
+    AppendBigEndian(packet, static_cast<uint16_t>(1 + body_size / 4));
+    AppendBigEndian(packet, ssrc);
+    AppendBytes(packet, body);
+  };
+  Bytes cname_item = {1, static_cast<uint8_t>(cname.size())};
+  AppendBytes(cname_item, AsBytes(cname));
+  append_message(0, RtcpType::kReceiverReport, {}, 0);
+  append_message(1, RtcpType::kSourceDescription, cname_item, (cname_item.size() / 4 + 1) * 4);
+  append_message(0, RtcpType::kApplication, {'P', 'A', 'D', 'D'},
+                 LossBasedLimit::kProbePacketSize - packet.size() - 8);
+  return packet;
+}
+
 }  // namespace
+
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local,
+                                               const SipEncoding& remote) {
+  // A payload type belongs to its receiver, and an answer may renumber the offer's.
+  const PayloadFormat& sent_format = remote.formats.front().payload;
+  TrackParameters received_track{
+      .kind = kind, .formats = {sent_format}, .extension_ids = remote.extension_ids, .layers = {{}}};
+  TrackParameters sent_track = received_track;
+  sent_track.direction = TrackDirection::kSend;
+  for (const SipFormat& format : local.formats) {
+    if (format.payload.codec == sent_format.codec) received_track.formats.push_back(format.payload);
+  }
+  return {sent_track, received_track};
+}
 
 void RemoteAddressLatch::SetSignalledAddress(const SocketAddress& address) {
   if (std::exchange(signalled_address_, address) == address) return;
@@ -70,19 +106,10 @@ void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
 }
 
 void RtpChannel::StartSession(const SipEncoding& local, const SipEncoding& remote) {
-  // A payload type belongs to its receiver, and an answer may renumber the offer's.
-  const PayloadFormat& sent_format = remote.formats.front().payload;
-  TrackParameters sent_track{.kind = kind_,
-                             .direction = TrackDirection::kSend,
-                             .formats = {sent_format},
-                             .extension_ids = remote.extension_ids,
-                             .layers = {{.ssrc = GenerateSsrc()}}};
-  if (sent_format.rtx_payload_type) sent_track.layers.front().rtx_ssrc = GenerateSsrc();
-  TrackParameters received_track{
-      .kind = kind_, .formats = {sent_format}, .extension_ids = sent_track.extension_ids, .layers = {{}}};
-  for (const SipFormat& format : local.formats) {
-    if (format.payload.codec == sent_format.codec) received_track.formats.push_back(format.payload);
-  }
+  auto [sent_track, received_track] = CreateSipTracks(kind_, local, remote);
+  auto& layer = sent_track.layers.front();
+  layer.ssrc = GenerateSsrc();
+  if (sent_track.formats.front().rtx_payload_type) layer.rtx_ssrc = GenerateSsrc();
   timer_.Stop();
   session_ = std::make_unique<RtpSession>(
       RtpParameters{.tracks = {sent_track, received_track},
@@ -152,6 +179,13 @@ void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
 }
 
 void RtpChannel::SendRtcpPacket(ByteView packet) {
+  for (int count = RtcpType{packet[1]} == RtcpType::kSenderReport ? options_.start_report_probe() : 0;
+       count > 0; --count)
+    TransmitRtcpPacket(CreateRtcpPadding(LoadBigEndian<uint32_t>(&packet[4]), options_.cname));
+  TransmitRtcpPacket(packet);
+}
+
+void RtpChannel::TransmitRtcpPacket(ByteView packet) {
   const bool is_multiplexed = !sockets_.rtcp || (local_.has_rtcp_mux && remote_.has_rtcp_mux);
   const SocketAddress& destination = (is_multiplexed ? rtp_latch_ : rtcp_latch_).GetAddress();
   DatagramSocket& socket = is_multiplexed ? *sockets_.rtp : *sockets_.rtcp;

@@ -35,6 +35,9 @@ class RemoteAddressLatch {
   std::optional<Timestamp> last_receive_time_;
 };
 
+// Returns the sent and the received track of a media section, without SSRCs.
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local, const SipEncoding& remote);
+
 // One media section of a SIP call: sockets, optional SRTP, and an RtpSession with one track per direction.
 class RtpChannel : private PacketSink {
  public:
@@ -50,6 +53,8 @@ class RtpChannel : private PacketSink {
     std::optional<DataRate> pacing_rate;
     // Checked before each packet, also of RTCP and of retransmissions.
     std::function<bool()> may_send = [] { return true; };
+    // Returns the number of padding packets that precede a sender report; see LossBasedLimit.
+    std::function<int()> start_report_probe = [] { return 0; };
   };
 
   // `sockets` must outlive this object.
@@ -80,6 +85,7 @@ class RtpChannel : private PacketSink {
  private:
   void SendRtpPackets(std::span<const OutgoingPacket> packets) override;
   void SendRtcpPacket(ByteView packet) override;
+  void TransmitRtcpPacket(ByteView packet);
   void ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source, MutableByteView datagram,
                        Timestamp arrival_time);
   std::optional<ByteView> DecryptRtpPacket(MutableByteView datagram);

@@ -3,15 +3,30 @@
 namespace ronde {
 namespace {
 
-// Above every rung.
-constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
-
 constexpr TimeDelta kMeasurementTime = 1500ms;
 
-// Adds the headers of 30 frames/s in packets of up to 1,200 bytes.
-DataRate AddPacketOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
-
 }  // namespace
+
+bool HasOtherEncoding(const SipDescription& previous, const SipDescription& next) {
+  // Only the first format is in use.
+  const auto get_encoding = [](const std::optional<SipStream>& stream) {
+    SipEncoding encoding = stream ? stream->encoding : SipEncoding();
+    encoding.formats.resize(stream ? 1 : 0);
+    return std::pair(encoding,
+                     stream && stream->crypto ? std::optional(stream->crypto->key.profile) : std::nullopt);
+  };
+  return !std::ranges::equal(previous.streams, next.streams, {}, get_encoding, get_encoding);
+}
+
+RtpParameters CreateSipRtpParameters(const SipDescription& local, const SipDescription& remote) {
+  RtpParameters parameters;
+  for (const MediaKind kind : kMediaKinds) {
+    std::array<TrackParameters, 2> tracks = {{{.kind = kind}, {.kind = kind}}};
+    if (remote.streams[kind]) tracks = CreateSipTracks(kind, local.streams[kind]->encoding, remote.streams[kind]->encoding);
+    parameters.tracks.insert(parameters.tracks.end(), tracks.begin(), tracks.end());
+  }
+  return parameters;
+}
 
 SipMediaConnection::SipMediaConnection(Scheduler& scheduler, Counters& counters,
                                        const PerMediaKind<RtpSockets>& sockets, RtpChannel::Options options,
@@ -22,19 +37,8 @@ SipMediaConnection::SipMediaConnection(Scheduler& scheduler, Counters& counters,
       options_(std::move(options)),
       callbacks_(std::move(callbacks)) {}
 
-bool SipMediaConnection::RequiresRestart(const SipDescription& remote) const {
-  // Only the first format is in use.
-  const auto get_encoding = [](const std::optional<SipStream>& stream) {
-    SipEncoding encoding = stream ? stream->encoding : SipEncoding();
-    encoding.formats.resize(stream ? 1 : 0);
-    return std::pair(encoding,
-                     stream && stream->crypto ? std::optional(stream->crypto->key.profile) : std::nullopt);
-  };
-  return !std::ranges::equal(remote.streams, remote_.streams, {}, get_encoding, get_encoding);
-}
-
 void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescription& remote) {
-  const bool is_restart = RequiresRestart(remote);
+  const bool is_restart = HasOtherEncoding(remote_, remote);
   remote_ = remote;
   parameters_.tracks.resize(kVideoReceiveTrack + 1);
   for (const MediaKind kind : kMediaKinds) {
@@ -54,6 +58,8 @@ void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescrip
   }
   if (!is_restart) return;
   tmmbr_limit_.reset();
+  loss_limit_ = {};
+  reported_rates_ = {};
   estimator_.reset();
   first_frame_time_.reset();
   measured_rate_.reset();
@@ -69,13 +75,14 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
   if (kind == MediaKind::kAudio) {
     options.pacing_rate.reset();
   } else {
+    options.start_report_probe = [this] { return loss_limit_.StartProbe(scheduler_.GetNow()); };
     callbacks.on_keyframe_needed = [this](int, int) { callbacks_.on_keyframe_needed(); };
     callbacks.on_keyframe_requested = [this](int, int) { callbacks_.on_keyframe_requested(); };
     callbacks.on_packet_results = std::bind_front(&SipMediaConnection::HandlePacketResults, this);
     callbacks.on_loss_report = std::bind_front(&SipMediaConnection::HandleLossReport, this);
     callbacks.on_bitrate_limit = [this](uint32_t ssrc, DataRate limit) {
-      if (ssrc == GetVideoSsrc() && std::exchange(tmmbr_limit_, limit) != limit)
-        callbacks_.on_estimate_changed();
+      if (ssrc == GetVideoSsrc()) tmmbr_limit_ = limit;
+      ReportPathRates();
     };
   }
   return std::make_unique<RtpChannel>(scheduler_, counters_, kind, sockets_[kind], std::move(options),
@@ -94,9 +101,10 @@ void SipMediaConnection::HandlePacketResults(std::span<const PacketResult> resul
   if (!estimator_ || !first_frame_time_) return;
   estimator_->HandlePacketResults(results, scheduler_.GetNow());
   ScheduleProbe();
-  if (scheduler_.GetNow() - *first_frame_time_ >= kMeasurementTime &&
-      std::exchange(measured_rate_, estimator_->GetEstimate()) != estimator_->GetEstimate())
-    callbacks_.on_estimate_changed();
+  if (scheduler_.GetNow() - *first_frame_time_ < kMeasurementTime) return;
+  measured_rate_ = estimator_->GetEstimate();
+  loss_limit_ = {};
+  ReportPathRates();
 }
 
 void SipMediaConnection::SendDueProbe() {
@@ -111,11 +119,10 @@ void SipMediaConnection::ScheduleProbe() {
     probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
 }
 
-void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share) {
+void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip) {
   if (ssrc != GetVideoSsrc() || measured_rate_) return;
-  const DataRate previous_estimate = GetBandwidthEstimate();
-  loss_limit_.HandleReport(loss_share, scheduler_.GetNow());
-  if (GetBandwidthEstimate() != previous_estimate) callbacks_.on_estimate_changed();
+  loss_limit_.HandleReport(loss_share, round_trip, scheduler_.GetNow());
+  ReportPathRates();
 }
 
 Timestamp SipMediaConnection::GetLastReceiveTime() const {
@@ -144,13 +151,16 @@ bool SipMediaConnection::RequestKeyframe(int /*track_index*/, int /*layer_index*
          channels_[MediaKind::kVideo]->RequestKeyframe();
 }
 
-DataRate SipMediaConnection::GetBandwidthEstimate() const {
-  const std::optional<SipStream>& video = remote_.streams[MediaKind::kVideo];
-  DataRate rate = kUnlimitedRate;
-  for (const std::optional<DataRate>& limit :
-       {video ? video->max_bitrate : std::nullopt, tmmbr_limit_, loss_limit_.GetLimit(scheduler_.GetNow())})
-    rate = std::min(rate, limit.value_or(rate));
-  return AddPacketOverhead(rate);
+SipPathRates SipMediaConnection::GetPathRates() const {
+  const std::optional<DataRate> loss_limit = loss_limit_.GetLimit(scheduler_.GetNow());
+  if (tmmbr_limit_ && loss_limit) return {std::min(tmmbr_limit_, loss_limit), measured_rate_};
+  return {tmmbr_limit_ ? tmmbr_limit_ : loss_limit, measured_rate_};
+}
+
+void SipMediaConnection::ReportPathRates() {
+  if (loss_limit_.GetLimit(scheduler_.GetNow())) limit_timer_.StartAt(loss_limit_.GetExpiryTime());
+  const SipPathRates rates = GetPathRates();
+  if (std::exchange(reported_rates_, rates) != rates) callbacks_.on_estimate_changed();
 }
 
 }  // namespace ronde

@@ -7,6 +7,21 @@
 
 namespace ronde {
 
+// What the peer's feedback says about the path to it.
+struct SipPathRates {
+  // The payload rate of video, by TMMBR and the loss-based limit.
+  std::optional<DataRate> video_limit;
+  // In IP bytes, with audio. Absent until the first probes have finished. It replaces the loss-based limit.
+  std::optional<DataRate> measured_rate;
+
+  bool operator==(const SipPathRates&) const = default;
+};
+
+// Returns true if a change of the peer's description starts new RTP sessions, whose capture times start anew.
+bool HasOtherEncoding(const SipDescription& previous, const SipDescription& next);
+// Returns the tracks of a SipMediaConnection, without SSRCs.
+RtpParameters CreateSipRtpParameters(const SipDescription& local, const SipDescription& remote);
+
 // The audio and video of one SIP call, for either role. The four tracks have fixed indexes; those of a
 // rejected media section have no format.
 class SipMediaConnection : public MediaConnection {
@@ -29,8 +44,6 @@ class SipMediaConnection : public MediaConnection {
   SipMediaConnection(Scheduler& scheduler, Counters& counters, const PerMediaKind<RtpSockets>& sockets,
                      RtpChannel::Options options, Callbacks callbacks);
 
-  // Returns true if `Negotiate` would start new RTP sessions, whose capture times start anew.
-  bool RequiresRestart(const SipDescription& remote) const;
   void Negotiate(const SipDescription& local, const SipDescription& remote);
   // Null for a rejected media section.
   RtpChannel* FindChannel(MediaKind kind) const { return channels_[kind].get(); }
@@ -42,21 +55,18 @@ class SipMediaConnection : public MediaConnection {
                  std::optional<uint32_t> csrc) override;
   // Returns false also if the peer accepts neither PLI nor FIR.
   bool RequestKeyframe(int track_index, int layer_index) override;
-  // The lowest of the peer's SDP bandwidth, its TMMBR and the loss-based limit, with the packet headers, of
-  // video alone.
-  DataRate GetBandwidthEstimate() const override;
-  bool IsBandwidthSignalled() const override { return true; }
+  DataRate GetBandwidthEstimate() const override { return measured_rate_.value_or(DataRate()); }
   // Enables the measurement of the path, if the peer supports transport-wide feedback and RTX.
   void SetDesiredRate(DataRate rate) override;
-  // In IP bytes, with audio. Absent until the first probes have finished. It replaces the loss-based limit.
-  std::optional<DataRate> GetMeasuredRate() const { return measured_rate_; }
+  SipPathRates GetPathRates() const;
 
  private:
   std::unique_ptr<RtpChannel> CreateChannel(MediaKind kind);
   void HandlePacketResults(std::span<const PacketResult> results);
   void SendDueProbe();
   void ScheduleProbe();
-  void HandleLossReport(uint32_t ssrc, double loss_share);
+  void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip);
+  void ReportPathRates();
   uint32_t GetVideoSsrc() const { return *parameters_.tracks[kVideoSendTrack].layers.front().ssrc; }
 
   Scheduler& scheduler_;
@@ -72,6 +82,8 @@ class SipMediaConnection : public MediaConnection {
   std::optional<BandwidthEstimator> estimator_;
   std::optional<Timestamp> first_frame_time_;
   std::optional<DataRate> measured_rate_;
+  SipPathRates reported_rates_;
+  Timer limit_timer_{scheduler_, [this] { ReportPathRates(); }};
   Timer probe_timer_{scheduler_, [this] { SendDueProbe(); }};
 };
 

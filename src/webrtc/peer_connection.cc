@@ -176,14 +176,15 @@ class PeerConnection::Implementation : private PacketSink {
     SetEstimate(estimator_->GetEstimate());
   }
 
-  void HandleLossReport(uint32_t ssrc, double loss_share) {
+  void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample>) {
     if (!loss_limit_) return;
     // Audio has too few packets per report.
     const auto is_reported_video = [ssrc](const TrackParameters& track) {
       return track.kind == MediaKind::kVideo && track.layers[0].ssrc == ssrc;
     };
     if (std::ranges::none_of(rtp_session_.GetParameters().tracks, is_reported_video)) return;
-    loss_limit_->HandleReport(loss_share, GetNow());
+    // Without round trips, the limit asks for no probes.
+    loss_limit_->HandleReport(loss_share, std::nullopt, GetNow());
     ApplyLossLimit();
   }
 
