@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "crypto/hmac.h"
 
 namespace ronde {
@@ -39,6 +40,8 @@ AesGcm::AesGcm(ByteView key) : key_(std::make_unique<ExpandedKey>()) {
 AesGcm::AesGcm(AesGcm&&) noexcept = default;
 AesGcm& AesGcm::operator=(AesGcm&&) noexcept = default;
 AesGcm::~AesGcm() = default;
+
+void AesGcm::PrefetchKey() const { PrefetchObject(*key_); }
 
 void AesGcm::Encrypt(const Nonce& nonce, ByteView associated_data, std::span<const ByteView> plaintext_parts,
                      MutableByteView output) const {

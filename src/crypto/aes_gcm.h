@@ -36,6 +36,8 @@ class AesGcm {
   [[nodiscard]] bool DecryptInPlace(const Nonce& nonce, ByteView associated_data,
                                     MutableByteView buffer) const;
 
+  void PrefetchKey() const;
+
  private:
   struct ExpandedKey;
 

@@ -146,6 +146,12 @@ void VideoEgress::UpdateSlots() {
   const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
   if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
 
+  if (client_.positions.size() > kMaxRememberedPositions) {
+    std::erase_if(client_.positions, [&](const auto& entry) {
+      return entry.first != kCompositeSource &&
+             std::ranges::find(media.sources, entry.first, &VideoSource::id) == media.sources.end();
+    });
+  }
   const auto decisions = AssignSlots(std::move(plan.decisions));
   bool has_changed = false;
   for (size_t index = 0; index < slots_.size(); ++index) {
@@ -156,13 +162,6 @@ void VideoEgress::UpdateSlots() {
     slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred);
   }
   if (has_changed) SendSlots();
-
-  if (client_.positions.size() > kMaxRememberedPositions) {
-    std::erase_if(client_.positions, [&](const auto& entry) {
-      return entry.first != kCompositeSource &&
-             std::ranges::find(media.sources, entry.first, &VideoSource::id) == media.sources.end();
-    });
-  }
 }
 
 std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(

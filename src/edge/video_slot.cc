@@ -25,6 +25,7 @@ VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index
 void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
                               bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
+  position_ = nullptr;
   if (!decision || !decision->option || !client_.connection.IsConnected() ||
       (is_start_deferred && !switcher_))
     return switcher_.reset();
@@ -34,6 +35,8 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
     source_ = option.source;
     switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
                       [this](const FramePointer& frame) { SendFrame(frame); });
+    switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
+                                   reinterpret_cast<const std::byte*>(&clock_ + 1)});
     if (source_ == kCompositeSource)
       switcher_->SetKeyframeFilter(std::bind_front(&VideoSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();
@@ -100,8 +103,11 @@ void VideoSlot::SendFrame(const FramePointer& frame) {
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
     client_.send_message(FormatSlotTiming(GetMid(), source_, playback_position, tick.rtp_timestamp));
-  client_.positions[source_] = frame->position;
-  client_.connection.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
+  if (position_ == nullptr) position_ = &client_.positions[source_];
+  // Both are cache misses, which overlap in this order.
+  __builtin_prefetch(position_);
+  connection_.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
+  *position_ = frame->position;
 }
 
 }  // namespace ronde

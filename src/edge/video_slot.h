@@ -17,7 +17,8 @@ class VideoSlot {
   struct Client {
     MediaConnection& connection;
     ClientSender send_message;
-    // The last frame that the client was sent from each source, on any slot or earlier connection.
+    // The last frame that the client was sent from each source, on any slot or earlier connection. Erasing
+    // an entry must be followed by `ApplyDecision` on each slot.
     SourcePositions positions;
     std::function<void(const FramePointer&)> on_composite_frame;
     CallId call_id;
@@ -44,10 +45,15 @@ class VideoSlot {
   bool AdmitCompositeKeyframe(const Frame& frame);
   void SendFrame(const FramePointer& frame);
 
+  std::optional<DeliveryDecision> decision_;
+  // Each frame reads the members from here to `clock_`.
   const EdgeContext& context_;
   Client& client_;
+  MediaConnection& connection_ = client_.connection;
   const int track_index_;
-  std::optional<DeliveryDecision> decision_;
+  // The entry of `source_` in `Client::positions`, or null if it has not been looked up since
+  // `ApplyDecision`.
+  FramePosition* position_ = nullptr;
   // The source that `switcher_` delivers.
   SourceId source_;
   std::optional<StreamSwitcher> switcher_;

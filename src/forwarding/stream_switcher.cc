@@ -59,8 +59,9 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
     has_missed_keyframe_ = false;
     pending_lag_ = {};
     input = Input{target, router_.Subscribe(target.location, {[this, stream_id](const FramePointer& frame) {
-                                              HandleFrame(stream_id, frame);
-                                            }})};
+                                                                HandleFrame(stream_id, frame);
+                                                              },
+                                                              prefetched_state_})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
   if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size)) return replay_size;

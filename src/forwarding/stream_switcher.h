@@ -33,6 +33,8 @@ class StreamSwitcher {
   // A stream starts only at a keyframe for which `filter` returns true. It judges by the frames delivered so
   // far, so frames that are still held at the switch are dropped.
   void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
+  // The memory to prefetch for each frame of later targets, instead of this object alone.
+  void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
   // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes. Returns the
   // number of bytes that it has replayed.
   size_t SetTarget(const StreamTarget& target, size_t max_replay_size = 0);
@@ -79,6 +81,7 @@ class StreamSwitcher {
   Timestamp keyframe_retry_time_;  // Of the pending stream.
   TimeDelta replay_shift_{};
   Timer hold_timer_;
+  std::span<const std::byte> prefetched_state_ = std::as_bytes(std::span(this, 1));
 };
 
 }  // namespace ronde

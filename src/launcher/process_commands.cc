@@ -97,7 +97,8 @@ std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_direc
   const std::string name = fmt::format("etcd-{}", host_index);
   const std::string client_url = "http://" + layout.etcd_client_addresses[host_index].ToString();
   const std::string peer_url = "http://" + layout.etcd_peer_addresses[host_index].ToString();
-  return {"etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
+  // With more threads, Go's scheduler spins after each message. See journal/packet_cost.md.
+  return {"env", "GOMAXPROCS=1", "etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
           "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
           "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
           fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--heartbeat-interval=30",

@@ -16,7 +16,9 @@ template <typename FastTask>
 class BatchChannel {
  public:
   // The channel is used on the thread of `source`, which must not run once the channel is destroyed.
-  BatchChannel(EventLoop& source, EventLoop& destination) : source_(source), destination_(destination) {}
+  // It calls `on_posted` after posting each batch.
+  BatchChannel(EventLoop& source, EventLoop& destination, std::function<void()> on_posted = nullptr)
+      : source_(source), destination_(destination), on_posted_(std::move(on_posted)) {}
 
   template <typename Task>
   void PostTask(Task&& task) {
@@ -37,6 +39,7 @@ class BatchChannel {
       for (auto& task : batch) std::visit([](auto& callable) { callable(); }, task);
       backlog_size->fetch_sub(batch.size(), std::memory_order_relaxed);
     });
+    if (on_posted_) on_posted_();
   }
 
   // True if the destination is so far behind that media should be dropped instead of posted.
@@ -50,6 +53,7 @@ class BatchChannel {
 
   EventLoop& source_;
   EventLoop& destination_;
+  const std::function<void()> on_posted_;
   std::vector<std::variant<FastTask, std::function<void()>>> batch_;
   bool is_flush_scheduled_ = false;
   const std::shared_ptr<std::atomic<size_t>> backlog_size_ = std::make_shared<std::atomic<size_t>>();

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "webrtc/send_queue.h"
 #include "webrtc/webrtc_transport.h"
 
 namespace ronde {
@@ -34,14 +35,11 @@ struct ConnectionDirectory {
 
 // Runs on the media thread.
 struct SendFrameTask {
+  SendQueue* queue;
   PeerConnection* connection;
-  FramePointer frame;
-  uint32_t rtp_timestamp;
-  std::optional<uint32_t> csrc;
-  uint16_t track_index;
-  uint16_t layer_index;
+  OutgoingFrame frame;
 
-  void operator()() const { connection->SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc); }
+  void operator()() { queue->AddFrame(*connection, std::move(frame)); }
 };
 
 // Runs on the main thread.

@@ -41,8 +41,8 @@ ConnectionProxy::~ConnectionProxy() {
 bool ConnectionProxy::SendFrame(int track_index, int layer_index, const FramePointer& frame,
                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   return IsConnected() &&
-         thread_->SendFrame({connection_, frame, rtp_timestamp, csrc, static_cast<uint16_t>(track_index),
-                             static_cast<uint16_t>(layer_index)});
+         thread_->SendFrame(*connection_, {frame, rtp_timestamp, csrc, static_cast<uint16_t>(track_index),
+                                           static_cast<uint16_t>(layer_index)});
 }
 
 bool ConnectionProxy::RequestKeyframe(int track_index, int layer_index) {

@@ -11,13 +11,19 @@ constexpr TimeDelta kProgressCheckInterval = 250ms;
 // many checks. Counting checks, not time, tolerates a pause of the whole process.
 constexpr int kMaxUnansweredChecks = 40;
 constexpr size_t kMaxForwardedDatagrams = 4096;
+// The approximate CPU time of sending a frame to one client, mostly in the kernel.
+constexpr TimeDelta kFrameSendCost = 6us;
+constexpr size_t kSentBytesPerMicrosecond = 600;
 
 }  // namespace
 
 MediaThread::MediaThread(const Environment& environment)
     : environment_(environment),
       to_main_(loop_, environment.main_loop),
-      to_thread_(environment.main_loop, loop_),
+      to_thread_(environment.main_loop, loop_,
+                 [this] {
+                   if (driver_) driver_->RunPostedTasks(std::exchange(queued_send_cost_, {}));
+                 }),
       progress_timer_(environment.main_loop, [this] { CheckProgress(); }) {}
 
 MediaThread::~MediaThread() { Stop(); }
@@ -33,26 +39,20 @@ Status MediaThread::Start(const MediaAddresses& addresses) {
   table_.emplace(PeerConnection::Environment{loop_, *socket_, environment_.dtls_context, counters_},
                  std::bind_front(&MediaThread::UpdateDirectory, this));
   progress_timer_.StartPeriodic(kProgressCheckInterval);
-  thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "ronde-media");
-    loop_.Run();
-  });
+  driver_.emplace(environment_.main_loop, loop_);
   return kOk;
 }
 
 void MediaThread::Stop() {
-  if (!thread_.joinable()) return;
+  if (!driver_) return;
+  driver_.reset();
   to_thread_.Flush();
-  loop_.Stop();
-  thread_.join();
+  loop_.RunOnce(/*handles_input=*/false);
 }
 
-bool MediaThread::SendFrame(SendFrameTask task) {
-  if (to_thread_.IsCongested()) {
-    environment_.main_counters.Increment("media_thread_dropped_frames");
-    return false;
-  }
-  to_thread_.PostTask(std::move(task));
+bool MediaThread::SendFrame(PeerConnection& connection, OutgoingFrame frame) {
+  if (!AdmitFrame(frame.frame->payload.size())) return false;
+  to_thread_.PostTask(SendFrameTask{&table_->GetSendQueue(), &connection, std::move(frame)});
   return true;
 }
 
@@ -67,12 +67,18 @@ Result<RtpLoop::SocketOpener> MediaThread::BindSocket(const SocketAddress& addre
   return BindUdpSocket(loop_, counters_, address, {.kernel_buffer_size = kRtpSocketBufferSize});
 }
 
-bool MediaThread::PostSendTask(size_t /*payload_size*/, std::function<void()> task) {
+bool MediaThread::PostSendTask(size_t payload_size, std::function<void()> task) {
+  if (!AdmitFrame(payload_size)) return false;
+  PostTask(std::move(task));
+  return true;
+}
+
+bool MediaThread::AdmitFrame(size_t payload_size) {
   if (to_thread_.IsCongested()) {
     environment_.main_counters.Increment("media_thread_dropped_frames");
     return false;
   }
-  PostTask(std::move(task));
+  queued_send_cost_ += kFrameSendCost + TimeDelta(payload_size / kSentBytesPerMicrosecond);
   return true;
 }
 
@@ -120,20 +126,25 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
   }
   if (source.is_tcp && owner != this) return TransferTcpConnection(*owner);
   counters_.Increment("media_thread_forwarded_datagrams");
-  ++owner->forwarded_datagram_count_;
-  owner->loop_.PostTask(
+  owner->PostFromOtherThread(
       [owner, source, arrival_time, copy = Bytes(datagram.begin(), datagram.end())]() mutable {
-        --owner->forwarded_datagram_count_;
         owner->table_->DeliverDatagram(source, copy, arrival_time);
       });
+}
+
+void MediaThread::PostFromOtherThread(std::function<void()> task) {
+  ++forwarded_datagram_count_;
+  loop_.PostTask([this, task = std::move(task)] {
+    --forwarded_datagram_count_;
+    task();
+  });
+  loop_.Wake();
 }
 
 // Any thread can answer a UDP address, but only the thread that holds a TCP connection can write to it.
 void MediaThread::TransferTcpConnection(MediaThread& owner) {
   counters_.Increment("media_thread_transferred_tcp_connections");
-  ++owner.forwarded_datagram_count_;
-  owner.loop_.PostTask([&owner, connection = socket_->GetTcpSocket().DetachCurrentConnection()] {
-    --owner.forwarded_datagram_count_;
+  owner.PostFromOtherThread([&owner, connection = socket_->GetTcpSocket().DetachCurrentConnection()] {
     owner.socket_->GetTcpSocket().AttachConnection(connection);
   });
 }

@@ -1,18 +1,18 @@
 #pragma once
 
-#include <thread>
-
 #include "io/rtp_loop.h"
 #include "io/timer.h"
 #include "media_threads/batch_channel.h"
 #include "media_threads/connection_link.h"
+#include "media_threads/loop_driver.h"
 #include "platform/media_socket.h"
 #include "webrtc/connection_table.h"
 
 namespace ronde {
 
-// One thread that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket. Its public
-// methods are called on the main thread.
+// An event loop that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket, and the
+// thread that runs the loop when the main thread has no time for it (see LoopDriver). "On the media thread"
+// means in that loop. The public methods are called on the main thread.
 class MediaThread final : public RtpLoop {
  public:
   // The referenced objects outlive the thread.
@@ -32,7 +32,7 @@ class MediaThread final : public RtpLoop {
   void Stop();
 
   // Returns false, and drops the frame, if the thread is congested.
-  bool SendFrame(SendFrameTask task);
+  bool SendFrame(PeerConnection& connection, OutgoingFrame frame);
   void PostTask(std::function<void()> task) override { to_thread_.PostTask(std::move(task)); }
   void DestroyConnection(std::shared_ptr<ConnectionLink> link);
 
@@ -44,10 +44,13 @@ class MediaThread final : public RtpLoop {
   bool IsMainLoopCongested() const override { return to_main_.IsCongested(); }
 
  private:
+  // Counts the frame as dropped, or its cost as queued.
+  bool AdmitFrame(size_t payload_size);
   void CheckProgress();
 
   // These run on the media thread.
   void RouteDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
+  void PostFromOtherThread(std::function<void()> task);
   void TransferTcpConnection(MediaThread& owner);
   PeerConnectionCallbacks CreateCallbacks(ConnectionLink& link);
   void UpdateDirectory(const SocketAddress& address, bool is_routed);
@@ -65,7 +68,8 @@ class MediaThread final : public RtpLoop {
   int unanswered_check_count_ = 0;
   Timer progress_timer_;
   CallbackGuard guard_;
-  std::thread thread_;
+  TimeDelta queued_send_cost_{};  // Of the tasks that `to_thread_` has not posted yet.
+  std::optional<LoopDriver> driver_;
 };
 
 }  // namespace ronde

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMaxEventCount = 256;
 constexpr TimeDelta kConditionInterval = 10ms;
+constexpr TimeDelta kImminentTaskDelay = 5ms;
 constexpr TimeDelta kMaxBlockingTime = 1h;
 // Tasks that keep scheduling due tasks yield to input and output after this time.
 constexpr TimeDelta kMaxTaskPhaseDuration = 5ms;
@@ -48,7 +49,7 @@ WallTime EventLoop::GetWallTime() const {
 
 TaskId EventLoop::ScheduleTask(Timestamp deadline, std::function<void()> task) {
   if (deadline <= now_) due_time_ = std::max(due_time_, deadline);
-  return tasks_.AddTask(deadline, std::move(task));
+  return tasks_.AddTask(deadline, std::move(task), /*is_imminent=*/deadline <= now_ + kImminentTaskDelay);
 }
 
 void EventLoop::Run() { RunIterations(nullptr, Timestamp::max()); }
@@ -56,6 +57,19 @@ void EventLoop::Run() { RunIterations(nullptr, Timestamp::max()); }
 bool EventLoop::RunUntil(const std::function<bool()>& condition, TimeDelta timeout) {
   return RunIterations(condition, ReadMonotonicClock() + timeout);
 }
+
+Timestamp EventLoop::RunOnce(bool handles_input) {
+  RONDE_CHECK(!std::exchange(is_running_, true));
+  UpdateNow();
+  if (handles_input) HandleInput(now_, /*may_sleep=*/false);
+  RunPostedTasks();
+  RunDueTasks();
+  RunFlushCallbacks();
+  is_running_ = false;
+  return has_backlog_ ? now_ : tasks_.GetNextDeadline();
+}
+
+void EventLoop::Wake() { eventfd_write(wake_event_.GetValue(), 1); }
 
 void EventLoop::Stop() {
   PostTask([this] { is_stopping_ = true; });
@@ -72,7 +86,7 @@ void EventLoop::EnqueueTask(std::vector<std::function<void()>>& queue, std::func
   queue.push_back(std::move(task));
   const bool needs_wake_up = std::exchange(is_blocked_, false);
   lock.unlock();
-  if (needs_wake_up) eventfd_write(wake_event_.GetValue(), 1);
+  if (needs_wake_up) Wake();
 }
 
 Registration EventLoop::WatchReadable(int descriptor, std::function<void()> callback, bool is_polled) {
@@ -120,7 +134,11 @@ bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp 
   return is_satisfied;
 }
 
-void EventLoop::HandleInput(Timestamp wake_deadline) {
+void EventLoop::HandleInput(Timestamp wake_deadline, bool may_sleep) {
+  if (may_sleep && (is_busy_ || polled_descriptor_count_ > 0) && !has_backlog_) {
+    std::this_thread::sleep_for(GetNextPollTime() - now_);
+    UpdateNow();
+  }
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = WaitForInput(events, wake_deadline);
   has_backlog_ = event_count == kMaxEventCount;
@@ -132,13 +150,8 @@ void EventLoop::HandleInput(Timestamp wake_deadline) {
 }
 
 int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline) {
-  const bool is_polling = polled_descriptor_count_ > 0;
-  if ((is_busy_ || is_polling) && !has_backlog_) {
-    std::this_thread::sleep_for(iteration_start_time_ + poll_interval_ - now_);
-    UpdateNow();
-  }
   const Timestamp wait_start_time = now_;
-  bool should_block = !is_polling && !has_backlog_ && wake_deadline > now_;
+  bool should_block = polled_descriptor_count_ == 0 && !has_backlog_ && wake_deadline > now_;
   if (should_block) {
     const std::lock_guard lock(mutex_);
     should_block = is_blocked_ = posted_tasks_.empty() && posted_background_tasks_.empty();

@@ -49,6 +49,13 @@ class EventLoop final : public Scheduler {
   bool RunUntil(const std::function<bool()>& condition, TimeDelta timeout);
   // Ends the current run, or the next one. Thread-safe.
   void Stop();
+  // Runs one iteration without waiting, and reads no input unless `handles_input`. Returns the
+  // time by which it must be called again with `handles_input`. For a loop that another loop drives.
+  Timestamp RunOnce(bool handles_input);
+  // Is readable while the loop has input, and after `Wake`.
+  int GetDescriptor() const { return epoll_.GetValue(); }
+  // Thread-safe.
+  void Wake();
   // Runs `task` on the loop's thread, in the order of posting. Thread-safe.
   void PostTask(std::function<void()> task);
   // Like `PostTask`, but ordered only among background tasks, which get a few milliseconds per iteration. For
@@ -65,6 +72,8 @@ class EventLoop final : public Scheduler {
   void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }
   // Starts the next iteration without a delay. For a reader that left input unread.
   void SkipNextSleep() { has_backlog_ = true; }
+  // The time at which a busy loop starts its next iteration, unless the current one takes longer.
+  Timestamp GetNextPollTime() const { return iteration_start_time_ + poll_interval_; }
   // Advances `GetNow` to the current time.
   void UpdateNow() { now_ = ReadMonotonicClock(); }
 
@@ -77,7 +86,7 @@ class EventLoop final : public Scheduler {
 
  private:
   bool RunIterations(const std::function<bool()>& condition, Timestamp deadline);
-  void HandleInput(Timestamp wake_deadline);
+  void HandleInput(Timestamp wake_deadline, bool may_sleep = true);
   int WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline);
   void EnqueueTask(std::vector<std::function<void()>>& queue, std::function<void()> task);
   void RunPostedTasks();

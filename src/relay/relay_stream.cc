@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace ronde {
 namespace {
 
@@ -9,6 +11,7 @@ namespace {
 constexpr TimeDelta kKeyframeCoalescingInterval = 100ms;
 // Outlasts every message that names an older epoch.
 constexpr int kUnusedExpiryTicks = 5s / kRelayTickInterval;
+constexpr size_t kPrefetchedSubscriberCount = 16;
 
 }  // namespace
 
@@ -164,6 +167,12 @@ void RelayStream::DistributeFrame(const FrameMessage& message) {
   // A callback may append subscribers; they start with the next frame.
   const size_t end_index = subscribers_.size();
   for (size_t index = 0; index < end_index; ++index) {
+    if (index % kPrefetchedSubscriberCount == 0) {
+      const auto group =
+          std::span(subscribers_).subspan(index, std::min(kPrefetchedSubscriberCount, end_index - index));
+      for (const auto& subscriber : group) PrefetchObject(*subscriber);
+      for (const auto& subscriber : group) PrefetchBytes(subscriber->callbacks.state);
+    }
     const Subscriber& subscriber = *subscribers_[index];
     if (!subscriber.is_removed && subscriber.callbacks.on_frame) subscriber.callbacks.on_frame(frame);
   }

@@ -29,6 +29,8 @@ struct SubscriptionCallbacks {
   // Frames may be missing, but are not duplicated, and their epochs never decrease. On the publisher's node
   // this runs inside `Publication::SendFrame`. It may create or destroy any publication or subscription.
   std::function<void(const FramePointer& frame)> on_frame;
+  // Memory that `on_frame` reads, which is prefetched while earlier subscribers are served.
+  std::span<const std::byte> state;
 };
 
 // The writer's handle of a stream. Destroying it withdraws the stream; subscriptions keep waiting.

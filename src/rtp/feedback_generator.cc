@@ -36,7 +36,7 @@ void FeedbackGenerator::RecordPacket(const RtpPacketView& packet, Timestamp arri
   if (!arrival_times_[index]) arrival_times_[index] = arrival_time;
   media_ssrc_ = packet.header.ssrc;
 
-  const bool is_early = packet.header.has_padding || arrival_time - *first_arrival_time_ < kStartupDuration ||
+  const bool is_early = packet.payload.empty() || arrival_time - *first_arrival_time_ < kStartupDuration ||
                         arrival_times_.size() >= kMaxPacketsPerMessage;
   deadline_ = GetEarlierDeadline(
       deadline_, arrival_time + (is_early ? std::min(interval_, kEarlyFeedbackDelay) : interval_));

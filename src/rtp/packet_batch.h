@@ -8,8 +8,9 @@
 
 namespace ronde {
 
-// Collects outgoing RTP packets for one call of the sink, and logs them for transport-wide feedback. It
-// reuses its buffers, so it does not allocate in the steady state.
+// Collects outgoing RTP packets for one call of the sink, and logs them for transport-wide feedback. The
+// batches of one thread share their buffers, which therefore stay in the cache, so only one of them may hold
+// packets at a time.
 class PacketBatch {
  public:
   PacketBatch(size_t transport_overhead, SentPacketLog& log, PacketSink& sink)
@@ -19,13 +20,18 @@ class PacketBatch {
   // transport sequence number and `ids` allows one, it gets the next.
   Bytes& BeginPacket(RtpHeader& header, const HeaderExtensionIds& ids);
   // See `OutgoingPacket::is_duplicate`.
-  void MarkDuplicate() { layouts_.back().is_duplicate = true; }
+  void MarkDuplicate() { GetBuffers().layouts.back().is_duplicate = true; }
+  // The packet will never be duplicated, so `PadPackets` may change it.
+  void AllowPadding() { GetBuffers().layouts.back().allows_padding = true; }
   size_t GetTransportOverhead() const { return transport_overhead_; }
   // Returns the IP size of the packet without a payload.
-  size_t GetCurrentIpSize() const { return transport_overhead_ + buffer_.size() - packet_offset_; }
+  size_t GetCurrentIpSize() const { return transport_overhead_ + GetBuffers().bytes.size() - packet_offset_; }
   // Returns the IP size. `payload` must stay valid until `Flush`.
   size_t FinishPacket(ByteView payload, uint32_t probe_id, Timestamp now);
 
+  // Pads each packet that is a little shorter than its predecessor, if it then joins its successor to their
+  // GSO message.
+  void PadPackets();
   void Flush();
 
  private:
@@ -34,16 +40,27 @@ class PacketBatch {
     size_t prefix_size = 0;
     ByteView payload;
     bool is_duplicate = false;
+    bool is_logged = false;
+    bool allows_padding = false;
+    uint8_t padding_size = 0;
+
+    size_t GetSize() const { return header_size + prefix_size + payload.size(); }
   };
+  struct Buffers {
+    Bytes bytes;  // The header and payload prefix of each packet.
+    std::vector<PacketLayout> layouts;
+    std::vector<OutgoingPacket> packets;
+  };
+
+  static Buffers& GetBuffers() {
+    thread_local Buffers buffers;
+    return buffers;
+  }
 
   size_t transport_overhead_;
   SentPacketLog& log_;
   PacketSink& sink_;
-  Bytes buffer_;  // The header and payload prefix of each packet.
   size_t packet_offset_ = 0;
-  bool is_packet_logged_ = false;
-  std::vector<PacketLayout> layouts_;
-  std::vector<OutgoingPacket> packets_;
 };
 
 }  // namespace ronde

@@ -6,15 +6,16 @@
 
 namespace ronde {
 
-// A plaintext RTP packet in three parts, so that SRTP can encrypt straight from the shared frame.
+// A plaintext RTP packet in parts, so that SRTP can encrypt straight from the shared frame.
 struct OutgoingPacket {
   ByteView header;          // The complete RTP header, with CSRCs and extensions: authenticated only.
   ByteView payload_prefix;  // The start of the RTP payload. May be empty.
   ByteView payload;         // The rest of the RTP payload. May be empty.
   // True if every byte equals that of an earlier packet, so that SRTP may reuse its nonce.
   bool is_duplicate = false;
+  ByteView padding;  // Follows the payload (RFC 3550, section 5.1). Usually empty.
 
-  size_t GetSize() const { return header.size() + payload_prefix.size() + payload.size(); }
+  size_t GetSize() const { return header.size() + payload_prefix.size() + payload.size() + padding.size(); }
 };
 
 // Receives the output of an `RtpSession`. The views are valid during the call, which must not call back into

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kFixedHeaderSize = 12;
 constexpr size_t kMaxWrittenHeaderSize = 96;
 constexpr uint8_t kVersionBits = 0x80;
-constexpr uint8_t kPaddingBit = 0x20;
 constexpr uint8_t kExtensionBit = 0x10;
 constexpr uint8_t kMarkerBit = 0x80;
 constexpr uint16_t kOneByteProfile = 0xbede;
@@ -82,7 +81,7 @@ std::optional<RtpPacketView> ParseRtpPacket(ByteView packet, const HeaderExtensi
   if (packet.size() < kFixedHeaderSize || (packet[0] & 0xc0) != kVersionBits) return std::nullopt;
   RtpPacketView view;
   RtpHeader& header = view.header;
-  header.has_padding = (packet[0] & kPaddingBit) != 0;
+  header.has_padding = (packet[0] & kRtpPaddingBit) != 0;
   header.has_marker = (packet[1] & kMarkerBit) != 0;
   header.payload_type = packet[1] & ~kMarkerBit;
   header.sequence_number = LoadBigEndian<uint16_t>(&packet[2]);
@@ -110,7 +109,7 @@ std::optional<RtpPacketView> ParseRtpPacket(ByteView packet, const HeaderExtensi
 
 void AppendRtpHeader(Bytes& output, const RtpHeader& header, const HeaderExtensionIds& ids) {
   std::array<uint8_t, kMaxWrittenHeaderSize> buffer{};
-  buffer[0] = kVersionBits | (header.has_padding ? kPaddingBit : 0) | (header.csrc ? 1 : 0);
+  buffer[0] = kVersionBits | (header.has_padding ? kRtpPaddingBit : 0) | (header.csrc ? 1 : 0);
   buffer[1] = header.payload_type | (header.has_marker ? kMarkerBit : 0);
   StoreBigEndian(&buffer[2], header.sequence_number);
   StoreBigEndian(&buffer[4], header.timestamp);

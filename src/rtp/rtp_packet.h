@@ -8,6 +8,8 @@
 
 namespace ronde {
 
+inline constexpr uint8_t kRtpPaddingBit = 0x20;  // In the first byte.
+
 // The fields of an RTP header that Ronde uses (RFC 3550, section 5.1), with its extensions (RFC 8285).
 //
 //   | V=2 | P | X | CC:4 | M | PT:7 | sequence number:16 | timestamp:32 | SSRC:32 | CSRC:32 x CC |

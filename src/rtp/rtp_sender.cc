@@ -15,6 +15,23 @@ constexpr size_t kSentReportCount = 8;
 // A track that has sent nothing for this long gets no sender report.
 constexpr TimeDelta kActiveTrackTimeout = 2s;
 
+// A GSO message can continue only with packets that are no larger than its first. The frames of one track
+// keep their order. A longer list, as after a stall, is not worth the quadratic time.
+void SortByPacketSize(std::span<OutgoingFrame> frames) {
+  constexpr size_t kMaxSortedFrames = 16;
+  const auto get_packet_size = [](const OutgoingFrame& outgoing) {
+    const size_t size = outgoing.frame->payload.size();
+    return size / (size / RtpSession::kMaxPayloadSize + 1);
+  };
+  for (size_t end_index = 1; end_index < std::min(frames.size(), kMaxSortedFrames); ++end_index) {
+    for (size_t index = end_index; index > 0 && frames[index - 1].track_index != frames[index].track_index &&
+                                   get_packet_size(frames[index - 1]) < get_packet_size(frames[index]);
+         --index) {
+      std::swap(frames[index - 1], frames[index]);
+    }
+  }
+}
+
 }  // namespace
 
 RtpSender::RtpSender(const RtpParameters& parameters, const RtpSessionOptions& options,
@@ -49,8 +66,58 @@ bool RtpSender::SendFrame(int track_index, int layer_index, const FramePointer& 
     ++counters_.pacer_overflows;
     return false;
   }
+  const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
+  if (packets.empty()) return false;
+  if (is_queued) {
+    for (MediaPacket& packet : packets) {
+      queued_byte_count_ += packet.fragment.size;
+      PushGrowing(packet_queue_, {&stream, std::move(packet)});
+    }
+    SendQueuedPackets(now);
+    return true;
+  }
+  size_t ip_size = 0;
+  for (MediaPacket& packet : packets) ip_size += stream.WritePacket(std::move(packet), batch_, now);
+  if (pacer_) pacer_->RecordPacket(ip_size, now);
+  batch_.Flush();
+  NotifyFrameSent(stream, frame, now);
+  return true;
+}
+
+void RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
+  RONDE_CHECK(!pacer_);
+  SortByPacketSize(frames);
+  for (OutgoingFrame& outgoing : frames) {
+    Track& track = tracks_.at(outgoing.track_index);
+    SendStream& stream = track.streams.at(outgoing.layer_index);
+    const std::span<MediaPacket> packets =
+        PacketizeFrame(track, stream, outgoing.frame, outgoing.rtp_timestamp, outgoing.csrc, now);
+    if (packets.empty()) outgoing.frame = nullptr;
+    for (MediaPacket& packet : packets) stream.WritePacket(std::move(packet), batch_, now);
+  }
+  if (frames.size() > 1) batch_.PadPackets();
+  batch_.Flush();
+  for (const OutgoingFrame& outgoing : frames) {
+    if (outgoing.frame)
+      NotifyFrameSent(tracks_[outgoing.track_index].streams[outgoing.layer_index], outgoing.frame, now);
+  }
+}
+
+void RtpSender::PrefetchTrack(int track_index, int stage) const {
+  if (stage == 0) {
+    log_.PrefetchNextEntry();
+    return PrefetchObject(tracks_[track_index]);
+  }
+  for (const SendStream& stream : tracks_[track_index].streams)
+    stage == 1 ? PrefetchObject(stream) : stream.PrefetchMembers();
+}
+
+std::span<MediaPacket> RtpSender::PacketizeFrame(Track& track, SendStream& stream, const FramePointer& frame,
+                                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc,
+                                                 Timestamp now) {
+  thread_local std::vector<MediaPacket> packets;
   const bool is_first_frame = !stream.HasPacketizedFrame();
-  if (!stream.PacketizeFrame(frame, rtp_timestamp, csrc, frame_packets_)) return false;
+  if (!stream.PacketizeFrame(frame, rtp_timestamp, csrc, packets)) return {};
   track.last_capture_time = frame->position.capture_time;
   track.last_frame_time = now;
   if (is_first_frame && track.streams.size() > 1) {
@@ -59,21 +126,7 @@ bool RtpSender::SendFrame(int track_index, int layer_index, const FramePointer& 
     rtcp_writer_.Flush();
   }
   stream.PruneHistory(now);
-
-  if (is_queued) {
-    for (MediaPacket& packet : frame_packets_) {
-      queued_byte_count_ += packet.fragment.size;
-      PushGrowing(packet_queue_, {&stream, std::move(packet)});
-    }
-    SendQueuedPackets(now);
-    return true;
-  }
-  size_t ip_size = 0;
-  for (MediaPacket& packet : frame_packets_) ip_size += stream.WritePacket(std::move(packet), batch_, now);
-  if (pacer_) pacer_->RecordPacket(ip_size, now);
-  batch_.Flush();
-  NotifyFrameSent(stream, frame, now);
-  return true;
+  return packets;
 }
 
 size_t RtpSender::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now) {

@@ -18,6 +18,8 @@ class RtpSender {
   // See `RtpSession`.
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc, Timestamp now);
+  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  void PrefetchTrack(int track_index, int stage) const;
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
   void SetPacingRate(DataRate rate);
 
@@ -54,6 +56,9 @@ class RtpSender {
     Timestamp send_time;
   };
 
+  // Returns no packets if the frame cannot be sent. They are valid until the thread's next call.
+  std::span<MediaPacket> PacketizeFrame(Track& track, SendStream& stream, const FramePointer& frame,
+                                        uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now);
   SendStream* FindStream(uint32_t ssrc);
   SendStream* FindPaddingStream();
   bool IsQueueFull() const;
@@ -67,7 +72,6 @@ class RtpSender {
   std::vector<Track> tracks_;
   SentPacketLog log_;
   PacketBatch batch_;
-  std::vector<MediaPacket> frame_packets_;
   RingQueue<SentReport> sent_reports_;  // The oldest is overwritten.
 
   std::optional<Pacer> pacer_;

@@ -163,6 +163,18 @@ bool RtpSession::SendFrame(int track_index, int layer_index, const FramePointer&
   return implementation_->sender.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc, now);
 }
 
+void RtpSession::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
+  implementation_->StartReports(now);
+  implementation_->sender.SendFrames(frames, now);
+}
+
+void RtpSession::PrefetchTrack(int track_index, int stage) const {
+  if (stage > 0) return implementation_->sender.PrefetchTrack(track_index, stage - 1);
+  PrefetchObject(implementation_->sender);
+  PrefetchObject(implementation_->report_deadline);
+  PrefetchObject(implementation_->callbacks.on_frame_sent);
+}
+
 size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now) {
   return implementation_->sender.SendPadding(packet_count, ip_size, probe_id, now);
 }

@@ -8,6 +8,7 @@
 
 #include "base/counters.h"
 #include "base/result.h"
+#include "rtp/outgoing_frame.h"
 #include "rtp/packet_result.h"
 #include "rtp/packet_sink.h"
 #include "rtp/received_frame.h"
@@ -81,6 +82,14 @@ class RtpSession {
   // codec, the payload is empty or the pacer's queue is full.
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc, Timestamp now);
+
+  // Sends the frames in as few GSO messages as a little RTP padding allows. It reorders frames of different
+  // tracks, and resets each `frame` that `SendFrame` would refuse. The session must have no pacing rate.
+  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  // Prefetches what sending on the track reads. Each stage, from 0, follows the pointers that the previous
+  // one has fetched.
+  static constexpr int kPrefetchStageCount = 4;
+  void PrefetchTrack(int track_index, int stage) const;
 
   // Sends `packet_count` unpaced padding packets of about `ip_size` bytes each (clamped to about 80 to 1,250)
   // on a retransmission stream, or else on the last video stream. Returns the IP bytes sent: zero if no video

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxMediaPayloadSize = RtpSession::kMaxPayloadSize - 2;
 // A longer history repairs longer outages, and keeps more frames in memory.
 constexpr TimeDelta kHistoryDuration = 1500ms;
+// The oldest packets have left the cache, and reading several costs little more than reading one.
+constexpr TimeDelta kPruneInterval = 200ms;
 constexpr size_t kMaxHistoryPackets = 4096;
 // Per window, retransmissions are limited to half the bytes in the history, so that NACKs from a congested or
 // faulty receiver cannot multiply the stream's rate.
@@ -37,25 +39,30 @@ SendStream::SendStream(const TrackParameters& track, int track_index, int layer_
       track_index_(track_index),
       layer_index_(layer_index),
       counters_(counters),
+      ssrc_(layer_.ssrc.value_or(0)),
+      extension_ids_(track.extension_ids),
+      is_video_(track.kind == MediaKind::kVideo),
+      has_rtx_ssrc_(layer_.rtx_ssrc.has_value()),
       next_sequence_number_(random_seed >> 32 & kInitialSequenceNumberMask),
       next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask),
       last_codec_(track.formats.front().codec) {
   RONDE_CHECK(layer_.ssrc);
   for (const PayloadFormat& format : track.formats) {
-    packetizers_[format.codec] = format.is_single_unit_mode ? std::make_unique<H264SingleUnitPacketizer>()
-                                                            : CreatePacketizer(format.codec, random_seed);
+    formats_.push_back({format, format.is_single_unit_mode ? std::make_unique<H264SingleUnitPacketizer>()
+                                                           : CreatePacketizer(format.codec, random_seed)});
   }
 }
 
 bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp,
                                 std::optional<uint32_t> csrc, std::vector<MediaPacket>& packets) {
   packets.clear();
-  fragments_.clear();
-  const auto packetizer = packetizers_.find(frame->codec);
-  if (packetizer == packetizers_.end() || frame->payload.empty()) return false;
-  packetizer->second->SplitFrame(*frame, kMaxMediaPayloadSize, fragments_);
-  if (fragments_.empty()) return false;
-  for (const PayloadFragment& fragment : fragments_)
+  thread_local std::vector<PayloadFragment> fragments;
+  fragments.clear();
+  const Format* const format = FindFormat(frame->codec);
+  if (format == nullptr || frame->payload.empty()) return false;
+  format->packetizer->SplitFrame(*frame, kMaxMediaPayloadSize, fragments);
+  if (fragments.empty()) return false;
+  for (const PayloadFragment& fragment : fragments)
     packets.push_back({frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
   packets.back().is_last_of_frame = true;
   packets.back().has_rotation = std::exchange(last_rotation_, frame->rotation) != 0 || frame->rotation != 0;
@@ -67,12 +74,14 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
 
 size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
   RtpHeader header = CreateHeader(packet, !reported_sequence_number_);
-  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
+  if (!is_video_ || (has_rtx_ssrc_ && FindFormat(packet.frame->codec)->rtx_payload_type))
+    batch.AllowPadding();
   const size_t empty_ip_size = batch.GetCurrentIpSize();
   const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
   ++sent_packet_count_;
   sent_payload_byte_count_ += ip_size - empty_ip_size;
-  if (track_.kind == MediaKind::kVideo) {
+  if (is_video_) {
     // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
     // retransmissions of the larger stream would displace it.
     if (packet.frame->is_keyframe &&
@@ -99,7 +108,7 @@ size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& ba
     // The packet reuses its SRTP nonce, which is safe only if no byte differs from the original.
     header.transport_sequence_number = entry->transport_sequence_number;
   }
-  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
   if (is_rtx) {
     AppendBigEndian(prefix, sequence_number);
   } else {
@@ -127,7 +136,7 @@ size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& 
   // redundant payload, that never reaches the receiver's frame assembly.
   const int64_t available_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetTransportOverhead();
   header.extension_padding_size = std::max<int64_t>(available_size - kMaxPaddingSize, 0) / 4 * 4;
-  Bytes& prefix = batch.BeginPacket(header, track_.extension_ids);
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
   const int64_t missing_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetCurrentIpSize();
   const auto padding_size = std::clamp<int64_t>(missing_size, 1, kMaxPaddingSize);
   prefix.resize(prefix.size() + padding_size);
@@ -163,6 +172,8 @@ std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) cons
 bool SendStream::HasRtx() const { return layer_.rtx_ssrc && FindRtxFormat(); }
 
 void SendStream::PruneHistory(Timestamp now) {
+  if (now < next_prune_time_ && history_.size() <= kMaxHistoryPackets) return;
+  next_prune_time_ = now + kPruneInterval;
   while (!history_.empty() &&
          (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
     history_byte_count_ -= history_.front().packet.fragment.size;
@@ -171,10 +182,9 @@ void SendStream::PruneHistory(Timestamp now) {
 }
 
 bool SendStream::AcceptKeyframeRequest(const KeyframeRequest& request) {
-  return track_.kind == MediaKind::kVideo &&
-         (!request.fir_sequence_number ||
-          std::exchange(last_fir_sequence_number_, request.fir_sequence_number) !=
-              request.fir_sequence_number);
+  return is_video_ && (!request.fir_sequence_number ||
+                       std::exchange(last_fir_sequence_number_, request.fir_sequence_number) !=
+                           request.fir_sequence_number);
 }
 
 SenderReport SendStream::CreateSenderReport(uint64_t ntp_time, CaptureTime capture_time) const {
@@ -184,9 +194,9 @@ SenderReport SendStream::CreateSenderReport(uint64_t ntp_time, CaptureTime captu
           sent_payload_byte_count_};
 }
 
-const PayloadFormat* SendStream::FindFormat(Codec codec) const {
-  const auto format = std::ranges::find(track_.formats, codec, &PayloadFormat::codec);
-  return format == track_.formats.end() ? nullptr : &*format;
+const SendStream::Format* SendStream::FindFormat(Codec codec) const {
+  const auto format = std::ranges::find(formats_, codec, &PayloadFormat::codec);
+  return format == formats_.end() ? nullptr : &*format;
 }
 
 const PayloadFormat* SendStream::FindRtxFormat() const {
@@ -206,14 +216,13 @@ SendStream::HistoryEntry* SendStream::FindHistoryEntry(uint16_t sequence_number)
 }
 
 RtpHeader SendStream::CreateHeader(const MediaPacket& packet, bool has_identifiers) const {
-  const bool is_video = track_.kind == MediaKind::kVideo;
-  return {.has_marker = is_video && packet.is_last_of_frame,
+  return {.has_marker = is_video_ && packet.is_last_of_frame,
           .payload_type = FindFormat(packet.frame->codec)->payload_type,
           .sequence_number = packet.sequence_number,
           .timestamp = packet.rtp_timestamp,
           .ssrc = GetSsrc(),
           .csrc = packet.csrc,
-          .audio_level = is_video ? std::nullopt : std::optional(packet.frame->audio_level),
+          .audio_level = is_video_ ? std::nullopt : std::optional(packet.frame->audio_level),
           .quarter_turn_count =
               packet.has_rotation ? std::optional<uint8_t>(packet.frame->rotation / 90) : std::nullopt,
           .mid = has_identifiers ? track_.mid : std::string_view(),
@@ -230,7 +239,7 @@ void SendStream::ConvertToRtxHeader(RtpHeader& header, const PayloadFormat& form
 }
 
 ByteView SendStream::WritePayload(const MediaPacket& packet, Bytes& prefix) const {
-  return packetizers_.at(packet.frame->codec)->WritePayload(*packet.frame, packet.fragment, prefix);
+  return FindFormat(packet.frame->codec)->packetizer->WritePayload(*packet.frame, packet.fragment, prefix);
 }
 
 }  // namespace ronde

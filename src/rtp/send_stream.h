@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
+#include <boost/container/small_vector.hpp>
 
+#include "base/prefetch.h"
 #include "rtp/packet_batch.h"
 #include "rtp/payload_format.h"
 #include "rtp/ring_queue.h"
@@ -30,7 +31,13 @@ class SendStream {
 
   int GetTrackIndex() const { return track_index_; }
   int GetLayerIndex() const { return layer_index_; }
-  uint32_t GetSsrc() const { return *layer_.ssrc; }
+  uint32_t GetSsrc() const { return ssrc_; }
+  // Prefetches what this object points to and the next frame uses.
+  void PrefetchMembers() const {
+    if (!history_.empty())
+      PrefetchBytes({reinterpret_cast<const std::byte*>(&history_.back() + 1), 2 * kCacheLineSize});
+    for (const Format& format : formats_) PrefetchObject(*format.packetizer);
+  }
 
   // Replaces the content of `packets`; they must all be written, in order. Returns false, with no packets, if
   // the frame cannot be sent on this track.
@@ -46,7 +53,7 @@ class SendStream {
   // Returns true if the packet is in the history and may be retransmitted now.
   bool AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now);
   bool HasRtx() const;
-  // Frames of packets in `batch` must stay alive, so call it only while the batch is empty.
+  // May release frames, which must stay alive while their packets are in a batch.
   void PruneHistory(Timestamp now);
 
   // The peer has reported on this SSRC, so packets need no MID and RID any more.
@@ -72,7 +79,11 @@ class SendStream {
     bool has_identifiers = false;
   };
 
-  const PayloadFormat* FindFormat(Codec codec) const;
+  struct Format : PayloadFormat {
+    std::unique_ptr<Packetizer> packetizer;
+  };
+
+  const Format* FindFormat(Codec codec) const;
   const PayloadFormat* FindRtxFormat() const;
   HistoryEntry* FindHistoryEntry(uint16_t sequence_number);
   RtpHeader CreateHeader(const MediaPacket& packet, bool has_identifiers) const;
@@ -84,8 +95,13 @@ class SendStream {
   int track_index_;
   int layer_index_;
   RtpCounters& counters_;
-  std::map<Codec, std::unique_ptr<Packetizer>> packetizers_;
-  std::vector<PayloadFragment> fragments_;
+  // Copies of the parameters, so that sending a packet reads few cache lines.
+  uint32_t ssrc_;
+  HeaderExtensionIds extension_ids_;
+  bool is_video_;
+  bool has_rtx_ssrc_;
+  boost::container::small_vector<Format, 2> formats_;
+
   uint16_t next_sequence_number_;
   uint16_t next_rtx_sequence_number_;
   Codec last_codec_;
@@ -96,6 +112,7 @@ class SendStream {
 
   RingQueue<HistoryEntry> history_;  // Consecutive sequence numbers.
   size_t history_byte_count_ = 0;
+  Timestamp next_prune_time_;
   Timestamp retransmission_window_start_;
   size_t retransmitted_byte_count_ = 0;
 

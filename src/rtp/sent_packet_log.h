@@ -15,6 +15,13 @@ class SentPacketLog {
   uint16_t GetNextSequenceNumber() const { return first_sequence_number_ + packets_.size(); }
   // Consumes the next sequence number.
   void RecordPacket(Timestamp send_time, uint32_t ip_size, uint32_t probe_id);
+  void PrefetchNextEntry() const {
+    if (!packets_.empty()) __builtin_prefetch(&packets_.back() + 2);
+  }
+  // Adds to the size of the packet that `later_packet_count` packets have followed, if it is still logged.
+  void AddPadding(size_t later_packet_count, uint32_t size) {
+    if (later_packet_count < packets_.size()) packets_.rbegin()[later_packet_count].ip_size += size;
+  }
 
   // Returns the packets that `feedback` reports for the first time. Valid until the next call.
   std::span<const PacketResult> ApplyFeedback(const TransportFeedback& feedback);

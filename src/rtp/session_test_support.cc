@@ -135,7 +135,7 @@ void SessionPair::Link::SendRtpPackets(std::span<const OutgoingPacket> packets) 
   std::vector<Bytes>& batch = pair_.sent_batches.emplace_back();
   for (const OutgoingPacket& packet : packets) {
     Bytes& bytes = batch.emplace_back();
-    for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload})
+    for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload, packet.padding})
       AppendBytes(bytes, part);
     const std::optional<TimeDelta> delay = pair_.impair_rtp(ParseRtpPacket(bytes, kTestExtensionIds).value());
     if (!delay) continue;

@@ -67,10 +67,12 @@ class AesGcmCipher final : public SrtpCipher {
   AesGcmCipher(const SessionKeys& rtp_keys, const SessionKeys& rtcp_keys)
       : SrtpCipher(AesGcm::kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys) {}
 
+  void PrefetchRtpKey() const override { rtp_.aes_gcm.PrefetchKey(); }
+
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     std::copy(packet.header.begin(), packet.header.end(), output.begin());
     rtp_.aes_gcm.Encrypt(rtp_.ComputeNonce(id), packet.header,
-                         std::array{packet.payload_prefix, packet.payload},
+                         std::array{packet.payload_prefix, packet.payload, packet.padding},
                          output.subspan(packet.header.size()));
   }
 
@@ -132,7 +134,7 @@ class AesCmHmacCipher final : public SrtpCipher {
 
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     auto position = output.begin();
-    for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload}) {
+    for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload, packet.padding}) {
       position = std::copy(part.begin(), part.end(), position);
     }
     rtp_.ApplyKeyStream(id, RemoveTag(output).subspan(packet.header.size()));

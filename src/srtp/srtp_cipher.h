@@ -35,6 +35,8 @@ class SrtpCipher {
 
   size_t GetTagSize() const { return tag_size_; }
 
+  virtual void PrefetchRtpKey() const {}
+
   // `output` has room for exactly the packet and the tag.
   virtual void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) = 0;
   virtual bool DecryptRtp(SrtpPacketId id, size_t header_size, MutableByteView packet) = 0;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/counters.h"
+#include "base/prefetch.h"
 #include "io/datagram_socket.h"
 #include "rtp/packet_sink.h"
 #include "srtp/srtp_cipher.h"
@@ -20,6 +21,13 @@ class SrtpSender {
   // Drops and counts a packet whose sequence number does not advance, which would reuse a key stream, unless
   // it is marked as a duplicate.
   void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
+  // Two consecutive stages of prefetching; see `PeerConnection::PrefetchTrack`.
+  void PrefetchStreams() const {
+    PrefetchObject(*cipher_);
+    __builtin_prefetch(streams_.data());
+    __builtin_prefetch(streams_.data() + streams_.size());
+  }
+  void PrefetchKey() const { cipher_->PrefetchRtpKey(); }
   void SendRtcpPacket(const SocketAddress& destination, ByteView packet) {
     SendRtcpPacket(socket_, destination, packet);
   }

@@ -4,6 +4,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "webrtc/send_queue.h"
 #include "webrtc/webrtc_transport.h"
 
 namespace ronde {
@@ -17,7 +18,11 @@ class ConnectionTable {
 
   // The table must outlive its connections.
   explicit ConnectionTable(PeerConnection::Environment environment, RouteObserver on_route_changed = nullptr)
-      : environment_(environment), on_route_changed_(std::move(on_route_changed)) {}
+      : environment_(environment),
+        send_queue_(environment.scheduler),
+        on_route_changed_(std::move(on_route_changed)) {
+    environment_.send_queue = &send_queue_;
+  }
   ConnectionTable(const ConnectionTable&) = delete;
   ConnectionTable& operator=(const ConnectionTable&) = delete;
   ~ConnectionTable() { RONDE_CHECK(connections_by_ufrag_.empty()); }
@@ -26,12 +31,14 @@ class ConnectionTable {
   // Returns false, and leaves `datagram` unchanged, if it belongs to no connection.
   bool DeliverDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
 
+  SendQueue& GetSendQueue() { return send_queue_; }
   size_t GetConnectionCount() const { return connections_by_ufrag_.size(); }
 
  private:
   PeerConnection* FindConnection(const SocketAddress& source, ByteView datagram);
 
-  const PeerConnection::Environment environment_;
+  PeerConnection::Environment environment_;
+  SendQueue send_queue_;
   RouteObserver on_route_changed_;
   std::unordered_map<std::string, PeerConnection*> connections_by_ufrag_;
   boost::unordered_flat_map<SocketAddress, PeerConnection*, SocketAddressHash> connections_by_address_;

@@ -13,6 +13,7 @@
 #include "srtp/srtp_receiver.h"
 #include "srtp/srtp_sender.h"
 #include "webrtc/negotiation.h"
+#include "webrtc/send_queue.h"
 
 namespace ronde {
 namespace {
@@ -57,6 +58,34 @@ class PeerConnection::Implementation : private PacketSink {
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
   Timestamp GetLastReceiveTime() const { return last_receive_time_; }
   bool IsConnected() const { return state_ == State::kConnected; }
+
+  void SendFrames(std::span<OutgoingFrame> frames) {
+    if (!IsConnected()) return;
+    rtp_session_.SendFrames(frames, GetNow());
+    for (const OutgoingFrame& outgoing : frames) {
+      if (outgoing.frame) RecordSentFrame(*outgoing.frame);
+    }
+    // Without a pacer, only the first frame can start a timer: that of the reports.
+    if (!std::exchange(has_sent_frames_, true)) ScheduleMediaTimer();
+  }
+
+  void PrefetchTrack(int track_index, int stage) const {
+    if (stage == 0) {
+      PrefetchObject(environment_);
+      PrefetchObject(state_);
+      PrefetchObject(ice_agent_);
+      PrefetchObject(srtp_sender_);
+      PrefetchObject(rtp_session_);
+      return PrefetchObject(loss_limit_);
+    }
+    if (!IsConnected()) return;
+    if (stage == 1) {
+      PrefetchObject(ice_agent_->GetSelectedAddress());
+      srtp_sender_->PrefetchStreams();
+    }
+    if (stage == 2) srtp_sender_->PrefetchKey();
+    rtp_session_.PrefetchTrack(track_index, stage - 1);
+  }
 
   void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
     const DatagramKind kind = ClassifyDatagram(datagram);
@@ -244,6 +273,7 @@ class PeerConnection::Implementation : private PacketSink {
   PeerConnectionCallbacks callbacks_;
   uint64_t& dropped_datagram_count_;
   State state_ = State::kConnecting;
+  bool has_sent_frames_ = false;
   Error close_cause_;
   std::unique_ptr<IceAgent> ice_agent_;
   DtlsTransport dtls_;
@@ -262,10 +292,13 @@ class PeerConnection::Implementation : private PacketSink {
 PeerConnection::PeerConnection(Environment environment, NegotiatedSession session,
                                std::unique_ptr<IceAgent> ice_agent, const PeerConnectionOptions& options,
                                PeerConnectionCallbacks callbacks)
-    : implementation_(std::make_unique<Implementation>(environment, std::move(session), std::move(ice_agent),
+    : send_queue_(environment.send_queue),
+      implementation_(std::make_unique<Implementation>(environment, std::move(session), std::move(ice_agent),
                                                        options, std::move(callbacks))) {}
 
-PeerConnection::~PeerConnection() = default;
+PeerConnection::~PeerConnection() {
+  if (send_queue_ != nullptr) send_queue_->RemoveConnection(*this);
+}
 
 const RtpParameters& PeerConnection::GetParameters() const {
   return implementation_->GetRtpSession().GetParameters();
@@ -281,12 +314,23 @@ std::optional<TimeDelta> PeerConnection::GetRoundTripTime() const {
 
 bool PeerConnection::SendFrame(int track_index, int layer_index, const FramePointer& frame,
                                uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
+  if (send_queue_ != nullptr && IsConnected()) {
+    send_queue_->AddFrame(*this, {frame, rtp_timestamp, csrc, static_cast<uint16_t>(track_index),
+                                  static_cast<uint16_t>(layer_index)});
+    return true;
+  }
   const bool was_sent =
       IsConnected() && implementation_->GetRtpSession().SendFrame(
                            track_index, layer_index, frame, rtp_timestamp, csrc, implementation_->GetNow());
   if (was_sent) implementation_->RecordSentFrame(*frame);
   implementation_->ScheduleMediaTimer();
   return was_sent;
+}
+
+void PeerConnection::SendFrames(std::span<OutgoingFrame> frames) { implementation_->SendFrames(frames); }
+
+void PeerConnection::PrefetchTrack(int track_index, int stage) const {
+  implementation_->PrefetchTrack(track_index, stage);
 }
 
 bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {

@@ -16,6 +16,7 @@ namespace ronde {
 
 class DtlsContext;
 class IceAgent;
+class SendQueue;
 struct NegotiatedSession;
 
 // Each callback is optional, and may call any method of any connection. Only `on_connected` and `on_closed`
@@ -59,6 +60,8 @@ class PeerConnection final : public MediaConnection {
     DatagramSocket& socket;
     const DtlsContext& dtls_context;
     Counters& counters;
+    // If set, `SendFrame` only queues the frame there. It excludes `PeerConnectionOptions::pacing_rate`.
+    SendQueue* send_queue = nullptr;
   };
 
   PeerConnection(Environment environment, NegotiatedSession session, std::unique_ptr<IceAgent> ice_agent,
@@ -76,6 +79,10 @@ class PeerConnection final : public MediaConnection {
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;
   using MediaConnection::SendFrame;
+  // For SendQueue; see RtpSession.
+  void SendFrames(std::span<OutgoingFrame> frames);
+  static constexpr int kPrefetchStageCount = RtpSession::kPrefetchStageCount + 1;
+  void PrefetchTrack(int track_index, int stage) const;
   bool RequestKeyframe(int track_index, int layer_index) override;
   void SetPacingRate(DataRate rate);
 
@@ -88,6 +95,7 @@ class PeerConnection final : public MediaConnection {
 
  private:
   class Implementation;
+  SendQueue* const send_queue_;
   std::unique_ptr<Implementation> implementation_;
 };
 

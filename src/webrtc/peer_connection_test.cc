@@ -107,6 +107,17 @@ class PeerConnectionTest : public testing::Test {
   uint32_t rtp_timestamp = 0;
 };
 
+TEST_F(PeerConnectionTest, DropsQueuedFramesOfDestroyedConnection) {
+  Negotiate();
+  ASSERT_TRUE(WaitUntilConnected());
+  SyntheticVideoStream stream(Codec::kVp8, {320, 180, 30, 1, DataRate::FromKbps(150)}, 1);
+  EXPECT_TRUE(
+      node.connection->SendFrame(kSlotTrack, 0, std::make_shared<Frame>(stream.GenerateFrame({}, false)), 0));
+  node.connection.reset();
+  world.RunFor(100ms);
+  EXPECT_TRUE(client.frames.empty());
+}
+
 TEST_F(PeerConnectionTest, LimitsPeerWithoutTransportFeedbackByItsLossReports) {
   Negotiate(" transport-cc", " goog-remb");
   ASSERT_TRUE(WaitUntilConnected());
