@@ -2,6 +2,8 @@
 # Functions that scripts/run and scripts/test share. Progress goes to stderr, so stdout is the command's own.
 
 repository_root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+# Checkouts in different directories share the compiler cache.
+export CCACHE_BASEDIR=$repository_root CCACHE_NOHASHDIR=1
 
 # Installs those of the given Debian packages that are missing.
 install_packages() {

@@ -21,6 +21,8 @@ void AddCallCommand(CLI::App& app);
 void AddParticipantCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
+void AddConfigCommand(CLI::App& app);
+void AddCompletionCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);
 void AddSimulateCommand(CLI::App& app);

@@ -41,6 +41,8 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddBenchCommand(app);
   AddSimulateCommand(app);
   AddRecordingCommand(app);
+  AddConfigCommand(app);
+  AddCompletionCommand(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -1,0 +1,94 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "launcher/process_config.h"
+#include "platform/files.h"
+#include "platform/toml_file.h"
+
+namespace ronde {
+namespace {
+
+using Path = std::filesystem::path;
+
+Status ValidateKeyFile(const Path& path) {
+  const Result<ClusterKeys> keys = LoadClusterKeys(path);
+  if (!keys) return keys.GetError();
+  return kOk;
+}
+
+Status ValidateMonitorFile(const Path& path) {
+  const Result<MonitorProcessConfig> config = LoadMonitorProcessConfig(path);
+  return config ? ValidateKeyFile(config->cluster.key_file) : config.GetError();
+}
+
+Status ValidateNodeFile(const Path& path) {
+  const Result<NodeProcessConfig> config = LoadNodeProcessConfig(path);
+  if (!config) return config.GetError();
+  if (config->network.https) {
+    const Result<TlsContext> context = TlsContext::Load(config->network.https->files);
+    if (!context) return context.GetError();
+  }
+  return ValidateKeyFile(config->cluster.key_file);
+}
+
+// Returns the kind of the file, which its keys determine.
+Result<std::string_view> ValidateFile(const Path& path) {
+  const Result<TomlReader> reader = LoadTomlFile(path);
+  if (!reader) return reader.GetError();
+  const auto validate_as = [&](std::string_view kind, auto validate) -> Result<std::string_view> {
+    if (const Status status = validate(path); !status) return status.GetError();
+    return kind;
+  };
+  if (reader->HasKey("node_id") || reader->HasKey("peer_address"))
+    return validate_as("node", ValidateNodeFile);
+  if (reader->HasKey("address") || reader->HasKey("key_file"))
+    return validate_as("monitor", ValidateMonitorFile);
+  if (reader->HasKey("token_key") || reader->HasKey("cluster_key"))
+    return validate_as("key", ValidateKeyFile);
+  return Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("{}: expected node_id (a node file), address (a monitor file) or token_key (a key file)",
+                  path.native()));
+}
+
+Result<int> ValidateFiles(const std::vector<std::string>& paths) {
+  int exit_code = 0;
+  for (const std::string& path : paths) {
+    if (const Result<std::string_view> kind = ValidateFile(path)) {
+      fmt::print("{}: valid {} file\n", path, *kind);
+    } else {
+      fmt::print(stderr, "ronde: {}\n", kind.GetError().message);
+      exit_code = 1;
+    }
+  }
+  return exit_code;
+}
+
+Result<int> GenerateKeyFile(const Path& path) {
+  if (std::filesystem::exists(path)) {
+    return Error(ErrorCode::kConflict,
+                 fmt::format("{} exists, and new keys would lock its cluster out", path.native()));
+  }
+  const Status status = WriteWholeFile(path, FormatClusterKeys(GenerateClusterKeys()), 0600);
+  if (!status) return status.GetError();
+  return 0;
+}
+
+}  // namespace
+
+void AddConfigCommand(CLI::App& app) {
+  CLI::App& config = *app.add_subcommand("config", "Check configuration files, or create a key file");
+  config.require_subcommand(1);
+
+  CLI::App& validate = *config.add_subcommand("validate", "Check files, and the files that they name");
+  const auto paths = std::make_shared<std::vector<std::string>>();
+  validate.add_option("files", *paths, "Node, monitor or key files")->required();
+  SetCommandHandler(validate, [paths] { return ValidateFiles(*paths); });
+
+  CLI::App& generate = *config.add_subcommand("generate-keys", "Create the key file of a new cluster");
+  const auto path = std::make_shared<std::string>();
+  generate.add_option("file", *path, "The file to create")->required();
+  SetCommandHandler(generate, [path] { return GenerateKeyFile(*path); });
+}
+
+}  // namespace ronde
