@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/call_json.h"
+#include "api/json_conversion.h"
 #include "api/page_query.h"
 #include "call/controller_link.h"
 #include "cluster/rendezvous_hash.h"
@@ -28,10 +29,12 @@ json::object ToCallJson(const CallDescription& description) {
                     description.settings);
 }
 
-json::object DescribeIdentity(const CallSettingsNotice& notice, bool was_connected, WallTime now) {
+json::object DescribeIdentity(const CallSettingsNotice& notice, const SettingsOutcome& outcome,
+                              WallTime now) {
   return {{"call_id", notice.call_id},
           {"identity", notice.identity},
-          {"was_connected", was_connected},
+          {"was_connected", outcome.was_connected},
+          {"unreachable_nodes", ToIdArray(outcome.unreachable_nodes)},
           {"is_removed", notice.settings.removed_identities.contains(notice.identity)},
           {"muted", ToJson(notice.settings.GetMutedKinds(notice.identity, now))}};
 }
@@ -177,11 +180,11 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   const auto ranked_nodes = RankNodesByHash(context_.membership.GetLiveNodes(), notice.call_id);
   for (size_t rank = 1; rank <= kSuccessorCount && rank < ranked_nodes.size(); ++rank)
     context_.messenger.Call(ranked_nodes[rank]->identity.id, notice, kRequestTimeout,
-                            [](const Result<bool>&) {});
-  const Result<bool> was_connected = co_await CallController(notice);
-  if (!was_connected) co_return was_connected.GetError();
+                            [](const Result<SettingsOutcome>&) {});
+  const Result<SettingsOutcome> outcome = co_await CallController(notice);
+  if (!outcome) co_return outcome.GetError();
   if (!notice.identity.empty())
-    co_return DescribeIdentity(notice, *was_connected, context_.scheduler.GetWallTime());
+    co_return DescribeIdentity(notice, *outcome, context_.scheduler.GetWallTime());
   if (action == SettingsAction::kEnd) {
     const Status status = co_await StopActiveRecording(notice.call_id);
     if (!status) co_return status.GetError();
@@ -190,7 +193,8 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   const Result<CallDescription> description = co_await DescribeCall(describe_request);
   if (!description) co_return description.GetError();
   json::object call = ToCallJson(*description);
-  if (action == SettingsAction::kEnd) call["had_participants"] = *was_connected;
+  if (action == SettingsAction::kEnd) call["had_participants"] = outcome->was_connected;
+  call["unreachable_nodes"] = ToIdArray(outcome->unreachable_nodes);
   co_return call;
 }
 

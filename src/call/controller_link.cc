@@ -52,7 +52,11 @@ void ControllerLink::HandleMembershipChange() {
 void ControllerLink::HandleState(CallState state) {
   if (state.controller != controller_) return;
   if (state.controller == state_.controller && state.version <= state_.version) return;
-  if (state.settings_version > settings_.version) return ScheduleReport();
+  if (state.settings_version > settings_.version) {
+    // The response to a report has the settings. An edge without participants stays idle.
+    if (has_participants_) ScheduleReport();
+    return;
+  }
   std::swap(state, state_);
   callbacks_.on_state_changed(state);
 }
@@ -71,6 +75,7 @@ void ControllerLink::SendReport() {
   const Timestamp now = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);
+  has_participants_ = !report.participants.empty();
   if (is_attached_) {
     report.state_version = state_.version;
   } else if (state_.version > 0) {
@@ -104,6 +109,7 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (response->settings && response->settings->version > settings_.version) {
     settings_ = *std::move(response->settings);
     callbacks_.on_settings_changed();
+    ScheduleReport();  // Confirms the version.
   }
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {

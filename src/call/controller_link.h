@@ -60,6 +60,7 @@ class ControllerLink {
   CallTimeline timeline_;
   CallTimeline unreported_events_;
   bool has_changes_ = false;
+  bool has_participants_ = false;  // As last reported.
   bool is_in_flight_ = false;
   // The controller has acknowledged a report, and so has the previous controller's state.
   bool is_attached_ = false;

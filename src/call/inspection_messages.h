@@ -50,11 +50,19 @@ struct DescribeCallRequest {
   RONDE_SERIALIZE(call_id, start_after, participant_limit, needs_timeline)
 };
 
-// Tells a node of settings that are durable. The call's controller answers whether `identity` was connected,
-// or anyone if `identity` is empty.
+struct SettingsOutcome {
+  // Whether the notice's identity was in the call, or anyone if it has none.
+  bool was_connected = false;
+  // Edges with participants of the call that have not confirmed the settings.
+  std::vector<NodeId> unreachable_nodes;
+
+  RONDE_SERIALIZE(was_connected, unreachable_nodes)
+};
+
+// Tells a node of settings that are durable. Only the call's controller answers without an error.
 struct CallSettingsNotice {
   static constexpr MessageType kType{"call.settings_notice", Lane::kControl};
-  using Response = bool;
+  using Response = SettingsOutcome;
 
   CallId call_id;
   CallSettings settings;

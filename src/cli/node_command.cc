@@ -9,6 +9,7 @@
 #include "launcher/process_config.h"
 #include "media_threads/threaded_transport.h"
 #include "node/node.h"
+#include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
 #include "platform/fault_injector.h"
@@ -95,9 +96,13 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   const auto has_media = [&](const CallId& call_id) {
     return !config->enable_thinned_calls || !call_id.starts_with(kThinnedCallPrefix);
   };
+  std::optional<CurlWebhookTransport> webhook_transport;
+  if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
+
   Node node(config->node, *keys,
             {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
-             *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); }});
+             *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
+             webhook_transport ? &*webhook_transport : nullptr});
   return ServeUntilSignal(loop, *config, node);
 }
 

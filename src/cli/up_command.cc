@@ -133,6 +133,12 @@ void AddUpCommand(CLI::App& app) {
       ->check(CLI::Range(0, 64));
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
       ->check(CLI::Range(1024, 65535));
+  CLI::Option* webhook_url =
+      up.add_option("--webhook-url", options->webhook_url, "URL that receives events (docs/webhooks.md)");
+  webhook_url->needs(up.add_option("--webhook-secret-file", options->webhook_secret_file,
+                                   "File with the secret that signs them")
+                         ->check(CLI::ExistingFile)
+                         ->needs(webhook_url));
   AddNetworkOptions(up, options->network);
   SetCommandHandler(up, [options, node_count] { return RunCluster(*options, node_count->count() > 0); });
 }

@@ -36,6 +36,7 @@ CallController::CallController(const ControllerContext& context, RecordingServic
       update_timer_(context.scheduler, [this] { UpdateState(); }),
       settings_loader_(context.scheduler, settings_store, call_id_,
                        std::bind_front(&CallController::ApplySettings, this)),
+      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)),
       timeline_(kTimelineCapacityPerType) {
   state_.controller = context.membership.GetSelf().identity;
   RefreshRecording();
@@ -66,6 +67,25 @@ void CallController::ApplySettings(const CallSettings& settings) {
   if (!edges_.empty()) ScheduleUpdate();
 }
 
+void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
+                                          const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
+  const bool was_connected = notice.identity.empty() ? IsActive() : roster_.HasIdentity(notice.identity);
+  ApplySettings(notice.settings);
+  confirmations_.WaitForEdges(settings_.version, [was_connected, responder](std::vector<NodeId> edges) {
+    responder(SettingsOutcome{was_connected, std::move(edges)});
+  });
+}
+
+std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node, edge] : edges_) {
+    const bool has_participants = edge.participant_count > 0 || !edge.report_time;
+    if (has_participants && edge.settings_version < settings_version && !context_.membership.IsRevoked(node))
+      node_ids.push_back(node.id);
+  }
+  return node_ids;
+}
+
 bool CallController::IsEvicted(const Participant& participant) const {
   return settings_.FindEviction(participant, context_.scheduler.GetWallTime()).has_value();
 }
@@ -81,12 +101,15 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
   if (report.settings_version < settings_.version) response.settings = settings_;
-  std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
+  const size_t evicted_count =
+      std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
   for (TimelineEvent& event : report.events) timeline_.AddEvent(std::move(event));
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
-    edge.participant_count = static_cast<int>(report.participants.size());
+    edge.participant_count = static_cast<int>(report.participants.size() + evicted_count);
+    edge.settings_version = report.settings_version;
+    confirmations_.CheckEdges();
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });

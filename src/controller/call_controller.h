@@ -8,6 +8,7 @@
 #include "call/inspection_messages.h"
 #include "controller/rendition_set.h"
 #include "controller/roster.h"
+#include "controller/settings_confirmations.h"
 #include "controller/settings_loader.h"
 #include "recording/recording_service.h"
 
@@ -36,7 +37,8 @@ class CallController {
                     const Messenger::ResponseCallback<EdgeReport>& responder);
   // Ignores settings that are not newer.
   void ApplySettings(const CallSettings& settings);
-  bool HasIdentity(const std::string& identity) const { return roster_.HasIdentity(identity); }
+  void HandleSettingsNotice(const CallSettingsNotice& notice,
+                            const Messenger::ResponseCallback<CallSettingsNotice>& responder);
   bool IsActive() const { return roster_.GetParticipantCount() > 0; }
   CallSummary GetSummary() const;
   CallDescription DescribeCall(const DescribeCallRequest& request) const;
@@ -61,11 +63,13 @@ class CallController {
     std::set<RenditionKey> demanded_renditions;
     bool has_adopted_audio = false;
     int participant_count = 0;
+    Epoch settings_version{};
   };
 
   bool IsYoung() const;
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   bool IsEvicted(const Participant& participant) const;
+  std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
@@ -111,6 +115,7 @@ class CallController {
 
   CallSettings settings_;
   SettingsLoader settings_loader_;
+  SettingsConfirmations confirmations_;
   CallTimeline timeline_;
   // The renditions as the timeline last described them.
   CallState described_state_;

@@ -28,7 +28,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CallSettingsNotice>(
       [this](const MessageSender&, const CallSettingsNotice& notice, const auto& responder) {
-        responder(HandleSettingsNotice(notice));
+        HandleSettingsNotice(notice, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
@@ -103,15 +103,13 @@ std::vector<CallSummary> ControllerService::ListActiveCalls(const CallId& start_
   return summaries;
 }
 
-Result<bool> ControllerService::HandleSettingsNotice(const CallSettingsNotice& notice) {
+void ControllerService::HandleSettingsNotice(
+    const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
   settings_cache_.AddSettings(notice.call_id, notice.settings);
-  if (const Status status = CheckOwnership(notice.call_id); !status) return status.GetError();
-  CallController* controller = FindController(notice.call_id);
-  if (controller == nullptr) return false;
-  const bool was_connected =
-      notice.identity.empty() ? controller->IsActive() : controller->HasIdentity(notice.identity);
-  controller->ApplySettings(notice.settings);
-  return was_connected;
+  if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
+  if (CallController* controller = FindController(notice.call_id))
+    return controller->HandleSettingsNotice(notice, responder);
+  responder(SettingsOutcome());
 }
 
 Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {

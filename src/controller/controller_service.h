@@ -28,7 +28,8 @@ class ControllerService {
   CallController* FindController(const CallId& call_id);
   void HandleReport(NodeIdentity edge_node, EdgeReport report,
                     const Messenger::ResponseCallback<EdgeReport>& responder);
-  Result<bool> HandleSettingsNotice(const CallSettingsNotice& notice);
+  void HandleSettingsNotice(const CallSettingsNotice& notice,
+                            const Messenger::ResponseCallback<CallSettingsNotice>& responder);
   Result<std::optional<CallDescription>> DescribeCall(const DescribeCallRequest& request);
   void SendRecordingNotice(const CallId& call_id, int attempt_index);
   void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);

@@ -76,6 +76,8 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
 
 void ParticipantSession::StartReceiving(const JoinMessage& join) {
   if (!muted_kinds_.empty()) send_to_client_(FormatMuted(muted_kinds_));
+  needs_muted_message_ = join.resume && muted_kinds_.empty();
+  ConfirmAdmission();
   if (join.needs_participant_list && !call_.GetParticipantsMessage().empty())
     send_to_client_(call_.GetParticipantsMessage());
   if (!call_.GetCallMessage().empty()) send_to_client_(call_.GetCallMessage());
@@ -135,7 +137,12 @@ void ParticipantSession::RunWhenAdmitted(uint32_t request_id, std::function<void
 
 void ParticipantSession::SendMessage(std::string message) {
   send_to_client_(std::move(message));
+  ConfirmAdmission();
+}
+
+void ParticipantSession::ConfirmAdmission() {
   if (call_.GetCallMessage().empty()) return;
+  if (std::exchange(needs_muted_message_, false)) send_to_client_(FormatMuted(muted_kinds_));
   for (const auto& request : std::exchange(waiting_requests_, {})) request();
 }
 

@@ -55,6 +55,7 @@ class ParticipantSession : public EdgeCall::Member {
   }
   // Until the call's state arrives, this node may not know that the participant was removed.
   void RunWhenAdmitted(uint32_t request_id, std::function<void()> request);
+  void ConfirmAdmission();
   void AnnounceSources();
   void HandleConnected();
   void HandleFrame(const ReceivedFrame& received);
@@ -68,6 +69,8 @@ class ParticipantSession : public EdgeCall::Member {
   std::function<void(DepartureReason)> evict_;
   std::set<SourceKind> muted_kinds_;
   std::vector<std::function<void()>> waiting_requests_;
+  // A client that resumes may have missed the end of a mute.
+  bool needs_muted_message_ = false;
   bool has_left_ = false;
   std::unique_ptr<MediaConnection> connection_;
   std::map<int, Source> sources_by_track_;

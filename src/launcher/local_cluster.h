@@ -45,6 +45,8 @@ struct LocalClusterOptions {
   bool enable_fault_injection = false;
   bool enable_thinned_calls = false;  // See NodeProcessConfig.
   LocalNetworkOptions network;
+  std::string webhook_url;
+  std::filesystem::path webhook_secret_file;
   // The search for free ports starts here.
   uint16_t first_port = 20000;
   std::filesystem::path ronde_executable = "/proc/self/exe";

@@ -16,6 +16,9 @@ std::string FormatAddresses(const std::vector<SocketAddress>& addresses) {
                      fmt::join(addresses | std::views::transform(&SocketAddress::ToString), "\", \""));
 }
 
+std::string QuoteText(const std::string& text) { return (std::ostringstream() << toml::value(text)).str(); }
+std::string QuotePath(const std::filesystem::path& path) { return QuoteText(absolute(path)); }
+
 std::string FormatClusterAccess(const ClusterLayout& layout) {
   return fmt::format(
       "# Generated at each start of the cluster.\nkey_file = \"{}\"\n"
@@ -25,10 +28,6 @@ std::string FormatClusterAccess(const ClusterLayout& layout) {
 
 std::string FormatNetworkConfig(const LocalNetworkOptions& options, const ClusterLayout& layout,
                                 int node_index) {
-  const auto quote = [](const std::string& text) {
-    return (std::ostringstream() << toml::value(text)).str();
-  };
-  const auto quote_path = [&](const std::filesystem::path& path) { return quote(absolute(path)); };
   std::vector<SocketAddress> media_addresses = options.ips;
   if (media_addresses.empty()) media_addresses = {layout.media_addresses[node_index]};
   for (SocketAddress& address : media_addresses) address.port = layout.media_addresses[node_index].port;
@@ -37,21 +36,21 @@ std::string FormatNetworkConfig(const LocalNetworkOptions& options, const Cluste
     return SocketAddress{media_addresses.front().ip, addresses[node_index].port}.ToString();
   };
   text += fmt::format("sip_address = \"{}\"\n", format_sip_address(layout.sip_addresses));
-  if (!options.external_ip.empty()) text += fmt::format("external_ip = {}\n", quote(options.external_ip));
+  if (!options.external_ip.empty()) text += fmt::format("external_ip = {}\n", QuoteText(options.external_ip));
   if (!options.tls_certificate_file.empty()) {
     const SocketAddress address{media_addresses.front().ip, layout.https_addresses[node_index].port};
     text += fmt::format("https_address = \"{}\"\ntls_certificate_file = {}\ntls_key_file = {}\n",
-                        address.ToString(), quote_path(options.tls_certificate_file),
-                        quote_path(options.tls_key_file));
+                        address.ToString(), QuotePath(options.tls_certificate_file),
+                        QuotePath(options.tls_key_file));
     text += fmt::format("sip_tls_address = \"{}\"\n", format_sip_address(layout.sip_tls_addresses));
     if (!options.host_name.empty())
       text += fmt::format("public_url = {}\n",
-                          quote(fmt::format("https://{}:{}", options.host_name, address.port)));
+                          QuoteText(fmt::format("https://{}:{}", options.host_name, address.port)));
   }
   if (!options.turn_urls.empty()) {
     text += fmt::format("turn_urls = [{}]\nturn_secret_file = {}\n",
-                        fmt::join(options.turn_urls | std::views::transform(quote), ", "),
-                        quote_path(options.turn_secret_file));
+                        fmt::join(options.turn_urls | std::views::transform(QuoteText), ", "),
+                        QuotePath(options.turn_secret_file));
   }
   return text;
 }
@@ -77,6 +76,10 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += fmt::format("media_threads = {}\n",
                       options.media_threads.value_or(GetDefaultMediaThreadCount(options.node_count)));
   if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
+  if (!options.webhook_url.empty()) {
+    text += fmt::format("webhook_url = {}\nwebhook_secret_file = {}\n", QuoteText(options.webhook_url),
+                        QuotePath(options.webhook_secret_file));
+  }
   if (options.enable_fault_injection)
     text += fmt::format("fault_file = \"{}\"\n", GetNodeFaultFilePath(node_index));
   return text;

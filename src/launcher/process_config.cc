@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "launcher/webhook_config.h"
 #include "platform/files.h"
 #include "platform/toml_file.h"
 
@@ -42,6 +43,10 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.zone = ReadNonEmptyString(*reader, "zone");
   config.network = ReadNetworkConfig(*reader, path.parent_path());
   config.sip = ReadSipConfig(*reader, config.network, path.parent_path());
+  if (const std::optional<WebhookConfig> webhook = ReadWebhookConfig(*reader, path.parent_path())) {
+    config.webhook_url = webhook->url;
+    node.webhook_secret = webhook->secret;
+  }
   node.public_url = config.network.public_url;
   node.turn = config.network.turn;
   node.peer_address = ReadAddress(*reader, "peer_address");

@@ -27,6 +27,7 @@ struct NodeProcessConfig {
   std::filesystem::path data_directory;
   NetworkConfig network;
   std::optional<SipConfig> sip;
+  std::string webhook_url;  // Empty disables webhooks.
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
   std::filesystem::path fault_file;  // Empty disables fault injection.

@@ -18,6 +18,7 @@
 namespace ronde {
 
 struct RoomNetwork;
+class WebhookTransport;
 class WebRtcTransport;
 
 // The node's view of its machine, real or simulated. Everything in it outlives the node.
@@ -35,6 +36,7 @@ struct NodeEnvironment {
   // For a load test with a media sample. The renditions of other calls hold a slot and encode nothing.
   std::function<bool(const CallId&)> has_media;
   std::function<ProcessUsage()> measure_process;  // Null in a simulation.
+  WebhookTransport* webhook_transport = nullptr;  // Null disables webhooks.
 };
 
 class MembershipAgent;

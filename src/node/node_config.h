@@ -24,6 +24,7 @@ struct NodeConfig {
   double burn_ns_per_pixel = 9.5;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   TurnConfig turn;
+  std::string webhook_secret;
   std::optional<TimeDelta> recording_retention;
 };
 

@@ -48,8 +48,13 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
                       messenger, environment.metadata_store),
+      webhooks_(environment.webhook_transport == nullptr
+                    ? nullptr
+                    : std::make_unique<WebhookService>(
+                          ControllerContext{cluster_clock, messenger, membership, environment.counters},
+                          recording_service_, *environment.webhook_transport, config.webhook_secret)),
       controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
-                          environment.metadata_store),
+                          environment.metadata_store, webhooks_.get()),
       whip_service_(
           config.public_url,
           [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
@@ -88,6 +93,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
                     .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
                     .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
                     .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
+  if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;
     if (call.recording_id) ++status.recorded_call_count;

@@ -12,6 +12,7 @@
 #include "encoding/rendition_host.h"
 #include "node/node.h"
 #include "room/room_service.h"
+#include "webhook/webhook_service.h"
 #include "whip/whip_service.h"
 
 namespace ronde {
@@ -35,6 +36,7 @@ class NodeIncarnation {
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;
+  const std::unique_ptr<WebhookService> webhooks_;  // Null without a webhook URL.
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;

@@ -1,1 +1,2 @@
-ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json OpenSSL::SSL)
+find_package(CURL REQUIRED)
+ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json OpenSSL::SSL CURL::libcurl)

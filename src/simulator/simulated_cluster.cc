@@ -24,10 +24,12 @@ ClusterKeys CreateSimulationKeys() {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config,
-                                   const MediaSample* sample)
+                                   const MediaSample* sample,
+                                   WebhookTransportFactory create_webhook_transport)
     : world_(world),
       config_(config),
       sample_(sample),
+      create_webhook_transport_(std::move(create_webhook_transport)),
       endpoints_{.keys = CreateSimulationKeys()},
       operator_host_(world.AddSerialHost()),
       election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
@@ -98,29 +100,32 @@ void SimulatedCluster::StartNode(int node_index) {
           return Error{ErrorCode::kConflict, fmt::format("port={} is in use", port)};
         return host.BindDatagramSocket(port);
       }};
-  process.node.emplace(NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
-                                  .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-                                  .peer_address = host.GetAddress(kPeerPort),
-                                  .monitor_addresses = monitor_addresses_,
-                                  .encoder_slots = config_.encoder_slots,
-                                  .encoder_kind = EncoderKind::kSynthetic,
-                                  .burn_ns_per_pixel = config_.burn_ns_per_pixel,
-                                  .placement = config_.GetNodePlacement()},
-                       endpoints_.keys,
-                       NodeEnvironment{host,
-                                       *process.webrtc_server,
-                                       *process.peer_socket,
-                                       host.GetMetadataStore(),
-                                       host.GetDisk(),
-                                       host.GetWorkerPool(),
-                                       node.counters,
-                                       {},
-                                       &process.room_network,
-                                       [this](const CallId& call_id) {
-                                         return sample_ == nullptr ||
-                                                !sample_->calls_without_media.contains(call_id);
-                                       }});
+  process.node.emplace(
+      NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                 .zone = fmt::format("zone-{}", node_index % config_.zone_count),
+                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+                 .peer_address = host.GetAddress(kPeerPort),
+                 .monitor_addresses = monitor_addresses_,
+                 .encoder_slots = config_.encoder_slots,
+                 .encoder_kind = EncoderKind::kSynthetic,
+                 .burn_ns_per_pixel = config_.burn_ns_per_pixel,
+                 .placement = config_.GetNodePlacement(),
+                 .webhook_secret = std::string(kWebhookSecret)},
+      endpoints_.keys,
+      NodeEnvironment{host,
+                      *process.webrtc_server,
+                      *process.peer_socket,
+                      host.GetMetadataStore(),
+                      host.GetDisk(),
+                      host.GetWorkerPool(),
+                      node.counters,
+                      {},
+                      &process.room_network,
+                      [this](const CallId& call_id) {
+                        return sample_ == nullptr || !sample_->calls_without_media.contains(call_id);
+                      },
+                      {},
+                      create_webhook_transport_ ? create_webhook_transport_(host) : nullptr});
   process.http_service = host.ServeHttp(kHttpPort, *process.node);
 }
 

@@ -21,8 +21,13 @@ namespace ronde {
 //   ASSERT_TRUE(cluster.WaitUntilReady());
 class SimulatedCluster : public ClusterDriver {
  public:
+  static constexpr std::string_view kWebhookSecret = "simulated-webhook-secret";
+  // The transport must outlive the cluster.
+  using WebhookTransportFactory = std::function<WebhookTransport*(SimulatedHost& node_host)>;
+
   // `world` and `sample` must outlive this object. Without a sample, every call has media.
-  SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config, const MediaSample* sample = nullptr);
+  SimulatedCluster(SimulatedWorld& world, const WorkloadCluster& config, const MediaSample* sample = nullptr,
+                   WebhookTransportFactory create_webhook_transport = {});
   ~SimulatedCluster() override;
 
   // Runs the world until every node answers GET /readyz.
@@ -30,6 +35,7 @@ class SimulatedCluster : public ClusterDriver {
   SimulatedHost& AddClientHost() { return world_.AddHost(); }
   SimulatedHost& GetNodeHost(int node_index) { return nodes_.at(node_index).host; }
   const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
+  const Node& GetNode(int node_index) const { return *nodes_.at(node_index).process->node; }
 
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override;
@@ -91,6 +97,7 @@ class SimulatedCluster : public ClusterDriver {
   SimulatedWorld& world_;
   const WorkloadCluster config_;
   const MediaSample* const sample_;
+  const WebhookTransportFactory create_webhook_transport_;
   ClusterEndpoints endpoints_;
   std::vector<SocketAddress> monitor_addresses_;
   std::deque<ControlHost> control_hosts_;

@@ -6,6 +6,7 @@ import { discardEncodedFrames } from "./discarded_frames.js";
 import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
 
 const RECORDED_EVENTS = [
+  "serverMuteChanged",
   "participantConnected",
   "participantDisconnected",
   "microphoneChanged",

@@ -13,6 +13,7 @@ const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
   "trackPublished",
   "trackUnpublished",
   "localTrackChanged",
+  "serverMuteChanged",
   "activeSpeakerChanged",
   "recordingChanged",
   "deliveryChanged",
@@ -20,6 +21,8 @@ const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
   "reconnected",
   "disconnected",
 ];
+
+const EVICTION_TEXTS = { removed: "The host has removed you from the call.", call_ended: "The call has ended." };
 
 const room = new Room();
 const tileView = new TileView(room);
@@ -46,6 +49,8 @@ function updatePage(): void {
   setPressed("microphone", local.isMicrophoneEnabled);
   setPressed("camera", local.isCameraEnabled);
   setPressed("screen", local.isScreenShareEnabled);
+  for (const kind of ["microphone", "camera", "screen"] as const)
+    getElement<HTMLButtonElement>(kind).disabled = local.mutedKinds.has(kind);
   setPressed("record", room.isRecording);
   const isInLobby = state === "new" || state === "connecting";
   microphoneMeter.setTrack(isInLobby ? local.microphoneTrack : null);
@@ -62,7 +67,10 @@ function scheduleUpdate(): void {
 }
 
 for (const name of DISPLAYED_EVENTS) room.on(name, scheduleUpdate);
-room.on("disconnected", (error) => showText("error", error?.message ?? ""));
+room.on("disconnected", (error) => showText("error", error?.reason ? EVICTION_TEXTS[error.reason] : (error?.message ?? "")));
+room.on("serverMuteChanged", (kind, isMuted) =>
+  showText("error", isMuted ? `The host has muted your ${kind}.` : `You can turn on your ${kind} again.`),
+);
 room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
 
 getElement("join").onclick = () => {

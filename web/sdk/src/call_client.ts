@@ -205,6 +205,7 @@ export class CallClient {
       case "call":
       case "participants":
       case "data":
+      case "muted":
       case "late_tiles":
         return this.listener.onMessage(message);
       case "slots":
@@ -216,6 +217,7 @@ export class CallClient {
       case "reconnect":
         return this.reconnect();
       case "error":
+        if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));
         if (message.code !== "conflict")
           return console.warn(`the node reported ${message.code}: ${message.message}`);
         // A newer connection has replaced this one. During a failover, that is this client's own.

@@ -5,6 +5,8 @@ export class RondeError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** Set if the server API has removed this participant or ended the call. */
+    readonly reason?: "removed" | "call_ended",
   ) {
     super(message);
   }

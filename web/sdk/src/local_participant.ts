@@ -32,6 +32,8 @@ export class LocalParticipant implements ParticipantInfo {
   identity = "";
   name = "";
   canRecord = false;
+  /** The sources that the server API has muted. They cannot be turned on. */
+  mutedKinds: ReadonlySet<SourceKind> = new Set();
   readonly camera: LocalVideoTrack = new VideoTrack();
   readonly screen: LocalVideoTrack = new VideoTrack();
   /** @internal */
@@ -87,6 +89,7 @@ export class LocalParticipant implements ParticipantInfo {
   publishTrack(kind: SourceKind, track: MediaStreamTrack | null): void {
     if (track && (track.kind === "audio") !== (kind === "microphone"))
       throw new RondeError("invalid_argument", `a track with kind=${track.kind} cannot be the ${kind}`);
+    if (track) this.requireUnmuted(kind);
     ++this.changeCounts[kind];
     const source = this.sources[kind];
     if (track === source.track) return;
@@ -98,8 +101,13 @@ export class LocalParticipant implements ParticipantInfo {
     this.onSourceChanged(source);
   }
 
+  private requireUnmuted(kind: SourceKind): void {
+    if (this.mutedKinds.has(kind)) throw new RondeError("permission_denied", `the host has muted the ${kind}`);
+  }
+
   private async setSourceEnabled(kind: SourceKind, isEnabled: boolean, constraints?: MediaTrackConstraints) {
     if (!isEnabled) return this.publishTrack(kind, null);
+    this.requireUnmuted(kind);
     if (this.sources[kind].track && !constraints) return;
     const changeCount = ++this.changeCounts[kind];
     const track = await openDevice(kind, constraints);

@@ -130,6 +130,7 @@ export type CallMessage =
   | ({ type: "call" } & CallState)
   | { type: "participants"; participants: ListedParticipant[] }
   | { type: "data"; sender: RosterEntry; topic: string; payload: string }
+  | { type: "muted"; kinds: SourceKind[] }
   | { type: "late_tiles"; sources: string[] };
 
 export type NodeMessage =
@@ -142,5 +143,5 @@ export type NodeMessage =
   | { type: "layers"; kind: SourceKind; active: boolean[] }
   | { type: "redirect"; url: string }
   | { type: "reconnect"; reason: string }
-  | { type: "error"; code: string; message: string }
+  | { type: "error"; code: string; message: string; reason?: "removed" | "call_ended" }
   | { type: "pong" };

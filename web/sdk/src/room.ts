@@ -5,7 +5,7 @@ import { EventEmitter } from "./event_emitter.js";
 import { LocalParticipant } from "./local_participant.js";
 import type { MediaConnection } from "./media_connection.js";
 import { ParticipantList } from "./participant_list.js";
-import type { CallMessage, CallState, Joined, Request, Response, View } from "./protocol.js";
+import type { CallMessage, CallState, Joined, Request, Response, SourceKind, View } from "./protocol.js";
 import {
   convertToParticipantInfo,
   type ParticipantInfo,
@@ -205,11 +205,24 @@ export class Room extends EventEmitter<RoomEvents> {
           convertToParticipantInfo(message.sender),
           message.topic,
         );
+      case "muted":
+        return this.applyMutedKinds(new Set(message.kinds));
       case "late_tiles":
         return this.emit(
           "lateTilesChanged",
           message.sources.flatMap((source) => this.subscriptions.tracksById.get(source) ?? []),
         );
+    }
+  }
+
+  private applyMutedKinds(mutedKinds: ReadonlySet<SourceKind>): void {
+    const local = this.localParticipant;
+    const previousKinds = local.mutedKinds;
+    local.mutedKinds = mutedKinds;
+    for (const { kind } of Object.values(local.sources)) {
+      if (mutedKinds.has(kind) === previousKinds.has(kind)) continue;
+      if (mutedKinds.has(kind)) local.publishTrack(kind, null);
+      this.emit("serverMuteChanged", kind, mutedKinds.has(kind));
     }
   }
 
