@@ -116,13 +116,10 @@ TEST(ClusterRoutesTest, DISABLED_MeasuresListings) {
                                                                      const std::function<void()>& operation) {
       const Timestamp start_time = surveyed.world.GetNow();
       const std::clock_t start_clock = std::clock();
-      const uint64_t start_bytes = surveyed.cluster.GetNode(0).counters.GetCounter("peer_bytes_received");
       operation();
-      fmt::print(
-          "nodes={} calls={} {}: virtual_ms={:.1f} cpu_ms={} received_kB={}\n", nodes, calls, name,
-          ToMilliseconds(surveyed.world.GetNow() - start_time),
-          (std::clock() - start_clock) * 1000 / CLOCKS_PER_SEC,
-          (surveyed.cluster.GetNode(0).counters.GetCounter("peer_bytes_received") - start_bytes) / 1000);
+      fmt::print("nodes={} calls={} {}: virtual_ms={:.1f} cpu_ms={}\n", nodes, calls, name,
+                 ToMilliseconds(surveyed.world.GetNow() - start_time),
+                 (std::clock() - start_clock) * 1000 / CLOCKS_PER_SEC);
       surveyed.world.RunFor(1s);
     };
     for (const char* target :

@@ -69,8 +69,9 @@ TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
   world_.RunFor(10s);
   get_receiver_status_ = [] { return 200; };
   world_.RunFor(40s);
-  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice",
-                                                   "participant.left alice timeout", "call.ended empty"));
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice timeout", "call.ended empty"));
 }
 
 TEST_F(WebhookTest, ReportsStayThatIsShorterThanControllerFailover) {

@@ -95,6 +95,11 @@ void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReas
   if (state_.members.empty() && reason == DepartureReason::kCallEnded) EndSession(GetName(reason));
 }
 
+void CallEventLog::ReportRecovery() {
+  if (state_.session_id != 0)
+    AddEvent(FormatEventId(scheduler_.GenerateRandom(), "recovered"), "call.recovered", {});
+}
+
 void CallEventLog::ExpireParticipants() {
   const Timestamp now = scheduler_.GetNow();
   for (auto entry = expiries_.begin(); entry != expiries_.end();) {

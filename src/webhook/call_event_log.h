@@ -37,6 +37,7 @@ struct CallEventState {
 
   // The number of takeovers, and of changes. The higher pair is the newer state.
   std::pair<uint64_t, uint64_t> version;
+  NodeIdentity owner;
   uint64_t session_id = 0;  // Nonzero from `call.started` to `call.ended`.
   std::map<ParticipantId, Member> members;
   // The last generation of those who left most recently. Reports about it are stale.
@@ -46,7 +47,7 @@ struct CallEventState {
   uint64_t next_sequence = 0;
   uint64_t lost_count = 0;  // Since the last `events.lost`.
 
-  RONDE_SERIALIZE(version, session_id, members, departed_generations, has_stopped_by_recording,
+  RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
                   pending_events, next_sequence, lost_count)
 };
 
@@ -61,6 +62,8 @@ class CallEventLog {
   void ApplyReport(std::span<const Participant> participants, std::span<const Departure> departures);
   // `recent_ids` must have been read before `active_id`.
   void ApplyRecordings(std::set<std::string> recent_ids, const std::optional<std::string>& active_id);
+  // Call if the previous owner failed, since it may have had events that it had not yet copied.
+  void ReportRecovery();
   // Call about once a second.
   void ExpireParticipants();
   // Call while the edges' silence says nothing, because this node is cut off.

@@ -116,12 +116,12 @@ void EventOwner::FetchCopies() {
              });
   }
   if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;
-  if (fetched_state_) context_.counters.Increment("webhook_takeovers");
-  log_.emplace(call_id_, std::exchange(fetched_state_, {}).value_or(CallEventState()), context_.scheduler,
-               context_.counters, [this] {
-                 return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall
-                                                                         : kMinEventsPerCall;
-               });
+  CallEventState state = std::exchange(fetched_state_, {}).value_or(CallEventState());
+  const NodeIdentity previous_owner = std::exchange(state.owner, context_.membership.GetSelf().identity);
+  log_.emplace(call_id_, std::move(state), context_.scheduler, context_.counters, [this] {
+    return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
+  });
+  if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
   std::vector<Participant> participants;
   for (auto& [participant_id, participant] : std::exchange(early_participants_, {}))
     participants.push_back(std::move(participant));

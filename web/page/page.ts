@@ -22,7 +22,10 @@ const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
   "disconnected",
 ];
 
-const EVICTION_TEXTS = { removed: "The host has removed you from the call.", call_ended: "The call has ended." };
+const EVICTION_TEXTS = {
+  removed: "The host has removed you from the call.",
+  call_ended: "The call has ended.",
+};
 
 const room = new Room();
 const tileView = new TileView(room);
@@ -67,7 +70,9 @@ function scheduleUpdate(): void {
 }
 
 for (const name of DISPLAYED_EVENTS) room.on(name, scheduleUpdate);
-room.on("disconnected", (error) => showText("error", error?.reason ? EVICTION_TEXTS[error.reason] : (error?.message ?? "")));
+room.on("disconnected", (error) =>
+  showText("error", error?.reason ? EVICTION_TEXTS[error.reason] : (error?.message ?? "")),
+);
 room.on("serverMuteChanged", (kind, isMuted) =>
   showText("error", isMuted ? `The host has muted your ${kind}.` : `You can turn on your ${kind} again.`),
 );

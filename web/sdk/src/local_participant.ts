@@ -102,7 +102,8 @@ export class LocalParticipant implements ParticipantInfo {
   }
 
   private requireUnmuted(kind: SourceKind): void {
-    if (this.mutedKinds.has(kind)) throw new RondeError("permission_denied", `the host has muted the ${kind}`);
+    if (this.mutedKinds.has(kind))
+      throw new RondeError("permission_denied", `the host has muted the ${kind}`);
   }
 
   private async setSourceEnabled(kind: SourceKind, isEnabled: boolean, constraints?: MediaTrackConstraints) {

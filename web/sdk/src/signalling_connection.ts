@@ -43,8 +43,10 @@ export class SignallingConnection {
         (answer) => {
           if (answer.type === "joined") resolve(answer);
           if (answer.type === "redirect") reject(new Redirect(answer.url));
-          if (answer.type === "error") 
-            reject(new RondeError(answer.code, answer.message, "reason" in answer ? answer.reason : undefined));
+          if (answer.type === "error")
+            reject(
+              new RondeError(answer.code, answer.message, "reason" in answer ? answer.reason : undefined),
+            );
         },
         () => rejectAsUnavailable("closed the connection"),
       );
