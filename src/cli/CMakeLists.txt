@@ -17,6 +17,8 @@ add_custom_command(
                                                  --log-level=warning --outfile=page.js)
 set_source_files_properties(
   web_files.cc
-  PROPERTIES COMPILE_OPTIONS "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs"
-             OBJECT_DEPENDS
-             "${web_directory}/index.html;${web_directory}/page.css;${CMAKE_CURRENT_BINARY_DIR}/page.js;${PROJECT_SOURCE_DIR}/docs/openapi.json")
+  PROPERTIES
+    COMPILE_OPTIONS "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs"
+    OBJECT_DEPENDS
+    "${web_directory}/index.html;${web_directory}/page.css;${CMAKE_CURRENT_BINARY_DIR}/page.js;${PROJECT_SOURCE_DIR}/docs/openapi.json"
+)
