@@ -13,6 +13,8 @@ namespace ronde {
 
 inline constexpr TimeDelta kSilenceBeforePing = 300ms;
 inline constexpr TimeDelta kPongTimeout = 500ms;
+// After an unanswered ping. With a handshake's two round trips, this is about the monitors' silence timeout.
+inline constexpr TimeDelta kStandbyProbeDelay = 200ms;
 inline constexpr size_t kParallelReconnectCount = 2;
 
 JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex client_index);

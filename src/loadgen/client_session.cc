@@ -38,6 +38,7 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
       offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
       web_socket_(std::move(web_socket)),
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
+      probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
                      [this] { std::function(callbacks_.on_failed)(std::string(*error_code_)); }) {
   web_socket_->SetCallbacks({
@@ -156,7 +157,9 @@ void ClientSession::HandleJoined(const json::value& message) {
 }
 
 void ClientSession::HandleResumeToken(const json::value& message) {
-  callbacks_.on_resume_token(GetString(message, "resume_token"), ReadStandbys(message));
+  const std::vector<SocketAddress> standbys = ReadStandbys(message);
+  first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
+  callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
 }
 
 void ClientSession::HandleSlots(const json::value& message) {
@@ -164,6 +167,7 @@ void ClientSession::HandleSlots(const json::value& message) {
 }
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
+  last_frame_time_ = received.arrival_time;
   const RunClock& clock = client_.environment.clock;
   const Timestamp exit_time =
       socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);
@@ -174,12 +178,31 @@ void ClientSession::HandleFrame(const ReceivedFrame& received) {
   }
 }
 
+bool ClientSession::IsPingUnanswered() const {
+  return connection_ && ping_time_ &&
+         std::max(connection_->GetLastReceiveTime(), last_pong_time_) < *ping_time_;
+}
+
+void ClientSession::ProbeStandby() {
+  if (error_code_ || !first_standby_ || !IsPingUnanswered()) return;
+  standby_probe_ = std::make_unique<EmulatedWebSocket>(
+      client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
+      EmulatedWebSocket::Callbacks{.on_open =
+                                       [this] {
+                                         if (IsPingUnanswered()) Fail("no answer to ping");
+                                       },
+                                   .on_message = [](std::string_view) {},
+                                   .on_close = [] {}});
+}
+
 void ClientSession::CheckLiveness() {
   if (!connection_) return Fail("no answer to join");
   const Timestamp now = client_.environment.scheduler.GetNow();
   const Timestamp last_activity_time = std::max(connection_->GetLastReceiveTime(), last_pong_time_);
-  if (ping_time_ && last_activity_time < *ping_time_) return Fail("no answer to ping");
+  if (IsPingUnanswered()) return Fail("no answer to ping");
   ping_time_.reset();
+  probe_timer_.Stop();
+  standby_probe_.reset();
   const bool has_media = client_.history.has_media;
   const Timestamp next_ping_time =
       last_activity_time + (has_media ? kSilenceBeforePing : kThinnedSilenceBeforePing);
@@ -187,6 +210,9 @@ void ClientSession::CheckLiveness() {
   ping_time_ = now;
   web_socket_->SendMessage(R"({"type":"ping"})");
   liveness_timer_.StartAfter(has_media ? kPongTimeout : kThinnedPongTimeout);
+  // An idle client pings all the time, and on a slow link would probe as often.
+  if (has_media && now - last_frame_time_ < 2 * kSilenceBeforePing)
+    probe_timer_.StartAfter(kStandbyProbeDelay);
 }
 
 void ClientSession::Fail(std::string reason, std::string error_code) {

@@ -50,7 +50,10 @@ class ClientSession {
   void HandleResumeToken(const boost::json::value& message);
   void HandleSlots(const boost::json::value& message);
   void HandleFrame(const ReceivedFrame& received);
+  bool IsPingUnanswered() const;
   void CheckLiveness();
+  // A standby that completes a handshake first shows that the silence is the node's, and not the link's.
+  void ProbeStandby();
   void Fail(std::string reason, std::string error_code = {});
   void CloseMedia();
 
@@ -62,9 +65,13 @@ class ClientSession {
   std::unique_ptr<EmulatedSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;
   Timestamp last_pong_time_;
+  Timestamp last_frame_time_;
+  std::optional<SocketAddress> first_standby_;
+  std::unique_ptr<EmulatedWebSocket> standby_probe_;
   std::optional<Timestamp> ping_time_;
   std::optional<std::string> error_code_;  // Set once the session has failed or left.
   Timer liveness_timer_;
+  Timer probe_timer_;
   Timer failure_timer_;
 };
 

@@ -174,6 +174,7 @@ export class CallClient {
     const silenceDetector = new SilenceDetector(
       () => media.getReceiveProgress(),
       () => signalling.send({ type: "ping" }),
+      () => this.probeStandby(),
       () => this.reconnect(),
     );
     const session = (this.session = { signalling, media, silenceDetector });
@@ -223,6 +224,13 @@ export class CallClient {
         // A newer connection has replaced this one. During a failover, that is this client's own.
         if (!this.isReconnecting) this.fail(new RondeError(message.code, message.message));
     }
+  }
+
+  private async probeStandby(): Promise<boolean> {
+    const urls = this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)).slice(0, 1);
+    const probe = await SignallingConnection.connect(urls, MIN_RESUME_TIMEOUT_MS).catch(() => undefined);
+    probe?.close();
+    return probe !== undefined;
   }
 
   private reconnect(preferredUrl?: string): void {

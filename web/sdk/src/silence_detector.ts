@@ -1,6 +1,7 @@
 const POLL_INTERVAL_MS = 50;
 const SILENCE_BEFORE_PING_MS = 300;
 const PING_TIMEOUT_MS = 500;
+const STANDBY_PROBE_DELAY_MS = 200;
 // After a stall of the page, timers run before the messages that arrived meanwhile.
 const MIN_POLLS_AFTER_PING = 4;
 // Media can outlive the WebSocket, as when ICE moves to another network.
@@ -13,11 +14,12 @@ export class SilenceDetector {
   private progress = "";
   private mediaTime = performance.now();
   private messageTime = performance.now();
-  private ping: { time: number; pollCount: number } | undefined;
+  private ping: { time: number; pollCount: number; hasProbed?: boolean } | undefined;
 
   constructor(
     private readonly getProgress: () => string,
     private readonly sendPing: () => void,
+    private readonly probeStandby: () => Promise<boolean>,
     private readonly onSilence: () => void,
   ) {}
 
@@ -28,6 +30,14 @@ export class SilenceDetector {
 
   stop(): void {
     clearInterval(this.timer);
+    this.ping = undefined;
+  }
+
+  /** A standby that completes a handshake first shows that the silence is the node's, and not the link's. */
+  private async compareWithStandby(): Promise<void> {
+    const { ping, progress } = this;
+    const isReachable = await this.probeStandby();
+    if (isReachable && this.ping === ping && this.getProgress() === progress) this.onSilence();
   }
 
   private poll(): void {
@@ -40,7 +50,15 @@ export class SilenceDetector {
         now - this.ping.time >= KEEPALIVE_TIMEOUT_MS ||
         (now - this.ping.time >= PING_TIMEOUT_MS &&
           now - this.mediaTime >= SILENCE_BEFORE_PING_MS + PING_TIMEOUT_MS);
-      if (++this.ping.pollCount >= MIN_POLLS_AFTER_PING && hasTimedOut) this.onSilence();
+      if (++this.ping.pollCount < MIN_POLLS_AFTER_PING) return;
+      if (hasTimedOut) return this.onSilence();
+      // An idle client pings all the time, and on a slow link would probe as often.
+      const silenceBeforePing = this.ping.time - this.mediaTime;
+      const hasMediaStopped =
+        silenceBeforePing >= SILENCE_BEFORE_PING_MS && silenceBeforePing < 2 * SILENCE_BEFORE_PING_MS;
+      if (this.ping.hasProbed || !hasMediaStopped || now - this.ping.time < STANDBY_PROBE_DELAY_MS) return;
+      this.ping.hasProbed = true;
+      void this.compareWithStandby();
     } else if (
       now - Math.max(this.mediaTime, this.messageTime) >= SILENCE_BEFORE_PING_MS ||
       now - this.messageTime >= KEEPALIVE_INTERVAL_MS
