@@ -9,6 +9,11 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kClaimRetryDelay = 100ms;
+// A conflict fails a whole batch, so the first standby gets this long to claim alone.
+constexpr TimeDelta kSecondStandbyDelay = 250ms;
+// A claim takes four of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
+constexpr size_t kMaxBatchClaimCount = 30;
+constexpr size_t kMaxBatchSize = 256 << 10;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
 
@@ -71,33 +76,67 @@ void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
   claim_timer_.StartNoLaterThan(now);
 }
 
+bool RoomStandby::IsClaimDue(Replica& replica) {
+  if (replica.is_claiming || !context_.membership.IsRevoked(replica.owner)) return false;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!replica.orphan_time) replica.orphan_time = now;
+  const auto first_standby = std::ranges::find_if(replica.record.standbys, [this](const NodeIdentity& node) {
+    return !context_.membership.IsRevoked(node);
+  });
+  if (first_standby == replica.record.standbys.end() ||
+      *first_standby == context_.membership.GetSelf().identity ||
+      now >= *replica.orphan_time + kSecondStandbyDelay)
+    return true;
+  claim_timer_.StartNoLaterThan(*replica.orphan_time + kSecondStandbyDelay);
+  return false;
+}
+
 void RoomStandby::ClaimOrphanedRooms() {
   const NodeIdentity self = context_.membership.GetSelf().identity;
+  ClaimBatch batch;
   for (auto& [participant_id, replica] : replicas_) {
-    if (replica.is_claiming || !context_.membership.IsRevoked(replica.owner)) continue;
+    if (!IsClaimDue(replica)) continue;
     replica.is_claiming = true;
-    const std::string key = GetRoomClaimKey(participant_id);
     RoomRecord claimed_record = replica.record;
     const Claim claim{self, ++claimed_record.term};
-    MetadataTransaction transaction{
-        .conditions = {{key, replica.record.claim_revision}, MakeRegisteredCondition(self)},
-        .writes = context_.archive.CreateMoveWrites(claimed_record, replica.owner),
-        .reads = {{key}}};
-    transaction.writes.push_back({key, std::string(AsText(Serialize(claim)))});
-    context_.metadata_store.ExecuteTransaction(
-        std::move(transaction),
-        guard_.Bind(std::bind_front(&RoomStandby::HandleClaimResult, this, participant_id)));
+    batch.revisions[participant_id] = replica.record.claim_revision;
+    batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(Serialize(claim)));
+    for (MetadataWrite& write : context_.archive.CreateMoveWrites(claimed_record, replica.owner)) {
+      batch.size += write.value ? write.value->size() : 0;
+      batch.writes[write.key] = std::move(write.value);
+    }
+    if (batch.revisions.size() == kMaxBatchClaimCount || batch.size >= kMaxBatchSize)
+      SendClaims(std::exchange(batch, {}));
     // The timeline has advanced at most this far while the owner had its lease.
     const Timestamp now = context_.scheduler.GetNow();
     if (std::optional<CaptureTime>& time = replica.record.composite_time)
       time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
     replica.composite_update_time = now;
   }
+  if (!batch.revisions.empty()) SendClaims(std::move(batch));
+}
+
+void RoomStandby::SendClaims(ClaimBatch batch) {
+  MetadataTransaction transaction{
+      .conditions = {MakeRegisteredCondition(context_.membership.GetSelf().identity)}};
+  for (const auto& [participant_id, revision] : batch.revisions) {
+    transaction.conditions.push_back({GetRoomClaimKey(participant_id), revision});
+    transaction.reads.push_back({GetRoomClaimKey(participant_id)});
+  }
+  for (auto& [key, value] : batch.writes) transaction.writes.push_back({key, std::move(value)});
+  context_.metadata_store.ExecuteTransaction(
+      std::move(transaction),
+      guard_.Bind([this, revisions = std::move(batch.revisions)](const Result<MetadataResponse>& response) {
+        size_t index = 0;
+        for (const auto& [participant_id, revision] : revisions)
+          HandleClaimResult(participant_id, revision, response ? &response->reads.at(index++) : nullptr);
+      }));
 }
 
 // The stored claim decides, and not the transaction's outcome: an attempt that timed out may have been
 // applied.
-void RoomStandby::HandleClaimResult(ParticipantId participant_id, const Result<MetadataResponse>& response) {
+void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expected_revision,
+                                    const std::vector<MetadataEntry>* response) {
   const auto entry = replicas_.find(participant_id);
   if (entry == replicas_.end()) return;
   Replica& replica = entry->second;
@@ -107,14 +146,17 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, const Result<M
     if (context_.scheduler.GetNow() - replica.receive_time > kRecordLifetime) replicas_.erase(entry);
     return;
   }
-  const std::vector<MetadataEntry>& stored = response->reads.front();
+  const std::vector<MetadataEntry>& stored = *response;
+  // Another claim of the batch has failed, or this incarnation is revoked and about to end.
+  if ((stored.empty() ? 0 : stored.front().revision) == expected_revision) return;
   const Result<Claim> claim = Deserialize<Claim>(stored.empty() ? ByteView() : AsBytes(stored.front().value));
-  if (!claim) {  // The call has ended, or this incarnation is revoked.
+  if (!claim) {  // The call has ended.
     replicas_.erase(entry);
     return;
   }
   if (claim->term < replica.record.term) return;
   replica.owner = claim->owner;
+  replica.orphan_time.reset();
   replica.record.term = claim->term;
   replica.record.claim_revision = stored.front().revision;
   if (claim->owner == context_.membership.GetSelf().identity)

@@ -72,7 +72,7 @@ TEST(SimulationRunTest, ClientsDetectPausedNodeAndResumeAsSameParticipants) {
     // A room waits for the revocation and its standby.
     const bool is_room = history.plan.clients[&client - history.clients.data()].kind == ClientKind::kRoom;
     EXPECT_EQ(first.end_reason, is_room ? "re-INVITE from another node" : "no answer to ping");
-    EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), is_room ? 6600 : 6800, 100);
+    EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), is_room ? 6600 : 6560, 100);
     EXPECT_EQ(client.connections.back().participant_id, first.participant_id);
     EXPECT_TRUE(client.connections.back().connected_time);
   }
@@ -146,6 +146,12 @@ action = "kill_node"
                                                             seed));
     EXPECT_THAT(report.summary, testing::HasSubstr(" order=0 "));
   }
+}
+
+TEST(SimulationRunTest, ClientsKeepTheirNodeThroughShortLossOfTheirOwnLink) {
+  const RunHistory history =
+      SimulateEvents("[[events]]\nat_s = 6\nfor_s = 0.7\naction = 'drop_link'\nkind = 'browser'");
+  for (const ClientHistory& client : history.clients) EXPECT_EQ(client.connections.size(), 1);
 }
 
 TEST(SimulationRunTest, ClockSkewChangesNeitherRecordingGapNorResumeToken) {
