@@ -53,7 +53,13 @@ The report of the simulated `tests/faults/tower_dip.toml` is identical before an
 - The uplink's audio loss was read from the viewer's `packetsLost`, which was always 0 because the node renumbers audio. The test now counts
   packets against the clock, and shows 3%.
 - With the first standby paused and the browser's node killed, Chromium's gap was 132 ms and Firefox's 1,544 ms. All nodes had one IP address,
-  and the likely cause is that Firefox opens one WebSocket per address at a time.
+  and Firefox opened the second WebSocket only once the first was closed. The SDK now closes the first after half the timeout: 567 to 689 ms.
+- That test still failed in about half of Firefox's runs, because the second standby closed the connection: "DTLS handshake failed: bad certificate".
+  Every node's certificate had the issuer `ronde` and the serial number 1, which NSS refuses while it holds another such certificate. The SDK's retry
+  hides this from a test that accepts any standby. Serial numbers are now random.
+- A page test once waited 60 s for 720p. It did not recur in 24 runs on three busy cores. On two, a tile stayed at 360 to 540 lines while the node
+  forwarded the top layer: the sender reported `qualityLimitationReason=cpu`. The page tests now force `maintain-resolution` too. The original
+  failure showed 180 lines, so its cause is likely the same but not proven.
 - On three cores, Firefox did not start its third layer within 10 s.
 
 The unreadable picture of the switch test has [its own entry](discarded_frames.md).

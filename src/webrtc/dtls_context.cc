@@ -1,6 +1,7 @@
 #include "webrtc/dtls_context.h"
 
 #include <openssl/ec.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
@@ -19,7 +20,12 @@ CertificatePointer CreateCertificate(EVP_PKEY* key) {
   X509* const x509 = certificate.get();
   X509_NAME* const name = X509_get_subject_name(x509);
   RONDE_CHECK(X509_set_version(x509, X509_VERSION_3) == 1);
-  RONDE_CHECK(ASN1_INTEGER_set(X509_get_serialNumber(x509), 1) == 1);
+  // Firefox rejects a certificate with the issuer and serial number of another one that it still holds, such
+  // as the failed node's. The fixed high bits keep the encoded size constant.
+  std::array<uint8_t, sizeof(uint64_t)> random_bytes{};
+  RONDE_CHECK(RAND_bytes(random_bytes.data(), random_bytes.size()) == 1);
+  const uint64_t serial_number = LoadBigEndian<uint64_t>(random_bytes.data()) >> 2 | uint64_t{1} << 62;
+  RONDE_CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(x509), serial_number) == 1);
   RONDE_CHECK(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, AsBytes("ronde").data(), -1, -1, 0) == 1);
   RONDE_CHECK(X509_set_issuer_name(x509, name) == 1);
   RONDE_CHECK(ASN1_TIME_set_string_X509(X509_getm_notBefore(x509), "20200101000000Z") == 1);

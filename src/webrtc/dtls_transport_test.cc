@@ -68,6 +68,15 @@ class DtlsTransportTest : public testing::Test, protected DtlsHandshake {
   }
 };
 
+TEST(DtlsContextTest, GivesEachCertificateItsOwnSerialNumber) {
+  const auto get_serial_number = [](const DtlsContext& context) {
+    return X509_get0_serialNumber(SSL_CTX_get0_certificate(context.GetSslContext()));
+  };
+  const DtlsContext first;
+  const DtlsContext second;
+  EXPECT_NE(ASN1_INTEGER_cmp(get_serial_number(first), get_serial_number(second)), 0);
+}
+
 TEST_F(DtlsTransportTest, PrefersAesGcmWhateverTheClientsOrder) {
   RunWithClientProfiles("SRTP_AES128_CM_SHA1_80:SRTP_AEAD_AES_128_GCM");
   ASSERT_TRUE(HaveMatchingKeys());

@@ -36,6 +36,14 @@ function exposePeerConnection() {
   };
 }
 
+// Runs in the page before its scripts. Tests identify a layer by its height, which a busy sender would reduce.
+function maintainResolution() {
+  const { setParameters } = RTCRtpSender.prototype;
+  RTCRtpSender.prototype.setParameters = function (parameters) {
+    return setParameters.call(this, { ...parameters, degradationPreference: "maintain-resolution" });
+  };
+}
+
 // Runs in the page.
 function describeTiles() {
   return [...document.querySelectorAll("#tiles figure.has-video:not(.local)")].map((tile) => {
@@ -79,6 +87,7 @@ export class Participant {
     const page = await browser.newPage();
     page.on("pageerror", (error) => assert.fail(error));
     await page.addInitScript(exposePeerConnection);
+    await page.addInitScript(maintainResolution);
     await page.goto(url);
     return new Participant(page);
   }

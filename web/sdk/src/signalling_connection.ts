@@ -23,6 +23,10 @@ export class SignallingConnection {
           setTimeout(reject, timeoutMs);
         }),
     );
+    // Firefox opens one WebSocket per address at a time, so a node that hangs would block the next one.
+    const [first, second] = sockets;
+    if (first && second && new URL(first.url).hostname === new URL(second.url).hostname)
+      setTimeout(() => first.readyState === WebSocket.CONNECTING && first.close(), timeoutMs / 2);
     const firstSocket = await Promise.any(handshakes).catch(() => undefined);
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
     if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
