@@ -126,11 +126,13 @@ TEST_F(PeerConnectionTest, LimitsPeerWithoutTransportFeedbackByItsLossReports) {
   SendVideo(node, kSlotTrack, 0, Codec::kVp8, 60);
   EXPECT_EQ(node.connection->GetBandwidthEstimate(), initial_estimate);
 
-  world.GetNetwork().SetDefaultConditions({.delay = 15ms, .loss_probability = 0.3});
+  // Only the downlink: a node that receives no report cannot know of the loss.
+  world.GetNetwork().SetConditions(server_host, client_host,
+                                   LinkConditions{.delay = 15ms, .loss_probability = 0.3});
   SendVideo(node, kSlotTrack, 0, Codec::kVp8, 120);
   EXPECT_LT(node.connection->GetBandwidthEstimate().GetKbps(), 1500);
 
-  world.GetNetwork().SetDefaultConditions({.delay = 15ms});
+  world.GetNetwork().SetConditions(server_host, client_host, std::nullopt);
   world.RunFor(6s);
   EXPECT_EQ(node.connection->GetBandwidthEstimate(), initial_estimate);
 }
