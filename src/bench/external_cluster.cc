@@ -38,7 +38,7 @@ Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const 
   EventLoop loop;
   HttpClient client(loop);
   const Result<std::string> body = RequestNodeStatus(client, endpoints, node_index);
-  const Result<NodeStatus> status = body ? ParseNodeStatus(*body) : body.GetError();
+  const Result<SampledNodeStatus> status = body ? ParseNodeStatus(*body) : body.GetError();
   if (!status) return status.GetError();
   const NodeSampleRecord& sample = status->sample;
   if (ToInteger(sample.node.id) != node_index) {

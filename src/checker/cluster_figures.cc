@@ -132,11 +132,17 @@ PopulationFigures MeasurePopulation(const RunHistory& history, RunFindings& find
   for (const PlannedCall& call : history.plan.calls) calls.push_back({call.start_time, call.end_time});
 
   const Interval window = GetMeasuredInterval(history.plan.workload);
+  std::vector<RunTime> media_start_times(history.plan.calls.size());
+  for (const LateMediaRecord& call : history.simulation.late_media_calls)
+    media_start_times.at(call.call_index) = call.start_time;
   std::vector<Interval> participants;
   TimeDelta participant_time{};
   for (ClientIndex index = 0; index < history.clients.size(); ++index) {
-    const std::optional<RunTime> join_time = FindFirstJoinTime(history.clients[index]);
+    std::optional<RunTime> join_time = FindFirstJoinTime(history.clients[index]);
     if (!join_time) continue;
+    // The history of a client whose media started late lacks its first connection.
+    const PlannedClient& client = history.plan.clients[index];
+    if (client.join_time < media_start_times[client.call_index]) join_time = client.join_time;
     participants.push_back({*join_time, history.plan.clients[index].leave_time});
     participant_time += participants.back().Intersect(window).GetDuration();
   }

@@ -115,6 +115,9 @@ struct RunFindings {
   std::array<ShareCounter, kClientKinds.size()> served_by_kind;
   std::vector<ShareCounter> served_by_group;
   std::map<std::string_view, UnservedFindings> unserved_by_cause;
+  // Without the weights of a media sample: in all its calls, and in those that a fault touched.
+  ShareCounter sample_served;
+  ShareCounter faulted_served;
   ShareCounter audio_served;
   WorstCases worst_audio;
   ShareCounter frozen_tiles;

@@ -191,6 +191,12 @@ class RecordingInspector {
     });
   }
 
+  // A simulated call whose media started late was recorded without frames until then.
+  bool PrecedesLateMedia(const ListedGapRecord& gap) const {
+    return recording_.start_request_time < call_.call.start_time && !recording_.segments.empty() &&
+           gap.end <= recording_.segments.front().listing.start;
+  }
+
   // Segments and gap markers cover the timeline with no hole and no overlap.
   void CheckCoverage() {
     for (const ReadSegmentRecord& segment : recording_.segments) {
@@ -198,6 +204,7 @@ class RecordingInspector {
     }
     for (const ListedGapRecord& gap : recording_.gaps) {
       intervals_.emplace_back(gap.start, gap.end);
+      if (PrecedesLateMedia(gap)) continue;
       ++findings_.gap_count;
       findings_.gap_duration += gap.end - gap.start;
       findings_.max_gap_duration = std::max(findings_.max_gap_duration, gap.end - gap.start);
@@ -212,6 +219,7 @@ class RecordingInspector {
       });
     }
     for (const ListedGapRecord& gap : recording_.gaps) {
+      if (PrecedesLateMedia(gap)) continue;
       findings_.longest_gaps.AddCase((gap.end - gap.start).count(), [&] {
         return fmt::format("call={} recording={}: gap of {:.0f} ms at {:.3f} s of {:.3f} s",
                            call_.call.call_id, recording_.recording_id, ToMilliseconds(gap.end - gap.start),

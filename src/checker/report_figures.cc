@@ -5,6 +5,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "checker/placement_figures.h"
+#include "checker/simulation_figures.h"
 #include "checker/usage_figures.h"
 
 namespace ronde {
@@ -204,6 +205,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   }
   figures["placement"] = MeasurePlacement(history, history.plan.workload.warmup);
   figures["timeline"] = CreateTimeline(findings);
+  AddSimulationFigures(history, findings, figures);
   return figures;
 }
 

@@ -4,6 +4,7 @@
 
 #include "checker/measurements.h"
 #include "checker/promise_checks.h"
+#include "checker/sampled_calls.h"
 
 namespace ronde {
 namespace {
@@ -55,11 +56,12 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   std::vector<const RecordingHistory*> recordings(plan.calls.size());
   for (const RecordingHistory& recording : history.recordings)
     recordings.at(recording.call_index) = &recording;
-  for (size_t call_index = 0; call_index < plan.calls.size(); ++call_index) {
-    const PlannedCall& call = plan.calls[call_index];
-    if (history.HasMedia(call)) {
-      AnalyzeCall(CallRecord(history, links, cluster, call), recordings[call_index], findings);
-    }
+  for (const SampledCall& call : ListSampledCalls(history)) {
+    AddSampledCall(call, findings, [&] {
+      AnalyzeCall(
+          CallRecord(history, links, cluster, call.late_part ? *call.late_part : plan.calls[call.call_index]),
+          recordings[call.call_index], findings);
+    });
   }
   for (const ClientHistory& client : history.clients) {
     CountKeyframeRequests(client, findings);

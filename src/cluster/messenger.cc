@@ -42,6 +42,7 @@ std::string FormatDestination(const Messenger::Destination& destination) {
 Messenger::Messenger(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key, Counters& counters)
     : scheduler_(scheduler),
       counters_(counters),
+      control_message_count_(counters.GetCounter("messenger_control_messages_sent")),
       local_address_(socket.GetLocalAddress()),
       transport_(std::make_unique<PeerTransport>(scheduler, socket, cluster_key, counters,
                                                  std::bind_front(&Messenger::DispatchMessage, this))),
@@ -130,6 +131,7 @@ void Messenger::RememberSender(const MessageSender& sender) {
 
 std::optional<ErrorCode> Messenger::SendEncoded(const Destination& destination, Lane lane,
                                                 EncodedMessage message) {
+  if (lane == Lane::kControl || lane == Lane::kUnreliable) ++control_message_count_;
   if (const auto* address = std::get_if<SocketAddress>(&destination)) {
     return transport_->SendMessage(*address, lane, std::move(message));
   }

@@ -153,6 +153,7 @@ class Messenger {
 
   Scheduler& scheduler_;
   Counters& counters_;
+  uint64_t& control_message_count_;
   const SocketAddress local_address_;
   const std::unique_ptr<PeerTransport> transport_;
   const Membership* membership_ = nullptr;

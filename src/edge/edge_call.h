@@ -60,6 +60,7 @@ class EdgeCall {
   void DeliverData(const DataMessage& message);
 
   const CallId& GetCallId() const { return call_id_; }
+  const CallState& GetState() const { return controller_link_.GetState(); }
   CallMedia GetMedia() const { return {sources_, controller_link_.GetState().renditions}; }
   // The latest `call` message; empty until the controller has answered.
   const std::string& GetCallMessage() const { return call_message_; }

@@ -20,6 +20,7 @@ KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
 RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
                                  const RenditionKey& key, Epoch epoch)
     : environment_(environment),
+      call_id_(call_id),
       key_(key),
       publication_(environment.router.Publish(key.GetStreamId(call_id), epoch,
                                               {.on_keyframe_request =
@@ -33,9 +34,7 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
                                                      if (callbacks_.on_position_reported)
                                                        callbacks_.on_position_reported(position);
                                                    }})),
-      encoder_(!environment.backend.has_media || environment.backend.has_media(call_id)
-                   ? environment.backend.create_encoder(key)
-                   : nullptr),
+      encoder_(environment.backend.create_encoder(key)),
       keyframe_limiter_(SelectKeyframeRate(key)) {}
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {

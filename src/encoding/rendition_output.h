@@ -26,7 +26,7 @@ class RenditionOutput {
   // A change finishes the previous recording.
   void SetRecording(const std::optional<std::string>& recording_id);
 
-  bool IsReady() const { return encoder_ && !is_encoding_; }
+  bool IsReady() const { return !is_encoding_ && HasMedia(); }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
@@ -42,13 +42,17 @@ class RenditionOutput {
   bool CheckLease();
 
  private:
+  bool HasMedia() const {
+    return !environment_.backend.has_media || environment_.backend.has_media(call_id_);
+  }
   void WriteFrame(const FramePointer& frame);
 
   const RenditionEnvironment& environment_;
+  const CallId call_id_;
   const RenditionKey key_;
   RenditionOutputCallbacks callbacks_;
   const std::unique_ptr<Publication> publication_;
-  const std::unique_ptr<VideoEncoder> encoder_;  // Null in a simulated call without media.
+  const std::unique_ptr<VideoEncoder> encoder_;
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
   KeyframeRequestLimiter keyframe_limiter_;

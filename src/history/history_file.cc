@@ -63,6 +63,7 @@ Status WriteHistory(const RunHistory& history, std::ostream& output) {
   WriteBlock(Serialize(history), output);
   for (const ClientHistory& client : history.clients) WriteBlock(Serialize(client), output);
   WriteBlock(Serialize(std::pair(history.usage, history.share)), output);
+  WriteBlock(Serialize(history.simulation), output);
   if (!output.flush()) return Error{ErrorCode::kInternal, "writing the history failed"};
   return kOk;
 }
@@ -80,9 +81,12 @@ Result<RunHistory> ReadHistory(std::istream& input) {
     history->clients.push_back(*std::move(client));
   }
   if (!history || !has_usage) return history;
-  auto last_block = ReadBlock<std::pair<UsageHistory, GeneratorShare>>(input);
-  if (!last_block) return last_block.GetError();
-  std::tie(history->usage, history->share) = *std::move(last_block);
+  auto usage_block = ReadBlock<std::pair<UsageHistory, GeneratorShare>>(input);
+  if (!usage_block) return usage_block.GetError();
+  std::tie(history->usage, history->share) = *std::move(usage_block);
+  Result<SimulationHistory> simulation = ReadBlock<SimulationHistory>(input);
+  if (!simulation) return simulation.GetError();
+  history->simulation = *std::move(simulation);
   return history;
 }
 

@@ -8,6 +8,7 @@
 #include "history/client_history.h"
 #include "history/generator_share.h"
 #include "history/recording_history.h"
+#include "history/simulation_history.h"
 #include "history/usage_history.h"
 #include "workload/run_plan.h"
 
@@ -86,6 +87,7 @@ struct RunHistory {
   // Why the run did not finish as planned, for example an event that selected nothing.
   std::vector<std::string> run_errors;
   UsageHistory usage;
+  SimulationHistory simulation;
   GeneratorShare share;
 
   // `clients`, `usage` and `share` are stored separately; see history_file.cc.

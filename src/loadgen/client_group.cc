@@ -15,11 +15,14 @@ ClientGroup::ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters&
     if (!history.share.HasCall(history.plan.clients[client_index].call_index)) continue;
     // The simulator has clients of its own outside the media sample.
     if (history.mode == RunMode::kSimulate && !history.clients[client_index].has_media) continue;
-    Member& member = members_.emplace_back();
-    member.client_index = static_cast<ClientIndex>(client_index);
-    member.timer.emplace(scheduler, [this, &member] { AdvanceMember(member); })
-        .StartAt(clock_.ToTimestamp(history.plan.clients[client_index].join_time));
+    AddClient(static_cast<ClientIndex>(client_index));
   }
+}
+
+void ClientGroup::AddClient(ClientIndex client_index, std::optional<ClientHandover> handover) {
+  Member& member = members_.emplace_back(client_index, std::move(handover));
+  member.timer.emplace(environment_.scheduler, [this, &member] { AdvanceMember(member); })
+      .StartAt(clock_.ToTimestamp(history_.plan.clients[client_index].join_time));
 }
 
 void ClientGroup::AdvanceMember(Member& member) {
@@ -35,7 +38,7 @@ void ClientGroup::AdvanceMember(Member& member) {
       events.push_back(&event.definition);
   }
   member.client = std::make_unique<SyntheticClient>(environment_, member.client_index, std::move(events),
-                                                    history_.clients[member.client_index]);
+                                                    history_.clients[member.client_index], member.handover);
   member.timer->StartAt(clock_.ToTimestamp(history_.plan.clients[member.client_index].leave_time));
 }
 

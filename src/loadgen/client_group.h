@@ -20,9 +20,13 @@ class ClientGroup {
   ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters& counters, Timestamp start_time,
               const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index, size_t group_count);
 
+  // Runs the client from its planned join, or from now if that has passed.
+  void AddClient(ClientIndex client_index, std::optional<ClientHandover> handover = std::nullopt);
+
  private:
   struct Member {
     ClientIndex client_index = 0;
+    std::optional<ClientHandover> handover;
     std::unique_ptr<SyntheticClient> client;
     bool has_left = false;
     std::optional<Timer> timer;

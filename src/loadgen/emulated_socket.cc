@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "io/nominal_size.h"
+
 namespace ronde {
 namespace {
 
@@ -10,13 +12,8 @@ namespace {
 // value saves timers and delays the client's feedback.
 constexpr TimeDelta kDeliveryBatchInterval = 2ms;
 
-// The size of a DTLS flight depends on its random ECDSA signatures. Counting a typical size instead keeps a
-// simulation reproducible.
-constexpr int64_t kNominalDtlsSize = 600;
-
 int64_t GetIpSize(const SocketAddress& remote_address, ByteView datagram) {
-  const bool is_dtls = !datagram.empty() && datagram[0] >= 20 && datagram[0] <= 63;  // RFC 7983, section 7.
-  return (is_dtls ? kNominalDtlsSize : std::ssize(datagram)) + (remote_address.IsIpv4() ? 28 : 48);
+  return static_cast<int64_t>(GetNominalSize(datagram)) + (remote_address.IsIpv4() ? 28 : 48);
 }
 
 }  // namespace

@@ -78,6 +78,13 @@ void NodeEventRunner::ApplyEvent(uint32_t event_index) {
   });
 }
 
+std::vector<NodeId> NodeEventRunner::PreviewTargets(uint32_t event_index) {
+  const EventTarget target = history_.plan.events[event_index].definition.target;
+  if (target == EventTarget::kMostEncodes || target == EventTarget::kMostParticipants)
+    reserved_targets_.try_emplace(event_index);
+  return SelectTargets(event_index).node_ids;
+}
+
 NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
   const RunPlan& plan = history_.plan;
   const PlannedEvent& planned_event = plan.events[event_index];
@@ -126,6 +133,14 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
     });
   }
   std::vector<int> node_indexes = SelectTargetNodes(event.target, *event.count, candidates);
+  if (const auto reserved = reserved_targets_.find(event_index); reserved != reserved_targets_.end()) {
+    const auto is_up = [&](int node_index) {
+      return std::ranges::count(candidates.node_indexes, node_index) > 0;
+    };
+    if (reserved->second.empty() || !std::ranges::all_of(reserved->second, is_up))
+      reserved->second = node_indexes;
+    node_indexes = reserved->second;
+  }
   if (event.action == EventAction::kPartitionLink && !node_indexes.empty()) {
     std::erase(candidates.node_indexes, node_indexes.front());
     const std::vector<int> peer_indexes = SelectTargetNodes(event.peer_target, event.peer_count, candidates);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "io/timer.h"
@@ -17,13 +18,17 @@ class NodeEventRunner {
  public:
   struct Callbacks {
     // Indexed by node.
-    std::function<const std::vector<std::optional<NodeStatus>>&()> get_node_statuses;
+    std::function<const std::vector<std::optional<SampledNodeStatus>>&()> get_node_statuses;
     std::function<std::vector<int>(uint32_t call_index)> get_recording_replicas;
   };
 
   // The references must outlive this object.
   NodeEventRunner(Scheduler& scheduler, const RunClock& clock, ClusterDriver& driver, RunHistory& history,
                   Callbacks callbacks);
+
+  // Returns the nodes that the event would select now. Those that it ranks by their load stay its targets
+  // while they are up.
+  std::vector<NodeId> PreviewTargets(uint32_t event_index);
 
  private:
   using EventList = std::vector<const WorkloadEvent*>;
@@ -44,6 +49,7 @@ class NodeEventRunner {
   Callbacks callbacks_;
   std::vector<EventList> active_node_events_;  // Indexed by node.
   std::vector<bool> is_control_host_up_;
+  std::map<uint32_t, std::vector<int>> reserved_targets_;  // By event index.
   std::list<Timer> timers_;
 };
 

@@ -51,7 +51,7 @@ class NodeEventRunnerTest : public testing::Test {
   }
 
   testing::StrictMock<MockClusterDriver> driver_;
-  std::vector<std::optional<NodeStatus>> statuses_{kNodeCount, NodeStatus()};
+  std::vector<std::optional<SampledNodeStatus>> statuses_{kNodeCount, SampledNodeStatus()};
   RunHistory history_;
 };
 

@@ -51,8 +51,8 @@ std::optional<ProcessUsage> ReadProcessUsage(const boost::json::value& object) {
 
 }  // namespace
 
-Result<NodeStatus> ParseNodeStatus(std::string_view text) {
-  NodeStatus status;
+Result<SampledNodeStatus> ParseNodeStatus(std::string_view text) {
+  SampledNodeStatus status;
   const Status outcome = ReadJson(text, [&](const boost::json::value& object) {
     status.sample = ReadSample(object);
     status.process = ReadProcessUsage(object);
@@ -98,7 +98,7 @@ void NodeSampler::HandleResponse(size_t node_index, const Result<HttpResponse>& 
   has_pending_request_[node_index] = false;
   statuses_[node_index].reset();
   if (!response || response->status != 200) return;
-  Result<NodeStatus> status = ParseNodeStatus(response->body);
+  Result<SampledNodeStatus> status = ParseNodeStatus(response->body);
   if (!status) {
     if (!std::exchange(has_reported_error_, true)) {
       history_.run_errors.push_back("GET /v1/node: " + status.GetError().message);

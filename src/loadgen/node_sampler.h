@@ -12,7 +12,7 @@
 namespace ronde {
 
 // One answer to GET /v1/node.
-struct NodeStatus {
+struct SampledNodeStatus {
   struct Call {
     CallId call_id;
     int participant_count = 0;
@@ -26,7 +26,7 @@ struct NodeStatus {
   std::vector<Call> calls;
 };
 
-Result<NodeStatus> ParseNodeStatus(std::string_view text);
+Result<SampledNodeStatus> ParseNodeStatus(std::string_view text);
 
 // Polls the nodes of `history.share`, keeps the latest answers and appends them to the history.
 class NodeSampler {
@@ -36,7 +36,7 @@ class NodeSampler {
               const ClusterEndpoints& endpoints, RunHistory& history);
 
   // Indexed by node. Absent if the node's latest request failed.
-  const std::vector<std::optional<NodeStatus>>& GetStatuses() const { return statuses_; }
+  const std::vector<std::optional<SampledNodeStatus>>& GetStatuses() const { return statuses_; }
 
  private:
   void SendRequests();
@@ -46,7 +46,7 @@ class NodeSampler {
   const RunClock& clock_;
   const ClusterEndpoints& endpoints_;
   RunHistory& history_;
-  std::vector<std::optional<NodeStatus>> statuses_;
+  std::vector<std::optional<SampledNodeStatus>> statuses_;
   std::vector<bool> has_pending_request_;
   bool has_reported_error_ = false;
   Timer timer_;

@@ -94,6 +94,11 @@ void RecordingClient::StartRecording() {
                       });
 }
 
+void RecordingClient::StartPolling() {
+  has_media_ = true;
+  if (stop_timer_.IsRunning()) poll_timer_.StartPeriodic(kPollInterval);
+}
+
 void RecordingClient::PollListing() {
   api_client_.SendRequest({"GET", GetPath(), "", kPollInterval}, [this](const Result<std::string>& body) {
     // A poll may fail during a fault. The final listing reports a response that cannot be parsed.

@@ -19,6 +19,8 @@ class RecordingClient {
 
   // The nodes that store the newest segments, as of the latest listing.
   const std::vector<int>& GetReplicaIndexes() const { return replica_indexes_; }
+  // For a call whose media has just started.
+  void StartPolling();
   bool IsFinished() const { return is_finished_; }
 
  private:
@@ -41,7 +43,7 @@ class RecordingClient {
   const RunPlan& plan_;
   const PlannedCall& call_;
   RecordingHistory& history_;
-  const bool has_media_;
+  bool has_media_;
   std::set<ListedSegmentRecord> polled_segments_;
   std::vector<int> replica_indexes_;
   Timestamp read_deadline_;

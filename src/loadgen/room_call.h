@@ -24,8 +24,9 @@ class RoomCall {
     SipCredentials credentials;
   };
 
-  // Dials a random node. `on_ended` runs from a timer, when the next call is due, and may destroy this one.
-  RoomCall(Room room, std::function<void()> on_ended);
+  // Dials `node_id`, or a random node. `on_ended` runs from a timer, when the next call is due, and may
+  // destroy this one.
+  RoomCall(Room room, std::function<void()> on_ended, std::optional<NodeId> node_id = std::nullopt);
   ~RoomCall();
 
   void RequestKeyframe();

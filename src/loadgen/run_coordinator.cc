@@ -51,6 +51,11 @@ bool RunCoordinator::IsFinished() const {
                              [](const auto& entry) { return entry.second.IsFinished(); });
 }
 
+void RunCoordinator::HandleMediaStart(uint32_t call_index) {
+  const auto entry = recordings_by_call_.find(call_index);
+  if (entry != recordings_by_call_.end()) entry->second.StartPolling();
+}
+
 void RunCoordinator::SampleProcesses(ClusterDriver& driver) {
   for (std::string& description : driver.PollUnexpectedExits()) {
     history_.run_errors.push_back(std::move(description));
@@ -65,7 +70,7 @@ void RunCoordinator::SampleProcesses(ClusterDriver& driver) {
 
 RunProgress RunCoordinator::GetProgress() const {
   RunProgress progress{clock_.GetNow()};
-  for (const std::optional<NodeStatus>& status : sampler_.GetStatuses()) {
+  for (const std::optional<SampledNodeStatus>& status : sampler_.GetStatuses()) {
     if (!status) continue;
     ++progress.node_count;
     progress.participant_count += status->participant_count;

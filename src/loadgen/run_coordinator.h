@@ -30,6 +30,12 @@ class RunCoordinator {
   // True once the clients have left and the recordings were read back. Every step has a deadline.
   bool IsFinished() const;
 
+  // For a simulation that starts a call's media before a fault. The first needs a ClusterDriver.
+  std::vector<NodeId> PreviewTargets(uint32_t event_index) {
+    return event_runner_->PreviewTargets(event_index);
+  }
+  void HandleMediaStart(uint32_t call_index);
+
  private:
   void SampleProcesses(ClusterDriver& driver);
   RunProgress GetProgress() const;

@@ -6,7 +6,8 @@
 namespace ronde {
 
 SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
-                                 std::vector<const WorkloadEvent*> events, ClientHistory& history)
+                                 std::vector<const WorkloadEvent*> events, ClientHistory& history,
+                                 const std::optional<ClientHandover>& handover)
     : scheduler_(environment.scheduler),
       environment_{scheduler_,           environment.network,   environment.clock, environment.dtls_context,
                    environment.counters, environment.endpoints, environment.plan},
@@ -25,11 +26,18 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
       retry_timer_(scheduler_, [this] { StartConnecting(kParallelReconnectCount); }) {
   ApplyEvents();
   if (planned_client_.kind == ClientKind::kRoom) {
-    DialRoomCall();
+    DialRoomCall(handover ? std::optional(handover->node_id) : std::nullopt);
     return;
   }
   connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses,
                      std::bind_front(&SyntheticClient::SendJoin, this));
+  if (handover) {
+    resume_token_ = handover->resume_token;
+    generation_ = handover->generation;
+    connector_->SetStandbys({environment_.endpoints.http_addresses.at(ToInteger(handover->node_id))});
+    StartConnecting(1);
+    return;
+  }
   history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
   connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
 }
@@ -71,13 +79,13 @@ void SyntheticClient::StartConnecting(size_t parallel_count) {
   connector_->StartConnecting(parallel_count);
 }
 
-void SyntheticClient::DialRoomCall() {
+void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
   room_call_.reset();
   room_call_ = std::make_unique<RoomCall>(
       RoomCall::Room{environment_, planned_client_, history_, link_, media_,
                      *CreateSipCredentials(CreateJoinClaims(environment_, client_index_),
                                            environment_.endpoints.keys.token_key)},
-      [this] { DialRoomCall(); });
+      [this] { DialRoomCall(); }, node_id);
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {

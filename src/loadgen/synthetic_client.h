@@ -11,13 +11,21 @@
 
 namespace ronde {
 
+// The session that a simulated client without media passes on to its successor with media.
+struct ClientHandover {
+  NodeId node_id{};
+  std::string resume_token;
+  uint32_t generation = 0;
+};
+
 // One participant of a run. It joins when it is constructed, applies its client actions, and fails over as
 // docs/protocol.md describes. A room uses SIP.
 class SyntheticClient {
  public:
   // `events` are the client actions that select this client. `history` must outlive this object.
   SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
-                  std::vector<const WorkloadEvent*> events, ClientHistory& history);
+                  std::vector<const WorkloadEvent*> events, ClientHistory& history,
+                  const std::optional<ClientHandover>& handover = std::nullopt);
 
   // Ends the client's activity. Its `leave` message takes the uplink's delay, so destroy it later.
   void Leave();
@@ -26,7 +34,7 @@ class SyntheticClient {
   void ApplyEvents();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
-  void DialRoomCall();
+  void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
   void HandleJoined();
   TimeDelta ComputeRetryDelay(const std::string& error_code);
   void HandleFailure(const std::string& error_code);

@@ -10,10 +10,10 @@ namespace {
 
 // Returns how well the node matches the target. Zero means that it does not match.
 int ScoreNode(EventTarget target, int node_index, const TargetCandidates& candidates) {
-  static const NodeStatus kUnknownStatus;
-  const std::optional<NodeStatus>& latest_status = candidates.statuses[node_index];
-  const NodeStatus& status = latest_status ? *latest_status : kUnknownStatus;
-  const auto call = std::ranges::find(status.calls, candidates.call_id, &NodeStatus::Call::call_id);
+  static const SampledNodeStatus kUnknownStatus;
+  const std::optional<SampledNodeStatus>& latest_status = candidates.statuses[node_index];
+  const SampledNodeStatus& status = latest_status ? *latest_status : kUnknownStatus;
+  const auto call = std::ranges::find(status.calls, candidates.call_id, &SampledNodeStatus::Call::call_id);
   const bool has_call = call != status.calls.end();
   switch (target) {
     case EventTarget::kRandom:

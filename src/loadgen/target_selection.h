@@ -11,7 +11,7 @@ namespace ronde {
 struct TargetCandidates {
   // The nodes that are up, in random order. The order breaks ties.
   std::vector<int> node_indexes;
-  const std::vector<std::optional<NodeStatus>>& statuses;  // Indexed by node.
+  const std::vector<std::optional<SampledNodeStatus>>& statuses;  // Indexed by node.
   int zone_count = 1;
   // The call whose roles the event names, and the nodes that store its recording.
   CallId call_id;

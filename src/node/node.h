@@ -33,7 +33,8 @@ struct NodeEnvironment {
   // Served without authorisation, by path: the meeting page.
   std::map<std::string, HttpResponse> static_files;
   const RoomNetwork* room_network = nullptr;  // Null disables SIP.
-  // For a load test with a media sample. The renditions of other calls hold a slot and encode nothing.
+  // For a load test with a media sample. The renditions of other calls hold a slot, and encode nothing until
+  // it returns true.
   std::function<bool(const CallId&)> has_media;
   std::function<ProcessUsage()> measure_process;  // Null in a simulation.
   WebhookTransport* webhook_transport = nullptr;  // Null disables webhooks.
@@ -59,6 +60,9 @@ class Node : public HttpService {
 
   // Returns the routes of the HTTP API, as "METHOD path". The node must be registered.
   std::vector<std::string> ListRoutes() const;
+
+  // Null while the node is not registered.
+  const NodeIncarnation* FindIncarnation() const { return incarnation_.get(); }
 
  private:
   void StartRegistration();

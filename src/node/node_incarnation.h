@@ -26,6 +26,10 @@ class NodeIncarnation {
 
   const HttpRouter& GetHttpRouter() const { return http_router_; }
   EdgeService& GetEdge() { return edge_; }
+  const EdgeService& GetEdge() const { return edge_; }
+  const StreamRouter& GetStreamRouter() const { return stream_router_; }
+  const RenditionHost& GetRenditionHost() const { return rendition_host_; }
+  const ControllerService& GetControllerService() const { return controller_service_; }
 
  private:
   boost::json::value DescribeNode() const;

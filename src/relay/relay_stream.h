@@ -48,6 +48,9 @@ class RelayStream {
   void HandleTick();
   // True once the stream has been unused for so long that its epoch need not be remembered.
   bool IsExpired() const;
+  StreamRouter::FanOut GetFanOut() const {
+    return {publisher_ != nullptr, children_.GetNodeIds().size(), subscriber_count_};
+  }
 
  private:
   bool HasConsumers() const { return subscriber_count_ > 0 || !children_.IsEmpty(); }

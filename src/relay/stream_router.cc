@@ -90,6 +90,10 @@ class StreamRouter::Implementation {
 
   const NodeIdentity& GetSelf() const { return context_.self; }
   size_t GetStreamCount() const { return streams_.size(); }
+  FanOut GetFanOut(StreamId stream_id) const {
+    const RelayStream* stream = FindStream(stream_id);
+    return stream ? stream->GetFanOut() : FanOut();
+  }
 
   const std::shared_ptr<RelayStream>& GetOrCreateStream(StreamId stream_id) {
     if (streams_.empty()) tick_timer_.StartPeriodic(kRelayTickInterval);
@@ -142,6 +146,10 @@ std::unique_ptr<Subscription> StreamRouter::Subscribe(const StreamLocation& loca
                                                       SubscriptionCallbacks callbacks) {
   return std::make_unique<SubscriptionHandle>(implementation_->GetOrCreateStream(location.stream_id),
                                               location, std::move(callbacks));
+}
+
+StreamRouter::FanOut StreamRouter::GetFanOut(StreamId stream_id) const {
+  return implementation_->GetFanOut(stream_id);
 }
 
 size_t StreamRouter::GetStreamCount() const { return implementation_->GetStreamCount(); }

@@ -83,6 +83,14 @@ class StreamRouter {
   // The number of streams for which this node holds state.
   size_t GetStreamCount() const;
 
+  // Where this node passes the frames of a stream.
+  struct FanOut {
+    bool is_origin = false;
+    size_t child_count = 0;
+    size_t subscriber_count = 0;
+  };
+  FanOut GetFanOut(StreamId stream_id) const;
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

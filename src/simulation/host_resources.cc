@@ -45,16 +45,15 @@ void HostUsage::AddUsage(const HostUsage& other, double factor) {
   received_bytes += other.received_bytes * factor;
 }
 
-Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t segment_size) {
-  const size_t datagram_count = size == 0 ? 0 : (size + segment_size - 1) / segment_size;
+Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t datagram_count) {
   HostUsage work;
-  work.AddSentMessages(port == capacity_.media_port, 1, datagram_count, size);
+  work.AddSentMessages(port != capacity_.peer_port, 1, datagram_count, size);
   return AddWork(work);
 }
 
 void HostResources::ReceiveDatagram(uint16_t port, size_t size) {
   HostUsage work;
-  work.AddReceivedDatagrams(port == capacity_.media_port, 1, size);
+  work.AddReceivedDatagrams(port != capacity_.peer_port, 1, size);
   AddWork(work);
 }
 

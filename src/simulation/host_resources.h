@@ -7,8 +7,8 @@ namespace ronde {
 
 struct HostCapacity {
   DataRate network_rate = DataRate::FromKbps(10'000'000);
-  // The datagrams of this port are handled by the media threads, and all other input by the main thread.
-  uint16_t media_port = 0;
+  // The main thread handles this port and TCP, and the media threads all other ports.
+  uint16_t peer_port = 0;
   int media_thread_count = 8;
 };
 
@@ -34,7 +34,7 @@ class HostResources {
       : event_queue_(event_queue), capacity_(capacity) {}
 
   // Returns when the message has left the network interface.
-  Timestamp SendMessage(uint16_t port, size_t size, size_t segment_size);
+  Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);
   void ReceiveDatagram(uint16_t port, size_t size);
   void SendStreamMessage(size_t size);
   void ReceiveStreamMessage(size_t size);

@@ -25,7 +25,7 @@ class SimulatedMetadataService {
     uint64_t read_count = 0;   // Transactions without writes.
     uint64_t write_count = 0;  // The other transactions.
     uint64_t watch_event_count = 0;
-    ServiceQueue::Cost busy_time{};
+    TimeDelta busy_time{};
   };
 
   explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}

@@ -1,5 +1,6 @@
 #include "simulation/simulated_network.h"
 
+#include "io/nominal_size.h"
 #include "simulation/simulated_world.h"
 
 namespace ronde {
@@ -40,12 +41,11 @@ class SimulatedNetwork::Socket : public DatagramSocket {
 
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
+    const Timestamp departure_time = ChargeLatestMessage();
     message_ = std::make_shared<Bytes>(size);
+    segment_size_ = segment_size;
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
     if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
-    HostResources* resources = host_.GetResources();
-    const Timestamp departure_time =
-        resources ? resources->SendMessage(address_.port, size, segment_size) : host_.GetNow();
     const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
     for (size_t offset = 0; offset < size && !conditions.is_blocked; offset += segment_size) {
       TransmitDatagram({address_, destination, message_,
@@ -64,6 +64,16 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     ByteView data;  // Within `message`.
     Timestamp arrival_time;
   };
+
+  // A message is charged to the host when the next one is queued, since its content is known only then.
+  // Returns when that next one can leave.
+  Timestamp ChargeLatestMessage() {
+    HostResources* resources = host_.GetResources();
+    if (resources == nullptr || message_ == nullptr || message_->empty()) return host_.GetNow();
+    const bool is_segmented = message_->size() > segment_size_;
+    return resources->SendMessage(address_.port, is_segmented ? message_->size() : GetNominalSize(*message_),
+                                  (message_->size() + segment_size_ - 1) / segment_size_);
+  }
 
   void TransmitDatagram(Datagram datagram, SimulatedHost& destination_host,
                         const LinkConditions& conditions) {
@@ -87,7 +97,7 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     const Socket* socket = network.FindSocket(host, datagram.destination.port);
     if (socket == nullptr || host.GetNow() - datagram.arrival_time > kMaxReceiveQueueDelay) return;
     if (HostResources* resources = host.GetResources())
-      resources->ReceiveDatagram(datagram.destination.port, datagram.data.size());
+      resources->ReceiveDatagram(datagram.destination.port, GetNominalSize(datagram.data));
     // The receiver may destroy its socket, and may modify the datagram, which a duplicate shares.
     const std::shared_ptr<Receiver> receiver = socket->receiver_;
     Bytes& buffer = host.GetShard().GetReceiveBuffer();
@@ -100,6 +110,7 @@ class SimulatedNetwork::Socket : public DatagramSocket {
   const SocketAddress address_;
   std::shared_ptr<Receiver> receiver_;
   std::shared_ptr<Bytes> message_;  // The latest message, which the caller is filling.
+  size_t segment_size_ = 0;
   Registration binding_;
 };
 

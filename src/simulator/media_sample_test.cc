@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/json/parse.hpp>
+#include <sstream>
 
 #include "checker/run_report.h"
+#include "history/history_file.h"
 #include "simulator/simulation_run.h"
 #include "workload/workload_parser.h"
 
@@ -32,9 +35,9 @@ RunPlan CreatePlan(std::string_view events) {
   return *CreateRunPlan(*workload);
 }
 
-boost::json::value SimulateSample(std::string_view events) {
-  const RunReport report =
-      CreateRunReport(*RunConfiguredSimulation({.media_share = 0.125}, CreatePlan(events)));
+boost::json::value SimulateSample(std::string_view events, size_t max_added_client_count = 100) {
+  const RunReport report = CreateRunReport(*RunConfiguredSimulation(
+      {.media_share = 0.125, .max_added_client_count = max_added_client_count}, CreatePlan(events)));
   EXPECT_TRUE(report.is_successful) << report.summary;
   return boost::json::parse(FormatReportJson(report));
 }
@@ -68,12 +71,57 @@ TEST(MediaSampleTest, CallsWithoutMediaJoinAndHoldEncoderSlots) {
 TEST(MediaSampleTest, ClientsWithoutMediaFailOver) {
   for (const std::string action : {"kill_node", "pause_node", "partition_node"}) {
     SCOPED_TRACE(action);
-    const boost::json::value figures =
-        SimulateSample("[[events]]\nat_s = 5\ntarget = \"most_participants\"\naction = \"" + action + "\"");
+    const boost::json::value figures = SimulateSample(
+        "[[events]]\nat_s = 5\ntarget = \"most_participants\"\naction = \"" + action + "\"", 0);
+    EXPECT_LT(GetFigure(figures, "/media_sample/faulted_calls_with_media"),
+              GetFigure(figures, "/media_sample/faulted_calls"));
     EXPECT_GT(GetFigure(figures, "/without_media/rejoined_ms/count"), 0);
     EXPECT_LT(GetFigure(figures, "/without_media/rejoined_ms/max"), 3000);
     EXPECT_EQ(GetFigure(figures, "/without_media/ended_unjoined"), 0);
     EXPECT_EQ(GetFigure(figures, "/timeline/9/slots_used"), 8);
+  }
+}
+
+TEST(MediaSampleTest, CallsThatFaultTouchesGetMediaBeforeIt) {
+  const boost::json::value figures =
+      SimulateSample("[[events]]\nat_s = 6\ntarget = \"most_participants\"\naction = \"kill_node\"");
+  EXPECT_GT(GetFigure(figures, "/media_sample/late_calls"), 2);
+  EXPECT_EQ(GetFigure(figures, "/media_sample/faulted_calls_with_media"),
+            GetFigure(figures, "/media_sample/faulted_calls"));
+  EXPECT_GT(GetFigure(figures, "/resume_ms/count"), 5);
+  EXPECT_EQ(GetFigure(figures, "/participants"), 24);
+  EXPECT_EQ(GetFigure(figures, "/join_ms/count"), 3) << "only the first call has joined as users do";
+}
+
+// 20 nodes make the world sharded.
+RunHistory SimulateLargeCluster(const SimulationOptions& options, std::string_view events = "") {
+  std::string workload = boost::replace_first_copy(std::string(kWorkload), "nodes = 5", "nodes = 20");
+  return *RunConfiguredSimulation(options,
+                                  *CreateRunPlan(*ParseWorkload(workload.append(events), "test.toml")));
+}
+
+TEST(MediaSampleTest, HistoryDoesNotDependOnThreadCount) {
+  const auto write_history = [](size_t thread_count) {
+    std::ostringstream output;
+    const RunHistory history =
+        SimulateLargeCluster({.media_share = 0.125, .thread_count = thread_count},
+                             "[[events]]\nat_s = 5\nfor_s = 2\naction = \"kill_node\"");
+    EXPECT_TRUE(CreateRunReport(history).is_successful);
+    EXPECT_TRUE(WriteHistory(history, output));
+    return output.str();
+  };
+  EXPECT_TRUE(write_history(1) == write_history(3));
+}
+
+TEST(MediaSampleTest, EstimatedLoadOfCallsWithoutMediaMatchesTheirSimulatedLoad) {
+  const auto simulate = [](double media_share) {
+    return boost::json::parse(FormatReportJson(CreateRunReport(SimulateLargeCluster({media_share}))));
+  };
+  const boost::json::value estimated = simulate(0);
+  const boost::json::value simulated = simulate(1);
+  for (const std::string key : {"sent_mbps", "received_mbps", "main_thread_cores", "media_thread_cores"}) {
+    const std::string pointer = "/node_load/" + key + "/mean";
+    EXPECT_NEAR(GetFigure(estimated, pointer) / GetFigure(simulated, pointer), 1, 0.25) << key;
   }
 }
 

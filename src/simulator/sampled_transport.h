@@ -20,9 +20,10 @@ struct PacketlessIdentity {
   std::string FormatUfrag() const;
 };
 
-// A node's connection to a client without media. It never connects, so the edge plans the client's slots,
-// subscribes to their streams and demands renditions, but expects no frame and pauses no layer. At each of
-// the client's turns, it delivers just enough speech packets to make the client the active speaker.
+// A node's connection to a client without media. It never calls `on_connected`, so the edge plans the
+// client's slots, subscribes to their streams and demands renditions, but expects no frame and pauses no
+// layer. At each of the client's turns, it delivers just enough speech packets to make the client the active
+// speaker.
 class PacketlessConnection final : public MediaConnection {
  public:
   // `connections` lists this object during its lifetime.
@@ -34,7 +35,7 @@ class PacketlessConnection final : public MediaConnection {
   void ReportSilence();
 
   const RtpParameters& GetParameters() const override { return parameters_; }
-  bool IsConnected() const override { return false; }
+  bool IsConnected() const override { return true; }
   bool SendFrame(int, int, const FramePointer&, uint32_t, std::optional<uint32_t>) override { return false; }
   bool RequestKeyframe(int, int) override { return false; }
   DataRate GetBandwidthEstimate() const override { return GetClientProfile(GetPlan().kind).downlink_rate; }

@@ -11,6 +11,8 @@
 namespace ronde {
 namespace {
 
+constexpr TimeDelta kHandoverDuration = 2s;
+
 void ReplaceUfrags(std::string& sdp, const std::string& ufrag) {
   constexpr std::string_view kPrefix = "a=ice-ufrag:";
   for (size_t start = sdp.find(kPrefix); start != std::string::npos; start = sdp.find(kPrefix, start)) {
@@ -72,6 +74,20 @@ void SignallingClient::Leave() {
     web_socket->SendMessage(R"({"type":"leave"})");
   }
   state_timer_.StartAfter(ClientGroup::kLeaveDuration);
+}
+
+std::optional<ClientHandover> SignallingClient::HandOver() {
+  std::optional<ClientHandover> handover;
+  if (state_ == State::kJoined) handover = {history_.connections.back().node_id, resume_token_, generation_};
+  state_ = State::kLeft;
+  plan_timer_.Stop();
+  connector_.reset();
+  for (EmulatedWebSocket* web_socket : {web_socket_.get(), previous_web_socket_.get()}) {
+    if (web_socket != nullptr) IgnoreEvents(*web_socket);
+  }
+  // The successor's join supersedes the session, so the call never loses the participant.
+  state_timer_.StartAfter(kHandoverDuration);
+  return handover;
 }
 
 void SignallingClient::StartConnecting(size_t parallel_count) {

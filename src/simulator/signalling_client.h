@@ -5,6 +5,7 @@
 #include "loadgen/client_environment.h"
 #include "loadgen/node_connector.h"
 #include "loadgen/reconnect_backoff.h"
+#include "loadgen/synthetic_client.h"
 #include "simulator/media_sample.h"
 
 namespace ronde {
@@ -17,6 +18,9 @@ class SignallingClient {
   SignallingClient(const ClientEnvironment& environment, ClientIndex client_index,
                    PacketlessClient& packetless, ClientHistory& history);
   ~SignallingClient() { packetless_.on_silence = nullptr; }
+
+  // Stops this client, which writes no more history, and returns its session if it has one.
+  std::optional<ClientHandover> HandOver();
 
  private:
   const PlannedClient& GetPlan() const { return environment_.plan.clients[client_index_]; }

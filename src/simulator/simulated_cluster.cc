@@ -35,13 +35,16 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
       election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
   for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
     control_hosts_.push_back({world.AddHost()});
+    if (world.IsSharded()) control_hosts_.back().host.LimitResources({.peer_port = kPeerPort});
     monitor_addresses_.push_back(control_hosts_.back().host.GetAddress(kPeerPort));
   }
   for (int node_index = 0; node_index < config.node_count; ++node_index) {
     nodes_.push_back({world.AddHost()});
+    if (world.IsSharded()) nodes_.back().host.LimitResources({.peer_port = kPeerPort});
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
     endpoints_.sip_addresses.push_back(nodes_.back().host.GetAddress(kSipPort));
   }
+  if (world.IsSharded()) world.GetMetadataService().LimitThroughput();
   std::vector<SimulatedHost*> hosts;
   hosts.reserve(nodes_.size() + control_hosts_.size());
   for (NodeHost& node : nodes_) hosts.push_back(&node.host);
@@ -63,6 +66,11 @@ SimulatedCluster::~SimulatedCluster() {
     });
   }
   world_.RunFor(1us);
+}
+
+const NodeIncarnation* SimulatedCluster::FindIncarnation(int node_index) const {
+  const NodeHost& node = nodes_.at(node_index);
+  return node.process ? node.process->node->FindIncarnation() : nullptr;
 }
 
 Status SimulatedCluster::WaitUntilReady() {

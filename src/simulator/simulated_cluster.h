@@ -36,6 +36,8 @@ class SimulatedCluster : public ClusterDriver {
   SimulatedHost& GetNodeHost(int node_index) { return nodes_.at(node_index).host; }
   const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
   const Node& GetNode(int node_index) const { return *nodes_.at(node_index).process->node; }
+  // Null while the node is down or not registered.
+  const NodeIncarnation* FindIncarnation(int node_index) const;
 
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override;

@@ -4,11 +4,11 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <list>
+#include <deque>
 
-#include "loadgen/client_group.h"
-#include "simulator/signalling_client.h"
-#include "simulator/simulated_cluster.h"
+#include "simulator/fault_sampler.h"
+#include "simulator/hosted_clients.h"
+#include "simulator/load_model.h"
 
 namespace ronde {
 namespace {
@@ -16,9 +16,11 @@ namespace {
 // A smaller run has too few tasks in a window to gain from threads.
 constexpr size_t kMinShardedClientCount = 300;
 constexpr int kMinShardedNodeCount = 20;
-// A sharded run spreads its clients over many hosts, so that the threads get equal work.
+// A sharded run spreads its clients over many hosts, so that the threads get equal work. Each host
+// costs some time in each window.
 constexpr size_t kMinClientsPerHost = 16;
-constexpr size_t kMaxClientHostCount = 512;
+constexpr size_t kMaxClientHostCount = 64;
+constexpr size_t kNodesPerExtraClientHost = 4;
 constexpr TimeDelta kStepDuration = 100ms;
 
 class RunTimeFormatter : public spdlog::custom_flag_formatter {
@@ -49,32 +51,6 @@ Registration LogWithRunTime(const RunClock& clock) {
   return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
 }
 
-// The clients that run on one host: those whose index modulo `host_count` is `host_index`.
-class HostedClients {
- public:
-  HostedClients(SimulatedHost& host, const ClusterEndpoints& endpoints, MediaSample& sample,
-                RunHistory& history, size_t host_index, size_t host_count)
-      : clock_(host, sample.start_time),
-        environment_{host, host, clock_, dtls_context_, counters_, endpoints, history.plan},
-        media_clients_(host, host, counters_, sample.start_time, endpoints, history, host_index, host_count) {
-    for (size_t index = host_index; index < history.clients.size(); index += host_count) {
-      ClientHistory& client = history.clients[index];
-      if (client.has_media) continue;
-      sample.clients[index].host = &host;
-      signalling_clients_.emplace_back(environment_, static_cast<ClientIndex>(index), sample.clients[index],
-                                       client);
-    }
-  }
-
- private:
-  Counters counters_;
-  const RunClock clock_;
-  const DtlsContext dtls_context_;
-  const ClientEnvironment environment_;
-  ClientGroup media_clients_;
-  std::list<SignallingClient> signalling_clients_;
-};
-
 Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                       const ProgressCallback& on_progress) {
   const Workload& workload = history.plan.workload;
@@ -88,16 +64,23 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
 
   sample.start_time = world.GetNow();
   const size_t host_count =
-      is_sharded ? std::clamp<size_t>(history.clients.size() / kMinClientsPerHost, 1, kMaxClientHostCount)
-                 : 1;
-  std::list<HostedClients> clients;
+      is_sharded
+          ? std::clamp<size_t>(history.clients.size() / kMinClientsPerHost, 1,
+                               kMaxClientHostCount + workload.cluster.node_count / kNodesPerExtraClientHost)
+          : 1;
+  std::deque<HostedClients> clients;
   for (size_t host_index = 0; host_index < host_count; ++host_index)
     clients.emplace_back(cluster.AddClientHost(), cluster.GetEndpoints(), sample, history, host_index,
                          host_count);
   SimulatedHost& host = world.AddSerialHost();
   const RunClock clock(host, world.GetNow());
   const Registration logging = LogWithRunTime(clock);
-  const RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
+  RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
+  FaultSampler fault_sampler(host, cluster, coordinator, sample, history,
+                             options.media_share == 0 ? 0 : options.max_added_client_count,
+                             [&](ClientIndex index) { clients[index % host_count].StartMedia(index); });
+  std::optional<LoadModel> load_model;
+  if (is_sharded) load_model.emplace(world, cluster, sample, history);
   while (!coordinator.IsFinished()) world.RunFor(kStepDuration);
   return kOk;
 }

@@ -237,6 +237,15 @@ Result<PlannedEvent> PlanEvent(const RunPlan& plan, size_t event_index) {
 
 }  // namespace
 
+std::set<uint32_t> ListCallsNamedByEvents(const RunPlan& plan) {
+  std::set<uint32_t> call_indexes;
+  for (const PlannedEvent& event : plan.events) {
+    if (event.call_index) call_indexes.insert(*event.call_index);
+    for (const ClientIndex index : event.client_indexes) call_indexes.insert(plan.clients[index].call_index);
+  }
+  return call_indexes;
+}
+
 Result<RunPlan> CreateRunPlan(const Workload& workload) {
   RunPlan plan{.workload = workload};
   size_t speaker_turn_count = 0;

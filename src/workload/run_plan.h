@@ -2,6 +2,7 @@
 
 // The expansion of a workload into individual calls and clients: a function of the workload and its seed.
 
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -69,6 +70,9 @@ struct RunPlan {
 
   RONDE_SERIALIZE(workload, calls, clients, events)
 };
+
+// Returns the calls in which an event selects a role or a client.
+std::set<uint32_t> ListCallsNamedByEvents(const RunPlan& plan);
 
 // Fails if an event selects no client or call, or if the run has too many clients.
 Result<RunPlan> CreateRunPlan(const Workload& workload);
