@@ -10,7 +10,7 @@ namespace json = boost::json;
 
 // Returns "alice camera" for the source "17:camera" of the identity "alice".
 std::string FormatSource(const json::value& entry) {
-  const std::string source = FormatCell(entry.at("source"));
+  std::string source = FormatCell(entry.at("source"));
   if (entry.at("source_identity").is_null()) return source;
   return fmt::format("{} {}", FormatCell(entry.at("source_identity")), source.substr(source.find(':') + 1));
 }

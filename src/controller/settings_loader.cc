@@ -31,8 +31,7 @@ const CallSettings* SettingsCache::FindSettings(const CallId& call_id) const {
 
 SettingsLoader::SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallId call_id,
                                std::function<void(const CallSettings&)> on_loaded)
-    : scheduler_(scheduler),
-      store_(store),
+    : store_(store),
       call_id_(std::move(call_id)),
       on_loaded_(std::move(on_loaded)),
       ready_timer_(scheduler, [this] { MarkReady(); }),

@@ -39,7 +39,6 @@ class SettingsLoader {
  private:
   void ReadSettings();
 
-  Scheduler& scheduler_;
   SettingsStore& store_;
   const CallId call_id_;
   const std::function<void(const CallSettings&)> on_loaded_;

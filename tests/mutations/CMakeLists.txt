@@ -41,6 +41,11 @@ endfunction()
 add_mutation_test(edge_epoch_check relay_test StreamRouterTest.RejectsDelayedFramesOfOlderEpoch
                   relay/relay_stream.cc "location.epoch < location_->epoch" "false")
 add_mutation_test(
+  settings_before_state simulator_test ServerApiTest.RemovalSurvivesFailoverAndRestartOfEveryNode
+  controller/settings_loader.cc "ready_timer_.StartAfter(kReadyTimeout)" "MarkReady()")
+add_mutation_test(webhook_copies simulator_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
+                  webhook/event_owner.cc "rank <= kBackupCount" "false")
+add_mutation_test(
   store_epoch_check recording_test RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease
   recording/segment_store.cc "!ledger->second.is_fenced && !is_superseded" "true")
 add_mutation_test(
