@@ -17,7 +17,7 @@ struct LoadLimit {
 // The difference between the two limits is the space in which a node's calls can grow. A smaller one evens
 // the load, and splits more calls.
 constexpr LoadLimit kNewCallLimit{1.0, 8};
-constexpr LoadLimit kHostedCallLimit{1.25, 32};
+constexpr LoadLimit kHostedCallLimit{1.1, 24};
 
 }  // namespace
 

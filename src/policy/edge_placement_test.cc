@@ -18,17 +18,17 @@ TEST(EdgePlacementTest, StartsCallOnFirstNodeThatIsNotAboveMean) {
 }
 
 TEST(EdgePlacementTest, JoinsNodeWithMostOfCall) {
-  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 0}, {NodeId{1}, 100, 1}, {NodeId{2}, 500, 4}}), 2);
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 0}, {NodeId{1}, 100, 1}, {NodeId{2}, 460, 4}}), 2);
 }
 
 TEST(EdgePlacementTest, KeepsClientOnConnectedNodeOnlyIfThatHostsCall) {
-  const std::vector<EdgeCandidate> candidates = {{NodeId{0}, 0}, {NodeId{1}, 100, 1}, {NodeId{2}, 500, 4}};
+  const std::vector<EdgeCandidate> candidates = {{NodeId{0}, 0}, {NodeId{1}, 100, 1}, {NodeId{2}, 460, 4}};
   EXPECT_EQ(SelectNodeIndex(candidates, NodeId{1}), 1);
   EXPECT_EQ(SelectNodeIndex(candidates, NodeId{0}), 2);
 }
 
 TEST(EdgePlacementTest, SpillsOverFromOverloadedNode) {
-  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 540, 200}, {NodeId{1}, 400}}, NodeId{0}), 1);
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 470, 200}, {NodeId{1}, 400}}, NodeId{0}), 1);
 }
 
 TEST(EdgePlacementTest, SelectsLeastLoadedNodeIfAllAreAboveMean) {
