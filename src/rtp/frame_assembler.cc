@@ -144,6 +144,8 @@ void FrameAssembler::FinishFrame(Output& output) {
   }
   PartialFrame partial = *std::exchange(partial_frame_, std::nullopt);
   if (status == FrameStatus::kNoPicture) return;
+  // A keyframe is several times the size of the frames that follow.
+  if (frame->is_keyframe) bitstream_ = Bytes();
 
   partial.descriptor.is_keyframe = frame->is_keyframe;
   if (frame->is_keyframe) {

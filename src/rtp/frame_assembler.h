@@ -87,7 +87,7 @@ class FrameAssembler {
   std::map<int64_t, BufferedPacket> buffered_packets_;
   size_t buffered_byte_count_ = 0;
   std::optional<PartialFrame> partial_frame_;
-  Bytes bitstream_;                    // Of `partial_frame_`; keeps its capacity.
+  Bytes bitstream_;                    // Of `partial_frame_`; keeps its capacity, except after a keyframe.
   bool is_at_frame_boundary_ = false;  // The last consumed packet ended a frame.
   bool needs_keyframe_ = false;
   uint16_t rotation_ = 0;  // A sender need signal it only on keyframes and on changes.

@@ -125,7 +125,7 @@ std::span<MediaPacket> RtpSender::PacketizeFrame(Track& track, SendStream& strea
     WriteTrackReports(track, ConvertToNtp(options_.get_wall_time()), now);
     rtcp_writer_.Flush();
   }
-  stream.PruneHistory(now);
+  stream.PruneHistory(now, log_.GetDeliveredTime());
   return packets;
 }
 
@@ -182,7 +182,7 @@ void RtpSender::WriteSenderReports(Timestamp now) {
   const uint64_t ntp_time = ConvertToNtp(options_.get_wall_time());
   for (Track& track : tracks_) {
     for (SendStream& stream : track.streams) {
-      stream.PruneHistory(now);
+      stream.PruneHistory(now, log_.GetDeliveredTime());
       if (const auto sequence_number = stream.FindUnreportedLastPacket(now))
         PushGrowing(retransmission_queue_, {&stream, *sequence_number});
     }

@@ -104,6 +104,25 @@ TEST(RtpSessionTest, ReportsEachPacketOnceWithItsArrivalTime) {
   }
 }
 
+TEST(RtpSessionTest, ReleasesAcknowledgedFramesUnlessPacketIsLost) {
+  for (const bool has_loss : {false, true}) {
+    SessionPair pair({});
+    int sent_count = 0;
+    pair.impair_rtp = [&](const auto&) {
+      return ++sent_count == 1 && has_loss ? std::optional<TimeDelta>() : 0ms;
+    };
+    SyntheticVideoStream stream(Codec::kVp8, {320, 180, 30, 1, DataRate::FromKbps(150)}, 1);
+    std::weak_ptr<const Frame> keyframe;
+    for (uint32_t index = 0; index < 30; ++index) {
+      const auto frame = std::make_shared<const Frame>(stream.GenerateFrame({}, index == 0));
+      if (index == 0) keyframe = frame;
+      ASSERT_TRUE(pair.sender->SendFrame(kVideoTrack, 0, frame, 3000 * index, std::nullopt, pair.now));
+      pair.RunFor(kTestFrameInterval);
+    }
+    EXPECT_EQ(keyframe.expired(), !has_loss);
+  }
+}
+
 TEST(RtpSessionTest, ContinuesAcrossSequenceNumberWraparound) {
   SessionPair pair({});
   pair.impair_rtp = [](const RtpPacketView& packet) {

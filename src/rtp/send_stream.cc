@@ -13,10 +13,9 @@ namespace {
 
 // Leaves room for the original sequence number in a retransmission.
 constexpr size_t kMaxMediaPayloadSize = RtpSession::kMaxPayloadSize - 2;
-// A longer history repairs longer outages, and keeps more frames in memory.
-constexpr TimeDelta kHistoryDuration = 1500ms;
 // The oldest packets have left the cache, and reading several costs little more than reading one.
 constexpr TimeDelta kPruneInterval = 200ms;
+constexpr TimeDelta kReleasedBytesLifetime = kHistoryDuration - kPruneInterval;
 constexpr size_t kMaxHistoryPackets = 4096;
 // Per window, retransmissions are limited to half the bytes in the history, so that NACKs from a congested or
 // faulty receiver cannot multiply the stream's rate.
@@ -87,7 +86,7 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
     if (packet.frame->is_keyframe &&
         packet.frame->height < std::exchange(keyframe_height_, packet.frame->height)) {
       history_.clear();
-      history_byte_count_ = retransmitted_byte_count_ = 0;
+      history_byte_count_ = retransmitted_byte_count_ = released_byte_count_ = 0;
     }
     history_byte_count_ += packet.fragment.size;
     PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
@@ -130,7 +129,7 @@ size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& 
     header.rid = layer_.rid;
     // The history holds consecutive sequence numbers.
     history_.clear();
-    history_byte_count_ = 0;
+    history_byte_count_ = released_byte_count_ = 0;
   }
   // RTP padding is at most 255 bytes, so a larger probe also pads its header extension block. Unlike a
   // redundant payload, that never reaches the receiver's frame assembly.
@@ -153,7 +152,8 @@ bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_t
     retransmission_window_start_ = now;
     retransmitted_byte_count_ = 0;
   }
-  if (retransmitted_byte_count_ >= std::max(history_byte_count_ / 2, kMinRetransmissionBudget)) {
+  if (retransmitted_byte_count_ >=
+      std::max((history_byte_count_ + released_byte_count_) / 2, kMinRetransmissionBudget)) {
     ++counters_.rate_limited_retransmissions;
     return false;
   }
@@ -171,11 +171,20 @@ std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) cons
 
 bool SendStream::HasRtx() const { return layer_.rtx_ssrc && FindRtxFormat(); }
 
-void SendStream::PruneHistory(Timestamp now) {
+void SendStream::PruneHistory(Timestamp now, Timestamp delivered_time) {
   if (now < next_prune_time_ && history_.size() <= kMaxHistoryPackets) return;
+  const TimeDelta elapsed_time = std::min(now - (next_prune_time_ - kPruneInterval), kReleasedBytesLifetime);
+  released_byte_count_ -= released_byte_count_ * elapsed_time.count() / kReleasedBytesLifetime.count();
   next_prune_time_ = now + kPruneInterval;
   while (!history_.empty() &&
          (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
+    history_byte_count_ -= history_.front().packet.fragment.size;
+    history_.pop_front();
+  }
+  // The last packet names the stream's codec.
+  while (history_.size() > 1 && history_.front().transport_sequence_number &&
+         history_.front().send_time < delivered_time) {
+    released_byte_count_ += history_.front().packet.fragment.size;
     history_byte_count_ -= history_.front().packet.fragment.size;
     history_.pop_front();
   }

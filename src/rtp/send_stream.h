@@ -54,7 +54,8 @@ class SendStream {
   bool AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now);
   bool HasRtx() const;
   // May release frames, which must stay alive while their packets are in a batch.
-  void PruneHistory(Timestamp now);
+  // Also removes the packets that were sent before `delivered_time`.
+  void PruneHistory(Timestamp now, Timestamp delivered_time);
 
   // The peer has reported on this SSRC, so packets need no MID and RID any more.
   void RecordReportBlock(const ReportBlock& block) {
@@ -112,6 +113,9 @@ class SendStream {
 
   RingQueue<HistoryEntry> history_;  // Consecutive sequence numbers.
   size_t history_byte_count_ = 0;
+  // Of the acknowledged packets that left the history early. It decays, and counts towards the retransmission
+  // budget.
+  size_t released_byte_count_ = 0;
   Timestamp next_prune_time_;
   Timestamp retransmission_window_start_;
   size_t retransmitted_byte_count_ = 0;

@@ -12,6 +12,7 @@ constexpr size_t kMaxUnreportedPackets = 8192;
 
 void SentPacketLog::RecordPacket(Timestamp send_time, uint32_t ip_size, uint32_t probe_id) {
   if (packets_.size() == kMaxUnreportedPackets) {
+    loss_expiry_time_ = packets_.front().send_time + kHistoryDuration;
     packets_.pop_front();
     ++first_sequence_number_;
   }
@@ -29,6 +30,9 @@ std::span<const PacketResult> SentPacketLog::ApplyFeedback(const TransportFeedba
     if (delta) arrival_time += *delta * TransportFeedback::kDeltaUnit;
     if (index >= 0) {
       const SentPacket& packet = packets_[index];
+      const bool follows_unreported_packets = results_.empty() && index > 0;
+      if (!delta || follows_unreported_packets) loss_expiry_time_ = packet.send_time + kHistoryDuration;
+      if (packet.send_time > loss_expiry_time_) delivered_time_ = packet.send_time;
       results_.push_back({first_sequence_number_ + index, packet.send_time, packet.ip_size,
                           delta ? std::optional(arrival_time) : std::nullopt, packet.probe_id});
     }

@@ -9,6 +9,9 @@
 
 namespace ronde {
 
+// A longer history repairs longer outages, and keeps more frames in memory.
+inline constexpr TimeDelta kHistoryDuration = 1500ms;
+
 // Assigns transport sequence numbers, and matches transport-wide feedback with the packets that were sent.
 class SentPacketLog {
  public:
@@ -25,6 +28,8 @@ class SentPacketLog {
 
   // Returns the packets that `feedback` reports for the first time. Valid until the next call.
   std::span<const PacketResult> ApplyFeedback(const TransportFeedback& feedback);
+  // Each packet that was sent before this time has arrived, or is older than `kHistoryDuration`.
+  Timestamp GetDeliveredTime() const { return delivered_time_; }
 
  private:
   struct SentPacket {
@@ -36,6 +41,8 @@ class SentPacketLog {
   int64_t first_sequence_number_ = 1;  // Of `packets_[0]`.
   RingQueue<SentPacket> packets_;
   int64_t reference_time_ = 0;
+  Timestamp delivered_time_;
+  Timestamp loss_expiry_time_;
   std::vector<PacketResult> results_;
 };
 
