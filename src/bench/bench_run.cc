@@ -42,6 +42,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
           .placement = workload.cluster.GetNodePlacement(),
           .media_threads = options.media_threads,
+          .should_kill_watchdogs = options.should_kill_watchdogs,
           .enable_fault_injection = needs_fault_injection,
           .enable_thinned_calls = options.media_share < 1,
           .first_port = first_port};

@@ -15,6 +15,7 @@ struct BenchOptions {
   std::optional<int> client_thread_count;
   // See LocalClusterOptions.
   std::optional<int> media_threads;
+  bool should_kill_watchdogs = false;
   // The share of the calls with full media. Below 1, one machine carries many more participants. It is 1 by
   // default because the promises are checked in that share only; see journal/real_scale_runs.md.
   double media_share = 1;

@@ -64,7 +64,7 @@ void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& argume
   };
   CLI::Option* server = add_address_list("--server", arguments.servers,
                                          "Use a running cluster: its HTTP addresses, by node ID");
-  server->excludes("--data-directory", "--media-threads");
+  server->excludes("--data-directory", "--media-threads", "--kill-watchdogs");
   server->needs(
       bench.add_option("--key-file", arguments.key_file, "Key file of that cluster")->needs(server));
   add_address_list("--sip-server", arguments.sip_servers, "Its SIP addresses, by node ID, for rooms")
@@ -108,6 +108,8 @@ void AddBenchCommand(CLI::App& app) {
       .add_option("--client-threads", options->client_thread_count,
                   "Default: one per 90 clients, up to half of the cores")
       ->check(CLI::Range(1, 1024));
+  bench.add_flag("--kill-watchdogs", options->should_kill_watchdogs,
+                 "Make kill_node kill the node's watchdog too, so that only the monitors detect it");
   bench.add_option("--media-threads", options->media_threads, "Of each node, besides its main thread")
       ->check(CLI::Range(0, 64));
   bench

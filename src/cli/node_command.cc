@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/serialization.h"
 #include "cli/api_command.h"
 #include "cli/sip_listeners.h"
 #include "cli/web_files.h"
+#include "cluster/membership.h"
 #include "io/timer.h"
 #include "launcher/process_config.h"
 #include "media_threads/threaded_transport.h"
@@ -12,6 +14,7 @@
 #include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
+#include "platform/exit_watchdog.h"
 #include "platform/fault_injector.h"
 #include "platform/http_server.h"
 #include "platform/process_meter.h"
@@ -50,17 +53,48 @@ Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, N
   return 0;
 }
 
+// Returns null for a production node.
+Result<std::unique_ptr<FaultInjector>> StartFaultInjector(EventLoop& loop, const NodeProcessConfig& config) {
+  if (config.fault_file.empty()) return std::unique_ptr<FaultInjector>();
+  return FaultInjector::Start(loop, config.fault_file);
+}
+
+std::unique_ptr<MetadataStore> CreateMetadataStore(EventLoop& loop, const NodeProcessConfig& config,
+                                                   const FaultInjector* injector) {
+  auto store = std::make_unique<EtcdStore>(loop, config.cluster.etcd_addresses);
+  if (injector != nullptr) return injector->WrapMetadataStore(std::move(store));
+  return store;
+}
+
+// Runs in the watchdog, so that a crash does not wait for the monitors' silence timeout. They remain in
+// charge if this fails.
+void RevokeDeadNode(const NodeProcessConfig& config, ByteView message) {
+  const NodeIdentity node = *Deserialize<NodeIdentity>(message);
+  EventLoop loop;
+  const auto fault_injector = StartFaultInjector(loop, config);
+  if (!fault_injector) return;
+  const std::unique_ptr<MetadataStore> store = CreateMetadataStore(loop, config, fault_injector->get());
+  store->ExecuteTransaction(CreateRevocation(node), [&](const Result<MetadataResponse>& response) {
+    spdlog::warn("the process of node_id={} incarnation={} has died: {}", ToInteger(node.id),
+                 ToInteger(node.incarnation), response ? "it is revoked" : response.GetError().message);
+    loop.Stop();
+  });
+  loop.Run();
+}
+
 Result<int> RunNode(const std::filesystem::path& config_path) {
   const Result<NodeProcessConfig> config = LoadNodeProcessConfig(config_path);
   if (!config) return config.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
   if (!keys) return keys.GetError();
 
+  const auto watchdog = ExitWatchdog::Start([&](ByteView message) { RevokeDeadNode(*config, message); });
+  if (!watchdog) return watchdog.GetError();
+
   ProcessMeter process_meter;
   EventLoop loop;
   Counters counters;
-  const auto fault_injector = config->fault_file.empty() ? std::unique_ptr<FaultInjector>()
-                                                         : FaultInjector::Start(loop, config->fault_file);
+  const auto fault_injector = StartFaultInjector(loop, *config);
   if (!fault_injector) return fault_injector.GetError();
   auto disk = OpenDirectoryDisk(loop, config->data_directory);
   if (!disk) return disk.GetError();
@@ -84,12 +118,11 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!peer_socket) return peer_socket.GetError();
   const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();
-  std::unique_ptr<MetadataStore> metadata_store =
-      std::make_unique<EtcdStore>(loop, config->cluster.etcd_addresses);
+  const std::unique_ptr<MetadataStore> metadata_store =
+      CreateMetadataStore(loop, *config, fault_injector->get());
   if (const FaultInjector* injector = fault_injector->get()) {
     *peer_socket = injector->WrapPeerSocket(std::move(*peer_socket));
     *disk = injector->WrapDisk(std::move(*disk));
-    metadata_store = injector->WrapMetadataStore(std::move(metadata_store));
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
 
@@ -102,7 +135,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   Node node(config->node, *keys,
             {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
              *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
-             webhook_transport ? &*webhook_transport : nullptr});
+             webhook_transport ? &*webhook_transport : nullptr,
+             [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); }});
   return ServeUntilSignal(loop, *config, node);
 }
 

@@ -54,4 +54,8 @@ MetadataCondition MakeRevokedCondition(const NodeIdentity& node) {
   return {GetNodeKey(node.id), GetRevision(node.incarnation), MetadataCondition::Comparison::kNotEqual};
 }
 
+MetadataTransaction CreateRevocation(const NodeIdentity& node) {
+  return {.conditions = {MakeRegisteredCondition(node)}, .writes = {{GetNodeKey(node.id)}}};
+}
+
 }  // namespace ronde

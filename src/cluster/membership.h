@@ -73,5 +73,7 @@ class Membership {
 // Transaction conditions that hold if and only if the incarnation is still registered, or was revoked.
 MetadataCondition MakeRegisteredCondition(const NodeIdentity& node);
 MetadataCondition MakeRevokedCondition(const NodeIdentity& node);
+// Revokes an incarnation that is known to have stopped writing.
+MetadataTransaction CreateRevocation(const NodeIdentity& node);
 
 }  // namespace ronde

@@ -160,8 +160,7 @@ void MembershipAgent::Deregister() {
   StopLease(State::kLeaving);
   // After an error, the monitors revoke the node for its silence.
   metadata_store_.ExecuteTransaction(
-      {.conditions = {MakeRegisteredCondition(config_.self.identity)},
-       .writes = {{GetNodeKey(config_.self.identity.id)}}},
+      CreateRevocation(config_.self.identity),
       guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
 }
 

@@ -131,7 +131,10 @@ class ProcessCluster final : public LocalCluster {
     return descriptions;
   }
 
-  void KillNode(int node_index) override { nodes_.at(node_index).SendSignal(SIGKILL); }
+  void KillNode(int node_index) override {
+    if (options_.should_kill_watchdogs) return nodes_.at(node_index).KillGroup();
+    nodes_.at(node_index).SendSignal(SIGKILL);
+  }
   void DrainNode(int node_index) override { nodes_.at(node_index).SendSignal(SIGTERM); }
   void PauseNode(int node_index) override { nodes_.at(node_index).SendSignal(SIGSTOP); }
   void ResumeNode(int node_index) override { nodes_.at(node_index).SendSignal(SIGCONT); }

@@ -41,6 +41,8 @@ struct LocalClusterOptions {
   double burn_ns_per_pixel = 9.5;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
+  // A killed node then falls silent, as if its machine had failed.
+  bool should_kill_watchdogs = false;
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;
   bool enable_thinned_calls = false;  // See NodeProcessConfig.

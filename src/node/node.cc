@@ -33,6 +33,8 @@ void Node::StartRegistration() {
       environment_.metadata_store, environment_.counters,
       MembershipAgent::Callbacks{.on_registered =
                                      [this] {
+                                       if (environment_.on_registered)
+                                         environment_.on_registered(membership_agent_->GetSelf().identity);
                                        incarnation_ = std::make_unique<NodeIncarnation>(
                                            config_, keys_, environment_, *messenger_, *membership_agent_,
                                            membership_agent_->GetClusterClock());

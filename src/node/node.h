@@ -36,8 +36,9 @@ struct NodeEnvironment {
   // For a load test with a media sample. The renditions of other calls hold a slot, and encode nothing until
   // it returns true.
   std::function<bool(const CallId&)> has_media;
-  std::function<ProcessUsage()> measure_process;  // Null in a simulation.
-  WebhookTransport* webhook_transport = nullptr;  // Null disables webhooks.
+  std::function<ProcessUsage()> measure_process;           // Null in a simulation.
+  WebhookTransport* webhook_transport = nullptr;           // Null disables webhooks.
+  std::function<void(const NodeIdentity&)> on_registered;  // For each incarnation. May be null.
 };
 
 class MembershipAgent;

@@ -59,6 +59,12 @@ void ChildProcess::SendSignal(int signal_number) {
   kill(process_id_, signal_number);
 }
 
+void ChildProcess::KillGroup() {
+  if (!IsRunning()) return;
+  termination_signal_ = SIGKILL;
+  killpg(process_id_, SIGKILL);
+}
+
 void ChildProcess::KillAndWait() {
   SendSignal(SIGKILL);
   CollectExit(0);

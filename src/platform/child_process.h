@@ -29,6 +29,8 @@ class ChildProcess {
   // Does nothing after the exit. After SIGKILL or SIGTERM, death by that signal and exit code 0 are
   // expected; a crash during the shutdown is not.
   void SendSignal(int signal_number);
+  // Sends SIGKILL to the process and to its children at once.
+  void KillGroup();
   void KillAndWait();
   bool IsRunning();
 

@@ -62,10 +62,11 @@ class LocalClusterTest : public ::testing::Test {
   }
 
   const TemporaryDirectory directory;
-  const LocalClusterOptions options{.data_directory = directory.GetPath(),
-                                    .node_count = kNodeCount,
-                                    .enable_fault_injection = true,
-                                    .ronde_executable = RONDE_EXECUTABLE};
+  LocalClusterOptions options{.data_directory = directory.GetPath(),
+                              .node_count = kNodeCount,
+                              .should_kill_watchdogs = true,
+                              .enable_fault_injection = true,
+                              .ronde_executable = RONDE_EXECUTABLE};
   EventLoop loop;
   HttpClient client{loop};
   std::unique_ptr<LocalCluster> cluster;
@@ -74,6 +75,24 @@ class LocalClusterTest : public ::testing::Test {
 TEST_F(LocalClusterTest, KilledNodeReturnsAsNewIncarnation) {
   ExpectRevocationAndReturn([&] { cluster->KillNode(1); },
                             [&] { ASSERT_TRUE(cluster->RestartNode(1, RestartDisk::kEmpty)); });
+}
+
+class WatchdogTest : public LocalClusterTest {
+ protected:
+  WatchdogTest() { options.should_kill_watchdogs = false; }
+};
+
+TEST_F(WatchdogTest, RevokesKilledNodeButNotPausedOne) {
+  cluster->PauseNode(2);
+  cluster->KillNode(1);
+  ASSERT_TRUE(WaitUntil([&] {
+    const Result<std::string> log = ReadWholeFile(directory.GetPath() / "logs/node-1.log");
+    return log && log->find("has died: it is revoked") != std::string::npos;
+  }));
+  EXPECT_THAT(*ReadWholeFile(directory.GetPath() / "logs/node-2.log"),
+              ::testing::Not(::testing::HasSubstr("has died")));
+  cluster->ResumeNode(2);
+  EXPECT_TRUE(WaitForLiveNodeCount(kNodeCount - 1));
 }
 
 TEST_F(LocalClusterTest, PausedNodeReturnsAsNewIncarnation) {
