@@ -26,6 +26,10 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
                               bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
   position_ = nullptr;
+  const bool is_overflowing = switcher_ && previous->option->rate > budget &&
+                              (!decision || !decision->option ||
+                               decision->option->location.stream_id != previous->option->location.stream_id);
+  if (is_overflowing) drain_end_time_ = context_.scheduler.GetNow() + client_.connection.DrainPath();
   if (!decision || !decision->option || !client_.connection.IsConnected() ||
       (is_start_deferred && !switcher_))
     return switcher_.reset();
@@ -40,8 +44,7 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
     if (source_ == kCompositeSource)
       switcher_->SetKeyframeFilter(std::bind_front(&VideoSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();
-  } else if (previous->option->location.stream_id != option.location.stream_id &&
-             previous->option->rate > budget) {
+  } else if (is_overflowing) {
     // Continuing the old stream until the new one has a keyframe would overflow the link.
     switcher_->Stop();
   }
@@ -52,7 +55,8 @@ void VideoSlot::ApplyTarget() {
   if (!switcher_) return;
   const DeliveryOption& option = *decision_->option;
   if (source_ == kCompositeSource) {
-    const Timestamp start_time = client_.shown_tiles.GetEarliestStartTime(option.rendition->rung);
+    const Timestamp start_time =
+        std::max(drain_end_time_, client_.shown_tiles.GetEarliestStartTime(option.rendition->rung));
     if (context_.scheduler.GetNow() < start_time) return start_timer_.StartAt(start_time);
   }
   const Timestamp now = context_.scheduler.GetNow();

@@ -60,6 +60,7 @@ class VideoSlot {
   SlotClock clock_;
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};
+  Timestamp drain_end_time_;
   Timer start_timer_;
 };
 

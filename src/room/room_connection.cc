@@ -161,6 +161,12 @@ bool RoomConnection::RequestKeyframe() {
   return true;
 }
 
+void RoomConnection::DiscardVideoHistory() {
+  loop_.PostTask([link = link_.get()] {
+    if (RtpChannel* channel = link->connection->FindChannel(MediaKind::kVideo)) channel->DiscardHistory();
+  });
+}
+
 std::optional<DataRate> RoomConnection::GetSignalledRate() const {
   const std::optional<SipStream>& video = remote_.streams[MediaKind::kVideo];
   return video ? video->max_bitrate : std::nullopt;

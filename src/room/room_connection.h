@@ -48,6 +48,7 @@ class RoomConnection final {
   bool SendFrame(int track_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc);
   bool RequestKeyframe();
+  void DiscardVideoHistory();
   const SipPathRates& GetPathRates() const { return path_rates_; }
   std::optional<DataRate> GetSignalledRate() const;
   void SetDesiredRate(DataRate rate);

@@ -6,6 +6,8 @@ namespace {
 constexpr TimeDelta kKeyframeRetryInterval = 300ms;
 // A larger step between two composite frames is a stall, or a writer that stepped above a reported position.
 constexpr TimeDelta kMaxTimelineStep = 250ms;
+// A longer time empties a longer queue before a lower rung starts, and adds to the freeze.
+constexpr TimeDelta kQueueDrainTime = 200ms;
 // Above every rung.
 constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
 
@@ -112,17 +114,14 @@ void RoomParticipant::HandleFrameDropped() {
 
 bool RoomParticipant::SendFrame(int track_index, int /*layer_index*/, const FramePointer& frame,
                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
-  const auto send_frame = [&] {
-    return connection_.SendFrame(track_index, frame, rtp_timestamp, csrc);
-  };
+  const auto send_frame = [&] { return connection_.SendFrame(track_index, frame, rtp_timestamp, csrc); };
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
   // A decoder that joins packets up to a marker bit may hold the start of the previous owner's last frame. A
   // delimiter ends that frame, which would otherwise corrupt the first keyframe.
   if (composite_time_ && composite_epoch_ == Epoch{}) {
     const Frame delimiter{
         .codec = Codec::kH264, .position = frame->position, .payload = {0, 0, 0, 1, 0x09, 0xf0}};
-    connection_.SendFrame(track_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1,
-                          csrc);
+    connection_.SendFrame(track_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1, csrc);
   }
   if (frame->is_keyframe) keyframe_timer_.Stop();
   is_awaiting_keyframe_ = (is_awaiting_keyframe_ && !frame->is_keyframe) || !send_frame();
@@ -144,11 +143,18 @@ bool RoomParticipant::RequestKeyframe(int /*track_index*/, int /*layer_index*/) 
   return true;
 }
 
+// A composite has no temporal layers, and the next rung may leave too little capacity to empty a full queue.
+// Its keyframes and their retransmissions would then be lost for seconds.
+TimeDelta RoomParticipant::DrainPath() {
+  connection_.DiscardVideoHistory();
+  return kQueueDrainTime;
+}
+
 // The egress subtracts both again, which a stated limit of video alone does not need.
 DataRate RoomParticipant::GetBandwidthEstimate() const {
   const SipPathRates& rates = connection_.GetPathRates();
-  const DataRate video_limit =
-      std::min(connection_.GetSignalledRate().value_or(kUnlimitedRate), rates.video_limit.value_or(kUnlimitedRate));
+  const DataRate video_limit = std::min(connection_.GetSignalledRate().value_or(kUnlimitedRate),
+                                        rates.video_limit.value_or(kUnlimitedRate));
   const DataRate limit = VideoBudget::AddHeadroom(AddPacketOverhead(video_limit)) + kNonVideoRate;
   return std::min(limit, rates.measured_rate.value_or(limit));
 }

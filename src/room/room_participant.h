@@ -55,6 +55,7 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;
   bool RequestKeyframe(int track_index, int layer_index) override;
+  TimeDelta DrainPath() override;
   DataRate GetBandwidthEstimate() const override;
   bool IsBandwidthSignalled() const override { return true; }
   void SetDesiredRate(DataRate rate) override { connection_.SetDesiredRate(rate); }

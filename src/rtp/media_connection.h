@@ -22,6 +22,8 @@ class MediaConnection {
     return SendFrame(track_index, layer_index, frame, rtp_timestamp, std::nullopt);
   }
   virtual bool RequestKeyframe(int track_index, int layer_index) = 0;
+  // Called when a stream is stopped because it overflows the path. Returns how long a composite must wait.
+  virtual TimeDelta DrainPath() { return {}; }
 
   // The rate, in IP bytes and with audio, that the path to the peer carries.
   virtual DataRate GetBandwidthEstimate() const = 0;

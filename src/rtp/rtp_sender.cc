@@ -144,6 +144,10 @@ void RtpSender::SetPacingRate(DataRate rate) {
   pacer_->SetRate(rate);
 }
 
+void RtpSender::DiscardHistory(int track_index) {
+  for (SendStream& stream : tracks_[track_index].streams) stream.DiscardHistory();
+}
+
 void RtpSender::HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now) {
   SendStream* stream = FindStream(nack.ssrc);
   if (!stream) return;

@@ -23,6 +23,7 @@ class RtpSender {
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
   void SetPacingRate(DataRate rate);
 
+  void DiscardHistory(int track_index);
   void HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now);
   void HandleKeyframeRequest(const KeyframeRequest& request);
   void HandleTransportFeedback(const TransportFeedback& feedback);

@@ -179,6 +179,8 @@ size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_
   return implementation_->sender.SendPadding(packet_count, ip_size, probe_id, now);
 }
 
+void RtpSession::DiscardHistory(int track_index) { implementation_->sender.DiscardHistory(track_index); }
+
 void RtpSession::SetPacingRate(DataRate rate) { implementation_->sender.SetPacingRate(rate); }
 
 std::optional<TimeDelta> RtpSession::GetRoundTripTime() const {

@@ -96,6 +96,9 @@ class RtpSession {
   // track is sent, or if the padding would overtake paced packets of its stream.
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
 
+  // Ends the retransmission of what a track has sent so far.
+  void DiscardHistory(int track_index);
+
   // The session must have been created with a pacing rate.
   void SetPacingRate(DataRate rate);
 

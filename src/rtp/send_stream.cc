@@ -84,10 +84,8 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
     // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
     // retransmissions of the larger stream would displace it.
     if (packet.frame->is_keyframe &&
-        packet.frame->height < std::exchange(keyframe_height_, packet.frame->height)) {
-      history_.clear();
-      history_byte_count_ = retransmitted_byte_count_ = released_byte_count_ = 0;
-    }
+        packet.frame->height < std::exchange(keyframe_height_, packet.frame->height))
+      DiscardHistory();
     history_byte_count_ += packet.fragment.size;
     PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
                            !reported_sequence_number_});
@@ -167,6 +165,11 @@ std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) cons
     return std::nullopt;
   const uint16_t sequence_number = history_.back().packet.sequence_number;
   return sequence_number != reported_sequence_number_ ? std::optional(sequence_number) : std::nullopt;
+}
+
+void SendStream::DiscardHistory() {
+  history_.clear();
+  history_byte_count_ = retransmitted_byte_count_ = released_byte_count_ = 0;
 }
 
 bool SendStream::HasRtx() const { return layer_.rtx_ssrc && FindRtxFormat(); }

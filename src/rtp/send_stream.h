@@ -56,6 +56,7 @@ class SendStream {
   // May release frames, which must stay alive while their packets are in a batch.
   // Also removes the packets that were sent before `delivered_time`.
   void PruneHistory(Timestamp now, Timestamp delivered_time);
+  void DiscardHistory();
 
   // The peer has reported on this SSRC, so packets need no MID and RID any more.
   void RecordReportBlock(const ReportBlock& block) {

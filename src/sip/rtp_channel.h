@@ -36,7 +36,8 @@ class RemoteAddressLatch {
 };
 
 // Returns the sent and the received track of a media section, without SSRCs.
-std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local, const SipEncoding& remote);
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local,
+                                               const SipEncoding& remote);
 
 // One media section of a SIP call: sockets, optional SRTP, and an RtpSession with one track per direction.
 class RtpChannel : private PacketSink {
@@ -80,6 +81,7 @@ class RtpChannel : private PacketSink {
   bool RequestKeyframe();
   // See RtpSession. Requires a session.
   void SendPadding(int packet_count, size_t ip_size, uint32_t probe_id);
+  void DiscardHistory() { session_->DiscardHistory(kSendTrack); }
   void SetPacingRate(DataRate rate);
 
  private:
