@@ -34,7 +34,7 @@ SipDescription CreateRoomDescription(const PlannedClient& plan, const PerMediaKi
 
 }  // namespace
 
-RoomCall::RoomCall(Room room, std::function<void()> on_ended, std::optional<NodeId> node_id)
+RoomCall::RoomCall(Room room, std::function<void()> on_ended)
     : room_(std::move(room)),
       scheduler_(room_.environment.scheduler),
       liveness_timer_(scheduler_, [this] { CheckLiveness(); }),
@@ -49,9 +49,7 @@ RoomCall::RoomCall(Room room, std::function<void()> on_ended, std::optional<Node
                     room_.environment.counters, std::bind_front(&RoomCall::HandleRequest, this));
   local_description_ = CreateRoomDescription(room_.plan, rtp_sockets_);
   origin_ = {1, 1, address};
-  const std::vector<SocketAddress>& nodes = room_.environment.endpoints.sip_addresses;
-  const SocketAddress& node =
-      nodes[node_id ? ToInteger(*node_id) : scheduler_.GenerateRandom() % nodes.size()];
+  const SocketAddress& node = room_.node;
   const std::string uri =
       fmt::format("sip:{}@{}", room_.environment.plan.calls[room_.plan.call_index].call_id, node.ToString());
   dialog_ = {.call_id = GenerateSipToken(scheduler_),

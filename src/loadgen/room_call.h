@@ -22,11 +22,11 @@ class RoomCall {
     AccessLink& link;
     ClientMedia& media;
     SipCredentials credentials;
+    SocketAddress node;
   };
 
-  // Dials `node_id`, or a random node. `on_ended` runs from a timer, when the next call is due, and may
-  // destroy this one.
-  RoomCall(Room room, std::function<void()> on_ended, std::optional<NodeId> node_id = std::nullopt);
+  // Dials `room.node`. `on_ended` runs from a timer, when the next call is due, and may destroy this one.
+  RoomCall(Room room, std::function<void()> on_ended);
   ~RoomCall();
 
   void RequestKeyframe();

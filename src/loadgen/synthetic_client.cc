@@ -81,11 +81,21 @@ void SyntheticClient::StartConnecting(size_t parallel_count) {
 
 void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
   room_call_.reset();
+  // As with DNS SRV records (RFC 3263, section 4.3), a room starts at a random address and then takes the
+  // next.
+  const std::vector<SocketAddress>& nodes = environment_.endpoints.sip_addresses;
+  if (node_id) {
+    dialled_node_index_ = ToInteger(*node_id);
+  } else {
+    dialled_node_index_ =
+        (dialled_node_index_ ? *dialled_node_index_ + 1 : scheduler_.GenerateRandom()) % nodes.size();
+  }
   room_call_ = std::make_unique<RoomCall>(
       RoomCall::Room{environment_, planned_client_, history_, link_, media_,
                      *CreateSipCredentials(CreateJoinClaims(environment_, client_index_),
-                                           environment_.endpoints.keys.token_key)},
-      [this] { DialRoomCall(); }, node_id);
+                                           environment_.endpoints.keys.token_key),
+                     nodes[*dialled_node_index_]},
+      [this] { DialRoomCall(); });
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
