@@ -54,10 +54,8 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
   }
   if (const auto holder = participant_ids_by_identity_.find(participant.identity);
       holder != participant_ids_by_identity_.end()) {
-    // A resumed session is older than any other session of its identity.
-    if (participant.generation > 1 &&
-        participant.join_time < entries_.at(holder->second).participant.join_time)
-      return false;
+    // Reports arrive in any order, also that of a session that its client has given up.
+    if (participant.join_time < entries_.at(holder->second).participant.join_time) return false;
     RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
   }
   entries_.emplace(participant.id, Entry{participant});

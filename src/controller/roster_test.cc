@@ -114,6 +114,18 @@ TEST(RosterTest, ListsRejoinedIdentityOnce) {
   EXPECT_THAT(ListPublisherIds(roster), ElementsAre(2));
 }
 
+TEST(RosterTest, KeepsLaterJoinOfIdentityWhenEarlierOneIsReportedLast) {
+  Roster roster;
+  const Participant abandoned = CreateParticipant(1, kFirstEdge);
+  Participant rejoined = CreateParticipant(2, kSecondEdge);
+  rejoined.identity = abandoned.identity;
+  rejoined.join_time = abandoned.join_time + 1s;
+  roster.ApplyReport(kSecondEdge, std::vector{rejoined}, kNow);
+  EXPECT_THAT(roster.ApplyReport(kFirstEdge, std::vector{abandoned}, kNow),
+              ElementsAre(Pair(ParticipantId{1}, 1)));
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(2));
+}
+
 TEST(RosterTest, SuccessorKeepsSpeakerOrderAndTrustsReportsOverAdoptedState) {
   Roster predecessor;
   predecessor.ApplyReport(
