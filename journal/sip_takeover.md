@@ -35,13 +35,42 @@ simulator, where the random fault seeds are.
   a frame, and the rest is joined with the keyframe. The new owner now sends an access unit delimiter with the marker bit first: 0.65 to 0.80 s in 10 of 10 runs.
 - **Loss-based limits alone** back off to 32 s, so a room stayed on 180p for longer than the 5 s that the workloads allow after a link recovers (1 of
   200 random fault seeds). A shorter back-off would congest a permanently slow room every few seconds. Rooms that offer transport-wide feedback now use
-  the browsers' estimator, and the load generator's rooms offer it. The slow recovery remains for all others, baresip included.
+  the browsers' estimator, and the load generator's rooms offer it. For all others, see [the rung of a room](room_rung.md).
 - **The lease gated frames but not RTCP.** A resumed former owner sent one report, which restarted the room's media timeout and delayed its redial by 2 s.
   The channel now checks the lease for every packet.
 - **A recording lacked its first gap marker** after all nodes were lost: the room redialled as a new participant before the earlier sender resumed, and
   its join time became the start of the video. A young controller now corrects its own report.
 
-## Open
+## Rooms that lose all three copies
 
-When a room loses its owner and both standbys, it recovers only by dialling again. The load generator's rooms do so after 3 s without a packet, so that
-redialling cannot hide a failed takeover. A seed that fails those three nodes together can therefore miss the resume deadline.
+With SIP rooms in the load generator, 28 of 3,000 random fault seeds failed, nearly all because the owner and both standbys failed together.
+
+| Option | Result |
+|---|---|
+| Copies on disk, for a restarted node | Not built: in seed 1394, three of six nodes stay down for 6 s, which is not an outage. |
+| More standbys | Not built: only a majority of the nodes covers every such fault. |
+| An encrypted copy in etcd (chosen) | 1 of 3,000, measured together with the cluster clock and the camera clock below. `encoder_crash` (1,500 rooms, two failovers) made 1,337 writes in all, at most 72 a second. |
+
+The last option departs from "no etcd write per join". Rooms are 3.5% of the joins, their writes are batched per node, and a call with a room
+writes its composite's ownership anyway. The standbys stay, because their copies are newer and need no etcd when the room is admitted.
+
+- **The archived copy is old.** Rewriting it as the composite's time and the SRTP index advance would cost a write per room every 90 s or less.
+  Instead the successor starts above the cluster's clock, and searches for the rollover counter, 16 candidates per packet.
+- **A delayed camera lost its flag** (seed 1746): the new owner took a 6 s backlog for the minimum transit time. The record now relates the room's
+  RTP clock to the cluster's.
+- **A room's abandoned call replaced its answered one** (seeds 223 and 619), because the roster let any first generation win, in the order of the
+  reports. The later join wins now.
+- **The synthetic room dialled one paused node three times** (seed 1125). No server can answer that, so it takes the next address now. A room that
+  gives up during an outage and then meets three silent nodes in a row can still miss the deadline.
+
+## Media threads
+
+With 250 rooms on a node, sending took over half of the main thread, 55% of that in `sendmmsg`. Of those 55 points, 49 were per message, so a
+port shared by all rooms would have saved little. One run each, 750 rooms on three nodes of a busy machine:
+
+| Rooms' RTP on | `forward_delay_ms.p99` | `composite_delay_ms.p99` | `other_cores` |
+|---|---|---|---|
+| The main thread | 12.4 | 53.2 | 2.15 |
+| The media threads, each waking by itself | 4.9 | 48.3 | 3.40 |
+
+The threads check a copy of the lease's expiry time before each packet.

@@ -10,7 +10,7 @@ namespace ronde {
 // far. The inherited ones may be hours old, and a peer may have reset them while it kept its key.
 class RolloverSearch {
  public:
-  RolloverSearch(SrtpMasterKey key, Counters& counters) : key_(std::move(key)), counters_(counters) {}
+  RolloverSearch(const SrtpMasterKey& key, Counters& counters) : key_(key), counters_(counters) {}
 
   // As `receiver->DecryptRtpPacket`. Until a stream has had an authentic packet, it tries a few other
   // counters too, and replaces `receiver` if one fits.
