@@ -103,7 +103,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   std::unique_ptr<WebRtcTransport> transport;
   std::vector<RtpLoop*> rtp_loops;
   if (config->media_threads > 0) {
-    auto threads = ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads);
+    auto threads =
+        ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads, config->burst_rate);
     if (!threads) return threads.GetError();
     rtp_loops = (*threads)->ListRtpLoops();
     transport = *std::move(threads);
@@ -111,8 +112,10 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
     auto socket = MediaSocket::Bind(loop, counters, media_addresses);
     if (!socket) return socket.GetError();
     media_socket = *std::move(socket);
-    transport =
+    auto server =
         std::make_unique<WebRtcServer>(loop, *media_socket, media_addresses.ListCandidates(), counters);
+    if (config->burst_rate) server->LimitBursts(*config->burst_rate);
+    transport = std::move(server);
   }
   auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
   if (!peer_socket) return peer_socket.GetError();

@@ -62,6 +62,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
     node.recording_retention = 24h * reader->ReadInteger("recording_retention_days", 1, 36'500);
   config.media_threads =
       static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
+  if (reader->HasKey("keyframe_burst_mbps"))
+    config.burst_rate = DataRate::FromKbps(1000 * reader->ReadInteger("keyframe_burst_mbps", 10, 1'000'000));
   config.enable_thinned_calls = reader->ReadBoolean("enable_thinned_calls", false);
   if (reader->HasKey("fault_file"))
     config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");

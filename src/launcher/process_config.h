@@ -30,6 +30,10 @@ struct NodeProcessConfig {
   std::string webhook_url;  // Empty disables webhooks.
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
+  // Limits the rate at which large frames leave for clients, which ends the losses on a slow link. It is off
+  // by default because it delays keyframes, and the node does not know its link's spare rate. Set it if the
+  // interface drops packets in large calls; see journal/keyframe_bursts.md.
+  std::optional<DataRate> burst_rate;
   std::filesystem::path fault_file;  // Empty disables fault injection.
   // The renditions of calls whose ID starts with kThinnedCallPrefix hold a slot and encode nothing.
   bool enable_thinned_calls = false;

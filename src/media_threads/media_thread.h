@@ -21,6 +21,7 @@ class MediaThread final : public RtpLoop {
     Counters& main_counters;
     const DtlsContext& dtls_context;
     ConnectionDirectory& directory;
+    std::optional<DataRate> burst_rate;  // See SendQueue::LimitBursts.
   };
 
   explicit MediaThread(const Environment& environment);

@@ -118,6 +118,40 @@ TEST_F(PeerConnectionTest, DropsQueuedFramesOfDestroyedConnection) {
   EXPECT_TRUE(client.frames.empty());
 }
 
+TEST_F(PeerConnectionTest, SpacesLargeFramesAndKeepsOrder) {
+  server.LimitBursts(DataRate::FromKbps(3000));  // 100 ms for a keyframe.
+  Negotiate();
+  ASSERT_TRUE(WaitUntilConnected());
+  SyntheticVideoStream stream(Codec::kVp8, {1280, 720, 30, 1, DataRate::FromKbps(1500)}, 1);
+  std::vector<Bytes> expected_payloads;
+  const auto send_frame = [&](bool is_keyframe, TimeDelta wait_time) {
+    const auto frame = std::make_shared<Frame>(stream.GenerateFrame({}, is_keyframe));
+    expected_payloads.push_back(frame->payload);
+    EXPECT_TRUE(node.connection->SendFrame(kSlotTrack, 0, frame, rtp_timestamp += 3000));
+    world.RunFor(wait_time);
+    return client.frames.size();
+  };
+  EXPECT_EQ(send_frame(true, 20ms), 1);
+  EXPECT_EQ(send_frame(false, 20ms), 2);
+  EXPECT_EQ(send_frame(true, 20ms), 2);
+  EXPECT_EQ(send_frame(false, 45ms), 2);
+  world.RunFor(15ms);
+  EXPECT_EQ(TakePayloads(client, kSlotTrack, 0), expected_payloads);
+
+  EXPECT_EQ(send_frame(true, 1ms), 0);
+  node.connection.reset();
+  world.RunFor(1s);
+  EXPECT_TRUE(client.frames.empty());
+}
+
+TEST(BurstLimiterTest, AdmitsAnySendAfterMaximumDelay) {
+  BurstLimiter limiter(DataRate::FromKbps(8));
+  const Timestamp start_time(1s);
+  EXPECT_TRUE(limiter.AdmitSend(100'000, start_time, start_time));
+  EXPECT_FALSE(limiter.AdmitSend(100'000, start_time, start_time + 299ms));
+  EXPECT_TRUE(limiter.AdmitSend(100'000, start_time, start_time + 300ms));
+}
+
 TEST_F(PeerConnectionTest, LimitsPeerWithoutTransportFeedbackByItsLossReports) {
   Negotiate(" transport-cc", " goog-remb");
   ASSERT_TRUE(WaitUntilConnected());

@@ -25,6 +25,7 @@ class WebRtcServer : public WebRtcTransport {
   // `AnswerOffer` and `CreateConnection` in one step.
   Result<AcceptedOffer> AcceptOffer(std::string_view offer_sdp, PeerConnectionCallbacks callbacks);
 
+  void LimitBursts(DataRate rate) { table_.GetSendQueue().LimitBursts(rate); }  // See SendQueue.
   size_t GetConnectionCount() const { return table_.GetConnectionCount(); }
 
  private:
