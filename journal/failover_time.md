@@ -1,0 +1,59 @@
+# Failover time
+
+## Problem
+
+On `encoder_crash.toml`, real processes had a `resume_ms.p99` of 1,461 ms, and the simulation 1,170 ms. The targets are 1,000 ms for the kill,
+1,200 ms for the pause, and 1.5 s of lost recording.
+
+## Breakdown
+
+From the clients' records of one real run, in ms after the fault. The rooms still used WebRTC.
+
+| Step | Kill | Pause |
+|---|---|---|
+| The node's clients start to reconnect | 0 to 50 | 800 to 850 |
+| They are connected | 250 to 350 | 1,000 to 1,250 |
+| Viewers on other nodes have the new composite | 700 to 800 | 750 to 800 |
+| The node's clients have video | 300 to 800 | 1,100 to 1,500 |
+
+So the kill waited for the monitors, and the pause for the client's own timeout. With rooms over SIP, both also wait for the rooms' claims.
+
+## Changes
+
+Real runs were on a shared 32-core machine at load averages of 50 to 125, one each, so only large differences mean anything. The simulation has
+158 clients and three seeds, unlimited CPU and no watchdog. Each row includes those above it.
+
+| Change | Simulated p99, kill / pause | Real p99, kill / pause | Longest gap, simulated / real |
+|---|---|---|---|
+| Rooms over SIP; unsaved frames at a replica, first version | | 1,212 / 1,374 | 998 / 2,785 |
+| The same with a keyframe cache for cameras, and the fixes below | 670 / 1,064 to 1,069 | | 1,071 / |
+| A client confirms the silence with a standby | 670 / 825 to 830 | 1,480 / 1,439 (load generator saturated) | 1,071 / 1,313 |
+| Rooms are claimed in batches, first standby first | | 1,150 / 1,225 | / 1,409 |
+| Watchdog | | 423 / 1,066 | / 1,007 |
+
+**The client.** A shorter ping timeout gains as much, but takes 400 ms of jitter or a slow link for a failed node. A standby's handshake crosses
+the same link, so it completes first only if the node is silent.
+
+**Proof of exit.** An ICMP "port unreachable" for a heartbeat reply needs no process, but a firewall sends the same for a node that still holds its
+lease. A restart revokes the old incarnation too, but depends on the service manager. Neither was built. The watchdog makes `kill_node` easier than a
+power loss, so the real-process fault suite kills it too, and the simulator has none.
+
+**Not built:** a keyframe cache for composites. Rooms that arrive just after the successor's first keyframe wait up to 200 ms for its second.
+
+## Lost recording
+
+A gap was the unsaved segment, up to 2 s, plus the failover.
+
+| Option | Objection |
+|---|---|
+| A keyframe and a segment every 0.8 s | Keyframes take 20% of every room's bitrate instead of 9%, and there are 2.5 times the syncs |
+| Ledger entries of 0.5 s | Four times the syncs, and readers, repair and verification must join entries |
+| Recovery completes the last segment from streamed frames | Two recoveries, or a late append, can then store different bytes under one index |
+| The successor saves the streamed frames in its own ledger (chosen) | About three quarters of a recording crosses the network once more |
+
+The ledger protocol and its model are unchanged: to them, the recovered frames are an ordinary first segment.
+
+The first version worked in simulation and in a small real run, and recovered almost nothing at full size. Its timeout of 1.5 s was too short for 24
+recoveries that share bulk lanes with a window of 128 KiB. It also chose the first replica of a sorted list, so that one link carried most of
+the extra traffic. In one overloaded run that writer fell 13 s behind, and lost that much in its crash; the two were not separated. The replica is
+now chosen by hash, a writer that is behind streams nothing, and the timeout is 4 s.
