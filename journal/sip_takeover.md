@@ -74,3 +74,17 @@ port shared by all rooms would have saved little. One run each, 750 rooms on thr
 | The media threads, each waking by itself | 4.9 | 48.3 | 3.40 |
 
 The threads check a copy of the lease's expiry time before each packet.
+
+One run each on a 32-core machine whose host was contended (its virtual CPUs waited 77 to 521 s per run):
+
+| Workload | Result |
+|---|---|
+| `encoder_crash` | No violation. `resume_ms` p99 1,198, maximum 1,301. The load generator was saturated. |
+| `slow_tile` | No violation. `resume_ms` p99 867, maximum 1,068. |
+| `peak_mix` | Void: the load generator was saturated. It failed the gate (`forward_delay_ms.p99` 37), and three composites ran below their frame rate. |
+
+## Open
+
+Seed 1469, the only failure of 3,000, shows two frames of a room's camera up to 297 ms late without a flag. The room's link dropped just after a
+takeover, so its first decodable frame was late and became the minimum. The likely cause, not confirmed, is a takeover from the archived copy,
+which is written before the first frame and so has no camera clock.
