@@ -1,6 +1,7 @@
 #include "checker/simulation_figures.h"
 
 #include <boost/json/value_from.hpp>
+#include <set>
 
 #include "checker/sampled_calls.h"
 
@@ -65,8 +66,24 @@ void AddTimelineLoads(const RunHistory& history, json::array& timeline) {
     add_count("control_messages", load.time - 1s, load.control_message_count);
   for (const MetadataLoadRecord& load : history.simulation.metadata_loads)
     add_count("etcd_transactions", load.time - 1s, load.read_count + load.write_count);
-  for (RunTime time{}; time < history.plan.workload.duration; time += 1s)
-    add_count("connection_attempts", time, 0);
+  for (RunTime time{}; time < history.plan.workload.duration; time += 1s) {
+    for (const char* key : {"connection_attempts", "recorded_composites", "other_composites", "transcodes"})
+      add_count(key, time, 0);
+  }
+  std::set<std::string_view> recorded_calls;
+  for (const PlannedCall& call : history.plan.calls) {
+    if (call.is_recorded) recorded_calls.insert(call.call_id);
+  }
+  std::set<std::pair<int64_t, NodeId>> counted_samples;
+  for (const NodeSampleRecord& sample : history.node_samples) {
+    if (!counted_samples.emplace(sample.time / 1s, sample.node.id).second) continue;
+    for (const HostedRenditionRecord& rendition : sample.renditions) {
+      const char* composite_key =
+          recorded_calls.contains(rendition.call_id) ? "recorded_composites" : "other_composites";
+      add_count(rendition.key.starts_with(kCompositeSource.ToString()) ? composite_key : "transcodes",
+                sample.time, 1);
+    }
+  }
   for (const ClientHistory& client : history.clients) {
     for (const ConnectionRecord& connection : client.connections)
       add_count("connection_attempts", connection.attempt_time, 1);

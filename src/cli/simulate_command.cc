@@ -1,3 +1,4 @@
+#include <mimalloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
@@ -7,6 +8,9 @@
 #include "cli/workload_command.h"
 #include "simulator/random_workload.h"
 #include "simulator/simulation_run.h"
+
+// Null in a program with another allocator.
+#pragma weak mi_option_enable
 
 namespace ronde {
 namespace {
@@ -31,8 +35,11 @@ Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArgume
     const Result<SeedRange> seeds = ParseSeedRange(*random_faults.seed_range);
     return seeds ? RunRandomFaults(*seeds, random_faults.job_count, arguments.overrides) : seeds.GetError();
   }
-  if (!arguments.workload_path.empty())
+  if (!arguments.workload_path.empty()) {
+    // A large run visits gigabytes in random order.
+    if (mi_option_enable != nullptr) mi_option_enable(mi_option_large_os_pages);
     return RunWorkloadFile(arguments, std::bind_front(RunConfiguredSimulation, options));
+  }
   if (!random_faults.is_enabled)
     return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
   const std::string text = GenerateRandomWorkload(arguments.overrides.seed.value_or(1));

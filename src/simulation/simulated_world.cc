@@ -49,15 +49,17 @@ SimulatedHost* SimulatedWorld::FindHost(const SocketAddress& address) {
 }
 
 void SimulatedWorld::RunFor(TimeDelta duration) {
-  const Timestamp limit = GetNow() + duration;
-  while (RunStep(limit)) {
-  }
+  RunUntil([] { return false; }, duration);
 }
 
 bool SimulatedWorld::RunUntil(const std::function<bool()>& condition, TimeDelta timeout) {
   const Timestamp limit = GetNow() + timeout;
+  if (!host_shards_.empty()) {
+    RunWindows(condition, limit);
+    return condition();
+  }
   while (!condition()) {
-    if (!RunStep(limit)) return condition();
+    if (!GetEventQueue().RunNextTask(limit)) return condition();
   }
   return true;
 }
@@ -73,22 +75,26 @@ void SimulatedWorld::SendTask(const Shard& source, Shard& destination, Timestamp
   destination.PostTask(window_index_, source, deadline, std::move(task), group);
 }
 
-bool SimulatedWorld::RunStep(Timestamp limit) {
-  if (!IsSharded()) return GetEventQueue().RunNextTask(limit);
-  if (GetNow() >= limit) return false;
+void SimulatedWorld::RunWindows(const std::function<bool()>& condition, Timestamp limit) {
+  const auto start_window = [&] {
+    if (GetNow() >= limit || condition()) return false;
+    ++window_index_;
+    window_end_time_ = std::min(limit, GetNow() + kWindowDuration);
+    is_running_host_shards_ = true;
+    return true;
+  };
+  if (!start_window()) return;
   if (!thread_team_) {
     thread_team_.emplace(*thread_count_, host_shards_.size(),
                          [this, shards = InterleaveShards(host_shards_, *thread_count_)](size_t index) {
                            RunShard(*shards[index], window_index_ - 1);
                          });
   }
-  ++window_index_;
-  window_end_time_ = std::min(limit, GetNow() + kWindowDuration);
-  is_running_host_shards_ = true;
-  thread_team_->RunRound();
-  is_running_host_shards_ = false;
-  RunShard(serial_shard_, window_index_);
-  return true;
+  thread_team_->RunRounds([&] {
+    is_running_host_shards_ = false;
+    RunShard(serial_shard_, window_index_);
+    return start_window();
+  });
 }
 
 void SimulatedWorld::RunShard(Shard& shard, uint64_t inbox_window_index) const {

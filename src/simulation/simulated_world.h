@@ -63,8 +63,7 @@ class SimulatedWorld {
 
  private:
   SimulatedHost& AddHostToShard(Shard& shard);
-  // Runs the next task or window. Returns false if the clock is at `limit` and no task is due.
-  bool RunStep(Timestamp limit);
+  void RunWindows(const std::function<bool()>& condition, Timestamp limit);
   void RunShard(Shard& shard, uint64_t inbox_window_index) const;
 
   const std::optional<size_t> thread_count_;
