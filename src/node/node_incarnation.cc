@@ -39,22 +39,24 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                                  Membership& membership, ClusterClock& cluster_clock)
     : environment_(environment),
       membership_(membership),
+      metadata_limiter_(environment.scheduler, environment.metadata_store, environment.counters,
+                        [&membership] { return membership.GetLiveNodes().size(); }),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_(
-          {cluster_clock, environment.metadata_store, environment.disk, messenger, membership,
+          {cluster_clock, metadata_limiter_.GetBackgroundStore(), environment.disk, messenger, membership,
            environment.counters, config.recording_retention},
           [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
-                      messenger, environment.metadata_store),
+                      messenger, metadata_limiter_.GetUrgentStore()),
       webhooks_(environment.webhook_transport == nullptr
                     ? nullptr
                     : std::make_unique<WebhookService>(
                           ControllerContext{cluster_clock, messenger, membership, environment.counters},
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
       controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
-                          environment.metadata_store, webhooks_.get()),
+                          metadata_limiter_.GetUrgentStore(), webhooks_.get()),
       whip_service_(
           config.public_url,
           [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
@@ -67,7 +69,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
                    controller_service_.GetSettingsStore(), recording_service_),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
-    rooms_.emplace(edge_, environment.metadata_store, *environment.room_network, keys.token_key);
+    rooms_.emplace(edge_, metadata_limiter_.GetUrgentStore(), *environment.room_network, keys.token_key);
   call_routes_.AddRoutes(http_router_);
   AddClusterRoutes(http_router_, membership, cluster_survey_, controller_service_.GetSettingsStore());
   AddRecordingRoutes(http_router_, recording_service_);

@@ -7,6 +7,7 @@
 #include "api/cluster_survey.h"
 #include "api/http_router.h"
 #include "cluster/membership_agent.h"
+#include "cluster/metadata_limiter.h"
 #include "controller/controller_service.h"
 #include "edge/edge_service.h"
 #include "encoding/rendition_host.h"
@@ -37,6 +38,7 @@ class NodeIncarnation {
 
   const NodeEnvironment& environment_;
   Membership& membership_;
+  MetadataLimiter metadata_limiter_;
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;

@@ -1,6 +1,7 @@
 #include "simulation/simulated_metadata_service.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -170,6 +171,9 @@ bool SimulatedMetadataService::IsConnected(const SimulatedHost& host) const {
 }
 
 Timestamp SimulatedMetadataService::QueueTransaction(const MetadataTransaction& transaction) {
+  spdlog::trace("metadata transaction write_key={:?} read_key={:?}",
+                transaction.writes.empty() ? "" : transaction.writes.front().key,
+                transaction.reads.empty() ? "" : transaction.reads.front().key);
   ++(transaction.writes.empty() ? load_.read_count : load_.write_count);
   if (!is_throughput_limited_) return world_.GetNow();
   const TimeDelta cost = kTransactionCost + kKeyCost * (transaction.writes.size() + transaction.reads.size());

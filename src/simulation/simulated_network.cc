@@ -13,6 +13,11 @@ constexpr uint16_t kEphemeralPortCount = 28000;
 // its receive buffer.
 constexpr TimeDelta kMaxReceiveQueueDelay = 5s;
 
+bool IsImpaired(const LinkConditions& link) {
+  return link.jitter > 0us || link.loss_probability > 0 || link.duplication_probability > 0 ||
+         link.reordering_probability > 0;
+}
+
 // Keeps `value` in `table` until the registration is destroyed or the host crashes.
 template <typename Table, typename Value>
 Registration BindPort(SimulatedHost& host, Table& table, uint16_t port, Value* value) {
@@ -47,21 +52,25 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
     if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
     const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
-    for (size_t offset = 0; offset < size && !conditions.is_blocked; offset += segment_size) {
-      TransmitDatagram({address_, destination, message_,
-                        ByteView(*message_).subspan(offset, std::min(segment_size, size - offset)),
-                        network_.AddLinkDelay(host_, *destination_host, conditions, departure_time)},
-                       *destination_host, conditions);
+    // The datagrams of a message share one task, unless the link treats each differently.
+    const size_t burst_size = IsImpaired(conditions) ? segment_size : size;
+    for (size_t offset = 0; offset < size && !conditions.is_blocked; offset += burst_size) {
+      TransmitBurst({address_, destination, message_,
+                     ByteView(*message_).subspan(offset, std::min(burst_size, size - offset)), segment_size,
+                     network_.AddLinkDelay(host_, *destination_host, conditions, departure_time)},
+                    *destination_host, conditions);
     }
     return *message_;
   }
 
  private:
-  struct Datagram {
+  // Consecutive datagrams of one message.
+  struct Burst {
     SocketAddress source;
     SocketAddress destination;
     std::shared_ptr<Bytes> message;
     ByteView data;  // Within `message`.
+    size_t segment_size = 0;
     Timestamp arrival_time;
   };
 
@@ -75,34 +84,38 @@ class SimulatedNetwork::Socket : public DatagramSocket {
                                   (message_->size() + segment_size_ - 1) / segment_size_);
   }
 
-  void TransmitDatagram(Datagram datagram, SimulatedHost& destination_host,
-                        const LinkConditions& conditions) {
+  void TransmitBurst(Burst burst, SimulatedHost& destination_host, const LinkConditions& conditions) {
     RandomSource& random = host_.GetShard().GetRandomSource();
     if (random.GenerateBoolean(conditions.loss_probability)) return;
-    const auto send_copy = [&](Datagram copy, bool is_delayed) {
+    const auto send_copy = [&](Burst copy, bool is_delayed) {
       if (is_delayed) copy.arrival_time += random.GenerateDelay(conditions.reordering_delay);
       const Timestamp arrival_time = copy.arrival_time;
-      host_.SendTask(destination_host, arrival_time, [&destination_host, copy = std::move(copy)] {
-        DeliverDatagram(destination_host, copy);
-      });
+      host_.SendTask(destination_host, arrival_time,
+                     [&destination_host, copy = std::move(copy)] { DeliverBurst(destination_host, copy); });
     };
-    if (random.GenerateBoolean(conditions.duplication_probability)) send_copy(datagram, true);
-    send_copy(std::move(datagram), random.GenerateBoolean(conditions.reordering_probability));
+    if (random.GenerateBoolean(conditions.duplication_probability)) send_copy(burst, true);
+    send_copy(std::move(burst), random.GenerateBoolean(conditions.reordering_probability));
   }
 
-  static void DeliverDatagram(SimulatedHost& host, const Datagram& datagram) {
+  static void DeliverBurst(SimulatedHost& host, const Burst& burst) {
+    for (size_t offset = 0; offset < burst.data.size(); offset += burst.segment_size)
+      DeliverDatagram(host, burst,
+                      burst.data.subspan(offset, std::min(burst.segment_size, burst.data.size() - offset)));
+  }
+
+  static void DeliverDatagram(SimulatedHost& host, const Burst& burst, ByteView datagram) {
     SimulatedNetwork& network = host.GetWorld().GetNetwork();
     const DatagramFilter& filter = network.datagram_filter_;
-    if (filter && !filter(datagram.source, datagram.destination, datagram.data)) return;
-    const Socket* socket = network.FindSocket(host, datagram.destination.port);
-    if (socket == nullptr || host.GetNow() - datagram.arrival_time > kMaxReceiveQueueDelay) return;
+    if (filter && !filter(burst.source, burst.destination, datagram)) return;
+    const Socket* socket = network.FindSocket(host, burst.destination.port);
+    if (socket == nullptr || host.GetNow() - burst.arrival_time > kMaxReceiveQueueDelay) return;
     if (HostResources* resources = host.GetResources())
-      resources->ReceiveDatagram(datagram.destination.port, GetNominalSize(datagram.data));
+      resources->ReceiveDatagram(burst.destination.port, GetNominalSize(datagram));
     // The receiver may destroy its socket, and may modify the datagram, which a duplicate shares.
     const std::shared_ptr<Receiver> receiver = socket->receiver_;
     Bytes& buffer = host.GetShard().GetReceiveBuffer();
-    buffer.assign(datagram.data.begin(), datagram.data.end());
-    if (receiver) (*receiver)(datagram.source, buffer, datagram.arrival_time);
+    buffer.assign(datagram.begin(), datagram.end());
+    if (receiver) (*receiver)(burst.source, buffer, burst.arrival_time);
   }
 
   SimulatedNetwork& network_;

@@ -1,0 +1,72 @@
+#include "cluster/metadata_limiter.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulated_world.h"
+
+namespace ronde {
+namespace {
+
+using testing::ElementsAre;
+
+class MetadataLimiterTest : public testing::Test {
+ protected:
+  void Write(MetadataStore& store, const std::string& key) {
+    store.ExecuteTransaction({.writes = {{key, "value of " + key}}}, [this, key](const auto& response) {
+      outcomes_.push_back(response ? key : std::string(GetName(response.GetError().code)));
+    });
+  }
+  void Read(const std::string& key) {
+    limiter_.GetBackgroundStore().ExecuteTransaction({.reads = {{key}}}, [this](const auto& response) {
+      const std::vector<MetadataEntry>& entries = response->reads.at(0);
+      outcomes_.push_back(entries.empty() ? "absent" : entries.front().value);
+    });
+  }
+  uint64_t CountTransactions() { return world_.GetMetadataService().GetTransactionCount(); }
+
+  SimulatedWorld world_;
+  SimulatedHost& host_ = world_.AddHost();
+  Counters counters_;
+  size_t node_count_ = MetadataLimiter::kClusterWindow;
+  MetadataLimiter limiter_{host_, host_.GetMetadataStore(), counters_, [this] { return node_count_; }};
+  std::vector<std::string> outcomes_;
+};
+
+TEST_F(MetadataLimiterTest, NodeOfSmallClusterDoesNotWait) {
+  node_count_ = 5;
+  for (int count = 0; count < 200; ++count) Write(limiter_.GetBackgroundStore(), "a");
+  world_.RunFor(2ms);
+  EXPECT_EQ(outcomes_.size(), 200);
+}
+
+TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {
+  Write(limiter_.GetBackgroundStore(), "a");
+  Write(limiter_.GetBackgroundStore(), "b");
+  Write(limiter_.GetUrgentStore(), "c");
+  for (const char* key : {"a", "b", "c"}) Read(key);
+  world_.RunFor(1s);
+  EXPECT_THAT(outcomes_, ElementsAre("a", "c", "value of a", "absent", "value of c", "b"));
+  EXPECT_EQ(CountTransactions(), 4);
+}
+
+TEST_F(MetadataLimiterTest, MergesAtMostAsManyReadsAsTransactionAllows) {
+  for (int count = 0; count < 200; ++count) Read("a");
+  world_.RunFor(1s);
+  EXPECT_EQ(outcomes_.size(), 200);
+  EXPECT_EQ(CountTransactions(), 3);
+}
+
+TEST_F(MetadataLimiterTest, LostTransactionFreesWindowAndExpiredOneIsNeverSent) {
+  world_.GetMetadataService().SetAvailable(false);
+  for (const char* key : {"a", "b", "c"}) Write(limiter_.GetUrgentStore(), key);
+  world_.RunFor(MetadataLimiter::kQueueTimeout);
+  EXPECT_THAT(outcomes_, ElementsAre("unavailable"));
+  world_.GetMetadataService().SetAvailable(true);
+  Write(limiter_.GetUrgentStore(), "d");
+  world_.RunFor(1s);
+  EXPECT_THAT(outcomes_, ElementsAre("unavailable", "d", "timeout", "timeout"));
+  EXPECT_EQ(CountTransactions(), 1);
+}
+
+}  // namespace
+}  // namespace ronde
