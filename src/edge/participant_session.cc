@@ -208,7 +208,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   received.frame->position.generation = participant_.generation;
   received.frame->epoch = Epoch{participant_.generation};
   if (entry->second.ingress) {
-    entry->second.ingress->HandleFrame(received.layer_index, received.frame, received.arrival_time);
+    entry->second.ingress->HandleFrame(received.layer_index, received.frame, received.arrival_time,
+                                       received.initial_delay);
   } else {
     entry->second.audio_ingress->AddPacket(received.frame);
   }

@@ -58,7 +58,8 @@ void VideoIngress::HandleConnected() {
   layer_timer_.StartPeriodic(kLayerCheckInterval);
 }
 
-void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time) {
+void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
+                               TimeDelta initial_delay) {
   if (layer_index >= std::ssize(layers_)) return;
   Layer& layer = layers_[layer_index];
   if (!first_frame_time_) {
@@ -79,6 +80,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
+  if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);

@@ -21,7 +21,8 @@ class VideoIngress {
                ClientSender send_to_client, std::function<void()> on_source_changed);
 
   void HandleConnected();
-  void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time);
+  void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
+                   TimeDelta initial_delay = {});
   void RequestKeyframe(int layer_index);
 
   // Replaces the declared formats by measured ones from now on.

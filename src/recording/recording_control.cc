@@ -18,14 +18,14 @@ constexpr TimeDelta kMaxPollInterval = 500ms;
 }  // namespace
 
 Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id) {
-  return context.catalog.UpdateRecording(
-      recording_id,
-      [recording_id, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
-        if (record.deletion_time) return CreateNotFoundError(recording_id);
-        if (record.stop_time) return Change::kNone;
-        record.stop_time = now;
-        return Change::kWrite;
-      });
+  const RecordingCatalog::Mutation set_stop_time =
+      [&, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
+    if (record.deletion_time) return CreateNotFoundError(recording_id);
+    if (record.stop_time) return Change::kNone;
+    record.stop_time = now;
+    return Change::kWrite;
+  };
+  co_return co_await context.catalog.UpdateRecording(recording_id, set_stop_time);
 }
 
 Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,

@@ -95,7 +95,7 @@ void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
   has_received_video_ = true;
   if (frame.is_keyframe) camera_.SetLayerSize(0, frame.width, frame.height);
   if (is_camera_enabled_ && participant_.sources.empty()) return;
-  camera_.HandleFrame(0, received.frame, received.arrival_time);
+  camera_.HandleFrame(0, received.frame, received.arrival_time, received.initial_delay);
 }
 
 void RoomParticipant::HandleKeyframeNeeded() {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rtp/rtp_parameters.h"
+
 namespace ronde {
 namespace {
 
@@ -21,6 +23,9 @@ void FrameAssembler::AddPacket(const VideoPacket& packet, Output& output) {
     descriptor = GetDepacketizer(packet.codec).ParsePayload(packet.payload);
     if (!descriptor) ++counters_.malformed_packets;
   }
+  if (!decoded_codec_ && packet.has_marker &&
+      ComputeInitialDelay(packet.rtp_timestamp, packet.arrival_time) == 0us)
+    fastest_initial_frame_ = {packet.rtp_timestamp, packet.arrival_time};
   if (!next_sequence_number_) {
     const bool is_inside_frame = descriptor && !descriptor->is_frame_start;
     next_sequence_number_ = packet.sequence_number - (is_inside_frame ? kInitialLookbackPackets : 0);
@@ -150,7 +155,9 @@ void FrameAssembler::FinishFrame(Output& output) {
   partial.descriptor.is_keyframe = frame->is_keyframe;
   if (frame->is_keyframe) {
     partial.descriptor.temporal_layer = 0;
-    decoded_codec_ = frame->codec;
+    if (!std::exchange(decoded_codec_, frame->codec))
+      partial.received.initial_delay =
+          ComputeInitialDelay(partial.received.rtp_timestamp, partial.received.arrival_time);
   }
   if (frame->is_keyframe || partial.quarter_turn_count)
     rotation_ = 90 * partial.quarter_turn_count.value_or(0);
@@ -167,6 +174,16 @@ void FrameAssembler::FinishFrame(Output& output) {
   output.push_back({std::move(partial.received),
                     partial.descriptor.is_layer_sync,
                     {layer_frames.begin(), layer_frames.end()}});
+}
+
+TimeDelta FrameAssembler::ComputeInitialDelay(uint32_t rtp_timestamp, Timestamp arrival_time) const {
+  if (!fastest_initial_frame_) return 0us;
+  const TimeDelta capture_interval = TimeDelta(1s) *
+                                     static_cast<int32_t>(rtp_timestamp - fastest_initial_frame_->first) /
+                                     GetRtpClockRate(MediaKind::kVideo);
+  const TimeDelta delay = arrival_time - fastest_initial_frame_->second - capture_interval;
+  // A larger one is a step of the sender's RTP clock.
+  return delay > kMaxGapDuration ? 0us : std::max(0us, delay);
 }
 
 void FrameAssembler::DiscardFrame() {

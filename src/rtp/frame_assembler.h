@@ -76,6 +76,7 @@ class FrameAssembler {
                      Output& output);
   void ConsumeBufferedPackets(bool was_delayed_by_loss, Output& output);
   void FinishFrame(Output& output);
+  TimeDelta ComputeInitialDelay(uint32_t rtp_timestamp, Timestamp arrival_time) const;
   void DiscardFrame();
   void SkipTo(int64_t sequence_number, Output& output);
   // Returns the first packet of the first complete buffered frame that is decodable after a skip.
@@ -92,6 +93,8 @@ class FrameAssembler {
   bool needs_keyframe_ = false;
   uint16_t rotation_ = 0;  // A sender need signal it only on keyframes and on changes.
   std::optional<Codec> decoded_codec_;
+  // The RTP timestamp and arrival time of the fastest frame before the first keyframe.
+  std::optional<std::pair<uint32_t, Timestamp>> fastest_initial_frame_;
   LossFilter loss_filter_;
 };
 

@@ -43,6 +43,26 @@ struct AssemblerHarness {
 
 class FrameAssemblerTest : public testing::Test, protected AssemblerHarness {};
 
+TEST_F(FrameAssemblerTest, ComparesFirstKeyframeWithFastestUndecodableFrameBeforeIt) {
+  const Bytes delta_frame = {0x10, 0x11, 0, 0, 0};
+  const auto add_frame = [&](const Bytes& payload, uint32_t capture_ms, TimeDelta transit_time) {
+    assembler.AddPacket({.sequence_number = next_sequence_number++,
+                         .rtp_timestamp = 90 * capture_ms,
+                         .has_marker = true,
+                         .arrival_time = Timestamp(capture_ms * 1ms + transit_time),
+                         .payload = payload},
+                        output);
+  };
+  add_frame(delta_frame, 0, 80ms);
+  add_frame(delta_frame, 100, 30ms);
+  add_frame(delta_frame, 200, 50ms);
+  add_frame(kVp8Keyframe, 300, 400ms);
+  add_frame(kVp8Keyframe, 400, 400ms);
+  ASSERT_EQ(output.size(), 2);
+  EXPECT_EQ(output[0].received.initial_delay, 370ms);
+  EXPECT_EQ(output[1].received.initial_delay, 0ms);
+}
+
 TEST_F(FrameAssemblerTest, InsertsH264ParameterSetsThatWereSentSeparately) {
   AddPayload(Codec::kH264, kSps, 1, true);
   AddPayload(Codec::kH264, kPps, 1, true);

@@ -20,6 +20,8 @@ struct ReceivedFrame {
   // was.
   bool was_retransmitted = false;
   uint32_t packet_count = 0;
+  // For a stream's first decodable frame: how much longer it took to arrive than the fastest one before it.
+  TimeDelta initial_delay{};
 };
 
 }  // namespace ronde
