@@ -1,6 +1,7 @@
 # The component "program" works under any prefix. "service" is for the Debian package only.
 install(TARGETS ronde COMPONENT program)
 install(DIRECTORY ../workloads DESTINATION share/ronde COMPONENT program)
+install(FILES alerts.yml DESTINATION share/ronde COMPONENT program)
 install(DIRECTORY ../docs/ DESTINATION share/doc/ronde COMPONENT program)
 
 set(shells bash zsh fish)

@@ -65,14 +65,15 @@ void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRe
 }
 
 json::object SumCounts(std::span<const NodeStatus> statuses) {
-  constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 7> kCounts = {
+  constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 8> kCounts = {
       {{"slots_used", &NodeStatus::slots_used},
        {"participant_count", &NodeStatus::participant_count},
        {"call_count", &NodeStatus::call_count},
        {"recorded_call_count", &NodeStatus::recorded_call_count},
        {"refused_rendition_count", &NodeStatus::refused_rendition_count},
        {"recording_writer_count", &NodeStatus::recording_writer_count},
-       {"pending_webhook_count", &NodeStatus::pending_webhook_count}}};
+       {"pending_webhook_count", &NodeStatus::pending_webhook_count},
+       {"degraded_recording_count", &NodeStatus::degraded_recording_count}}};
   json::object counts;
   for (const auto& [name, member] : kCounts) {
     uint64_t sum = 0;

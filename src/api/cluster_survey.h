@@ -18,9 +18,11 @@ struct NodeStatus {
   uint32_t refused_rendition_count = 0;
   uint32_t recording_writer_count = 0;
   uint32_t pending_webhook_count = 0;
+  uint32_t degraded_recording_count = 0;
 
   RONDE_SERIALIZE(node_id, has_lease, slots_used, participant_count, call_count, recorded_call_count,
-                  refused_rendition_count, recording_writer_count, pending_webhook_count)
+                  refused_rendition_count, recording_writer_count, pending_webhook_count,
+                  degraded_recording_count)
 };
 
 struct Survey {

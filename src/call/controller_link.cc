@@ -1,5 +1,7 @@
 #include "call/controller_link.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/rendezvous_hash.h"
 
 namespace ronde {
@@ -67,6 +69,8 @@ void ControllerLink::AddDeparture(Departure departure) {
 }
 
 void ControllerLink::AddTimelineEvent(const TimelineEvent& event) {
+  spdlog::info("{} call_id={} identity={:?} source={} {}", GetName(event.type), call_id_, event.identity,
+               event.source ? event.source->ToString() : "-", event.detail);
   timeline_.AddEvent(event);
   unreported_events_.AddEvent(event);
 }

@@ -45,8 +45,9 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
   table.AddRow({"Calls", fmt::format("{} with {} participants", get("/load/call_count"),
                                      get("/load/participant_count"))});
   table.AddRow(
-      {"Recordings", fmt::format("{} calls recorded, {} being written", get("/load/recorded_call_count"),
-                                 get("/load/recording_writer_count"))});
+      {"Recordings", fmt::format("{} calls recorded, {} being written, {} replicas report a missing copy",
+                                 get("/load/recorded_call_count"), get("/load/recording_writer_count"),
+                                 get("/load/degraded_recording_count"))});
   table.AddRow({"Webhooks", fmt::format("{} events waiting", get("/load/pending_webhook_count"))});
   return options.PrintResult(*status, table.Format());
 }

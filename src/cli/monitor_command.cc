@@ -4,6 +4,7 @@
 #include "cluster/monitor.h"
 #include "launcher/process_config.h"
 #include "platform/etcd_store.h"
+#include "platform/json_log_formatter.h"
 #include "platform/signals.h"
 #include "platform/udp_socket.h"
 
@@ -15,6 +16,7 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   if (!config) return config.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
   if (!keys) return keys.GetError();
+  spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   EventLoop loop;
   Counters counters;
   const auto socket = CreateUdpSocket(loop, counters, config->address, {.enable_gro = true});

@@ -17,6 +17,7 @@
 #include "platform/exit_watchdog.h"
 #include "platform/fault_injector.h"
 #include "platform/http_server.h"
+#include "platform/json_log_formatter.h"
 #include "platform/process_meter.h"
 #include "platform/signals.h"
 #include "platform/thread_worker_pool.h"
@@ -87,6 +88,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!config) return config.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
   if (!keys) return keys.GetError();
+  spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
 
   const auto watchdog = ExitWatchdog::Start([&](ByteView message) { RevokeDeadNode(*config, message); });
   if (!watchdog) return watchdog.GetError();

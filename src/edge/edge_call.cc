@@ -108,6 +108,15 @@ DescribeSubscribersRequest::Response EdgeCall::DescribeSubscribers(
   return descriptions;
 }
 
+std::vector<SlotDescription> EdgeCall::ListLocalSlots() const {
+  std::vector<SlotDescription> slots;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr)
+      std::ranges::move(local.member->DescribeDelivery().slots, std::back_inserter(slots));
+  }
+  return slots;
+}
+
 void EdgeCall::RemoveSuperseded(ParticipantId participant_id, uint32_t generation) {
   LocalParticipant* local = FindGeneration(participant_id, generation);
   if (local == nullptr) return;

@@ -50,6 +50,7 @@ class EdgeCall {
   void RecordLateTiles(const std::vector<SourceId>& late_tiles);
   DescribeSubscribersRequest::Response DescribeSubscribers(
       std::span<const ParticipantId> participant_ids) const;
+  std::vector<SlotDescription> ListLocalSlots() const;
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);

@@ -58,13 +58,19 @@ void Node::LeaveCluster(std::function<void()> on_left) {
 }
 
 void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
+  if (request.method == "GET" && GetPath(request.target) == "/healthz")
+    return responder({.content_type = "text/plain", .body = "ok\n"});
   const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
   if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
   if (!incarnation_) return responder(MakeErrorResponse(MakeUnregisteredError()));
   incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
 }
 
-std::vector<std::string> Node::ListRoutes() const { return incarnation_->GetHttpRouter().ListRoutes(); }
+std::vector<std::string> Node::ListRoutes() const {
+  std::vector<std::string> routes = incarnation_->GetHttpRouter().ListRoutes();
+  routes.emplace_back("GET /healthz");
+  return routes;
+}
 
 void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) {
   const bool is_signalling = GetPath(target) == "/v1/signal";

@@ -5,6 +5,7 @@
 #include "api/recording_routes.h"
 #include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
+#include "node/node_metrics.h"
 #include "node/placement_route.h"
 
 namespace ronde {
@@ -79,6 +80,9 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& ke
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));
   });
+  http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
+    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, environment_));
+  });
   http_router_.AddRoute(
       "GET", "/readyz",
       [this](const ApiRequest&, const HttpResponder& responder) {
@@ -95,6 +99,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
                     .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
                     .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
                     .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
+  status.degraded_recording_count = static_cast<uint32_t>(recording_service_.CountDegradedRecordings());
   if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;

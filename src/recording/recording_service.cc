@@ -110,6 +110,10 @@ std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId&
 
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
 
+size_t RecordingService::CountDegradedRecordings() const {
+  return components_->repair_scheduler.CountDegradedRecordings();
+}
+
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
   components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),
                              std::move(callback));

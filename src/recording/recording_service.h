@@ -70,6 +70,8 @@ class RecordingService {
                                               std::function<void()> request_keyframe);
   // Returns the number of writers that are open or still flushing. A draining node waits for zero.
   size_t GetWriterCount() const;
+  // Counts the recordings on this node's disk that lack a third copy.
+  size_t CountDegradedRecordings() const;
 
   void ListRecordings(RecordingQuery query, Callback<RecordingPage> callback);
   // Shows saved segments only; works while recording.

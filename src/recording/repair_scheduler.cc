@@ -133,6 +133,10 @@ Task<RepairResult> RepairScheduler::CheckRecording(RecordingId recording_id, Rep
   co_return result;
 }
 
+size_t RepairScheduler::CountDegradedRecordings() const {
+  return std::ranges::count_if(jobs_, [](const auto& entry) { return entry.second.missing_copy_count > 0; });
+}
+
 void RepairScheduler::FinishCheck(const RecordingId& recording_id, const RepairResult& result) {
   --running_job_count_;
   RepairJob& job = jobs_.at(recording_id);

@@ -19,6 +19,8 @@ class RepairScheduler {
   void AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
   // Checks the recording within `delay`, and again until it is healthy.
   void ScheduleCheck(const RecordingId& recording_id, TimeDelta delay);
+  // Counts the recordings whose last check found that copies were missing.
+  size_t CountDegradedRecordings() const;
 
  private:
   // Exists from the first request for a check until a check finds the recording healthy.

@@ -91,6 +91,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   const auto download = [&](const std::string& suffix) {
     return SendRequest({"GET", recording + suffix, "Bearer " + cluster_.GetEndpoints().keys.api_key}).body;
   };
+  for (const char* target : {"/healthz", "/metrics"})
+    SendRequest({"GET", target, "Bearer " + cluster_.GetEndpoints().keys.api_key});
   for (const std::string& uri : ListPlaylistUris(download("/hls/snapshot.m3u8"))) download("/hls/" + uri);
   for (const char* suffix :
        {"/segments/0", "/hls/live.m3u8", "/hls/init.mp4", "/hls/gaps/1000000/0/0/9000/media.m4s"})
@@ -120,7 +122,9 @@ TEST_F(ServerApiTest, RefusesBadInputWithStableCodes) {
   for (const char* target : {"/v1/calls/call", "/v1/calls/call/participants", "/v1/calls/call/explain"})
     EXPECT_EQ(get_code(RequestJson("GET", target, "", 404)), "not_found");
   for (const std::string& operation : checker_.ListOperations()) {
-    if (operation.find("/v1/wh") != std::string::npos || operation.ends_with("/readyz")) continue;
+    if (operation.find("/v1/wh") != std::string::npos || operation.ends_with("/readyz") ||
+        operation.ends_with("/healthz"))
+      continue;
     std::string target = operation.substr(operation.find(' ') + 1);
     std::erase_if(target, [](char character) { return character == '{' || character == '}'; });
     EXPECT_EQ(SendRequest({operation.substr(0, operation.find(' ')), target, "Bearer wrong"}).status, 401)

@@ -1,0 +1,66 @@
+# Prometheus alert rules for Ronde. They expect one scrape job named "ronde" (docs/monitoring.md).
+groups:
+  - name: ronde
+    rules:
+      - alert: RondeNodeDown
+        expr: up{job="ronde"} == 0 or ronde_has_lease == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or cut off. Its calls have moved."
+      - alert: RondeControlHostsUnreachable
+        expr: avg(ronde_reaches_monitors) < 0.5
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Most nodes reach no majority of the monitors. New encodes are refused, and none fails over.
+      - alert: RondeNodeRevoked
+        expr: increase(ronde_membership_self_revocations_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} was declared failed while it ran. Check its CPU and network."
+      - alert: RondeEncoderSlotsLow
+        expr: sum(ronde_encoder_slots_used) / sum(ronde_encoder_slots) > 0.85
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 85% of the encoder slots are in use. Add nodes.
+      - alert: RondeRenditionsRefused
+        expr: sum(ronde_refused_renditions) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} encodes are refused, so rooms, phones or recordings lack video."
+      - alert: RondeNodeOverloaded
+        expr: rate(ronde_encoding_pictures_skipped_total[2m]) > 1 or rate(ronde_udp_receive_overflows_total[2m]) > 1
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops pictures or packets. Lower its encoder_slots, or add nodes."
+      - alert: RondeRecordingsDegraded
+        expr: sum(ronde_degraded_recordings) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Repair cannot restore three copies of some recordings. It needs etcd and three nodes with free space.
+      - alert: RondeRecordingFramesDropped
+        expr: increase(ronde_recording_frames_dropped_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not save frames, so a recording has a gap."
+      - alert: RondeDiskErrors
+        expr: increase(ronde_recording_disk_write_errors_total[10m]) > 0 or increase(ronde_recording_corrupt_reads_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing."
+      - alert: RondeWebhooksDelayed
+        expr: sum(ronde_pending_webhook_events) > 0 and sum(rate(ronde_webhook_failed_requests_total[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The webhook receiver fails. Events are kept for 24 hours.
+      - alert: RondeWebhooksLost
+        expr: increase(ronde_webhook_events_lost_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} discarded webhook events."
