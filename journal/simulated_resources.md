@@ -1,0 +1,43 @@
+# Modelling CPU time, bandwidth and etcd in the simulator
+
+## Problem
+
+Nodes and etcd were infinitely fast, so a simulation could show neither overload nor a retry storm, and had no load per node to report.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Charge a task the CPU time that it took in the simulator | Not built: the run would not be reproducible. |
+| Constant costs per datagram, message and byte | Chosen. Each resource is a queue: the main thread, the media threads, the interface and etcd. |
+| Count only simulated packets | Not enough: 99% of the calls have none. |
+| Add a background load from the relay's subscriptions and the streams' nominal rates | Chosen. It takes its share of each resource, and slows the simulated jobs accordingly. |
+
+A test runs one workload with all media and with none, and requires the four estimated figures to be within 25% of the simulated ones. The first
+estimate had 1.73 times the media threads' CPU time: it counted a compositor's inputs as packets to clients, and put the rooms on the wrong thread.
+
+## Constants
+
+| Cost | Value | Source |
+|---|---|---|
+| A client's datagram, sent or received | 10 us | A real node took about 15 us in all per forwarded packet, and receives about one packet for two that it forwards. |
+| A message to a peer, and each datagram in it | 5.4 us and 1 us | `sendmmsg` and GSO on loopback |
+| A datagram from a peer, with its handlers | 6 us | An estimate |
+| A TCP message, and a received byte | 15 us and 50 ns | An estimate, which makes a `join` cost some hundred microseconds |
+| An etcd transaction, and each key in it | 156 us and 34 us, after 2.7 ms of latency | Five members gave 340/s for one client, 5,250/s for 128, and 1,030/s with 24 keys. |
+
+**Wrong guess: reads are much cheaper than writes.** Only writes had been measured, and I expected to lower the cost of reads. Through the JSON
+gateway that the nodes use, five members on a busy machine took this CPU time per transaction, with 60 clients for 4 s each:
+
+| Keys | Write | Read |
+|---|---|---|
+| 1 | 1.7 ms | 2.0 ms |
+| 24 | 4.7 ms | 3.4 ms |
+| 96 absent ones | | 4.4 ms |
+
+So the model charges both alike, and what helps is fewer transactions.
+
+## What the model cannot show
+
+Timers and the work inside a task are free. A scan of all nodes or participants, such as the one in [media_sampling.md](media_sampling.md), appears
+only in a profile of the simulator. Encoders have a core each. A node's memory is not modelled.
