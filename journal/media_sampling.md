@@ -16,7 +16,7 @@ The simulator ran every packet on one thread: `peak_mix`, with 1,187 participant
 A compositor emits frames without any input, so the transport was not a sufficient seam. `NodeEnvironment::has_media` leaves the renditions of
 unsampled calls without an encoder.
 
-`--media-share` defaults to 1, because a sample checks the promises in the sample only. With that default, the histories of `smoke` and of the
+Up to a million participant-seconds `--media-share` defaults to 1, because a sample checks the promises in the sample only. With that default, the histories of `smoke` and of the
 random-fault seeds 1, 2, 3, 7, 11 and 12 were byte-identical before and after the change.
 
 ## Wrong guess: the control plane is cheap
@@ -46,11 +46,24 @@ The first pair ran concurrently and gave byte-identical histories; the others al
 The simulator does not limit a node's CPU time, so no report figure showed this. Only the profile did. The runs in docs/scaling.md
 predate the indexes.
 
-## Not done
+## Found: calls without media subscribed to nothing
 
-The sample should include every call that a node fault touches. Targets such as `most_encodes` are chosen during the run, and a second run with
-a larger sample draws other random numbers and hits other nodes. A call would have to gain media shortly before the fault, and the checker would
-need that start time. In the 60-node run, the two killed nodes had 859 clients without media.
+An edge subscribes only for a connected client, and the connections without media never connected. The first estimate of a node's output was
+123 Mbps for 438 participants, which gave it away. They now count as connected, without the callback that starts the layer timeouts. The earlier
+runs had the controllers' traffic and the audio subscriptions, but none for video.
 
-That run also missed two targets, whose causes I did not investigate: `join_ms.p99` was 1,255 ms, and `served_share` was 0.9965. The listed
-unserved seconds (30 of 8,647) lie around the crash, which weighs more in a 9 s window than in the workload's 30 s.
+## Including the calls that a fault touches
+
+| Option | Outcome |
+|---|---|
+| A first pass finds the calls, and a second gives them media from the start | Not built. Media changes the timing and the random numbers, so the second pass places the calls elsewhere. It also costs media for 100 s instead of 30. |
+| Fork before the fault and look ahead | Not built. The fork would have to differ from its parent in the same way. |
+| Select the targets 10 s early, and start media in the calls that are on them | Chosen. A client resumes on its own node with a real connection, so roles and renditions stay where they are. |
+
+The targets are inspected every 250 ms and once more just before the fault. `most_encodes` and `most_participants` keep their first choice, since
+each change would add another node's calls. A room leaves its WebSocket and dials the same node over SIP.
+
+Such a sample is biased: on 30 nodes, the 302 calls on two killed nodes had a `served_share` of 0.929, and were 21% of the participants. The checker
+therefore weights each group's touched and untouched calls by their sampled shares, and reports the unweighted share beside it.
+
+The loss of a zone touches 59% of the calls, which is too many at the peak. Such a fault adds no call, so that its calls are sampled uniformly.

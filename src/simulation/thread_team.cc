@@ -65,7 +65,7 @@ void ThreadTeam::RunItems(size_t thread_index, uint64_t round) {
       ++run_count;
       ++claim;
     }
-    if (run_count == 0 || (finished_count_ += run_count) < item_count_) continue;
+    if (run_count == 0 || finished_count_.fetch_add(run_count) + run_count < item_count_) continue;
     if (finish_round_()) return StartRound();
     is_idle_ = true;
     return SignalThreads();
