@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -55,11 +56,18 @@ struct LatencyFindings {
   template <typename Describe>
   void AddSample(TimeDelta latency, TimeDelta time, Describe describe) {
     histogram.AddSample(latency);
+    if (!interval_histograms.empty()) {
+      interval_histograms[std::clamp<int64_t>(time / interval, 0, std::ssize(interval_histograms) - 1)]
+          .AddSample(latency);
+    }
     slowest_cases.AddCase(latency.count(), [&] { return FormatCase(time, describe()); });
   }
 
   DurationHistogram histogram;
   WorstCases slowest_cases;
+  // One for each `interval` of the run; empty for a latency that is not plotted over time.
+  std::vector<DurationHistogram> interval_histograms;
+  TimeDelta interval{};
 };
 
 struct ShareCounter {

@@ -15,16 +15,9 @@ namespace json = boost::json;
 
 constexpr int kReportVersion = 1;
 
+using ronde::ToJson;
 json::value ToJson(std::optional<double> number) { return number ? json::value(*number) : json::value(); }
 json::value ToJson(const ShareCounter& counter) { return ToJson(counter.GetShare()); }
-
-json::object ToJson(const DurationHistogram& histogram) {
-  return {{"p50", ToMilliseconds(histogram.GetPercentile(0.5))},
-          {"p99", ToMilliseconds(histogram.GetPercentile(0.99))},
-          {"p999", ToMilliseconds(histogram.GetPercentile(0.999))},
-          {"max", ToMilliseconds(histogram.GetMax())},
-          {"count", histogram.GetCount()}};
-}
 
 void AddServedFigures(const Workload& workload, const RunFindings& findings, json::object& figures) {
   json::object by_kind;
@@ -142,6 +135,14 @@ json::array CreateTimeline(const RunFindings& findings) {
 }
 
 }  // namespace
+
+json::object ToJson(const DurationHistogram& histogram) {
+  return {{"p50", ToMilliseconds(histogram.GetPercentile(0.5))},
+          {"p99", ToMilliseconds(histogram.GetPercentile(0.99))},
+          {"p999", ToMilliseconds(histogram.GetPercentile(0.999))},
+          {"max", ToMilliseconds(histogram.GetMax())},
+          {"count", histogram.GetCount()}};
+}
 
 json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& analysis,
                                  const std::vector<std::string>& gate_failures) {

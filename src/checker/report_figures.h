@@ -6,6 +6,9 @@
 
 namespace ronde {
 
+// Returns the percentiles in milliseconds, and the count.
+boost::json::object ToJson(const DurationHistogram& histogram);
+
 // Returns the JSON report of docs/workloads.md.
 boost::json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& analysis,
                                         const std::vector<std::string>& gate_failures);

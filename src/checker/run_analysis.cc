@@ -9,6 +9,9 @@
 namespace ronde {
 namespace {
 
+// Bounds the memory of a long run: each histogram takes up to 100 KiB.
+constexpr int64_t kMaxLatencyIntervalCount = 150;
+
 void AnalyzeViewer(const ViewerRecord& viewer, RunFindings& findings) {
   CheckSingleWriter(viewer, findings.single_writer);
   CheckOrder(viewer, findings.order);
@@ -52,6 +55,11 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   RunFindings& findings = analysis.findings;
   findings.served_by_group.resize(plan.workload.groups.size());
   findings.timeline.resize(std::chrono::ceil<std::chrono::seconds>(plan.workload.duration).count());
+  for (LatencyFindings* latency : {&findings.forward_delay, &findings.composite_delay}) {
+    const int64_t interval_s = 1 + std::ssize(findings.timeline) / kMaxLatencyIntervalCount;
+    latency->interval = std::chrono::seconds(interval_s);
+    latency->interval_histograms.resize((findings.timeline.size() + interval_s - 1) / interval_s);
+  }
 
   std::vector<const RecordingHistory*> recordings(plan.calls.size());
   for (const RecordingHistory& recording : history.recordings)

@@ -7,6 +7,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "checker/expectations.h"
+#include "checker/plot_data.h"
 #include "checker/report_figures.h"
 #include "checker/report_summary.h"
 
@@ -40,6 +41,7 @@ RunReport CreateRunReport(const RunHistory& history, size_t case_count) {
   const RunAnalysis analysis = AnalyzeRun(history);
   const std::vector<std::string> gate_failures = ListGateFailures(history, analysis);
   RunReport report{.figures = CreateReportFigures(history, analysis, gate_failures),
+                   .plot = CreatePlotData(history, analysis.findings),
                    .is_successful = analysis.run_errors.empty() && analysis.CountViolations() == 0,
                    .passes_quality_gate = gate_failures.empty()};
   const std::vector<std::string> unmet_expectations =

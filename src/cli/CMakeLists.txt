@@ -10,15 +10,21 @@ endif()
 target_compile_definitions(ronde PRIVATE RONDE_VERSION="${PROJECT_VERSION}")
 
 find_program(ESBUILD esbuild REQUIRED)
-set(web_directory ${PROJECT_SOURCE_DIR}/web/page)
-file(GLOB page_sources CONFIGURE_DEPENDS ${web_directory}/*.ts ${PROJECT_SOURCE_DIR}/web/sdk/src/*.ts)
+set(web_directory ${PROJECT_SOURCE_DIR}/web)
+file(GLOB web_sources CONFIGURE_DEPENDS ${web_directory}/*/*.ts ${web_directory}/*/*.css
+     ${web_directory}/*/*.html ${web_directory}/sdk/src/*.ts)
+set(bundle_files page.js dashboard.js dashboard.css report.js report.css)
+list(TRANSFORM bundle_files PREPEND ${CMAKE_CURRENT_BINARY_DIR}/bundle/)
 add_custom_command(
-  OUTPUT page.js DEPENDS ${page_sources} COMMAND ${ESBUILD} ${web_directory}/page.ts --bundle --format=esm
-                                                 --log-level=warning --outfile=page.js)
+  OUTPUT ${bundle_files}
+  DEPENDS ${web_sources}
+  WORKING_DIRECTORY ${web_directory}
+  COMMAND
+    ${ESBUILD} page/page.ts dashboard/dashboard.ts dashboard/dashboard.css report/report.ts report/report.css
+    --bundle --format=esm --log-level=warning --entry-names=[name] --outdir=${CMAKE_CURRENT_BINARY_DIR}/bundle
+  VERBATIM)
 set_source_files_properties(
   web_files.cc
-  PROPERTIES
-    COMPILE_OPTIONS "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs"
-    OBJECT_DEPENDS
-    "${web_directory}/index.html;${web_directory}/page.css;${CMAKE_CURRENT_BINARY_DIR}/page.js;${PROJECT_SOURCE_DIR}/docs/openapi.json"
-)
+  PROPERTIES COMPILE_OPTIONS
+             "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs"
+             OBJECT_DEPENDS "${web_sources};${bundle_files};${PROJECT_SOURCE_DIR}/docs/openapi.json")

@@ -49,7 +49,7 @@ void AddGeneratorOptions(CLI::App& bench, BenchOptions& options) {
                                        "Machines that share the run; `ronde check` merges their histories")
                            ->check(CLI::Range(2, 10'000))
                            ->needs(start_time, "--history")
-                           ->excludes("--report", "--faults");
+                           ->excludes("--report", "--html", "--faults");
   count->needs(
       bench.add_option("--generator-index", options.generator_index, "This machine, from 0")->needs(count));
 }

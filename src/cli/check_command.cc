@@ -4,6 +4,7 @@
 
 #include "checker/run_report.h"
 #include "cli/command.h"
+#include "cli/web_files.h"
 #include "history/external_faults.h"
 #include "history/history_file.h"
 #include "history/split_history.h"
@@ -15,6 +16,7 @@ namespace {
 struct CheckOptions {
   std::vector<std::filesystem::path> history_directories;
   std::filesystem::path report_path;
+  std::filesystem::path html_path;
   std::filesystem::path faults_path;
   size_t case_count = kDefaultSummaryCaseCount;
 };
@@ -48,6 +50,10 @@ Result<int> CheckHistory(const CheckOptions& options) {
     if (const Status status = WriteWholeFile(options.report_path, FormatReportJson(report)); !status)
       return status.GetError();
   }
+  if (!options.html_path.empty()) {
+    if (const Status status = WriteWholeFile(options.html_path, FormatReportHtml(report)); !status)
+      return status.GetError();
+  }
   return report.is_successful ? 0 : 1;
 }
 
@@ -61,6 +67,7 @@ void AddCheckCommand(CLI::App& app) {
                   "Directory that --history wrote; one for each generator")
       ->required();
   check.add_option("--report", options->report_path, "Write the JSON report to this file");
+  check.add_option("--html", options->html_path, "Plot the run in this self-contained HTML file");
   check.add_option("--faults", options->faults_path, "Replace the faults of a run of `bench --server`");
   check.add_option("--cases", options->case_count, "Cases to list for each kind of finding")
       ->check(CLI::Range(size_t{0}, kMaxSummaryCaseCount))

@@ -63,7 +63,7 @@ void AddSimulateCommand(CLI::App& app) {
                            .add_option("--seeds", random_faults->seed_range,
                                        "Run the seeds A..B in parallel, and print only failures")
                            ->needs(is_random)
-                           ->excludes("--seed", "--report", "--history");
+                           ->excludes("--seed", "--report", "--html", "--history");
   simulate.add_option("--jobs", random_faults->job_count, "Seeds that run at once; by default one per core")
       ->needs(seeds)
       ->check(CLI::Range(1, 1024));

@@ -3,11 +3,15 @@
 #include <map>
 #include <string>
 
+#include "checker/run_report.h"
 #include "io/http.h"
 
 namespace ronde {
 
-// Returns the meeting page of web/, which is compiled into the executable, by URL path.
+// Returns the meeting page and the dashboard, which are compiled into the executable, by URL path.
 std::map<std::string, HttpResponse> GetWebFiles();
+
+// Returns one self-contained page that plots the run, for --html.
+std::string FormatReportHtml(const RunReport& report);
 
 }  // namespace ronde

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "checker/run_report.h"
+#include "cli/web_files.h"
 #include "history/history_file.h"
 #include "platform/files.h"
 #include "workload/workload_parser.h"
@@ -57,7 +58,7 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
   if (arguments.history_directory) {
     history_path = std::filesystem::path(*arguments.history_directory) / kHistoryFileName;
   }
-  for (const std::optional<std::string>& path : {arguments.report_path, history_path}) {
+  for (const std::optional<std::string>& path : {arguments.report_path, arguments.html_path, history_path}) {
     if (const Status status = path ? PrepareOutput(*path) : kOk; !status) return status.GetError();
   }
   fmt::print(stderr, "Running {:?} with seed {}: {} calls and {} clients on {} nodes for {} s\n",
@@ -77,13 +78,17 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
   }
   const RunReport report = CreateRunReport(*history);
   fmt::print("{}", report.summary);
-  if (arguments.report_path) {
-    const Status status = WriteOutput(*arguments.report_path, [&](std::ostream& output) {
-      output << FormatReportJson(report);
+  const auto write_report = [&](const std::optional<std::string>& path, const auto& format_report) -> Status {
+    if (!path) return kOk;
+    return WriteOutput(*path, [&](std::ostream& output) {
+      output << format_report(report);
       return kOk;
     });
-    if (!status) return status.GetError();
-  }
+  };
+  if (const Status status = write_report(arguments.report_path, FormatReportJson); !status)
+    return status.GetError();
+  if (const Status status = write_report(arguments.html_path, FormatReportHtml); !status)
+    return status.GetError();
   return report.is_successful ? 0 : 1;
 }
 
@@ -96,6 +101,7 @@ std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
   auto arguments = std::make_shared<WorkloadArguments>();
   subcommand.add_option("workload", arguments->workload_path, "Workload file (docs/workloads.md)");
   subcommand.add_option("--report", arguments->report_path, "Write the report to this JSON file");
+  subcommand.add_option("--html", arguments->html_path, "Plot the run in this self-contained HTML file");
   subcommand.add_option("--history", arguments->history_directory,
                         "Save the history in this directory, for `ronde check`");
   subcommand.add_option("--seed", arguments->overrides.seed, "Replace the workload's seed")

@@ -11,6 +11,7 @@ using PlanRunner = std::function<Result<RunHistory>(RunPlan plan, const Progress
 struct WorkloadArguments {
   std::string workload_path;
   std::optional<std::string> report_path;
+  std::optional<std::string> html_path;
   std::optional<std::string> history_directory;
   WorkloadOverrides overrides;
 };

@@ -63,9 +63,12 @@ export class Cluster {
     return `http://${config.match(/^http_address = "(.*)"/m)[1]}`;
   }
 
+  readApiKey() {
+    return readFileSync(join(this.directory, "ronde-data/keys.toml"), "utf8").match(/^api_key = "(.*)"/m)[1];
+  }
+
   async fetchApi(path, nodeUrl = this.joinUrls[0], method = "GET") {
-    const keys = readFileSync(join(this.directory, "ronde-data/keys.toml"), "utf8");
-    const headers = { Authorization: `Bearer ${keys.match(/^api_key = "(.*)"/m)[1]}` };
+    const headers = { Authorization: `Bearer ${this.readApiKey()}` };
     const response = await fetch(new URL(path, nodeUrl), { method, headers });
     assert.equal(response.status, 200, path);
     return response;

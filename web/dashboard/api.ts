@@ -1,0 +1,148 @@
+// The fields of docs/openapi.json that the dashboard shows.
+
+export interface Page {
+  next_start_after: string | null;
+}
+
+export interface Load {
+  slots_used: number;
+  participant_count: number;
+  call_count: number;
+  recorded_call_count: number;
+  refused_rendition_count: number;
+  recording_writer_count: number;
+  degraded_recording_count: number;
+}
+
+export interface Cluster {
+  answering_node: number;
+  node_count: number;
+  cut_off_node_count: number;
+  slots_total: number;
+  load: Load;
+  are_monitors_reachable: boolean;
+  is_metadata_store_reachable: boolean;
+  unreachable_nodes: number[];
+}
+
+export interface ClusterNode {
+  node_id: number;
+  zone: string;
+  public_url: string;
+  state: string;
+  slots_total: number;
+  load: Load | null;
+}
+
+export interface Call {
+  call_id: string;
+  state: string;
+  controller_node: number | null;
+  participant_count: number;
+  edge_count: number;
+  rendition_count: number;
+  refused_rendition_count: number;
+  recording_id: string | null;
+}
+
+export interface SourceReference {
+  source: string | null;
+  source_identity: string | null;
+}
+
+export interface Slot extends SourceReference {
+  requested_height: number;
+  mode: string;
+  reason: string;
+  stream: {
+    source: string;
+    origin_node: number;
+    layer_index: number | null;
+    rendition: string | null;
+    height: number;
+    frame_rate: number;
+    rate_kbps: number;
+  } | null;
+}
+
+export interface Subscriber {
+  identity: string;
+  name: string;
+  node_id: number;
+  state: string;
+  downlink_estimate_kbps: number | null;
+  slots: Slot[];
+}
+
+export interface TimelineEvent extends SourceReference {
+  time_us: number;
+  type: string;
+  node_id: number;
+  identity: string | null;
+  detail: string;
+}
+
+export interface Explanation extends Page {
+  call: Call;
+  renditions: { rendition: string; node_id: number | null; epoch: number | null; refusal: string | null }[];
+  subscribers: Subscriber[];
+  timeline: TimelineEvent[];
+  unreachable_nodes: number[];
+}
+
+export interface Recording {
+  recording_id: string;
+  call_id: string;
+  state: string;
+  started_at_us: number;
+  writer_node: number | null;
+  replicas: number[];
+}
+
+export interface RecordingTimeline extends Recording {
+  segments: { start_us: number; end_us: number }[];
+  gaps: { start_us: number; end_us: number; reason: string }[];
+}
+
+/** A paused node accepts connections, so only a timeout detects it. */
+const REQUEST_TIMEOUT_MS = 5000;
+
+export class ApiError extends Error {
+  /** `status` is the HTTP status, or null without a response. */
+  constructor(
+    message: string,
+    readonly status: number | null,
+  ) {
+    super(message);
+  }
+}
+
+/** Holds the key in memory only, and sends it only in a header, to the page's own node. */
+export class ApiClient {
+  readonly #headers: Headers;
+
+  /** Throws if `apiKey` is not a valid header value. */
+  constructor(apiKey: string) {
+    this.#headers = new Headers({ Authorization: `Bearer ${apiKey}` });
+  }
+
+  async fetchJson<T>(path: string, parameters: Record<string, string> = {}): Promise<T> {
+    let response, body;
+    try {
+      response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+        headers: this.#headers,
+        cache: "no-store",
+        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+      });
+      body = (await response.json()) as T & { error?: { message: string } };
+    } catch {
+      throw new ApiError(
+        response?.ok === false ? `HTTP status ${response.status}` : "no answer",
+        response?.status ?? null,
+      );
+    }
+    if (!response.ok)
+      throw new ApiError(body.error?.message ?? `HTTP status ${response.status}`, response.status);
+    return body;
+  }
+}

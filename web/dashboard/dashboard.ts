@@ -1,0 +1,53 @@
+import { createAlert, showContent } from "../common/elements";
+import { getElement } from "../page/dom";
+import { ApiClient, ApiError, type Cluster } from "./api";
+import { startCallPanel } from "./call_panel";
+import { ClusterPanel } from "./cluster_panel";
+import { startCallListing, startRecordingListing } from "./listings";
+
+/** Discards the key and all data, which exist only in the page's memory. */
+function signOut(): void {
+  location.reload();
+}
+
+function startDashboard(api: ApiClient, cluster: Cluster): void {
+  getElement("sign-in").remove();
+  getElement("dashboard").hidden = false;
+  getElement("sign-out").onclick = signOut;
+  const { nodePanel } = new ClusterPanel(api, cluster, signOut);
+  startCallListing(api);
+  const filterRecordings = startRecordingListing(api, nodePanel);
+  const openCall = startCallPanel(api);
+  const selectCall = () => {
+    const callId = new URLSearchParams(location.hash.slice(1)).get("call") || null;
+    filterRecordings(callId);
+    openCall(callId);
+  };
+  addEventListener("hashchange", selectCall);
+  selectCall();
+  getElement("lookup-form").onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = `${new URLSearchParams({ call: getElement<HTMLInputElement>("lookup").value.trim() })}`;
+  };
+}
+
+async function signIn(form: HTMLElement): Promise<void> {
+  form.inert = true;
+  try {
+    const api = new ApiClient(getElement<HTMLInputElement>("key").value.trim());
+    startDashboard(api, await api.fetchJson<Cluster>("/v1/cluster"));
+  } catch (error) {
+    const text =
+      error instanceof ApiError && error.status !== 401
+        ? `Cannot sign in: ${error.message}`
+        : "This is not the cluster's api_key.";
+    showContent("key-error", createAlert("error", text));
+    form.inert = false;
+    getElement("key").focus();
+  }
+}
+
+getElement("key-form").onsubmit = (event) => {
+  event.preventDefault();
+  void signIn(getElement("key-form"));
+};

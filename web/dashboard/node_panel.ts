@@ -1,0 +1,116 @@
+import { createElement, formatNumber, showContent } from "../common/elements";
+import { getElement } from "../page/dom";
+import type { ApiClient, ClusterNode, Page } from "./api";
+import { startPanel } from "./poller";
+
+/** Above this count, the cells are too small for the node IDs. */
+const MAX_LABELLED_NODE_COUNT = 60;
+
+async function loadNodes(api: ApiClient): Promise<ClusterNode[]> {
+  const nodes: ClusterNode[] = [];
+  for (let cursor: string | null = ""; cursor !== null;) {
+    const page: Page & { nodes: ClusterNode[] } = await api.fetchJson("/v1/nodes", {
+      limit: "1000",
+      ...(cursor !== "" && { start_after: cursor }),
+    });
+    nodes.push(...page.nodes);
+    cursor = page.next_start_after;
+  }
+  return nodes;
+}
+
+function describeNode({ node_id, zone, state, slots_total, load }: ClusterNode): string {
+  const summary = `Node ${node_id} in ${zone}: ${state.replace("_", " ")}`;
+  if (!load) return summary;
+  return (
+    `${summary}, ${load.slots_used} of ${slots_total} slots, ${load.participant_count} participants, ` +
+    `${load.call_count} calls controlled, ${load.recording_writer_count} recordings written`
+  );
+}
+
+function createNodeCell(node: ClusterNode): HTMLElement {
+  const attributes = {
+    class: `node ${node.state === "ready" ? "ok" : node.load ? "warning" : "error"}`,
+    "aria-label": `Node ${node.node_id}: ${node.state}`,
+    "data-id": node.node_id,
+    "data-state": node.state,
+    "data-level": Math.ceil((4 * (node.load?.slots_used ?? 0)) / Math.max(node.slots_total, 1)),
+  };
+  return createElement("button", attributes, `${node.node_id}`);
+}
+
+function createZone(zone: string, nodes: ClusterNode[]): HTMLElement {
+  const formatSum = (getValue: (node: ClusterNode) => number) =>
+    formatNumber(nodes.reduce((sum, node) => sum + (node.load ? getValue(node) : 0), 0));
+  const heading =
+    `${zone}: ${formatSum((node) => Number(node.state === "ready"))} of ${nodes.length} ready, ` +
+    `${formatSum((node) => node.load!.slots_used)} of ${formatSum((node) => node.slots_total)} slots`;
+  return createElement(
+    "div",
+    {},
+    createElement("h3", {}, heading),
+    createElement("div", { class: "zone" }, ...nodes.map(createNodeCell)),
+  );
+}
+
+/** The API omits a node once it has been declared failed. This panel keeps it, with the state "gone". */
+export class NodePanel {
+  readonly #nodes = new Map<number, ClusterNode>();
+  #selectedId: number | undefined;
+
+  constructor(
+    api: ApiClient,
+    private readonly onChange: () => void,
+  ) {
+    startPanel("nodes", {
+      intervalMs: 2000,
+      load: () => loadNodes(api),
+      onResult: (nodes) => {
+        for (const node of this.#nodes.values()) Object.assign(node, { state: "gone", load: null });
+        for (const node of nodes) this.#nodes.set(node.node_id, node);
+        this.#showNodes();
+      },
+    });
+    getElement("forget-nodes").onclick = () => {
+      for (const node of this.listNodes("gone")) this.#nodes.delete(node.node_id);
+      this.#showNodes();
+    };
+    for (const type of ["mouseover", "focusin"]) {
+      getElement("nodes").addEventListener(type, ({ target }) => {
+        const id = (target as HTMLElement).dataset.id;
+        if (id !== undefined) this.#selectedId = Number(id);
+        this.#showDetail();
+      });
+    }
+  }
+
+  listNodes(state?: string): ClusterNode[] {
+    return [...this.#nodes.values()]
+      .filter((node) => state === undefined || node.state === state)
+      .sort((first, second) => first.node_id - second.node_id);
+  }
+
+  /** Returns undefined until the nodes have been loaded. */
+  isAnswering(nodeId: number): boolean | undefined {
+    return this.#nodes.size === 0 ? undefined : Boolean(this.#nodes.get(nodeId)?.load);
+  }
+
+  #showDetail(): void {
+    const node = this.#nodes.get(this.#selectedId ?? -1);
+    showContent("node-detail", node ? describeNode(node) : "Point at a node to see its load.");
+  }
+
+  #showNodes(): void {
+    const nodesByZone = new Map<string, ClusterNode[]>();
+    for (const node of this.listNodes()) {
+      if (!nodesByZone.has(node.zone)) nodesByZone.set(node.zone, []);
+      nodesByZone.get(node.zone)!.push(node);
+    }
+    const zones = [...nodesByZone.keys()].sort();
+    showContent("nodes", ...zones.map((zone) => createZone(zone, nodesByZone.get(zone)!)));
+    getElement("nodes").classList.toggle("dense", this.#nodes.size > MAX_LABELLED_NODE_COUNT);
+    getElement("forget-nodes").hidden = this.listNodes("gone").length === 0;
+    this.#showDetail();
+    this.onChange();
+  }
+}
