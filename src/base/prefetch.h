@@ -18,6 +18,11 @@ template <typename T>
     __builtin_prefetch(bytes + sizeof(T) - 1);
 }
 
+template <typename... Types>
+[[gnu::always_inline]] inline void PrefetchObjects(const Types&... objects) {
+  (PrefetchObject(objects), ...);
+}
+
 inline void PrefetchBytes(std::span<const std::byte> bytes) {
   for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) __builtin_prefetch(&bytes[offset]);
 }

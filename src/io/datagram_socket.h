@@ -20,12 +20,22 @@ class DatagramSocket {
   using Receiver =
       std::function<void(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time)>;
 
+  struct PendingDatagram {
+    SocketAddress source;
+    ByteView bytes;
+  };
+  using Prefetcher = std::function<void(std::span<const PendingDatagram> datagrams)>;
+
   virtual ~DatagramSocket() = default;
 
   virtual SocketAddress GetLocalAddress() const = 0;
 
   // A null receiver discards input.
   virtual void SetReceiver(Receiver receiver) = 0;
+
+  // A socket that receives in batches announces the next few datagrams, so that the cache misses of their
+  // handling can overlap. `prefetcher` has no other effect.
+  virtual void SetPrefetcher(const Prefetcher& /*prefetcher*/) {}
 
   // Queues a message and returns its buffer, which the caller fills before its next call on this socket
   // and before it returns to the scheduler. The message leaves as datagrams of `segment_size` bytes, of

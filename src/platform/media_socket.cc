@@ -41,6 +41,11 @@ void MediaSocket::SetReceiver(Receiver receiver) {
   tcp_socket_.SetReceiver(std::move(receiver));
 }
 
+void MediaSocket::SetPrefetcher(const Prefetcher& prefetcher) {
+  if (ipv4_socket_) ipv4_socket_->SetPrefetcher(prefetcher);
+  if (ipv6_socket_) ipv6_socket_->SetPrefetcher(prefetcher);
+}
+
 MutableByteView MediaSocket::QueueMessage(const SocketAddress& destination, size_t size,
                                           size_t segment_size) {
   DatagramSocket& socket = destination.is_tcp ? tcp_socket_ : *GetUdpSocket(destination);

@@ -27,6 +27,7 @@ class MediaSocket final : public DatagramSocket {
 
   SocketAddress GetLocalAddress() const override { return local_address_; }
   void SetReceiver(Receiver receiver) override;
+  void SetPrefetcher(const Prefetcher& prefetcher) override;
   // `destination` is the source of an earlier datagram.
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override;
 

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kBatchSize = 64;
 // Bounds the time for which one flooded socket can keep timers and other sockets waiting.
 constexpr int kMaxBatchesPerIteration = 16;
+constexpr size_t kPrefetchedMessageCount = 16;
 constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
@@ -90,6 +91,8 @@ class UdpSocket final : public DatagramSocket {
   void SetReceiver(Receiver receiver) override {
     receiver_ = receiver ? std::make_shared<Receiver>(std::move(receiver)) : nullptr;
   }
+
+  void SetPrefetcher(const Prefetcher& prefetcher) override { prefetcher_ = prefetcher; }
 
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
@@ -169,12 +172,25 @@ class UdpSocket final : public DatagramSocket {
       loop_.UpdateNow();
       const WallTime wall_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
       for (size_t index = 0; index < batch.used_count; ++index) {
+        if (prefetcher_ && index % kPrefetchedMessageCount == 0)
+          AnnounceMessages(std::span(batch.headers).first(batch.used_count).subspan(index));
         DeliverMessage(batch.headers[index], wall_time, *is_alive);
         if (!*is_alive) return;
       }
       if (batch.used_count < kBatchSize) return;
     }
     loop_.SkipNextSleep();
+  }
+
+  void AnnounceMessages(std::span<const mmsghdr> messages) const {
+    std::array<PendingDatagram, kPrefetchedMessageCount> datagrams;
+    const size_t count = std::min(messages.size(), datagrams.size());
+    for (size_t index = 0; index < count; ++index) {
+      const msghdr& header = messages[index].msg_hdr;
+      datagrams[index] = {FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name)),
+                          {static_cast<uint8_t*>(header.msg_iov->iov_base), messages[index].msg_len}};
+    }
+    prefetcher_(std::span(datagrams).first(count));
   }
 
   void DeliverMessage(mmsghdr& message, WallTime wall_time, const bool& is_alive) {
@@ -212,6 +228,7 @@ class UdpSocket final : public DatagramSocket {
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
   std::shared_ptr<Receiver> receiver_;
+  Prefetcher prefetcher_;
   Timestamp last_arrival_time_ = loop_.GetNow();
   uint32_t drop_count_ = 0;
 

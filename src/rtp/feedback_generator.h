@@ -16,6 +16,7 @@ class FeedbackGenerator {
   // Ignores a packet that has no transport sequence number or was already reported as lost.
   void RecordPacket(const RtpPacketView& packet, Timestamp arrival_time);
 
+  void PrefetchNextEntry() const { __builtin_prefetch(arrival_times_.data() + arrival_times_.size()); }
   std::optional<Timestamp> GetNextDeadline() const { return deadline_; }
   void WriteFeedback(RtcpWriter& writer);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "rtp/rtp_parameters.h"
 
 namespace ronde {
@@ -47,6 +48,14 @@ void FrameAssembler::AddPacket(const VideoPacket& packet, Output& output) {
   buffered_byte_count_ += buffered.storage.size();
   while (buffered_packets_.size() > kMaxBufferedPackets || buffered_byte_count_ > kMaxBufferedBytes)
     SkipTo(buffered_packets_.begin()->first, output);
+}
+
+void FrameAssembler::PrefetchBuffers() const {
+  constexpr size_t kTypicalPayloadSize = 1024;
+  if (decoded_codec_) __builtin_prefetch(depacketizers_[ToInteger(*decoded_codec_)].get());
+  const size_t offset = partial_frame_ ? bitstream_.size() : 0;
+  PrefetchBytes(std::as_bytes(
+      std::span(bitstream_.data() + offset, std::min(bitstream_.capacity() - offset, kTypicalPayloadSize))));
 }
 
 void FrameAssembler::SkipGaps(Timestamp now, TimeDelta skip_delay, Output& output) {

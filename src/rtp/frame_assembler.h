@@ -41,6 +41,8 @@ class FrameAssembler {
   // Appends the frames that `packet` completes to `output`.
   void AddPacket(const VideoPacket& packet, Output& output);
 
+  void PrefetchBuffers() const;
+
   // Skips to a buffered keyframe; after `skip_delay`, to any frame that is decodable without the missing
   // packets; and after `kMaxGapDuration`, past the gap in any case.
   void SkipGaps(Timestamp now, TimeDelta skip_delay, Output& output);

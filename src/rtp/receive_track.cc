@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "rtp/rtp_time.h"
 
 namespace ronde {
@@ -71,6 +72,22 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
                           .quarter_turn_count = header.quarter_turn_count},
                          assembled_frames_);
   DeliverVideoFrames(layer_index, arrival_time);
+}
+
+void ReceiveTrack::PrefetchLayer(int layer_index, int stage) const {
+  if (stage == 0) return PrefetchObject(*this);
+  if (stage == 1) {
+    PrefetchObjects(parameters_.kind, parameters_.formats, layers_[layer_index].statistics);
+    for (const Layer& layer : layers_) PrefetchObject(layer.video);
+  } else if (stage == 2) {
+    __builtin_prefetch(parameters_.formats.data());
+    __builtin_prefetch(assembled_frames_.data());
+    for (const Layer& layer : layers_) {
+      if (layer.video) PrefetchObject(*layer.video);
+    }
+  } else if (const auto& video = layers_[layer_index].video) {
+    video->PrefetchBuffers();
+  }
 }
 
 void ReceiveTrack::ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time) {

@@ -25,6 +25,8 @@ class ReceiveTrack {
   }
 
   void ReceivePacket(int layer_index, const RtpPacketView& packet, bool is_rtx, Timestamp arrival_time);
+  // See `RtpSession::PrefetchInput`.
+  void PrefetchLayer(int layer_index, int stage) const;
   void ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time);
   void AppendReportBlocks(Timestamp now, std::vector<ReportBlock>& blocks);
 

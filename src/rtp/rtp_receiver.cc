@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "rtp/rtp_time.h"
 
 namespace ronde {
@@ -59,6 +60,16 @@ void RtpReceiver::ReceivePacket(const RtpPacketView& packet, Timestamp arrival_t
   ReceiveTrack& track = *tracks_[route->track_index];
   track.ReceivePacket(route->layer_index, packet, route->is_rtx, arrival_time);
   deadline_ = GetEarlierDeadline(deadline_, track.GetNextDeadline());
+}
+
+void RtpReceiver::PrefetchStream(uint32_t ssrc, int stage) const {
+  if (stage == 0) {
+    __builtin_prefetch(tracks_.data());
+    if (!routes_.empty())
+      PrefetchObjects(*routes_.begin(), *routes_.nth(routes_.size() / 2), *routes_.rbegin());
+  } else if (const auto entry = routes_.find(ssrc); entry != routes_.end()) {
+    tracks_[entry->second.track_index]->PrefetchLayer(entry->second.layer_index, stage - 1);
+  }
 }
 
 void RtpReceiver::ReceiveSenderReport(const SenderReport& report, Timestamp arrival_time) {

@@ -16,6 +16,8 @@ class RtpReceiver {
               const RtpSessionCallbacks& callbacks, RoundTripEstimate& round_trip, RtpCounters& counters);
 
   void ReceivePacket(const RtpPacketView& packet, Timestamp arrival_time);
+  // See `RtpSession::PrefetchInput`.
+  void PrefetchStream(uint32_t ssrc, int stage) const;
   void ReceiveSenderReport(const SenderReport& report, Timestamp arrival_time);
   std::vector<ReportBlock> CreateReportBlocks(Timestamp now);
   std::optional<uint32_t> GetSsrc(int track_index, int layer_index) const;

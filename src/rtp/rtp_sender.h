@@ -20,6 +20,7 @@ class RtpSender {
                  std::optional<uint32_t> csrc, Timestamp now);
   void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
   void PrefetchTrack(int track_index, int stage) const;
+  void PrefetchLog() const { log_.PrefetchOldestEntries(); }
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
   void SetPacingRate(DataRate rate);
 

@@ -170,9 +170,20 @@ void RtpSession::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
 
 void RtpSession::PrefetchTrack(int track_index, int stage) const {
   if (stage > 0) return implementation_->sender.PrefetchTrack(track_index, stage - 1);
-  PrefetchObject(implementation_->sender);
-  PrefetchObject(implementation_->report_deadline);
-  PrefetchObject(implementation_->callbacks.on_frame_sent);
+  PrefetchObjects(implementation_->sender, implementation_->report_deadline,
+                  implementation_->callbacks.on_frame_sent);
+}
+
+void RtpSession::PrefetchInput(std::optional<uint32_t> ssrc, int stage) const {
+  const Implementation& session = *implementation_;
+  if (stage == 0) {
+    PrefetchObjects(session.feedback_generator, session.receiver, session.sender, session.report_deadline);
+    return ssrc ? PrefetchObjects(session.received_extension_ids, session.callbacks.on_frame)
+                : PrefetchObjects(session.rtcp_messages, session.transport_feedback,
+                                  session.callbacks.on_packet_results);
+  }
+  if (stage == 1) ssrc ? session.feedback_generator.PrefetchNextEntry() : session.sender.PrefetchLog();
+  if (ssrc) session.receiver.PrefetchStream(*ssrc, stage - 1);
 }
 
 size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now) {

@@ -91,6 +91,10 @@ class RtpSession {
   static constexpr int kPrefetchStageCount = 4;
   void PrefetchTrack(int track_index, int stage) const;
 
+  // The same for receiving an RTP packet of `ssrc` or, without one, an RTCP packet.
+  static constexpr int kInputPrefetchStageCount = 6;
+  void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const;
+
   // Sends `packet_count` unpaced padding packets of about `ip_size` bytes each (clamped to about 80 to 1,250)
   // on a retransmission stream, or else on the last video stream. Returns the IP bytes sent: zero if no video
   // track is sent, or if the padding would overtake paced packets of its stream.

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "rtp/packet_result.h"
 #include "rtp/ring_queue.h"
 #include "rtp/transport_feedback.h"
@@ -20,6 +21,10 @@ class SentPacketLog {
   void RecordPacket(Timestamp send_time, uint32_t ip_size, uint32_t probe_id);
   void PrefetchNextEntry() const {
     if (!packets_.empty()) __builtin_prefetch(&packets_.back() + 2);
+  }
+  void PrefetchOldestEntries() const {
+    const auto [entries, count] = packets_.array_one();
+    PrefetchBytes(std::as_bytes(std::span(entries, std::min<size_t>(count, 32))));
   }
   // Adds to the size of the packet that `later_packet_count` packets have followed, if it is still logged.
   void AddPadding(size_t later_packet_count, uint32_t size) {

@@ -33,6 +33,7 @@ class VideoReceiveStream {
 
   // Returns true if a keyframe should be requested now; at most twice a second.
   bool PollKeyframeNeeded(Timestamp now);
+  void PrefetchBuffers() const { assembler_.PrefetchBuffers(); }
   bool IsReceivingKeyframe() const { return assembler_.IsReceivingKeyframe(); }
   // True while the packets of a keyframe keep arriving, with none missing.
   bool IsKeyframeProgressing() const {

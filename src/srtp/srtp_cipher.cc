@@ -68,6 +68,7 @@ class AesGcmCipher final : public SrtpCipher {
       : SrtpCipher(AesGcm::kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys) {}
 
   void PrefetchRtpKey() const override { rtp_.aes_gcm.PrefetchKey(); }
+  void PrefetchRtcpKey() const override { rtcp_.aes_gcm.PrefetchKey(); }
 
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     std::copy(packet.header.begin(), packet.header.end(), output.begin());

@@ -36,6 +36,7 @@ class SrtpCipher {
   size_t GetTagSize() const { return tag_size_; }
 
   virtual void PrefetchRtpKey() const {}
+  virtual void PrefetchRtcpKey() const {}
 
   // `output` has room for exactly the packet and the tag.
   virtual void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace ronde {
 namespace {
 
@@ -54,6 +56,19 @@ SrtpReceiver::SrtpReceiver(const SrtpMasterKey& master_key, Counters& counters)
       replayed_packet_count_(counters.GetCounter("srtp_replayed_packets")),
       authentication_failure_count_(counters.GetCounter("srtp_authentication_failures")),
       stream_limit_drop_count_(counters.GetCounter("srtp_stream_limit_drops")) {}
+
+void SrtpReceiver::PrefetchStreams(std::optional<uint32_t> ssrc) const {
+  PrefetchObject(*cipher_);
+  __builtin_prefetch((ssrc ? rtp_streams_ : rtcp_streams_).ssrcs.data());
+}
+
+void SrtpReceiver::PrefetchKey(std::optional<uint32_t> ssrc) const {
+  ssrc ? cipher_->PrefetchRtpKey() : cipher_->PrefetchRtcpKey();
+  // A peer sends most RTCP from one SSRC.
+  const StreamTable& streams = ssrc ? rtp_streams_ : rtcp_streams_;
+  const size_t index = ssrc ? std::ranges::find(streams.ssrcs, *ssrc) - streams.ssrcs.begin() : 0;
+  if (index < streams.windows.size()) PrefetchObject(streams.windows[index]);
+}
 
 std::optional<ByteView> SrtpReceiver::DecryptRtpPacket(MutableByteView packet) {
   const std::optional<size_t> header_size = ParseRtpHeaderSize(packet, cipher_->GetTagSize());

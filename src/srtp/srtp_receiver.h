@@ -24,6 +24,10 @@ class SrtpReceiver {
   std::optional<ByteView> DecryptRtpPacket(MutableByteView packet);
   std::optional<ByteView> DecryptRtcpPacket(MutableByteView packet);
 
+  // Two consecutive stages of prefetching for an RTP packet of `ssrc` or, without one, an RTCP packet.
+  void PrefetchStreams(std::optional<uint32_t> ssrc) const;
+  void PrefetchKey(std::optional<uint32_t> ssrc) const;
+
   // The highest RTP packet index of each SSRC. With them, a receiver can continue the streams of another one,
   // whose rollover counters no packet reveals. Call the setter before the first packet.
   std::map<uint32_t, uint64_t> GetRtpIndexes() const;

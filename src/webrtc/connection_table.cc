@@ -1,7 +1,10 @@
 #include "webrtc/connection_table.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "ice/datagram_kind.h"
 #include "ice/ice_lite_agent.h"
+#include "srtp/srtp_cipher.h"
 
 namespace ronde {
 
@@ -9,6 +12,19 @@ std::optional<std::string> ReadRecipientUfrag(ByteView datagram) {
   if (ClassifyDatagram(datagram) != DatagramKind::kStun) return std::nullopt;
   const std::optional<StunMessage> message = StunMessage::Parse(datagram);
   return message ? std::optional<std::string>(message->recipient_ufrag) : std::nullopt;
+}
+
+ConnectionTable::ConnectionTable(PeerConnection::Environment environment, RouteObserver on_route_changed)
+    : environment_(environment),
+      send_queue_(environment.scheduler),
+      on_route_changed_(std::move(on_route_changed)) {
+  environment_.send_queue = &send_queue_;
+  environment_.socket.SetPrefetcher(std::bind_front(&ConnectionTable::PrefetchConnections, this));
+}
+
+ConnectionTable::~ConnectionTable() {
+  RONDE_CHECK(connections_by_ufrag_.empty());
+  environment_.socket.SetPrefetcher(nullptr);
 }
 
 std::unique_ptr<PeerConnection> ConnectionTable::CreateConnection(AnsweredOffer offer,
@@ -45,6 +61,21 @@ bool ConnectionTable::DeliverDatagram(const SocketAddress& source, MutableByteVi
   PeerConnection* const connection = FindConnection(source, datagram);
   if (connection != nullptr) connection->ReceiveDatagram(source, datagram, arrival_time);
   return connection != nullptr;
+}
+
+void ConnectionTable::PrefetchConnections(std::span<const DatagramSocket::PendingDatagram> datagrams) const {
+  boost::container::small_vector<std::pair<const PeerConnection*, std::optional<uint32_t>>, 16> streams;
+  for (const auto& [source, bytes] : datagrams) {
+    const auto route = connections_by_address_.find(source);
+    if (route == connections_by_address_.end() || bytes.size() < kSrtpFixedHeaderSize) continue;
+    streams.emplace_back(route->second, ClassifyDatagram(bytes) == DatagramKind::kRtp
+                                            ? std::optional(LoadBigEndian<uint32_t>(&bytes[kSrtpSsrcOffset]))
+                                            : std::nullopt);
+  }
+  streams.erase(std::unique(streams.begin(), streams.end()), streams.end());
+  for (int stage = 0; stage < PeerConnection::kInputPrefetchStageCount; ++stage) {
+    for (const auto& [connection, ssrc] : streams) connection->PrefetchInput(ssrc, stage);
+  }
 }
 
 PeerConnection* ConnectionTable::FindConnection(const SocketAddress& source, ByteView datagram) {

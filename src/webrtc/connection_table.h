@@ -16,16 +16,11 @@ class ConnectionTable {
   // Runs when an address gains or loses its route.
   using RouteObserver = std::function<void(const SocketAddress& address, bool is_routed)>;
 
-  // The table must outlive its connections.
-  explicit ConnectionTable(PeerConnection::Environment environment, RouteObserver on_route_changed = nullptr)
-      : environment_(environment),
-        send_queue_(environment.scheduler),
-        on_route_changed_(std::move(on_route_changed)) {
-    environment_.send_queue = &send_queue_;
-  }
+  // The table must outlive its connections. It sets the prefetcher of the socket.
+  explicit ConnectionTable(PeerConnection::Environment environment, RouteObserver on_route_changed = nullptr);
   ConnectionTable(const ConnectionTable&) = delete;
   ConnectionTable& operator=(const ConnectionTable&) = delete;
-  ~ConnectionTable() { RONDE_CHECK(connections_by_ufrag_.empty()); }
+  ~ConnectionTable();
 
   std::unique_ptr<PeerConnection> CreateConnection(AnsweredOffer offer, PeerConnectionCallbacks callbacks);
   // Returns false, and leaves `datagram` unchanged, if it belongs to no connection.
@@ -35,6 +30,7 @@ class ConnectionTable {
   size_t GetConnectionCount() const { return connections_by_ufrag_.size(); }
 
  private:
+  void PrefetchConnections(std::span<const DatagramSocket::PendingDatagram> datagrams) const;
   PeerConnection* FindConnection(const SocketAddress& source, ByteView datagram);
 
   PeerConnection::Environment environment_;

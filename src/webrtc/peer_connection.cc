@@ -70,14 +70,8 @@ class PeerConnection::Implementation : private PacketSink {
   }
 
   void PrefetchTrack(int track_index, int stage) const {
-    if (stage == 0) {
-      PrefetchObject(environment_);
-      PrefetchObject(state_);
-      PrefetchObject(ice_agent_);
-      PrefetchObject(srtp_sender_);
-      PrefetchObject(rtp_session_);
-      return PrefetchObject(loss_limit_);
-    }
+    if (stage == 0)
+      return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_, loss_limit_);
     if (!IsConnected()) return;
     if (stage == 1) {
       PrefetchObject(ice_agent_->GetSelectedAddress());
@@ -85,6 +79,15 @@ class PeerConnection::Implementation : private PacketSink {
     }
     if (stage == 2) srtp_sender_->PrefetchKey();
     rtp_session_.PrefetchTrack(track_index, stage - 1);
+  }
+
+  void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const {
+    if (stage == 0) return PrefetchObjects(state_, srtp_receiver_, rtp_session_, last_receive_time_, timer_);
+    if (!IsConnected()) return;
+    if (stage == 1) srtp_receiver_->PrefetchStreams(ssrc);
+    if (stage == 1 && !ssrc && estimator_) PrefetchObjects(*estimator_, *ice_agent_, dtls_);
+    if (stage == 2) srtp_receiver_->PrefetchKey(ssrc);
+    rtp_session_.PrefetchInput(ssrc, stage - 1);
   }
 
   void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
@@ -331,6 +334,10 @@ void PeerConnection::SendFrames(std::span<OutgoingFrame> frames) { implementatio
 
 void PeerConnection::PrefetchTrack(int track_index, int stage) const {
   implementation_->PrefetchTrack(track_index, stage);
+}
+
+void PeerConnection::PrefetchInput(std::optional<uint32_t> ssrc, int stage) const {
+  implementation_->PrefetchInput(ssrc, stage);
 }
 
 bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {

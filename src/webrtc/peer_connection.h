@@ -79,10 +79,12 @@ class PeerConnection final : public MediaConnection {
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;
   using MediaConnection::SendFrame;
-  // For SendQueue; see RtpSession.
+  // For SendQueue and ConnectionTable; see RtpSession.
   void SendFrames(std::span<OutgoingFrame> frames);
   static constexpr int kPrefetchStageCount = RtpSession::kPrefetchStageCount + 1;
   void PrefetchTrack(int track_index, int stage) const;
+  static constexpr int kInputPrefetchStageCount = RtpSession::kInputPrefetchStageCount + 1;
+  void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const;
   bool RequestKeyframe(int track_index, int layer_index) override;
   void SetPacingRate(DataRate rate);
 
