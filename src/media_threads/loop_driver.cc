@@ -7,6 +7,9 @@ namespace {
 
 // Waking the thread, and moving the loop's data to its cache, costs about as much.
 constexpr TimeDelta kMinOffloadedCost = 60us;
+// By how much inline work may lengthen an iteration. Work costs more on another thread, so a higher value
+// saves CPU, and delays the frames of the next iteration.
+constexpr TimeDelta kMaxOverrun = 1ms;
 
 }  // namespace
 
@@ -28,7 +31,7 @@ LoopDriver::~LoopDriver() {
 
 void LoopDriver::RequestRun(uint8_t request, TimeDelta cost) {
   const bool fits_iteration =
-      cost < kMinOffloadedCost || ReadMonotonicClock() + cost < main_loop_.GetNextPollTime();
+      cost < kMinOffloadedCost || ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun;
   if (fits_iteration && state_ == 0) {
     RunLoop(request);
     main_loop_.UpdateNow();
