@@ -39,6 +39,14 @@ class ProcessConfigTest : public ::testing::Test {
   const TemporaryDirectory directory;
 };
 
+TEST_F(ProcessConfigTest, KeepsRecordingsUnlessARetentionOfWholeDaysIsSet) {
+  EXPECT_EQ(LoadNodeProcessConfig(WriteConfig(kNodeConfig))->node.recording_retention, std::nullopt);
+  const std::string text = std::string(kNodeConfig) + "recording_retention_days = 30\n";
+  EXPECT_EQ(LoadNodeProcessConfig(WriteConfig(text))->node.recording_retention, 720h);
+  EXPECT_THAT(GetErrorAfterReplacing("zone", "recording_retention_days = 0\nzone"),
+              HasSubstr("recording_retention_days"));
+}
+
 TEST_F(ProcessConfigTest, ResolvesPathsAndDisablesFaultInjectionByDefault) {
   const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(kNodeConfig));
   EXPECT_EQ(config.node.node_id, NodeId{7});

@@ -180,6 +180,40 @@ TEST_F(SipRoomTest, DefersARateLimitedKeyframeRequest) {
   EXPECT_EQ(room.CountRequests("INFO"), 0);
 }
 
+TEST_F(SipRoomTest, LimitsTheKeyframesThatOneRoomsPliOrFirCausesForAnother) {
+  const ScriptedRoom& other_room = DialRoom();
+  for (const std::string_view feedback : {"a=rtcp-fb:97 nack pli\n", "a=rtcp-fb:97 ccm fir\n"}) {
+    ScriptedRoom& room = DialRoom(CreateSdp(feedback));
+    const size_t initial_count = other_room.CountKeyframes();
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_TRUE(room.connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0));
+      world_.RunFor(100ms);
+    }
+    EXPECT_THAT(other_room.CountKeyframes() - initial_count, AllOf(::testing::Ge(8), ::testing::Le(14)))
+        << feedback;
+  }
+}
+
+TEST_F(SipRoomTest, KeepsOneTileAndTheFrameRateWhileAudioOnlyRoomsJoinAndLeave) {
+  ScriptedRoom& room = DialRoom();
+  room.frames.clear();
+  for (int index = 1; index <= 4; ++index) {
+    ASSERT_EQ(AddRoom("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n").Dial(index, "call").status, 200);
+    world_.RunFor(1s);
+    if (index % 2 == 0) rooms_[index - 1].SendRequest(rooms_[index - 1].CreateRequest("BYE"));
+  }
+  ASSERT_GE(room.frames.size(), 120);
+  std::optional<TimeDelta> previous_time;
+  for (const ReceivedFrame& received : room.frames) {
+    if (received.track_index != SipMediaConnection::kVideoReceiveTrack) continue;
+    const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, received.frame->payload);
+    ASSERT_THAT(stamp.tiles, ElementsAre(Field(&TileStamp::is_late, false)));
+    const TimeDelta interval = stamp.capture_time - previous_time.value_or(stamp.capture_time - 33ms);
+    ASSERT_LT(std::chrono::abs(interval - 33'333us), 1ms);
+    previous_time = stamp.capture_time;
+  }
+}
+
 TEST_F(SipRoomTest, SendsToTheSourceOfARoomBehindNatAndToNoOtherHost) {
   ScriptedRoom& room = AddRoom(CreateSdp(kMode1, "192.168.0.2"));
   const SipMessage answer = room.Dial(0, "call");
