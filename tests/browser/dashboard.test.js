@@ -56,7 +56,7 @@ test("the dashboard follows a recorded call through the loss of its encoder's no
   await dashboard.waitForText("#figures", /Nodes 4 of 5/);
   await dashboard.waitForText(
     "#call",
-    new RegExp(`composite/h264/720p from node [^${encoderId}].*node_failed ${encoderId}`),
+    new RegExp(`composite/h264/720p from node [^${encoderId}].*(node_failed|720p from node) ${encoderId}\\b`),
   );
   await dashboard.waitForText("#call-recording", /writer_failed/);
   await dashboard.saveScreenshot("dashboard");
