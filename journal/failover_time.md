@@ -31,6 +31,11 @@ Real runs were on a shared 32-core machine at load averages of 50 to 125, one ea
 | Rooms are claimed in batches, first standby first | | 1,150 / 1,225 | / 1,409 |
 | Watchdog | | 423 / 1,066 | / 1,007 |
 
+On an idle 32-core machine at 420daee, one run each: 423 / 1,058 ms and a longest gap of 968 ms; with `--kill-watchdogs`, 909 / 1,083 ms and 1,150 ms.
+A third run, with contention on the host and a saturated load generator, had 584 / 1,115 ms and 1,237 ms. Afterwards, a fix for
+[seed 8690](random_faults.md#with-rooms-over-sip-and-the-keyframe-cache) restricted the keyframe cache for resumed clients. That raised the simulated pause from 825 to
+978 ms in one of three seeds, and was not measured with real processes.
+
 **The client.** A shorter ping timeout gains as much, but takes 400 ms of jitter or a slow link for a failed node. A standby's handshake crosses
 the same link, so it completes first only if the node is silent.
 

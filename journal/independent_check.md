@@ -38,6 +38,8 @@ Three further runs, the last at ade5027, used `ronde up` with demo participants 
 The faults were kills of the writer and its replicas with old and empty disks, a pause, a stop just after a kill, and a kill of every process.
 Every segment that was ever listed was in the final listing, with the same bytes. `ffprobe` decoded every segment with the listed frame count, and `ffmpeg` decoded each export without an error.
 
+On an idle machine at 420daee, one real run of each of the last two workloads had no violation.
+
 ## Fixed
 
 | Symptom | Cause |

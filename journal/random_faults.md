@@ -97,7 +97,18 @@ the fix.
 | The encoder advances the frozen tile | It is then not frozen, and may have no newer frame |
 | The edge refuses the keyframe, and the encoder hides the frozen tile (chosen) | Other viewers and the recording lose that still image until the tile resumes |
 
+## With rooms over SIP and the keyframe cache
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1469 | A room's tile was 297 ms late without a flag, after a takeover without a camera clock | The first keyframe was delayed and became the minimum transit time. The fast frames before it were undecodable, and never counted. | The assembler measures them. My first version did so only for assembled frames, and the seed still failed. |
+| 8690 | A camera stepped back by 200 ms at a reconnect | The old connection delivered frames while its `slot_timing` was stuck in TCP, so the client reported an older position, and the new node replayed its cache | A resumed client gets only keyframes that arrived after its `positions` message |
+
 ## Not fixed
+
+**A lease ends while etcd loses requests** (6989). One zone restarts, and another is killed 21 ms later, while etcd loses 60% of its requests. The
+restarted monitors cannot rewrite their keys, so there is no majority, and the two surviving nodes are too few for the exception. They stop for about 0.4 s, which is
+safe. The checker excuses that only after both majorities were absent at one instant, which they never were here. It was not widened.
 
 **The lease ends during etcd's election** (1016, 4506, earlier 6989). Most nodes and three or more control hosts are down, and the hosts
 restart shortly before the survivor's lease ends. A restarted monitor must rewrite its key before it grants, which waits for the election, so

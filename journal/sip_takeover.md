@@ -87,4 +87,4 @@ One run each on a 32-core machine whose host was contended (its virtual CPUs wai
 
 Seed 1469, the only failure of 3,000, shows two frames of a room's camera up to 297 ms late without a flag. The room's link dropped just after a
 takeover, so its first decodable frame was late and became the minimum. The likely cause, not confirmed, is a takeover from the archived copy,
-which is written before the first frame and so has no camera clock.
+which is written before the first frame and so has no camera clock. It was [fixed later](random_faults.md#with-rooms-over-sip-and-the-keyframe-cache).

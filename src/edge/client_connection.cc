@@ -73,6 +73,7 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
     session_->GetEgress().SetView(view->view);
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
     AdvancePositions(positions->positions);
+    session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
   } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
     session_->SendRosterPage(*roster);
   } else if (const auto* data = std::get_if<PublishDataMessage>(&message)) {
@@ -146,7 +147,11 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
   join_timer_.Stop();
   session_ = std::move(session);
   session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
-  if (join.resume) AdvancePositions(join.resume->positions);
+  if (join.resume) {
+    AdvancePositions(join.resume->positions);
+    // Until the `positions` message shows that the client has left its previous connection.
+    session_->GetEgress().SetMinReplayTime(Timestamp::max());
+  }
   session_->StartReceiving(join);
   context.counters.Increment(join.resume ? "edge_resumes" : "edge_joins");
   spdlog::debug("participant joined call_id={} participant_id={} generation={}", admission_.call_id,

@@ -30,6 +30,7 @@ class VideoEgress {
   void SetView(View view);
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
+  void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   void HandleConnected();
   void HandleEstimateChange();
   void HandleKeyframeRequest(int track_index);

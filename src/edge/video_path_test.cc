@@ -265,6 +265,19 @@ TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {
   EXPECT_GT(viewer.connection.sent_frames[0].frame->position, position);
 }
 
+TEST_F(VideoPathTest, DoesNotReplayFramesThatPreviousConnectionMayHaveDelivered) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(20);
+  Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+  viewer.connection.estimate = DataRate::FromKbps(20'000);
+  viewer.client.min_replay_time = contexts_[1].scheduler.GetNow();
+  ApplyPolicy(viewer);
+  EXPECT_EQ(viewer.GetHeight(), 0);
+  SendPictures(3);
+  EXPECT_EQ(viewer.GetHeight(), 360);
+}
+
 TEST_F(VideoPathTest, PrefetchesKeyframeToViewersNodeAndThenUnsubscribes) {
   StartSender(SourceKind::kCamera);
   SendPictures(90);

@@ -64,7 +64,8 @@ void VideoSlot::ApplyTarget() {
   const Timestamp replay_start_time = std::max(client_.replay_end_time, now);
   const size_t replay_size = switcher_->SetTarget(
       {option.location, option.layer_index, option.max_temporal_layer},
-      std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0));
+      std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0),
+      client_.GetMaxReplayAge(now));
   if (replay_size == 0) return;
   client_.replay_end_time =
       replay_start_time + estimate.GetTransmissionTime(static_cast<int64_t>(replay_size));

@@ -25,6 +25,13 @@ class VideoSlot {
     ShownTiles shown_tiles;
     // When the link will have carried the replayed frames.
     Timestamp replay_end_time;
+    // Keyframes that arrived before this are not replayed. A client's positions miss the frames whose
+    // `slot_timing` was lost with the previous connection, so that connection must have ended first.
+    std::optional<Timestamp> min_replay_time;
+
+    TimeDelta GetMaxReplayAge(Timestamp now) const {
+      return min_replay_time ? now - *min_replay_time : TimeDelta::max();
+    }
   };
 
   VideoSlot(const EdgeContext& context, Client& client, int track_index);

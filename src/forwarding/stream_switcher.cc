@@ -40,7 +40,8 @@ StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
       last_position_(last_position),
       hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
 
-size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size) {
+size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size,
+                                 TimeDelta max_replay_age) {
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
     return input && input->target.location.stream_id == stream_id;
@@ -64,15 +65,16 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
                                                               prefetched_state_})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
-  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size)) return replay_size;
+  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size, max_replay_age))
+    return replay_size;
   input->subscription->RequestKeyframe();
   keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
   return 0;
 }
 
-size_t StreamSwitcher::ReplayCachedFrames(size_t max_size) {
+size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age) {
   const std::span<const FramePointer> frames =
-      pending_->subscription->GetCachedFrames(KeyframeCache::kMaxAge);
+      pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
   size_t size = 0;
   for (const FramePointer& frame : frames) size += frame->payload.size();
   if (size == 0 || size > max_size || keyframe_filter_ ||
