@@ -10,6 +10,9 @@ constexpr TimeDelta kMinOffloadedCost = 60us;
 // By how much inline work may lengthen an iteration. Work costs more on another thread, so a higher value
 // saves CPU, and delays the frames of the next iteration.
 constexpr TimeDelta kMaxOverrun = 1ms;
+// Inline work does not cause such an iteration: the main thread has more work of its own than it can do, as
+// in a burst of joins.
+constexpr TimeDelta kOverloadedIterationDuration = 3ms;
 
 }  // namespace
 
@@ -29,10 +32,14 @@ LoopDriver::~LoopDriver() {
   sem_destroy(&wake_count_);
 }
 
+bool LoopDriver::FitsIteration(TimeDelta cost) const {
+  return cost < kMinOffloadedCost ||
+         (main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
+          ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun);
+}
+
 void LoopDriver::RequestRun(uint8_t request, TimeDelta cost) {
-  const bool fits_iteration =
-      cost < kMinOffloadedCost || ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun;
-  if (fits_iteration && state_ == 0) {
+  if (state_ == 0 && FitsIteration(cost)) {
     RunLoop(request);
     main_loop_.UpdateNow();
     if (request == kNeedsInput) timer_.Stop();

@@ -28,6 +28,7 @@ class LoopDriver {
   enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4 };
 
   void HandleInput() { RequestRun(kNeedsInput, input_cost_.load(std::memory_order_relaxed)); }
+  bool FitsIteration(TimeDelta cost) const;
   void RequestRun(uint8_t request, TimeDelta cost);
   void RunLoop(uint8_t requests);
   void RunThread();

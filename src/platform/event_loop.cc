@@ -135,6 +135,7 @@ bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp 
 }
 
 void EventLoop::HandleInput(Timestamp wake_deadline, bool may_sleep) {
+  last_iteration_duration_ = now_ - iteration_start_time_;
   if (may_sleep && (is_busy_ || polled_descriptor_count_ > 0) && !has_backlog_) {
     std::this_thread::sleep_for(GetNextPollTime() - now_);
     UpdateNow();

@@ -74,6 +74,8 @@ class EventLoop final : public Scheduler {
   void SkipNextSleep() { has_backlog_ = true; }
   // The time at which a busy loop starts its next iteration, unless the current one takes longer.
   Timestamp GetNextPollTime() const { return iteration_start_time_ + poll_interval_; }
+  // Without the wait that followed it.
+  TimeDelta GetLastIterationDuration() const { return last_iteration_duration_; }
   // Advances `GetNow` to the current time.
   void UpdateNow() { now_ = ReadMonotonicClock(); }
 
@@ -105,6 +107,7 @@ class EventLoop final : public Scheduler {
   bool has_backlog_ = false;
   Timestamp now_;
   Timestamp iteration_start_time_;
+  TimeDelta last_iteration_duration_{};
   Timestamp due_time_;  // Tasks with deadlines up to this time run before the thread sleeps.
   bool is_stopping_ = false;
 

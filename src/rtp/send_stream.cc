@@ -61,8 +61,10 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
   if (format == nullptr || frame->payload.empty()) return false;
   format->packetizer->SplitFrame(*frame, kMaxMediaPayloadSize, fragments);
   if (fragments.empty()) return false;
+  const FramePointer unowned_frame(FramePointer(), frame.get());
   for (const PayloadFragment& fragment : fragments)
-    packets.push_back({frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
+    packets.push_back({unowned_frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
+  packets.back().frame = frame;
   packets.back().is_last_of_frame = true;
   packets.back().has_rotation = std::exchange(last_rotation_, frame->rotation) != 0 || frame->rotation != 0;
   last_capture_time_ = frame->position.capture_time;

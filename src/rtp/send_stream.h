@@ -13,6 +13,8 @@ namespace ronde {
 
 // Everything needed to write one media packet, and to write it again.
 struct MediaPacket {
+  // Only the last packet of a frame owns it, and packets are released in order. The threads of a large call
+  // contend for the reference count.
   FramePointer frame;
   PayloadFragment fragment;
   uint32_t rtp_timestamp = 0;
