@@ -24,8 +24,11 @@ constexpr TimeDelta kPollInterval = 100ms;
 class RecordingPlaybackTest : public testing::Test {
  protected:
   void SetUp() override {
+    // With a watchdog, a gap can be shorter than the 0.2 s that the check of its silence excludes.
     Result<std::unique_ptr<LocalCluster>> result =
-        LocalCluster::Start({.data_directory = data_directory, .ronde_executable = RONDE_EXECUTABLE});
+        LocalCluster::Start({.data_directory = data_directory,
+                             .should_kill_watchdogs = true,
+                             .ronde_executable = RONDE_EXECUTABLE});
     ASSERT_TRUE(result) << result.GetError().message;
     cluster = *std::move(result);
     ASSERT_TRUE(participants.Start());
