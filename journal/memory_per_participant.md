@@ -31,4 +31,4 @@ the nodes' time and the recording writers 0.2%; the controllers and the audio mi
 | 1 | 0.24 | 0.34 |
 
 Slots were already at the minimum (51.98 against 52.00), so nothing is encoded that nobody receives. Forwarding a one-tile H.264 layout was not
-built: it needs a call whose only camera is a room, which has a probability of 0.2% in the `room_call` group.
+built: it needs a call whose only camera is a room, which has a probability of 0.13% in the `room_call` group.
