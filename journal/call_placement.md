@@ -50,3 +50,8 @@ Slots do not differ, since a rendition is shared either way.
 The existing fault workloads and the random-fault seeds were written for calls across nodes, so they now say `placement = "random"`, which is the
 earlier behaviour. The suite runs them a second time with `--placement together`. In that pass, `zone_loss` on the small base once killed a zone
 without any participant. With `together`, the target `zone` now prefers a node that has one.
+
+That pass also found a bug that has nothing to do with placement. In `budget_exhausted_in_failover`, a room on a healthy link lost its video for
+0.5 s, 7 s after it had resumed, with exactly the initial estimate of 250 kbps. A standby restarts the transport sequence numbers, and a room
+reports nothing until they pass the old ones, which takes as long as the call had lasted. The estimate counted as measured 1.5 s after the first
+frame, so the first feedback published the initial value. The 1.5 s now count from the first feedback.

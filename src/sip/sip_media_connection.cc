@@ -22,7 +22,8 @@ RtpParameters CreateSipRtpParameters(const SipDescription& local, const SipDescr
   RtpParameters parameters;
   for (const MediaKind kind : kMediaKinds) {
     std::array<TrackParameters, 2> tracks = {{{.kind = kind}, {.kind = kind}}};
-    if (remote.streams[kind]) tracks = CreateSipTracks(kind, local.streams[kind]->encoding, remote.streams[kind]->encoding);
+    if (remote.streams[kind])
+      tracks = CreateSipTracks(kind, local.streams[kind]->encoding, remote.streams[kind]->encoding);
     parameters.tracks.insert(parameters.tracks.end(), tracks.begin(), tracks.end());
   }
   return parameters;
@@ -62,6 +63,7 @@ void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescrip
   reported_rates_ = {};
   estimator_.reset();
   first_frame_time_.reset();
+  first_feedback_time_.reset();
   measured_rate_.reset();
   probe_timer_.Stop();
 }
@@ -101,7 +103,9 @@ void SipMediaConnection::HandlePacketResults(std::span<const PacketResult> resul
   if (!estimator_ || !first_frame_time_) return;
   estimator_->HandlePacketResults(results, scheduler_.GetNow());
   ScheduleProbe();
-  if (scheduler_.GetNow() - *first_frame_time_ < kMeasurementTime) return;
+  // After a takeover, a room reports nothing until the new transport sequence numbers pass the old ones.
+  if (!first_feedback_time_) first_feedback_time_ = scheduler_.GetNow();
+  if (scheduler_.GetNow() - *first_feedback_time_ < kMeasurementTime) return;
   measured_rate_ = estimator_->GetEstimate();
   loss_limit_ = {};
   ReportPathRates();
@@ -119,7 +123,8 @@ void SipMediaConnection::ScheduleProbe() {
     probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
 }
 
-void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip) {
+void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share,
+                                          std::optional<RoundTripSample> round_trip) {
   if (ssrc != GetVideoSsrc() || measured_rate_) return;
   loss_limit_.HandleReport(loss_share, round_trip, scheduler_.GetNow());
   ReportPathRates();

@@ -81,6 +81,7 @@ class SipMediaConnection : public MediaConnection {
   LossBasedLimit loss_limit_;
   std::optional<BandwidthEstimator> estimator_;
   std::optional<Timestamp> first_frame_time_;
+  std::optional<Timestamp> first_feedback_time_;
   std::optional<DataRate> measured_rate_;
   SipPathRates reported_rates_;
   Timer limit_timer_{scheduler_, [this] { ReportPathRates(); }};
