@@ -6,7 +6,6 @@
 #include "api/json_conversion.h"
 #include "api/page_query.h"
 #include "call/controller_link.h"
-#include "cluster/rendezvous_hash.h"
 
 // See recording/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -18,9 +17,6 @@ constexpr TimeDelta kRequestTimeout = 500ms;
 constexpr TimeDelta kRetryDelay = 50ms;
 // Outlasts the revocation of a failed controller.
 constexpr TimeDelta kControllerTimeout = 3s;
-// The controller's successors get a copy of changed settings, for the case that etcd is down when they take
-// over.
-constexpr size_t kSuccessorCount = 2;
 
 bool IsActive(const CallDescription& description) { return description.summary.participant_count > 0; }
 
@@ -177,10 +173,7 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   context_.counters.Increment("api_call_settings_changes");
 
   const CallSettingsNotice notice{request->call_id, *settings, request->identity};
-  const auto ranked_nodes = RankNodesByHash(context_.membership.GetLiveNodes(), notice.call_id);
-  for (size_t rank = 1; rank <= kSuccessorCount && rank < ranked_nodes.size(); ++rank)
-    context_.messenger.Call(ranked_nodes[rank]->identity.id, notice, kRequestTimeout,
-                            [](const Result<SettingsOutcome>&) {});
+  settings_store_.SendCopies(notice.call_id, notice.settings, /*first_rank=*/1);
   const Result<SettingsOutcome> outcome = co_await CallController(notice);
   if (!outcome) co_return outcome.GetError();
   if (!notice.identity.empty())

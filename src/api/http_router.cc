@@ -117,7 +117,8 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
       continue;
     }
     std::string credential = ReadBearerCredential(request.authorization);
-    if (route.access == Access::kApiKey && (credential.empty() || !AreSecretsEqual(credential, api_key_))) {
+    const auto is_equal = [&](std::string_view key) { return AreSecretsEqual(credential, key); };
+    if (route.access == Access::kApiKey && (credential.empty() || !api_key_.VerifyWithAnyKey(is_equal))) {
       return responder(MakeErrorResponse(
           {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with the api_key"}));
     }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "crypto/key_ring.h"
 #include "io/http.h"
 
 namespace ronde {
@@ -35,7 +36,7 @@ class HttpRouter {
   enum class Access { kApiKey, kPublic };
   using Handler = std::function<void(const ApiRequest& request, HttpResponder responder)>;
 
-  explicit HttpRouter(std::string api_key) : api_key_(std::move(api_key)) {}
+  explicit HttpRouter(KeyRing api_key) : api_key_(std::move(api_key)) {}
 
   // A segment "{name}" of `path_pattern` matches any nonempty segment: "/v1/recordings/{id}/stop".
   void AddRoute(std::string method, std::string_view path_pattern, Handler handler,
@@ -53,7 +54,7 @@ class HttpRouter {
     Access access;
   };
 
-  std::string api_key_;
+  KeyRing api_key_;
   std::vector<Route> routes_;
 };
 

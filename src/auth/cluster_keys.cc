@@ -9,6 +9,7 @@
 #include "auth/base64.h"
 #include "base/bytes.h"
 #include "config/toml_reader.h"
+#include "crypto/hmac.h"
 
 namespace ronde {
 namespace {
@@ -22,16 +23,52 @@ std::array<uint8_t, kSecretSize> GenerateSecret() {
   return secret;
 }
 
-std::string ReadTextSecret(TomlReader& reader, std::string_view key) {
-  std::string secret = reader.ReadString(key);
-  if (secret.size() < kSecretSize) {
-    reader.ReportError(key,
-                       fmt::format("expected at least {} characters, found {}", kSecretSize, secret.size()));
+constexpr std::array<std::string_view, 2> kOverlapPrefixes = {"next_", "previous_"};
+
+// Returns the HMAC key that `text` stands for in the key file.
+std::string DecodeKey(std::string_view name, const std::string& text) {
+  return name.ends_with("cluster_key") ? DecodeBase64(text).value_or("") : text;
+}
+
+std::string ReadKeyText(TomlReader& reader, std::string_view name) {
+  std::string text = reader.ReadString(name);
+  if (name.ends_with("cluster_key")) {
+    if (DecodeKey(name, text).size() != kSecretSize)
+      reader.ReportError(name, "expected 32 bytes in base64, as from `openssl rand -base64 32`");
+  } else if (text.size() < kSecretSize) {
+    reader.ReportError(name,
+                       fmt::format("expected at least {} characters, found {}", kSecretSize, text.size()));
   }
-  return secret;
+  return text;
+}
+
+std::string GetKeyText(const ClusterKeys& keys, std::string_view name) {
+  if (name == "cluster_key") return EncodeBase64(AsText(keys.cluster_key));
+  return name == "token_key" ? keys.token_key : keys.api_key;
+}
+
+void SetKeyText(ClusterKeys& keys, std::string_view name, const std::string& text) {
+  const std::string key = DecodeKey(name, text);
+  if (name == "token_key") keys.token_key = key;
+  if (name == "api_key") keys.api_key = key;
+  if (name == "cluster_key" && key.size() == kSecretSize) std::ranges::copy(key, keys.cluster_key.begin());
+}
+
+std::vector<std::string> ListAcceptedKeys(const ClusterKeys& keys, std::string_view name) {
+  std::vector<std::string> accepted_keys = {DecodeKey(name, GetKeyText(keys, name))};
+  for (const auto& [overlapping_name, text] : keys.overlapping_keys) {
+    if (overlapping_name.ends_with(name)) accepted_keys.push_back(DecodeKey(name, text));
+  }
+  return accepted_keys;
 }
 
 }  // namespace
+
+void ClusterKeyRings::ReplaceKeys(const ClusterKeys& keys) {
+  token_key.ReplaceKeys(ListAcceptedKeys(keys, "token_key"));
+  api_key.ReplaceKeys(ListAcceptedKeys(keys, "api_key"));
+  cluster_key.ReplaceKeys(ListAcceptedKeys(keys, "cluster_key"));
+}
 
 ClusterKeys GenerateClusterKeys() {
   return {.token_key = EncodeBase64Url(AsText(GenerateSecret())),
@@ -39,21 +76,51 @@ ClusterKeys GenerateClusterKeys() {
           .cluster_key = GenerateSecret()};
 }
 
+Status RotateKey(ClusterKeys& keys, const std::string& name, RotationStep step) {
+  std::map<std::string, std::string>& overlapping_keys = keys.overlapping_keys;
+  const std::string next_name = "next_" + name;
+  const std::string previous_name = "previous_" + name;
+  const auto refuse = [&](std::string_view due_step) {
+    return Error{ErrorCode::kConflict, fmt::format("the next step for {} is {}", name, due_step)};
+  };
+  if (overlapping_keys.contains(previous_name)) {
+    if (step != RotationStep::kRetire) return refuse("retire");
+    overlapping_keys.erase(previous_name);
+  } else if (overlapping_keys.contains(next_name)) {
+    if (step != RotationStep::kActivate) return refuse("activate");
+    overlapping_keys[previous_name] = GetKeyText(keys, name);
+    SetKeyText(keys, name, overlapping_keys.extract(next_name).mapped());
+  } else {
+    if (step != RotationStep::kStage) return refuse("stage");
+    overlapping_keys[next_name] = GetKeyText(GenerateClusterKeys(), name);
+  }
+  return kOk;
+}
+
+std::string ComputeKeyFingerprint(const ClusterKeys& keys) {
+  const auto digest = ComputeHmacSha256(AsBytes(FormatClusterKeys(keys)), AsBytes("key fingerprint"));
+  return fmt::format("{:08x}", LoadBigEndian<uint32_t>(digest.data()));
+}
+
 std::string FormatClusterKeys(const ClusterKeys& keys) {
-  return fmt::format("token_key = {:?}\napi_key = {:?}\ncluster_key = {:?}\n", keys.token_key, keys.api_key,
-                     EncodeBase64(AsText(keys.cluster_key)));
+  std::string file;
+  for (const std::string_view name : kKeyNames)
+    file += fmt::format("{} = {:?}\n", name, GetKeyText(keys, name));
+  for (const auto& [name, text] : keys.overlapping_keys) file += fmt::format("{} = {:?}\n", name, text);
+  return file;
 }
 
 Result<ClusterKeys> ParseClusterKeys(std::string_view text, std::string file_name) {
   Result<TomlReader> reader = TomlReader::ParseDocument(text, std::move(file_name));
   if (!reader) return reader.GetError();
-  ClusterKeys keys{.token_key = ReadTextSecret(*reader, "token_key"),
-                   .api_key = ReadTextSecret(*reader, "api_key")};
-  const std::optional<std::string> cluster_key = DecodeBase64(reader->ReadString("cluster_key"));
-  if (cluster_key && cluster_key->size() == keys.cluster_key.size()) {
-    std::ranges::copy(*cluster_key, keys.cluster_key.begin());
-  } else {
-    reader->ReportError("cluster_key", "expected 32 bytes in base64, as from `openssl rand -base64 32`");
+  ClusterKeys keys;
+  for (const std::string_view name : kKeyNames) {
+    SetKeyText(keys, name, ReadKeyText(*reader, name));
+    for (const std::string_view prefix : kOverlapPrefixes) {
+      const std::string overlapping_name = fmt::format("{}{}", prefix, name);
+      if (reader->HasKey(overlapping_name))
+        keys.overlapping_keys[overlapping_name] = ReadKeyText(*reader, overlapping_name);
+    }
   }
   if (const Status status = reader->Finish(); !status) return status.GetError();
   return keys;

@@ -40,12 +40,14 @@ std::string SignToken(std::string_view encoded_header, std::string_view payload,
 }
 
 // Returns the decoded payload of "header.payload.signature".
-Result<std::string> VerifySignature(std::string_view token, std::string_view key) {
+Result<std::string> VerifySignature(std::string_view token, const KeyRing& keys) {
   if (std::ranges::count(token, '.') != 2) return MakeTokenError("expected three parts separated by '.'");
   const std::string_view signed_text = token.substr(0, token.rfind('.'));
-  if (!AreSecretsEqual(token.substr(signed_text.size() + 1), ComputeSignature(signed_text, key))) {
+  const auto is_signed_with = [&](std::string_view key) {
+    return AreSecretsEqual(token.substr(signed_text.size() + 1), ComputeSignature(signed_text, key));
+  };
+  if (!keys.VerifyWithAnyKey(is_signed_with))
     return MakeTokenError("the signature does not match the cluster's token_key");
-  }
   std::optional<std::string> payload = DecodeBase64Url(signed_text.substr(signed_text.find('.') + 1));
   if (!payload) return MakeTokenError("the payload is not base64url");
   return std::move(*payload);
@@ -82,10 +84,10 @@ class ClaimReader {
     return std::nullopt;
   }
 
-  bool ReadFlag(std::string_view name) {
+  bool ReadFlag(std::string_view name, bool default_value) {
     const json::value& value = claims_[name];
     if (!value.is_bool() && !value.is_null()) ReportProblem(name, "true or false");
-    return value == true;
+    return value.is_bool() ? value.get_bool() : default_value;
   }
 
   const std::string& GetProblem() const { return problem_; }
@@ -126,10 +128,11 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
   if (claims.layout != JoinClaims().layout) payload["layout"] = claims.layout;
   if (claims.encoder_node) payload["encoder_node"] = ToInteger(*claims.encoder_node);
   if (claims.can_record) payload["can_record"] = true;
+  if (!claims.can_publish) payload["can_publish"] = false;
   return SignToken(EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})"), json::serialize(payload), token_key);
 }
 
-Result<JoinClaims> VerifyJoinToken(std::string_view token, std::string_view token_key, WallTime now) {
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now) {
   if (token.size() > kMaxJoinTokenSize) {
     return MakeTokenError(fmt::format("it has {} bytes, the limit is {}", token.size(), kMaxJoinTokenSize));
   }
@@ -151,7 +154,8 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, std::string_view toke
   if (const std::optional<double> node_id = reader.ReadNumber("encoder_node", UINT32_MAX, false)) {
     claims.encoder_node = NodeId{static_cast<uint32_t>(*node_id)};
   }
-  claims.can_record = reader.ReadFlag("can_record");
+  claims.can_record = reader.ReadFlag("can_record", claims.can_record);
+  claims.can_publish = reader.ReadFlag("can_publish", claims.can_publish);
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
   if (const Status status = ValidateJoinClaims(claims); !status)
@@ -170,7 +174,7 @@ std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::strin
   return SignToken(kResumeTokenHeader, AsText(content), token_key);
 }
 
-Result<Bytes> VerifyResumeToken(std::string_view token, std::string_view token_key, WallTime now) {
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now) {
   if (token.substr(0, token.find('.')) != kResumeTokenHeader)
     return MakeTokenError("it is not a resume token");
   const Result<std::string> content = VerifySignature(token, token_key);

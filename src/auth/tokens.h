@@ -8,6 +8,7 @@
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "crypto/key_ring.h"
 
 namespace ronde {
 
@@ -23,6 +24,7 @@ struct JoinClaims {
   std::optional<NodeId> encoder_node;
   WallTime expiry_time;  // Stored in whole seconds.
   bool can_record = false;
+  bool can_publish = true;  // Audio and video.
 
   bool operator==(const JoinClaims&) const = default;
 };
@@ -34,12 +36,12 @@ Status ValidateJoinClaims(const JoinClaims& claims);
 std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key);
 
 // Fails with kUnauthenticated and a message that names the cause. The returned claims are valid.
-Result<JoinClaims> VerifyJoinToken(std::string_view token, std::string_view token_key, WallTime now);
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now);
 
 // Signs, but does not encrypt, an opaque payload. Neither kind of token verifies as the other.
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key);
 
 // Returns the payload, or fails with kUnauthenticated.
-Result<Bytes> VerifyResumeToken(std::string_view token, std::string_view token_key, WallTime now);
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now);
 
 }  // namespace ronde

@@ -92,6 +92,29 @@ TEST(ClusterKeysTest, ParsesFormattedKeys) {
   EXPECT_NE(GenerateClusterKeys().cluster_key, keys.cluster_key);
 }
 
+TEST(ClusterKeysTest, ProcessesOneRotationStepApartAcceptEachOther) {
+  ClusterKeys keys = GenerateClusterKeys();
+  const ClusterKeys original_keys = keys;
+  for (const RotationStep step : {RotationStep::kStage, RotationStep::kActivate, RotationStep::kRetire}) {
+    const ClusterKeyRings earlier(keys);
+    for (const std::string_view name : kKeyNames) {
+      ASSERT_TRUE(RotateKey(keys, std::string(name), step));
+      EXPECT_EQ(RotateKey(keys, std::string(name), step).GetError().code, ErrorCode::kConflict);
+    }
+    EXPECT_EQ(*ParseClusterKeys(FormatClusterKeys(keys), "keys.toml"), keys);
+    const ClusterKeyRings later(keys);
+    for (const auto ring :
+         {&ClusterKeyRings::token_key, &ClusterKeyRings::api_key, &ClusterKeyRings::cluster_key}) {
+      EXPECT_EQ(std::ranges::count((earlier.*ring).GetAcceptedKeys(), (later.*ring).GetCurrentKey()), 1);
+      EXPECT_EQ(std::ranges::count((later.*ring).GetAcceptedKeys(), (earlier.*ring).GetCurrentKey()), 1);
+    }
+  }
+  EXPECT_TRUE(keys.overlapping_keys.empty());
+  EXPECT_NE(keys.token_key, original_keys.token_key);
+  EXPECT_NE(keys.api_key, original_keys.api_key);
+  EXPECT_NE(keys.cluster_key, original_keys.cluster_key);
+}
+
 TEST(ClusterKeysTest, RejectsShortSecret) {
   ClusterKeys keys = GenerateClusterKeys();
   keys.api_key = "secret";

@@ -12,6 +12,8 @@
 #include "bench/metadata_sampler.h"
 #include "history/external_faults.h"
 #include "history/split_history.h"
+#include "launcher/cluster_layout.h"
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_config.h"
 #include "loadgen/media_selection.h"
 #include "platform/signals.h"
@@ -45,6 +47,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .should_kill_watchdogs = options.should_kill_watchdogs,
           .enable_fault_injection = needs_fault_injection,
           .enable_thinned_calls = options.media_share < 1,
+          .enable_etcd_tls = options.enable_etcd_tls,
           .first_port = first_port};
 }
 
@@ -81,6 +84,8 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
   EventLoop& loop = signal_watch.loop;
   const Result<SocketAddress> local_address = FindLocalAddress(endpoints.http_addresses.front());
   if (!local_address) return local_address.GetError();
+  const Result<std::optional<TlsClient>> etcd_tls = LoadEtcdTls(options.etcd_tls_directory);
+  if (!etcd_tls) return etcd_tls.GetError();
   BenchResult result{std::move(empty_history)};
   RunHistory& history = result.history;
   Timestamp start_time = ReadMonotonicClock() + kStartDelay;
@@ -101,8 +106,10 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
   if (!loop.RunUntil([&] { return signal_watch.is_interrupted; }, start_time - ReadMonotonicClock())) {
     Counters counters;
     const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
+    const std::unique_ptr<ClientNetwork> etcd_network =
+        CreateClientNetwork(loop, counters, *local_address, *etcd_tls);
     const MetadataSampler metadata_sampler(
-        loop, *network, start_time,
+        loop, *etcd_network, start_time,
         history.share.index == 0 ? endpoints.etcd_addresses : std::vector<SocketAddress>(),
         history.usage.metadata_samples);
     const RunCoordinator coordinator =
@@ -138,7 +145,10 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
   if (!cluster) return cluster.GetError();
   LocalClusterDriver driver(**cluster);
   PrefixCallIds(std::nullopt, history);
-  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, signal_watch, options,
+  BenchOptions local_options = options;
+  if (options.enable_etcd_tls)
+    local_options.etcd_tls_directory = data_directory / kEtcdTlsDirectoryName / kEtcdClientDirectoryName;
+  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, signal_watch, local_options,
                           on_progress);
 }
 

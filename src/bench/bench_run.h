@@ -19,6 +19,11 @@ struct BenchOptions {
   // The share of the calls with full media. Below 1, one machine carries many more participants. It is 1 by
   // default because the promises are checked in that share only; see journal/real_scale_runs.md.
   double media_share = 1;
+  // Gives the local cluster's etcd mutual TLS, as in a deployment. It is off because that cluster is
+  // temporary and holds only generated calls; turn it on to include the cost of TLS. See journal/etcd_tls.md.
+  bool enable_etcd_tls = false;
+  // The client's certificates for the etcd of `external_cluster`. Empty if it has no TLS.
+  std::filesystem::path etcd_tls_directory;
   // A cluster that is already running, instead of a new local one.
   std::optional<ClusterEndpoints> external_cluster;
   // The faults that were applied to `external_cluster`. Read after the run; a problem is a run error.

@@ -75,6 +75,10 @@ void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& argume
       ->needs(server);
   add_address_list("--etcd", arguments.etcd_members, "Client addresses of its etcd, to report etcd's size")
       ->needs(server);
+  bench.add_option("--etcd-tls-directory", options.etcd_tls_directory, "Client certificates for that etcd")
+      ->needs("--etcd");
+  bench.add_flag("--etcd-tls", options.enable_etcd_tls, "Give the local cluster's etcd mutual TLS")
+      ->excludes(server);
   AddGeneratorOptions(bench, options);
 }
 

@@ -132,9 +132,14 @@ Result<int> JoinCall(const JoinOptions& options) {
   if (const auto node = options.client.SendApiRequest("GET", "/v1/node"); !node) return node.GetError();
   const Result<ClusterKeys> keys = options.client.LoadKeys();
   if (!keys) return keys.GetError();
-  const Result<std::vector<SocketAddress>> servers = options.client.LoadServerAddresses();
+  const Result<ServerList> servers = options.client.LoadServers();
   if (!servers) return servers.GetError();
-  return DemoCall(options, keys->token_key, *servers).RunUntilStopped();
+  if (servers->tls) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        "generated participants cannot use HTTPS: run this on a node, with its http_address as --server"};
+  }
+  return DemoCall(options, keys->token_key, servers->addresses).RunUntilStopped();
 }
 
 }  // namespace

@@ -53,8 +53,11 @@ void ClusterClient::AddOptions(CLI::App& subcommand) {
   subcommand
       .add_option("--data-directory", data_directory_, "Data directory of the cluster that `ronde up` runs")
       ->capture_default_str();
-  subcommand.add_option("--server", server_, "HTTP address of a node of another cluster")
-      ->type_name("IP:PORT");
+  subcommand.add_option("--server", server_, "A node of another cluster")->type_name("https://HOST[:PORT]");
+  subcommand
+      .add_option("--ca-file", authority_file_,
+                  "Authorities of that node's certificate, instead of the system's")
+      ->needs("--server");
   subcommand.add_option("--key-file", key_file_, "Key file of another cluster");
 }
 
@@ -66,36 +69,32 @@ Result<ClusterKeys> ClusterClient::LoadKeys() const {
   return keys;
 }
 
-Result<std::vector<SocketAddress>> ClusterClient::LoadServerAddresses() const {
-  if (!server_.empty()) {
-    const Result<SocketAddress> address = SocketAddress::Parse(server_);
-    if (!address) return Error{ErrorCode::kInvalidArgument, "--server: " + address.GetError().message};
-    return std::vector{*address};
-  }
+Result<ServerList> ClusterClient::LoadServers() const {
+  if (!server_.empty()) return ResolveServerOption(server_, authority_file_);
   Result<ClusterLayout> layout = LoadClusterLayout(data_directory_);
   if (!layout) return AddClusterHint(layout.GetError(), "--server");
-  return std::move(layout->http_addresses);
+  return ServerList{std::move(layout->http_addresses)};
 }
 
 Result<std::string> ClusterClient::LoadPublicUrl(size_t hash) const {
-  const Result<std::vector<SocketAddress>> servers = LoadServerAddresses();
+  const Result<ServerList> servers = LoadServers();
   if (!servers) return servers.GetError();
-  if (!server_.empty()) return "http://" + servers->front().ToString();
-  return LoadLocalNodeUrl(data_directory_, hash % servers->size());
+  if (!server_.empty()) return servers->origin;
+  return LoadLocalNodeUrl(data_directory_, hash % servers->addresses.size());
 }
 
 Result<json::value> ClusterClient::SendApiRequest(const std::string& method, const std::string& target,
                                                   const json::value& body, TimeDelta timeout) const {
   const Result<ClusterKeys> keys = LoadKeys();
   if (!keys) return keys.GetError();
-  const Result<std::vector<SocketAddress>> servers = LoadServerAddresses();
+  const Result<ServerList> servers = LoadServers();
   if (!servers) return servers.GetError();
   const HttpRequest request{method, target, "Bearer " + keys->api_key,
                             body.is_null() ? "" : json::serialize(body)};
   EventLoop loop;
-  HttpClient client(loop);
+  HttpClient client(loop, {}, servers->tls);
   std::string last_problem;
-  for (const SocketAddress& server : *servers) {
+  for (const SocketAddress& server : servers->addresses) {
     bool was_sent = false;
     const Result<HttpResponse> response = client.SendRequestAndWait(server, request, timeout, &was_sent);
     if (response) return ParseApiResponse(*response, server);
@@ -138,12 +137,12 @@ Result<json::value> ClusterClient::ReadAllPages(const std::string& target, std::
 Result<ClusterClient::Downloader> ClusterClient::CreateDownloader() const {
   const Result<ClusterKeys> keys = LoadKeys();
   if (!keys) return keys.GetError();
-  const Result<std::vector<SocketAddress>> addresses = LoadServerAddresses();
-  if (!addresses) return addresses.GetError();
-  return Downloader([authorization = "Bearer " + keys->api_key,
-                     servers = *addresses](const std::string& target) mutable -> Result<std::string> {
+  const Result<ServerList> server_list = LoadServers();
+  if (!server_list) return server_list.GetError();
+  return Downloader([authorization = "Bearer " + keys->api_key, servers = server_list->addresses,
+                     tls = server_list->tls](const std::string& target) mutable -> Result<std::string> {
     EventLoop loop;
-    HttpClient client(loop);
+    HttpClient client(loop, {}, tls);
     Error error{ErrorCode::kUnavailable, "the cluster has no node"};
     for (size_t attempt = 0; attempt < servers.size(); ++attempt) {
       Result<HttpResponse> response =

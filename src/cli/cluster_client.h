@@ -8,6 +8,7 @@
 
 #include "auth/cluster_keys.h"
 #include "base/units.h"
+#include "cli/server_option.h"
 #include "io/socket_address.h"
 
 namespace CLI {
@@ -24,11 +25,11 @@ std::string EncodeUrlComponent(std::string_view text);
 // How a command reaches a cluster. By default it is the one that `ronde up` runs in ./ronde-data.
 class ClusterClient {
  public:
-  // Adds --data-directory, --server and --key-file, which write to this object.
+  // Adds --data-directory, --server, --ca-file and --key-file, which write to this object.
   void AddOptions(CLI::App& subcommand);
 
   Result<ClusterKeys> LoadKeys() const;
-  Result<std::vector<SocketAddress>> LoadServerAddresses() const;
+  Result<ServerList> LoadServers() const;
   // Returns the URL at which browsers reach one of the nodes, selected by `hash`.
   Result<std::string> LoadPublicUrl(size_t hash) const;
 
@@ -50,6 +51,7 @@ class ClusterClient {
  private:
   std::string data_directory_{kDefaultDataDirectory};
   std::string server_;
+  std::string authority_file_;
   std::string key_file_;
 };
 

@@ -1,6 +1,9 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "cli/command.h"
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_config.h"
 #include "platform/files.h"
 #include "platform/toml_file.h"
@@ -74,10 +77,81 @@ Result<int> GenerateKeyFile(const Path& path) {
   return 0;
 }
 
+Result<int> GenerateCertificates(const Path& directory, const std::vector<std::string>& ip_texts) {
+  std::vector<SocketAddress> addresses;
+  for (const std::string& text : ip_texts) {
+    const Result<SocketAddress> address = SocketAddress::FromIp(text, 0);
+    if (!address) return address.GetError();
+    addresses.push_back(*address);
+  }
+  if (const Status status = GenerateEtcdCertificates(directory, addresses); !status) return status.GetError();
+  fmt::print("{}: for all nodes and monitors\n", (directory / kEtcdClientDirectoryName).native());
+  for (const SocketAddress& address : addresses)
+    fmt::print("{}: for that etcd member\n", (directory / address.FormatIp()).native());
+  return 0;
+}
+
+struct RotationOptions {
+  std::string path;
+  std::string step_name;
+  std::vector<std::string> key_names{kKeyNames.begin(), kKeyNames.end()};
+};
+
+const std::map<std::string, RotationStep>& GetRotationSteps() {
+  static const std::map<std::string, RotationStep> kSteps = {{"stage", RotationStep::kStage},
+                                                             {"activate", RotationStep::kActivate},
+                                                             {"retire", RotationStep::kRetire}};
+  return kSteps;
+}
+
+Result<int> RotateKeyFile(const RotationOptions& options) {
+  Result<ClusterKeys> keys = LoadClusterKeys(options.path);
+  if (!keys) return keys.GetError();
+  for (const std::string& name : options.key_names) {
+    const Status status = RotateKey(*keys, name, GetRotationSteps().at(options.step_name));
+    if (!status) return status.GetError();
+  }
+  // The service user must still be able to read the file.
+  struct stat attributes{};
+  const char* path = options.path.c_str();
+  if (stat(path, &attributes) != 0) return MakeSystemError("stat", path);
+  if (const Status status = WriteWholeFile(path, FormatClusterKeys(*keys), 0600); !status)
+    return status.GetError();
+  if (chown(path, attributes.st_uid, attributes.st_gid) != 0 || chmod(path, attributes.st_mode) != 0)
+    return MakeSystemError("restore the owner and mode of", path);
+  fmt::print("Copy {} to every node and monitor. Each then logs: keys loaded fingerprint={}\n", path,
+             ComputeKeyFingerprint(*keys));
+  return 0;
+}
+
+void AddRotateKeysSubcommand(CLI::App& config) {
+  CLI::App& rotate = *config.add_subcommand("rotate-keys", "Take the next step of a key rotation");
+  const auto options = std::make_shared<RotationOptions>();
+  rotate.add_option("step", options->step_name, "In turn: stage, activate, retire")
+      ->required()
+      ->transform(CLI::IsMember(GetRotationSteps(), CLI::ignore_case));
+  rotate.add_option("file", options->path, "The key file to change")->required();
+  rotate.add_option("--key", options->key_names, "Rotate only this key")
+      ->allow_extra_args(false)
+      ->transform(CLI::IsMember(options->key_names, CLI::ignore_case));
+  SetCommandHandler(rotate, [options] { return RotateKeyFile(*options); });
+}
+
+void AddCertificatesSubcommand(CLI::App& config) {
+  CLI::App& generate =
+      *config.add_subcommand("generate-etcd-certificates", "Create the certificates of etcd and its clients");
+  const auto directory = std::make_shared<std::string>();
+  const auto ip_texts = std::make_shared<std::vector<std::string>>();
+  generate.add_option("directory", *directory, "Output directory. Its existing certificates are kept.")
+      ->required();
+  generate.add_option("ips", *ip_texts, "IP addresses of the control hosts")->required();
+  SetCommandHandler(generate, [directory, ip_texts] { return GenerateCertificates(*directory, *ip_texts); });
+}
+
 }  // namespace
 
 void AddConfigCommand(CLI::App& app) {
-  CLI::App& config = *app.add_subcommand("config", "Check configuration files, or create a key file");
+  CLI::App& config = *app.add_subcommand("config", "Check configuration files, or create and rotate keys");
   config.require_subcommand(1);
 
   CLI::App& validate = *config.add_subcommand("validate", "Check files, and the files that they name");
@@ -89,6 +163,9 @@ void AddConfigCommand(CLI::App& app) {
   const auto path = std::make_shared<std::string>();
   generate.add_option("file", *path, "The file to create")->required();
   SetCommandHandler(generate, [path] { return GenerateKeyFile(*path); });
+
+  AddRotateKeysSubcommand(config);
+  AddCertificatesSubcommand(config);
 }
 
 }  // namespace ronde

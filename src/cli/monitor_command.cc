@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cluster/monitor.h"
+#include "launcher/key_file_watcher.h"
 #include "launcher/process_config.h"
 #include "platform/etcd_store.h"
 #include "platform/json_log_formatter.h"
@@ -19,10 +20,11 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   EventLoop loop;
   Counters counters;
+  const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
   const auto socket = CreateUdpSocket(loop, counters, config->address, {.enable_gro = true});
   if (!socket) return socket.GetError();
-  EtcdStore metadata_store(loop, config->cluster.etcd_addresses);
-  Messenger messenger(loop, **socket, keys->cluster_key, counters);
+  EtcdStore metadata_store(loop, config->cluster.etcd_addresses, config->cluster.etcd_tls);
+  Messenger messenger(loop, **socket, key_watcher.GetKeyRings().cluster_key, counters);
   const Monitor monitor({config->address, config->cluster.monitor_addresses}, loop, messenger, metadata_store,
                         counters);
   const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });

@@ -8,6 +8,7 @@
 #include "cli/web_files.h"
 #include "cluster/membership.h"
 #include "io/timer.h"
+#include "launcher/key_file_watcher.h"
 #include "launcher/process_config.h"
 #include "media_threads/threaded_transport.h"
 #include "node/node.h"
@@ -62,7 +63,7 @@ Result<std::unique_ptr<FaultInjector>> StartFaultInjector(EventLoop& loop, const
 
 std::unique_ptr<MetadataStore> CreateMetadataStore(EventLoop& loop, const NodeProcessConfig& config,
                                                    const FaultInjector* injector) {
-  auto store = std::make_unique<EtcdStore>(loop, config.cluster.etcd_addresses);
+  auto store = std::make_unique<EtcdStore>(loop, config.cluster.etcd_addresses, config.cluster.etcd_tls);
   if (injector != nullptr) return injector->WrapMetadataStore(std::move(store));
   return store;
 }
@@ -96,6 +97,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   ProcessMeter process_meter;
   EventLoop loop;
   Counters counters;
+  const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
   const auto fault_injector = StartFaultInjector(loop, *config);
   if (!fault_injector) return fault_injector.GetError();
   auto disk = OpenDirectoryDisk(loop, config->data_directory);
@@ -137,7 +139,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   std::optional<CurlWebhookTransport> webhook_transport;
   if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
 
-  Node node(config->node, *keys,
+  Node node(config->node, key_watcher.GetKeyRings(),
             {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
              *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
              webhook_transport ? &*webhook_transport : nullptr,

@@ -49,6 +49,8 @@ void AddTokenCommand(CLI::App& app) {
       ->capture_default_str();
   create.add_flag("--can-record", options->claims.can_record,
                   "Allow the participant to start and stop recording");
+  create.add_flag("--no-publish{false}", options->claims.can_publish,
+                  "Allow the participant only to watch and listen");
   create.add_flag("--url", options->print_url, "Print the URL of the meeting page with the token");
   options->client.AddOptions(create);
   SetCommandHandler(create, [options] { return PrintToken(*options); });

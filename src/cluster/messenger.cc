@@ -39,7 +39,8 @@ std::string FormatDestination(const Messenger::Destination& destination) {
 
 }  // namespace
 
-Messenger::Messenger(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key, Counters& counters)
+Messenger::Messenger(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key,
+                     Counters& counters)
     : scheduler_(scheduler),
       counters_(counters),
       control_message_count_(counters.GetCounter("messenger_control_messages_sent")),

@@ -12,6 +12,7 @@
 #include "base/serialization.h"
 #include "cluster/membership.h"
 #include "cluster/message.h"
+#include "crypto/key_ring.h"
 #include "io/datagram_socket.h"
 #include "io/scheduler.h"
 
@@ -30,7 +31,7 @@ class Messenger {
   using ResponseCallback = std::function<void(Result<typename Request::Response>)>;
 
   // Takes over the receiver of `socket` until destruction. `cluster_key` has at least 16 bytes.
-  Messenger(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key, Counters& counters);
+  Messenger(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key, Counters& counters);
   ~Messenger();
 
   // Supplies the local identity and the nodes' addresses. The Membership implementation calls this.

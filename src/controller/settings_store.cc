@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "call/inspection_messages.h"
 #include "cluster/rendezvous_hash.h"
 
 namespace ronde {
@@ -17,6 +18,11 @@ constexpr TimeDelta kMaxRetryDelay = 50ms;
 constexpr int kSweepPageSize = 60;
 constexpr TimeDelta kSweepPageInterval = 100ms;
 constexpr TimeDelta kSweepInterval = 10min;
+// A node that has started, or has risen in a call's rank, lacks its copies until the next sweep.
+constexpr TimeDelta kSweepDelayAfterChange = 2s;
+// The controller and two successors.
+constexpr size_t kCopyCount = 3;
+constexpr TimeDelta kCopyTimeout = 1s;
 
 std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
 std::string GetCreatedKey(std::string_view call_id) { return fmt::format("{}{}", kCreatedPrefix, call_id); }
@@ -35,8 +41,13 @@ Error MakeUnavailableError(const Error& cause) {
 }  // namespace
 
 SettingsStore::SettingsStore(const ControllerContext& context, MetadataStore& store)
-    : context_(context), store_(store), sweep_timer_(context.scheduler, [this] { ReadSweepPage(); }) {
-  sweep_timer_.StartAfter(kSweepInterval);
+    : context_(context),
+      store_(store),
+      sweep_timer_(context.scheduler, [this] { ReadSweepPage(); }),
+      membership_observer_(
+          context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
+                                          [this](const NodeIdentity&) { HandleMembershipChange(); }})) {
+  HandleMembershipChange();
 }
 
 Result<CallSettings> SettingsStore::DecodeSettings(const std::vector<MetadataEntry>& entries) const {
@@ -117,26 +128,45 @@ void SettingsStore::ListCreatedCalls(const CallId& start_after, int limit,
       }));
 }
 
+void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const {
+  const auto nodes = RankNodesByHash(context_.membership.GetLiveNodes(), call_id);
+  for (size_t rank = first_rank; rank < std::min(kCopyCount, nodes.size()); ++rank) {
+    context_.messenger.Call(nodes[rank]->identity.id, CallSettingsNotice{call_id, settings}, kCopyTimeout,
+                            [](const Result<SettingsOutcome>&) {});
+  }
+}
+
+void SettingsStore::HandleMembershipChange() {
+  is_sweep_outdated_ = true;
+  sweep_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSweepDelayAfterChange);
+}
+
 void SettingsStore::ReadSweepPage() {
   sweep_timer_.StartAfter(kSweepInterval);
   const Membership& membership = context_.membership;
   if (SelectNodeByHash(membership.GetLiveNodes(), kSettingsPrefix)->identity != membership.GetSelf().identity)
     return;
+  if (last_swept_key_.empty()) is_sweep_outdated_ = false;
   store_.ExecuteTransaction({.reads = {{.key = std::string(kSettingsPrefix),
                                         .is_prefix = true,
                                         .start_after = last_swept_key_,
                                         .limit = kSweepPageSize}}},
                             guard_.Bind([this](const Result<MetadataResponse>& response) {
-                              if (response) DeleteExpiredSettings(response->reads.at(0));
+                              response ? SweepPage(response->reads.at(0))
+                                       : sweep_timer_.StartAfter(kSweepDelayAfterChange);
                             }));
 }
 
 // The next sweep repeats a deletion that fails.
-void SettingsStore::DeleteExpiredSettings(const std::vector<MetadataEntry>& entries) {
+void SettingsStore::SweepPage(const std::vector<MetadataEntry>& entries) {
   MetadataTransaction deletion;
   for (const MetadataEntry& entry : entries) {
-    const Result<CallSettings> settings = DecodeEntry(entry);
-    if (!settings || settings->expiry_time > context_.scheduler.GetWallTime()) continue;
+    const Result<CallSettings> settings = DecodeSettings({entry});
+    if (!settings) continue;
+    if (*settings != CallSettings()) {
+      SendCopies(entry.key.substr(kSettingsPrefix.size()), *settings, 0);
+      continue;
+    }
     deletion.conditions.push_back({entry.key, entry.revision});
     deletion.writes.push_back({.key = entry.key});
     deletion.writes.push_back({.key = GetCreatedKey(entry.key.substr(kSettingsPrefix.size()))});
@@ -145,7 +175,7 @@ void SettingsStore::DeleteExpiredSettings(const std::vector<MetadataEntry>& entr
     store_.ExecuteTransaction(std::move(deletion), [](const Result<MetadataResponse>&) {});
   const bool is_last_page = std::ssize(entries) < kSweepPageSize;
   last_swept_key_ = is_last_page ? "" : entries.back().key;
-  if (!is_last_page) sweep_timer_.StartAfter(kSweepPageInterval);
+  if (!is_last_page || is_sweep_outdated_) sweep_timer_.StartAfter(kSweepPageInterval);
 }
 
 }  // namespace ronde

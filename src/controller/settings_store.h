@@ -9,7 +9,7 @@
 namespace ronde {
 
 // The calls' settings in the metadata store. Only API requests write them, and the node that the rendezvous
-// hash selects deletes those that have expired.
+// hash selects sweeps them: it deletes those that have expired, and copies the others to their calls' nodes.
 //
 //   call-settings/<call_id>  format version, CallSettings
 //   created-calls/<call_id>  empty; exists while `creation_time` is set, so a listing skips the ended calls
@@ -27,6 +27,9 @@ class SettingsStore {
   void UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback);
   void ListCreatedCalls(const CallId& start_after, int limit,
                         std::function<void(Result<std::vector<CallId>>)> callback);
+  // Sends the settings to the call's controller and its successors, which keep them for an outage of the
+  // store.
+  void SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const;
 
  private:
   struct Update {
@@ -41,12 +44,15 @@ class SettingsStore {
   void WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries);
   void RetryUpdate(const Update& update, const Error& error);
   void ReadSweepPage();
-  void DeleteExpiredSettings(const std::vector<MetadataEntry>& entries);
+  void HandleMembershipChange();
+  void SweepPage(const std::vector<MetadataEntry>& entries);
 
   const ControllerContext& context_;
   MetadataStore& store_;
   std::string last_swept_key_;
+  bool is_sweep_outdated_ = false;  // The nodes have changed since the current sweep began.
   Timer sweep_timer_;
+  Registration membership_observer_;
   CallbackGuard guard_;
 };
 

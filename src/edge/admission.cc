@@ -20,24 +20,27 @@ constexpr size_t kMaxStandbyGroupSize = 32;
 // Nodes of one class share a failed node's clients evenly.
 constexpr int kParticipantsPerLoadClass = 100;
 constexpr uint8_t kResumeTokenVersion = 3;
+// The same layout, for a client without the grant can_publish.
+constexpr uint8_t kViewerResumeTokenVersion = 0x80 | kResumeTokenVersion;
 // The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
 constexpr TimeDelta kCompositeTimeAllowance = 10s;
 
-Result<Admission> AdmitNewClient(const std::string& token, std::string_view token_key, Scheduler& scheduler) {
+Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
   const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
   if (!claims) return claims.GetError();
   return CreateAdmission(*claims, scheduler);
 }
 
-Result<Admission> AdmitResumingClient(const ResumeRequest& resume, std::string_view token_key, WallTime now) {
+Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key, WallTime now) {
   const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now);
   if (!payload) return payload.GetError();
   auto content = Deserialize<std::pair<uint8_t, Admission>>(*payload);
-  if (!content || content->first != kResumeTokenVersion) {
+  if (!content || (content->first != kResumeTokenVersion && content->first != kViewerResumeTokenVersion)) {
     return Error{ErrorCode::kUnauthenticated,
                  "resume.token has an unknown format: join again with a join token"};
   }
   Admission& admission = content->second;
+  admission.can_publish = content->first == kResumeTokenVersion;
   if (resume.generation <= admission.participant.generation) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("resume.generation={} must exceed the token's generation={}", resume.generation,
@@ -109,7 +112,8 @@ Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
        .composite_layout = claims.layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
        .encoder_node_hint = claims.encoder_node},
       {},
-      claims.can_record};
+      claims.can_record,
+      claims.can_publish};
 }
 
 // Converts "http" to "ws", and "https" to "wss".
@@ -147,21 +151,25 @@ bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
   return true;
 }
 
-Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
-                              const EdgeContext& context) {
+Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context) {
   Result<Admission> admission =
       join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
                   : AdmitNewClient(join.token, token_key, context.scheduler);
   if (!admission) return admission;
+  if (!admission->can_publish && !join.sources.empty())
+    return Error{ErrorCode::kPermissionDenied,
+                 R"(the join token has "can_publish": false, so sources must be empty)"};
   admission->participant.edge_node = context.membership.GetSelf().identity;
   admission->participant.needs_participant_list = join.needs_participant_list;
   return admission;
 }
 
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
-                            std::string_view token_key, const EdgeContext& context) {
-  return {CreateResumeToken(Serialize(std::pair(kResumeTokenVersion, admission)),
-                            context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key),
+                            const KeyRing& token_key, const EdgeContext& context) {
+  return {CreateResumeToken(
+              Serialize(std::pair(admission.can_publish ? kResumeTokenVersion : kViewerResumeTokenVersion,
+                                  admission)),
+              context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key.GetCurrentKey()),
           SelectStandbys(context, admission.participant.id, standby_group)};
 }
 

@@ -15,6 +15,8 @@ struct Admission {
   // No composite frame that the client has received under this token is later.
   CaptureTime composite_time_limit;
   bool can_record = false;
+  // The version of a resume token carries it, so that a node which does not know the grant refuses the token.
+  bool can_publish = true;
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record)
 };
@@ -38,12 +40,11 @@ SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
 bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
 
 // Verifies the join token or the resume token of `join`.
-Result<Admission> AdmitClient(const JoinMessage& join, std::string_view token_key,
-                              const EdgeContext& context);
+Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context);
 
 // Returns a new resume token, and standby nodes that start with one of each other zone.
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
-                            std::string_view token_key, const EdgeContext& context);
+                            const KeyRing& token_key, const EdgeContext& context);
 
 inline constexpr TimeDelta kResumeTokenLifetime = 2h;
 

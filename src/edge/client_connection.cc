@@ -30,12 +30,14 @@ void ClientConnection::AdviseReconnect(std::string_view reason) {
 
 void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
   const Timestamp now = host_.context.scheduler.GetNow();
-  const bool is_token_old = now - token_time_ > kResumeTokenLifetime / 4;
+  const bool is_token_old =
+      now - token_time_ > kResumeTokenLifetime / 4 || token_key_version_ != host_.token_key.GetVersion();
   if (!session_ || (!has_membership_changed && !is_token_old)) return;
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context);
   if (!is_token_old && resume.standbys == standbys_) return;
   standbys_ = resume.standbys;
   token_time_ = now;
+  token_key_version_ = host_.token_key.GetVersion();
   web_socket_->SendMessage(FormatResumeToken(resume));
 }
 
@@ -140,6 +142,7 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
   standbys_ = resume.standbys;
   token_time_ = context.scheduler.GetNow();
+  token_key_version_ = host_.token_key.GetVersion();
   const std::vector<IceServer> ice_servers = CreateIceServers(
       host_.turn, std::to_string(ToInteger(admission_.participant.id)), context.scheduler.GetWallTime());
   web_socket_->SendMessage(

@@ -12,7 +12,7 @@ class ClientConnection {
   struct Host {
     const EdgeContext& context;
     WebRtcTransport& transport;
-    std::string token_key;
+    KeyRing token_key;
     TurnConfig turn;
     std::function<EdgeCall&(const CallId&)> get_call;
   };
@@ -21,7 +21,7 @@ class ClientConnection {
   ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket, std::function<void()> on_closed);
 
   void AdviseReconnect(std::string_view reason);
-  // Sends a new resume token if the standbys have changed or the token is old.
+  // Sends a new resume token if the standbys have changed or the token or its key is old.
   void RefreshResumeInfo(bool has_membership_changed);
 
  private:
@@ -49,6 +49,7 @@ class ClientConnection {
   std::string standby_group_;
   std::vector<std::string> standbys_;
   Timestamp token_time_;
+  uint32_t token_key_version_ = 0;
   // When the client's messages so far conform to the sustained rate.
   Timestamp conforming_time_;
   Timer join_timer_;

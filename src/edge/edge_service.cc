@@ -7,7 +7,7 @@ constexpr TimeDelta kMaintenanceInterval = 500ms;
 
 }  // namespace
 
-EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key,
+EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key,
                          TurnConfig turn)
     : context_(context),
       host_{context_, transport, std::move(token_key), std::move(turn),

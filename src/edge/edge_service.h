@@ -10,7 +10,7 @@ namespace ronde {
 // Serves the clients of one incarnation.
 class EdgeService {
  public:
-  EdgeService(const EdgeContext& context, WebRtcTransport& transport, std::string token_key, TurnConfig turn);
+  EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key, TurnConfig turn);
 
   void AcceptWebSocket(std::unique_ptr<WebSocket> web_socket);
 

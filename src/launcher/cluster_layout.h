@@ -10,6 +10,7 @@ namespace ronde {
 // Files in the data directory of a local cluster.
 inline constexpr std::string_view kLayoutFileName = "cluster.toml";
 inline constexpr std::string_view kKeyFileName = "keys.toml";
+inline constexpr std::string_view kEtcdTlsDirectoryName = "etcd-tls";
 
 // The addresses of a local cluster, indexed by control host and by node. They are stored, because etcd's
 // data names its members by address.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "launcher/disk_faults.h"
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_commands.h"
 #include "launcher/process_config.h"
 #include "platform/child_process.h"
@@ -70,17 +71,22 @@ class ProcessCluster final : public LocalCluster {
                                                         options_.first_port, port_reservations_);
     if (!layout) return layout.GetError();
     layout_ = *std::move(layout);
-    return kOk;
+    return PrepareEtcdTls();
   }
 
   Status StartControlHosts() {
     for (int index = 0; index < kControlHostCount; ++index) {
-      etcd_members_.emplace_back(MakeEtcdCommand(directory_, layout_, index), GetLogPath("etcd", index));
-      Status status = AddRondeProcess(monitors_, "monitor", FormatMonitorConfig(layout_, index));
+      etcd_members_.emplace_back(MakeEtcdCommand(directory_, layout_, index, GetEtcdTlsScope(index)),
+                                 GetLogPath("etcd", index));
+      Status status = AddRondeProcess(monitors_, "monitor", FormatMonitorConfig(options_, layout_, index));
       if (status) status = RestartControlHost(index);
       if (!status) return status;
     }
-    return WaitForStart(etcd_members_.front(), [this] { return PollEtcdLeader().has_value(); });
+    Status status = WaitForStart(etcd_members_.front(), [this] { return PollEtcdLeader().has_value(); });
+    for (int index = 0; status && index < kControlHostCount; ++index) {
+      if (GetEtcdTlsScope(index) == EtcdTlsScope::kClients) status = EnablePeerTls(index);
+    }
+    return status;
   }
 
   Status StartNodes() {
@@ -195,6 +201,55 @@ class ProcessCluster final : public LocalCluster {
     return directory_ / "logs" / fmt::format("{}-{}.log", role, index);
   }
 
+  // Exists once etcd's data has an https URL for the member.
+  Path GetPeerTlsMarkerPath(int host_index) const {
+    return directory_ / kEtcdTlsDirectoryName / fmt::format("etcd-{}.peer-tls", host_index);
+  }
+
+  EtcdTlsScope GetEtcdTlsScope(int host_index) const {
+    if (!options_.enable_etcd_tls) return EtcdTlsScope::kNone;
+    return exists(GetPeerTlsMarkerPath(host_index)) ? EtcdTlsScope::kClientsAndPeers : EtcdTlsScope::kClients;
+  }
+
+  Status PrepareEtcdTls() {
+    etcd_client_.emplace(loop_);
+    if (!options_.enable_etcd_tls) return kOk;
+    const Path tls_directory = directory_ / kEtcdTlsDirectoryName;
+    Status status = GenerateEtcdCertificates(tls_directory, layout_.etcd_client_addresses);
+    const bool is_cluster_new = !exists(directory_ / "etcd-0");
+    for (int index = 0; status && is_cluster_new && index < kControlHostCount; ++index)
+      status = WriteWholeFile(GetPeerTlsMarkerPath(index), "");
+    if (!status) return status;
+    const auto tls = LoadEtcdTls(tls_directory / kEtcdClientDirectoryName);
+    if (!tls) return tls.GetError();
+    etcd_client_.emplace(loop_, std::map<std::string, std::string>(), *tls);
+    return kOk;
+  }
+
+  // Migrates one member of a cluster that was created without TLS. It can be repeated after an interruption.
+  Status EnablePeerTls(int host_index) {
+    const auto update_peer_url = [&] {
+      const Result<HttpResponse> status = etcd_client_->SendRequestAndWait(
+          layout_.etcd_client_addresses[host_index], MakeStatusRequest(), kLeaderTimeout);
+      const auto request = status
+                               ? MakeMemberUpdateRequest(
+                                     *status, "https://" + layout_.etcd_peer_addresses[host_index].ToString())
+                               : std::nullopt;
+      const std::optional<int> leader_index = PollEtcdLeader();
+      if (!request || !leader_index) return false;
+      const Result<HttpResponse> response = etcd_client_->SendRequestAndWait(
+          layout_.etcd_client_addresses[*leader_index], *request, kLeaderTimeout);
+      return response && response->status == 200;
+    };
+    Status status = WaitForStart(etcd_members_[host_index], update_peer_url);
+    if (status) status = WriteWholeFile(GetPeerTlsMarkerPath(host_index), "");
+    if (!status) return status;
+    etcd_members_[host_index].KillAndWait();
+    etcd_members_[host_index].SetCommand(
+        MakeEtcdCommand(directory_, layout_, host_index, GetEtcdTlsScope(host_index)));
+    return etcd_members_[host_index].Start();
+  }
+
   Path GetSnapshotPath(int node_index) const {
     return directory_ / (GetNodeDiskPath(node_index) + "-snapshot");
   }
@@ -222,7 +277,7 @@ class ProcessCluster final : public LocalCluster {
 
   std::optional<int> PollEtcdLeader() {
     for (int index = 0; index < kControlHostCount; ++index) {
-      const Result<HttpResponse> response = http_client_.SendRequestAndWait(
+      const Result<HttpResponse> response = etcd_client_->SendRequestAndWait(
           layout_.etcd_client_addresses[index], MakeStatusRequest(), kRequestTimeout);
       if (response && IsLeaderStatus(*response)) return index;
     }
@@ -249,6 +304,7 @@ class ProcessCluster final : public LocalCluster {
   ClusterLayout layout_;
   EventLoop loop_;
   HttpClient http_client_{loop_};
+  std::optional<HttpClient> etcd_client_;
   std::deque<ChildProcess> etcd_members_;
   std::deque<ChildProcess> monitors_;
   std::deque<ChildProcess> nodes_;

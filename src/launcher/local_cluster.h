@@ -46,6 +46,8 @@ struct LocalClusterOptions {
   // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
   bool enable_fault_injection = false;
   bool enable_thinned_calls = false;  // See NodeProcessConfig.
+  // Without it, every user of this machine can read and change the cluster's metadata.
+  bool enable_etcd_tls = true;
   LocalNetworkOptions network;
   std::string webhook_url;
   std::filesystem::path webhook_secret_file;

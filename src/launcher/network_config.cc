@@ -138,6 +138,13 @@ NetworkConfig ReadNetworkConfig(TomlReader& reader, const Path& directory) {
                     {directory / reader.ReadString("tls_certificate_file"),
                      directory / reader.ReadString("tls_key_file")}};
   }
+  if (!reader.ReadBoolean("allow_plain_http", false) && reader.HasKey("http_address") &&
+      !config.http_address.IsLoopback()) {
+    reader.ReportError(
+        "http_address",
+        "tokens and the API key would cross the network unencrypted: use a loopback address and "
+        "https_address, or set allow_plain_http = true if only a TLS proxy can reach it");
+  }
   config.public_url = ReadPublicUrl(reader, config);
   return config;
 }

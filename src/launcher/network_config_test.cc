@@ -17,6 +17,7 @@ class NetworkConfigTest : public ::testing::Test {
     for (const std::string key : {"http_address", "media_address"}) {
       if (text.find(key) == std::string::npos) text += "\n" + key + " = '10.0.0.2:7000'";
     }
+    text += "\nallow_plain_http = true";
     TomlReader reader = *TomlReader::ParseDocument(text, "node.toml");
     NetworkConfig config = ReadNetworkConfig(reader, directory.GetPath());
     if (const Status status = reader.Finish(); !status) return status.GetError();

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_config.h"
 
 namespace ronde {
@@ -19,11 +20,14 @@ std::string FormatAddresses(const std::vector<SocketAddress>& addresses) {
 std::string QuoteText(const std::string& text) { return (std::ostringstream() << toml::value(text)).str(); }
 std::string QuotePath(const std::filesystem::path& path) { return QuoteText(absolute(path)); }
 
-std::string FormatClusterAccess(const ClusterLayout& layout) {
-  return fmt::format(
+std::string FormatClusterAccess(const LocalClusterOptions& options, const ClusterLayout& layout) {
+  std::string text = fmt::format(
       "# Generated at each start of the cluster.\nkey_file = \"{}\"\n"
       "etcd_addresses = {}\nmonitor_addresses = {}\n",
       kKeyFileName, FormatAddresses(layout.etcd_client_addresses), FormatAddresses(layout.monitor_addresses));
+  if (options.enable_etcd_tls)
+    text += fmt::format("etcd_tls_directory = \"{}/{}\"\n", kEtcdTlsDirectoryName, kEtcdClientDirectoryName);
+  return text;
 }
 
 std::string FormatNetworkConfig(const LocalNetworkOptions& options, const ClusterLayout& layout,
@@ -63,7 +67,7 @@ std::string GetNodeFaultFilePath(int node_index) { return fmt::format("node-{}/f
 
 std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLayout& layout,
                              int node_index) {
-  std::string text = FormatClusterAccess(layout);
+  std::string text = FormatClusterAccess(options, layout);
   text += fmt::format("node_id = {}\nzone = \"zone-{}\"\ndata_directory = \"{}\"\n", node_index,
                       node_index % options.zone_count, GetNodeDiskPath(node_index));
   text +=
@@ -85,29 +89,40 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   return text;
 }
 
-std::string FormatMonitorConfig(const ClusterLayout& layout, int host_index) {
-  return fmt::format("{}address = \"{}\"\n", FormatClusterAccess(layout),
+std::string FormatMonitorConfig(const LocalClusterOptions& options, const ClusterLayout& layout,
+                                int host_index) {
+  return fmt::format("{}address = \"{}\"\n", FormatClusterAccess(options, layout),
                      layout.monitor_addresses[host_index].ToString());
 }
 
 std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_directory,
-                                         const ClusterLayout& layout, int host_index) {
+                                         const ClusterLayout& layout, int host_index,
+                                         EtcdTlsScope tls_scope) {
+  const std::string client_scheme = tls_scope == EtcdTlsScope::kNone ? "http://" : "https://";
+  const std::string peer_scheme = tls_scope == EtcdTlsScope::kClientsAndPeers ? "https://" : "http://";
   std::vector<std::string> members;
   members.reserve(layout.etcd_peer_addresses.size());
   for (const SocketAddress& address : layout.etcd_peer_addresses) {
-    members.push_back(fmt::format("etcd-{}=http://{}", members.size(), address.ToString()));
+    members.push_back(fmt::format("etcd-{}={}{}", members.size(), peer_scheme, address.ToString()));
   }
   const std::string name = fmt::format("etcd-{}", host_index);
-  const std::string client_url = "http://" + layout.etcd_client_addresses[host_index].ToString();
-  const std::string peer_url = "http://" + layout.etcd_peer_addresses[host_index].ToString();
+  const std::string client_url = client_scheme + layout.etcd_client_addresses[host_index].ToString();
+  const std::string peer_url = peer_scheme + layout.etcd_peer_addresses[host_index].ToString();
   // With more threads, Go's scheduler spins after each message. See journal/packet_cost.md.
-  return {"env", "GOMAXPROCS=1", "etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
-          "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-          "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-          fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--heartbeat-interval=30",
-          "--election-timeout=300", "--pre-vote", "--auto-compaction-retention=5m",
-          // Without TLS, the default lets any web page reach a loopback member through the user's browser.
-          "--cors=" + client_url, "--host-whitelist=" + layout.etcd_client_addresses[host_index].FormatIp()};
+  std::vector<std::string> command = {
+      "env", "GOMAXPROCS=1", "etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--heartbeat-interval=30",
+      "--election-timeout=300", "--pre-vote", "--auto-compaction-retention=5m",
+      // Without TLS, the default lets any web page reach a loopback member through the user's browser.
+      "--cors=" + client_url, "--host-whitelist=" + layout.etcd_client_addresses[host_index].FormatIp()};
+  if (tls_scope != EtcdTlsScope::kNone) {
+    std::ranges::copy(ListEtcdTlsOptions(data_directory / kEtcdTlsDirectoryName /
+                                         layout.etcd_client_addresses[host_index].FormatIp()),
+                      std::back_inserter(command));
+  }
+  return command;
 }
 
 }  // namespace ronde

@@ -15,9 +15,13 @@ std::string GetNodeDiskPath(int node_index);
 std::string GetNodeFaultFilePath(int node_index);
 
 std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLayout& layout, int node_index);
-std::string FormatMonitorConfig(const ClusterLayout& layout, int host_index);
+std::string FormatMonitorConfig(const LocalClusterOptions& options, const ClusterLayout& layout,
+                                int host_index);
+
+// The ports of an etcd member that require TLS.
+enum class EtcdTlsScope { kNone, kClients, kClientsAndPeers };
 
 std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_directory,
-                                         const ClusterLayout& layout, int host_index);
+                                         const ClusterLayout& layout, int host_index, EtcdTlsScope tls_scope);
 
 }  // namespace ronde

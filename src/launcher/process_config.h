@@ -7,6 +7,7 @@
 #include "auth/cluster_keys.h"
 #include "launcher/sip_config.h"
 #include "node/node_config.h"
+#include "platform/tls_client.h"
 
 // The configuration files of `ronde node` and `ronde monitor` (docs/configuration.md). Loading resolves
 // relative paths against the directory of the file.
@@ -19,6 +20,7 @@ struct ClusterAccess {
   std::filesystem::path key_file;
   std::vector<SocketAddress> etcd_addresses;
   std::vector<SocketAddress> monitor_addresses;
+  std::optional<TlsClient> etcd_tls;  // Absent only if all members are on loopback.
 };
 
 struct NodeProcessConfig {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_commands.h"
 #include "platform/files.h"
 
@@ -68,6 +69,27 @@ TEST_F(ProcessConfigTest, NamesLineAndKeyOfInvalidValue) {
               AllOf(HasSubstr(":9: monitor_addresses"), HasSubstr("repeated")));
 }
 
+TEST_F(ProcessConfigTest, RefusesRemoteEtcdWithoutMutualTls) {
+  EXPECT_THAT(GetErrorAfterReplacing(":4\"", R"(:4", "192.0.2.1:4")"),
+              AllOf(HasSubstr(":8: etcd_addresses"), HasSubstr("mutual TLS")));
+  const std::string monitor = R"(address = "127.0.0.1:5"
+key_file = "keys.toml"
+etcd_addresses = ["192.0.2.1:4"]
+monitor_addresses = ["127.0.0.1:5"]
+)";
+  EXPECT_THAT(LoadMonitorProcessConfig(WriteConfig(monitor)).GetError().message, HasSubstr("mutual TLS"));
+  const auto path = WriteConfig(monitor + R"(etcd_tls_directory = "tls/client")");
+  EXPECT_THAT(LoadMonitorProcessConfig(path).GetError().message, HasSubstr("tls/client/ca.pem"));
+  ASSERT_TRUE(GenerateEtcdCertificates(directory.GetPath() / "tls", {}));
+  EXPECT_TRUE(LoadMonitorProcessConfig(path)->cluster.etcd_tls);
+}
+
+TEST_F(ProcessConfigTest, RefusesPlainHttpBeyondLoopbackByDefault) {
+  for (const char* address : {"192.0.2.1:1", "0.0.0.0:1", "[::]:1"})
+    EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:1", address),
+                HasSubstr(":5: http_address: tokens and the API key"));
+}
+
 TEST_F(ProcessConfigTest, MonitorMustListItself) {
   const auto config = LoadMonitorProcessConfig(WriteConfig(R"(address = "127.0.0.1:6"
 key_file = "keys.toml"
@@ -79,12 +101,13 @@ monitor_addresses = ["127.0.0.1:5"])"));
 TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
   PortReservations reservations;
   const ClusterLayout layout = *PrepareClusterLayout(directory.GetPath(), 3, 5, 20000, reservations);
+  ASSERT_TRUE(GenerateEtcdCertificates(directory.GetPath() / kEtcdTlsDirectoryName, {}));
   const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(FormatNodeConfig({}, layout, 4)));
   EXPECT_EQ(config.node.zone, "zone-1");
   EXPECT_EQ(config.network.media.local_addresses.at(0), layout.media_addresses[4]);
   EXPECT_EQ(config.node.monitor_addresses, layout.monitor_addresses);
   EXPECT_TRUE(config.fault_file.empty());
-  EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig(layout, 2)))->address,
+  EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig({}, layout, 2)))->address,
             layout.monitor_addresses[2]);
 }
 

@@ -16,7 +16,7 @@ Error MakeUnregisteredError() {
 
 }  // namespace
 
-Node::Node(NodeConfig config, ClusterKeys keys, NodeEnvironment environment)
+Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
     : config_(std::move(config)), keys_(std::move(keys)), environment_(std::move(environment)) {
   StartRegistration();
 }

@@ -49,7 +49,7 @@ class NodeIncarnation;
 // has revoked the current one.
 class Node : public HttpService {
  public:
-  Node(NodeConfig config, ClusterKeys keys, NodeEnvironment environment);
+  Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment);
   ~Node() override;
 
   void HandleRequest(HttpRequest request, HttpResponder responder) override;
@@ -70,7 +70,7 @@ class Node : public HttpService {
   void HandleRevocation();
 
   const NodeConfig config_;
-  const ClusterKeys keys_;
+  const ClusterKeyRings keys_;
   const NodeEnvironment environment_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MembershipAgent> membership_agent_;

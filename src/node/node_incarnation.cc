@@ -35,7 +35,7 @@ boost::json::value DescribeProcess(const NodeEnvironment& environment) {
 
 }  // namespace
 
-NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys,
+NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  Membership& membership, ClusterClock& cluster_clock)
     : environment_(environment),

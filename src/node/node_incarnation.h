@@ -22,7 +22,7 @@ namespace ronde {
 class NodeIncarnation {
  public:
   // The arguments must outlive this object.
-  NodeIncarnation(const NodeConfig& config, const ClusterKeys& keys, const NodeEnvironment& environment,
+  NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, Membership& membership, ClusterClock& cluster_clock);
 
   const HttpRouter& GetHttpRouter() const { return http_router_; }

@@ -15,7 +15,7 @@ namespace ronde {
 struct PeerContext {
   Scheduler& scheduler;
   DatagramSocket& socket;
-  const Bytes cluster_key;
+  const KeyRing cluster_key;
   PeerCounters counters;
   Bytes payload_buffer;
   // Sends `record` on the link to `neighbor`.

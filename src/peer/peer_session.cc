@@ -1,5 +1,8 @@
 #include "peer/peer_session.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "crypto/hmac.h"
 #include "crypto/secure_random.h"
 
@@ -14,11 +17,11 @@ static_assert(kFixedHeaderSize + kHandshakeSize + AesGcm::kTagSize == PeerSessio
 // Zero means "none" on the wire.
 uint64_t GenerateNonzeroId() { return GenerateSecureInteger() | 1; }
 
-AesGcm DeriveKey(ByteView cluster_key, uint64_t sender_id) {
+AesGcm DeriveKey(std::string_view cluster_key, uint64_t sender_id) {
   Bytes context;
   AppendBytes(context, AsBytes("ronde peer key"));
   AppendBigEndian(context, sender_id);
-  const auto digest = ComputeHmacSha256(cluster_key, context);
+  const auto digest = ComputeHmacSha256(AsBytes(cluster_key), context);
   return AesGcm(ByteView(digest).first(AesGcm::kKeySize));
 }
 
@@ -28,19 +31,49 @@ AesGcm::Nonce MakeNonce(uint64_t packet_number) {
   return nonce;
 }
 
+std::vector<AesGcm> DeriveAcceptedKeys(const KeyRing& cluster_key, uint64_t sender_id) {
+  std::vector<AesGcm> keys;
+  for (const std::string& key : cluster_key.GetAcceptedKeys()) keys.push_back(DeriveKey(key, sender_id));
+  return keys;
+}
+
+// Moves the matching key to the front. A failure destroys `body`, so it is copied if there are several keys.
+bool DecryptWithAnyKey(std::vector<AesGcm>& keys, const AesGcm::Nonce& nonce, ByteView header,
+                       MutableByteView body) {
+  if (keys.size() == 1) return keys.front().DecryptInPlace(nonce, header, body);
+  const Bytes ciphertext(body.begin(), body.end());
+  for (auto key = keys.begin(); key != keys.end(); ++key) {
+    if (key->DecryptInPlace(nonce, header, body)) {
+      std::rotate(keys.begin(), key, key + 1);
+      return true;
+    }
+    std::ranges::copy(ciphertext, body.begin());
+  }
+  return false;
+}
+
 }  // namespace
 
-PeerSession::PeerSession(ByteView cluster_key)
-    : cluster_key_(cluster_key),
+PeerSession::PeerSession(KeyRing cluster_key)
+    : cluster_key_(std::move(cluster_key)),
+      key_version_(cluster_key_.GetVersion()),
       local_id_(GenerateNonzeroId()),
-      local_key_(DeriveKey(cluster_key, local_id_)),
+      local_key_(DeriveKey(cluster_key_.GetCurrentKey(), local_id_)),
       challenge_(GenerateNonzeroId()) {}
+
+// Packet numbers continue, so a key that becomes current again repeats no nonce.
+void PeerSession::FollowKeyRotation() {
+  if (std::exchange(key_version_, cluster_key_.GetVersion()) == cluster_key_.GetVersion()) return;
+  local_key_ = DeriveKey(cluster_key_.GetCurrentKey(), local_id_);
+  if (IsEstablished()) remote_keys_ = DeriveAcceptedKeys(cluster_key_, remote_id_);
+}
 
 size_t PeerSession::GetOverhead() const {
   return kFixedHeaderSize + (HasHandshake() ? kHandshakeSize : 0) + AesGcm::kTagSize;
 }
 
 void PeerSession::SealPacket(ByteView payload, MutableByteView packet) {
+  FollowKeyRotation();
   const uint64_t packet_number = next_packet_number_++;
   packet[0] = kVersion;
   packet[1] = HasHandshake() ? 1 : 0;
@@ -57,6 +90,7 @@ void PeerSession::SealPacket(ByteView payload, MutableByteView packet) {
 }
 
 PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
+  FollowKeyRotation();
   ByteReader reader(packet);
   const auto version = reader.ReadInteger<uint8_t>();
   const bool has_handshake = reader.ReadInteger<uint8_t>() != 0;
@@ -69,22 +103,25 @@ PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
 
   const size_t header_size = packet.size() - reader.GetRemaining().size();
   const MutableByteView body = packet.subspan(header_size);
-  std::optional<AesGcm> new_key;
-  if (!remote_key_ || sender_id != remote_id_) new_key = DeriveKey(cluster_key_, sender_id);
-  const AesGcm& key = new_key ? *new_key : *remote_key_;
-  if (!key.DecryptInPlace(MakeNonce(packet_number), packet.first(header_size), body)) return {};
-  if (!new_key && !AcceptPacketNumber(packet_number)) return {.outcome = Outcome::kReplayed};
+  const bool is_sender_new = !IsEstablished() || sender_id != remote_id_;
+  std::vector<AesGcm> new_keys;
+  if (is_sender_new) new_keys = DeriveAcceptedKeys(cluster_key_, sender_id);
+  if (!DecryptWithAnyKey(is_sender_new ? new_keys : remote_keys_, MakeNonce(packet_number),
+                         packet.first(header_size), body)) {
+    return {};
+  }
+  if (!is_sender_new && !AcceptPacketNumber(packet_number)) return {.outcome = Outcome::kReplayed};
 
   OpenedPacket opened{.outcome = Outcome::kAuthentic};
   if (has_handshake) remote_challenge_ = challenge;
-  if (new_key) {
+  if (is_sender_new) {
     if (echo != challenge_) {
       is_reply_requested_ = true;
       return opened;
     }
     challenge_ = GenerateNonzeroId();
     remote_id_ = sender_id;
-    remote_key_ = std::move(new_key);
+    remote_keys_ = std::move(new_keys);
     // Only this packet and its successors are known to be fresh.
     highest_packet_number_ = packet_number;
     received_packets_.set();

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <bitset>
-#include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "crypto/aes_gcm.h"
+#include "crypto/key_ring.h"
 
 namespace ronde {
 
@@ -32,8 +33,8 @@ class PeerSession {
     ByteView payload;
   };
 
-  // `cluster_key` must outlive the session.
-  explicit PeerSession(ByteView cluster_key);
+  // The session follows a rotation of `cluster_key` without a handshake, and loses no packet.
+  explicit PeerSession(KeyRing cluster_key);
 
   OpenedPacket OpenPacket(MutableByteView packet);
 
@@ -45,7 +46,7 @@ class PeerSession {
   static constexpr size_t kMaxOverhead = 56;
 
   // Whether the remote process can accept payloads.
-  bool IsEstablished() const { return remote_key_.has_value(); }
+  bool IsEstablished() const { return !remote_keys_.empty(); }
   // Whether the handshake needs a packet from this side, with or without a payload.
   bool IsReplyRequested() const { return is_reply_requested_; }
   void ClearReplyRequest() { is_reply_requested_ = false; }
@@ -54,11 +55,13 @@ class PeerSession {
   static constexpr size_t kReplayWindowSize = 1024;
 
   bool HasHandshake() const { return !is_confirmed_ || is_reply_requested_; }
+  void FollowKeyRotation();
   bool AcceptPacketNumber(uint64_t packet_number);
 
-  const ByteView cluster_key_;
+  const KeyRing cluster_key_;
+  uint32_t key_version_;
   const uint64_t local_id_;
-  const AesGcm local_key_;
+  AesGcm local_key_;
   uint64_t next_packet_number_ = 0;
   uint64_t challenge_;
   uint64_t remote_challenge_ = 0;
@@ -66,7 +69,7 @@ class PeerSession {
   bool is_reply_requested_ = false;
 
   uint64_t remote_id_ = 0;
-  std::optional<AesGcm> remote_key_;
+  std::vector<AesGcm> remote_keys_;  // One for each accepted cluster key; the last successful one is first.
   uint64_t highest_packet_number_ = 0;
   std::bitset<kReplayWindowSize> received_packets_;  // Bit i is packet `highest_packet_number_ - i`.
 };

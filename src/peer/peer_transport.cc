@@ -8,9 +8,9 @@ constexpr TimeDelta kMaxForwardingBurst = 50ms;
 
 }  // namespace
 
-PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key,
+PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key,
                              Counters& counters, Receiver receiver)
-    : context_{scheduler, socket, Bytes(cluster_key.begin(), cluster_key.end()), {counters}},
+    : context_{scheduler, socket, cluster_key, {counters}},
       local_address_(socket.GetLocalAddress()),
       receiver_(std::make_shared<const Receiver>(std::move(receiver))),
       local_delivery_timer_(scheduler,
@@ -19,7 +19,7 @@ PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteV
                               DeliverMessages(local_address_, local_messages_);
                             }),
       idle_timer_(scheduler, [this] { RemoveIdleLinks(); }) {
-  RONDE_CHECK(cluster_key.size() >= AesGcm::kKeySize);
+  RONDE_CHECK(cluster_key.GetCurrentKey().size() >= AesGcm::kKeySize);
   context_.send_routing_record = std::bind_front(&PeerTransport::SendRoutingRecord, this);
   socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp) {
     HandlePacket(source, packet);

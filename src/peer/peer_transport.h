@@ -20,7 +20,7 @@ class PeerTransport {
   // Longer than every lane's lifetime, so that a message cannot be delivered to two successive links.
   static constexpr TimeDelta kIdleTimeout = 60s;
 
-  PeerTransport(Scheduler& scheduler, DatagramSocket& socket, ByteView cluster_key, Counters& counters,
+  PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key, Counters& counters,
                 Receiver receiver);
   ~PeerTransport();
 

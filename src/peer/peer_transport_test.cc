@@ -33,9 +33,9 @@ struct Endpoint {
     Restart();
   }
 
-  void Restart(std::string_view key = kClusterKey) {
+  void Restart(const KeyRing& key = kClusterKey) {
     transport.reset();
-    transport.emplace(host, *socket, AsBytes(key), counters,
+    transport.emplace(host, *socket, key, counters,
                       [this](const SocketAddress&, Lane lane, ByteView message) {
                         const auto index = LoadBigEndian<uint32_t>(message.data());
                         EXPECT_TRUE(std::ranges::equal(message, *MakeMessage(index, message.size())));
@@ -167,6 +167,31 @@ TEST(PeerTransportTest, RemovesIdleLinks) {
   EXPECT_EQ(link.receiver.transport->GetPeerCount(), 1);
   link.world.RunFor(2 * PeerTransport::kIdleTimeout);
   EXPECT_EQ(link.sender.transport->GetPeerCount() + link.receiver.transport->GetPeerCount(), 0);
+}
+
+TEST(PeerTransportTest, LosesNoPacketInAKeyRotationAndThenRefusesTheOldKey) {
+  const std::string old_key(kClusterKey);
+  const std::string new_key = "next key of the test cluster";
+  Link link;
+  std::array<KeyRing, 2> rings = {old_key, old_key};
+  link.sender.Restart(rings[0]);
+  link.receiver.Restart(rings[1]);
+  uint32_t sent_count = 0;
+  const auto send_message = [&] {
+    link.sender.SendMessage(link.receiver, Lane::kUnreliable, sent_count++);
+    link.world.RunFor(20ms);
+  };
+  for (const auto& keys :
+       {std::vector{old_key, new_key}, std::vector{new_key, old_key}, std::vector{new_key}}) {
+    for (KeyRing& ring : rings) {
+      ring.ReplaceKeys(keys);
+      send_message();
+    }
+  }
+  EXPECT_EQ(link.receiver.received[Lane::kUnreliable], MakeSequence(6));
+  rings[0].ReplaceKeys({old_key});
+  send_message();
+  EXPECT_EQ(link.receiver.received[Lane::kUnreliable], MakeSequence(6));
 }
 
 TEST(PeerTransportTest, KeepsNoStateForPeerWithAnotherKey) {

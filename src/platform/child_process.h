@@ -43,11 +43,13 @@ class ChildProcess {
   TimeDelta MeasureCpuTime();
   // Returns zero after the exit.
   uint64_t MeasurePeakMemoryBytes();
+  // Takes effect at the next start.
+  void SetCommand(std::vector<std::string> arguments) { arguments_ = std::move(arguments); }
 
  private:
   void CollectExit(int wait_options);
 
-  const std::vector<std::string> arguments_;
+  std::vector<std::string> arguments_;
   const std::filesystem::path log_path_;
   pid_t process_id_ = 0;  // Zero unless there is a process to wait for.
   int termination_signal_ = 0;

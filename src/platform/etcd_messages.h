@@ -24,4 +24,7 @@ Result<std::vector<MetadataChanges>> ParseWatchResponse(std::string_view line);
 HttpRequest MakeStatusRequest();
 bool IsLeaderStatus(const HttpResponse& response);
 
+// Returns the request that gives the member that sent `status` a new peer URL, or nothing if it is malformed.
+std::optional<HttpRequest> MakeMemberUpdateRequest(const HttpResponse& status, const std::string& peer_url);
+
 }  // namespace ronde

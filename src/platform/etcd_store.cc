@@ -117,12 +117,13 @@ class EtcdStore::Watch {
   CallbackGuard guard_;
 };
 
-EtcdStore::EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses)
+EtcdStore::EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses,
+                     std::optional<TlsClient> tls)
     : loop_(loop),
       member_addresses_(std::move(member_addresses)),
       member_index_(loop.GenerateRandom() % member_addresses_.size()),
       // Makes a member without a leader refuse requests and end watches, instead of leaving them pending.
-      http_client_(loop, {{"Grpc-Metadata-Hasleader", "true"}}) {}
+      http_client_(loop, {{"Grpc-Metadata-Hasleader", "true"}}, std::move(tls)) {}
 
 void EtcdStore::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
   StartAttempt(std::make_shared<PendingTransaction>(

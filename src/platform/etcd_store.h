@@ -14,7 +14,7 @@ namespace ronde {
 class EtcdStore final : public MetadataStore {
  public:
   // `member_addresses` holds the client addresses of the members and is not empty.
-  EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses);
+  EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses, std::optional<TlsClient> tls);
 
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
   Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override;

@@ -8,6 +8,7 @@
 #include <boost/beast/http/write.hpp>
 #include <optional>
 
+#include "platform/network_stream.h"
 #include "platform/network_thread.h"
 
 namespace ronde {
@@ -29,38 +30,42 @@ constexpr TimeDelta kMaxIdleTime = 30s;
 // Used on the network thread.
 class HttpClient::ConnectionPool {
  public:
-  explicit ConnectionPool(std::map<std::string, std::string> headers) : headers_(std::move(headers)) {}
+  ConnectionPool(std::map<std::string, std::string> headers, std::optional<TlsClient> tls)
+      : headers_(std::move(headers)), tls_(std::move(tls)) {}
 
   const std::map<std::string, std::string>& GetHeaders() const { return headers_; }
+  const std::optional<TlsClient>& GetTls() const { return tls_; }
 
-  std::optional<tcp::socket> TakeConnection(const SocketAddress& server) {
+  std::unique_ptr<NetworkStream> TakeConnection(const SocketAddress& server) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     while (!connections.empty()) {
       IdleConnection connection = std::move(connections.back());
       connections.pop_back();
       // A request on a connection that the server has closed would have an unknown outcome.
       char byte = 0;
-      const bool is_open =
-          recv(connection.socket.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
-      if (is_open && ReadMonotonicClock() < connection.expiry_time) return std::move(connection.socket);
+      const bool is_open = recv(connection.stream->next_layer().socket().native_handle(), &byte, 1,
+                                MSG_PEEK | MSG_DONTWAIT) < 0 &&
+                           errno == EAGAIN;
+      if (is_open && ReadMonotonicClock() < connection.expiry_time) return std::move(connection.stream);
     }
-    return std::nullopt;
+    return nullptr;
   }
 
-  void ReturnConnection(const SocketAddress& server, tcp::socket socket) {
+  void ReturnConnection(const SocketAddress& server, std::unique_ptr<NetworkStream> stream) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     if (connections.size() < kMaxIdleConnectionsPerServer) {
-      connections.push_back({std::move(socket), ReadMonotonicClock() + kMaxIdleTime});
+      connections.push_back({std::move(stream), ReadMonotonicClock() + kMaxIdleTime});
     }
   }
 
  private:
   struct IdleConnection {
-    tcp::socket socket;
+    std::unique_ptr<NetworkStream> stream;
     Timestamp expiry_time;
   };
 
   const std::map<std::string, std::string> headers_;
+  const std::optional<TlsClient> tls_;
   std::map<SocketAddress, std::vector<IdleConnection>> idle_connections_;
 };
 
@@ -75,11 +80,13 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         pool_(client.pool_),
         server_(server),
         callback_(std::move(callback)),
-        on_data_(std::move(on_data)),
-        stream_(loop_.GetNetworkThread().GetContext()) {
+        on_data_(std::move(on_data)) {
     request_.method_string(request.method);
     request_.target(request.target);
-    request_.set(http::field::host, server.ToString());
+    const std::optional<TlsClient>& tls = pool_->GetTls();
+    request_.set(http::field::host, tls && !tls->host_name.empty()
+                                        ? tls->host_name + ":" + std::to_string(server.port)
+                                        : server.ToString());
     for (const auto& [name, value] : pool_->GetHeaders()) request_.set(name, value);
     if (!request.authorization.empty()) request_.set(http::field::authorization, request.authorization);
     if (!request.body.empty()) request_.set(http::field::content_type, "application/json");
@@ -90,30 +97,44 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void Start(std::optional<TimeDelta> timeout) {
-    if (timeout) stream_.expires_after(*timeout);
-    if (std::optional<tcp::socket> socket = pool_->TakeConnection(server_)) {
-      stream_.socket() = std::move(*socket);
-      return WriteRequest();
-    }
-    stream_.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
-      if (!error) self->stream_.socket().set_option(tcp::no_delay(true), error);
-      error ? self->Finish(error) : self->WriteRequest();
+    stream_ = pool_->TakeConnection(server_);
+    const bool is_connected = stream_ != nullptr;
+    if (!is_connected)
+      stream_ = std::make_unique<NetworkStream>(beast::tcp_stream(loop_.GetNetworkThread().GetContext()));
+    beast::tcp_stream& tcp_stream = stream_->next_layer();
+    timeout ? tcp_stream.expires_after(*timeout) : tcp_stream.expires_never();
+    if (is_connected) return WriteRequest();
+    tcp_stream.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
+      self->HandleConnect(error);
     });
   }
 
-  void Cancel() { stream_.close(); }
+  void Cancel() {
+    if (stream_) stream_->next_layer().close();
+  }
 
  private:
+  void HandleConnect(beast::error_code error) {
+    if (!error) stream_->next_layer().socket().set_option(tcp::no_delay(true), error);
+    if (error) return Finish(error);
+    const std::optional<TlsClient>& tls = pool_->GetTls();
+    if (!tls) return WriteRequest();
+    stream_->ConnectTls(*tls->context, tls->host_name.empty() ? server_.FormatIp() : tls->host_name,
+                        [self = shared_from_this()](beast::error_code tls_error) {
+                          tls_error ? self->Finish(tls_error) : self->WriteRequest();
+                        });
+  }
+
   void WriteRequest() {
     was_sent_ = true;
-    http::async_write(stream_, request_, [self = shared_from_this()](beast::error_code error, size_t) {
+    http::async_write(*stream_, request_, [self = shared_from_this()](beast::error_code error, size_t) {
       error ? self->Finish(error) : self->ReadResponse();
     });
   }
 
   void ReadResponse() {
     http::async_read_some(
-        stream_, buffer_, parser_, [self = shared_from_this()](beast::error_code error, size_t) {
+        *stream_, buffer_, parser_, [self = shared_from_this()](beast::error_code error, size_t) {
           if (std::string& body = self->parser_.get().body(); self->on_data_ && !body.empty()) {
             self->loop_.PostTask(
                 [on_data = self->on_data_, data = std::exchange(body, {})] { on_data(data); });
@@ -124,7 +145,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Finish(beast::error_code error) {
     if (!error && parser_.keep_alive() && buffer_.size() == 0) {
-      pool_->ReturnConnection(server_, stream_.release_socket());
+      pool_->ReturnConnection(server_, std::move(stream_));
     }
     http::response<http::string_body>& response = parser_.get();
     Result<HttpResponse> result =
@@ -142,15 +163,16 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   const SocketAddress server_;
   Callback callback_;
   const DataCallback on_data_;
-  beast::tcp_stream stream_;
+  std::unique_ptr<NetworkStream> stream_;  // Null before the start, and once it is back in the pool.
   beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   http::response_parser<http::string_body> parser_;
   bool was_sent_ = false;
 };
 
-HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> headers)
-    : loop_(loop), pool_(std::make_shared<ConnectionPool>(std::move(headers))) {}
+HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> headers,
+                       std::optional<TlsClient> tls)
+    : loop_(loop), pool_(std::make_shared<ConnectionPool>(std::move(headers), std::move(tls))) {}
 
 HttpClient::~HttpClient() = default;
 

@@ -7,6 +7,7 @@
 
 #include "io/http.h"
 #include "platform/event_loop.h"
+#include "platform/tls_client.h"
 
 namespace ronde {
 
@@ -16,8 +17,9 @@ class HttpClient {
   // If `was_sent` is false, the server cannot have received the request, so any request may be retried.
   using Callback = std::function<void(Result<HttpResponse> response, bool was_sent)>;
 
-  // `headers` are added to each request.
-  explicit HttpClient(EventLoop& loop, std::map<std::string, std::string> headers = {});
+  // `headers` are added to each request. With `tls`, all requests use HTTPS.
+  explicit HttpClient(EventLoop& loop, std::map<std::string, std::string> headers = {},
+                      std::optional<TlsClient> tls = {});
   ~HttpClient();
 
   void SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);

@@ -1,6 +1,7 @@
 #include "platform/http_server.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -11,6 +12,7 @@
 #include <boost/json/serialize.hpp>
 #include <optional>
 
+#include "platform/connection_counter.h"
 #include "platform/network_thread.h"
 #include "platform/web_socket_connection.h"
 
@@ -27,18 +29,24 @@ constexpr TimeDelta kTransferTimeout = 60s;
 constexpr TimeDelta kTlsHandshakeTimeout = 10s;
 constexpr TimeDelta kDiscardTimeout = 2s;
 constexpr TimeDelta kAcceptRetryDelay = 100ms;
+constexpr TimeDelta kRefusalLogInterval = 10s;
+constexpr size_t kBodyBytesPerToken = 4096;
 
 // Calls the service on the loop's thread while the server exists.
 using ServiceInvoker = std::function<void(const std::function<void(HttpService&)>& function)>;
+
+// Takes tokens from the bucket of the connection's client, on the network thread.
+using TokenSource = std::function<Status(int token_count)>;
 
 // One HTTP connection, on the network thread. A pending operation or a responder keeps it alive, so
 // dropping the responder closes the connection.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(EventLoop& loop, ServiceInvoker invoke_service, tcp::socket socket)
+  Session(EventLoop& loop, ServiceInvoker invoke_service, TokenSource take_tokens, NetworkStream stream)
       : loop_(loop),
         invoke_service_(std::move(invoke_service)),
-        stream_(beast::tcp_stream(std::move(socket))) {}
+        take_tokens_(std::move(take_tokens)),
+        stream_(std::move(stream)) {}
 
   void AcceptTls(asio::ssl::context& context) {
     stream_.next_layer().expires_after(kTlsHandshakeTimeout);
@@ -52,13 +60,35 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_->header_limit(HttpServer::kMaxHeaderSize);
     parser_->body_limit(HttpServer::kMaxBodySize);
     stream_.next_layer().expires_after(kTransferTimeout);
+    http::async_read_header(stream_, buffer_, *parser_,
+                            [self = shared_from_this()](beast::error_code error, size_t) {
+                              error ? self->HandleReadError(error) : self->ReadBody();
+                            });
+  }
+
+  void RefuseRequest(int status, const std::string& message) {
+    const ErrorCode code = status == 429 ? ErrorCode::kResourceExhausted : ErrorCode::kInvalidArgument;
+    const boost::json::object error = {{"code", GetName(code)}, {"message", message}};
+    HttpResponse response{.status = status,
+                          .body = boost::json::serialize(boost::json::object{{"error", error}})};
+    if (status == 429) response.headers.emplace_back("Retry-After", "1");
+    WriteResponse(std::move(response), /*keep_alive=*/false, /*omit_body=*/false);
+  }
+
+ private:
+  // The body is paid for before it is read, which bounds the memory that one client can hold.
+  void ReadBody() {
+    const uint64_t body_size =
+        parser_->chunked() ? HttpServer::kMaxBodySize : parser_->content_length().value_or(0);
+    if (const Status status = take_tokens_(static_cast<int>(1 + body_size / kBodyBytesPerToken)); !status)
+      return RefuseRequest(429, status.GetError().message);
+    if (parser_->is_done()) return DispatchRequest();
     http::async_read(stream_, buffer_, *parser_,
                      [self = shared_from_this()](beast::error_code error, size_t) {
                        error ? self->HandleReadError(error) : self->DispatchRequest();
                      });
   }
 
- private:
   void HandleReadError(beast::error_code error) {
     if (error == http::error::body_limit) {
       RefuseRequest(413, fmt::format("the request body exceeds {} bytes", HttpServer::kMaxBodySize));
@@ -68,12 +98,6 @@ class Session : public std::enable_shared_from_this<Session> {
                error.category() == make_error_code(http::error::bad_method).category()) {
       RefuseRequest(400, "malformed HTTP request: " + error.message());
     }
-  }
-
-  void RefuseRequest(int status, const std::string& message) {
-    const boost::json::object error = {{"code", GetName(ErrorCode::kInvalidArgument)}, {"message", message}};
-    WriteResponse({.status = status, .body = boost::json::serialize(boost::json::object{{"error", error}})},
-                  /*keep_alive=*/false, /*omit_body=*/false);
   }
 
   void DispatchRequest() {
@@ -116,7 +140,8 @@ class Session : public std::enable_shared_from_this<Session> {
     message->set("X-Content-Type-Options", "nosniff");
     for (const auto& [name, value] : response.headers) message->insert(name, value);
     if (response.status == 401) message->set(http::field::www_authenticate, "Bearer");
-    message->keep_alive(keep_alive);
+    // A connection gets one attempt with a wrong credential.
+    message->keep_alive(keep_alive && response.status != 401);
     message->content_length(response.body.size());
     if (!omit_body) message->body() = std::move(response.body);
     stream_.next_layer().expires_after(kTransferTimeout);
@@ -140,8 +165,10 @@ class Session : public std::enable_shared_from_this<Session> {
 
   EventLoop& loop_;
   const ServiceInvoker invoke_service_;
+  const TokenSource take_tokens_;
   NetworkStream stream_;
-  beast::flat_buffer buffer_;
+  // It also bounds the size line and the trailer of a chunked body.
+  beast::flat_buffer buffer_{4 * HttpServer::kMaxHeaderSize};
   std::optional<http::request_parser<http::string_body>> parser_;
 };
 
@@ -151,8 +178,11 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
  public:
   // Throws boost::system::system_error. The acceptor sets SO_REUSEADDR.
   Listener(EventLoop& loop, const SocketAddress& address, std::optional<TlsContext> tls_context,
-           ServiceInvoker invoke_service)
+           ServiceInvoker invoke_service, const HttpClientLimits& limits)
       : loop_(loop),
+        limits_(limits),
+        rate_limiter_(limits.rate),
+        connection_counter_(limits.max_connection_count),
         tls_context_(std::move(tls_context)),
         invoke_service_(std::move(invoke_service)),
         acceptor_(loop.GetNetworkThread().GetContext(), ToTcpEndpoint(address)),
@@ -169,9 +199,8 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
         self->retry_timer_.expires_after(kAcceptRetryDelay);
         return self->retry_timer_.async_wait([self](beast::error_code) { self->AcceptConnection(); });
       }
-      const auto session = std::make_shared<Session>(self->loop_, self->invoke_service_, std::move(socket));
-      self->tls_context_ ? session->AcceptTls(self->tls_context_->GetCurrentContext())
-                         : session->ReadRequest();
+      const SocketAddress client = FromTcpEndpoint(socket.remote_endpoint(error));
+      if (!error) self->StartSession(client, NetworkStream(beast::tcp_stream(std::move(socket))));
       self->AcceptConnection();
     });
   }
@@ -184,7 +213,45 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
   void Close() { acceptor_.close(); }
 
  private:
+  void StartSession(const SocketAddress& client, NetworkStream stream) {
+    TokenSource take_tokens = [](int) -> Status { return kOk; };
+    Status status = kOk;
+    if (!limits_.is_loopback_exempt || !client.IsLoopback()) {
+      const std::string key = GetClientKey(client);
+      take_tokens = std::bind_front(&Listener::TakeTokens, shared_from_this(), key);
+      const std::shared_ptr<const void> permit = connection_counter_.AcquirePermit(key);
+      stream.AttachObject(permit);
+      status = permit ? take_tokens(1)
+                      : ReportRefusal(fmt::format("address={} has {} open connections, which is the limit",
+                                                  key, limits_.max_connection_count));
+    }
+    const auto session =
+        std::make_shared<Session>(loop_, invoke_service_, std::move(take_tokens), std::move(stream));
+    if (!tls_context_)
+      return status ? session->ReadRequest() : session->RefuseRequest(429, status.GetError().message);
+    // A refusal over TLS would cost the handshake that the limit is meant to save.
+    if (status) session->AcceptTls(tls_context_->GetCurrentContext());
+  }
+
+  Status TakeTokens(const std::string& client_key, int token_count) {
+    if (rate_limiter_.TakeTokens(client_key, ReadMonotonicClock(), token_count)) return kOk;
+    return ReportRefusal(fmt::format("address={} exceeds {} requests per second, or {} in a burst",
+                                     client_key, limits_.rate.per_second, limits_.rate.burst));
+  }
+
+  Status ReportRefusal(std::string message) {
+    if (const Timestamp now = ReadMonotonicClock(); now >= next_log_time_) {
+      next_log_time_ = now + kRefusalLogInterval;
+      spdlog::warn("HTTP client refused: {}", message);
+    }
+    return Error{ErrorCode::kResourceExhausted, std::move(message)};
+  }
+
   EventLoop& loop_;
+  const HttpClientLimits limits_;
+  RateLimiter rate_limiter_;
+  ConnectionCounter connection_counter_;
+  Timestamp next_log_time_;
   std::optional<TlsContext> tls_context_;
   const ServiceInvoker invoke_service_;
   tcp::acceptor acceptor_;
@@ -193,7 +260,8 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
 
 Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, const SocketAddress& address,
                                                       HttpService& service,
-                                                      const std::optional<TlsFiles>& tls_files) {
+                                                      const std::optional<TlsFiles>& tls_files,
+                                                      const HttpClientLimits& limits) {
   std::optional<TlsContext> tls_context;
   if (tls_files) {
     Result<TlsContext> loaded_context = TlsContext::Load(*tls_files);
@@ -204,7 +272,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, const Soc
   try {
     server->listener_ = std::make_shared<Listener>(
         loop, address, std::move(tls_context),
-        server->guard_.Bind([&service](const auto& function) { function(service); }));
+        server->guard_.Bind([&service](const auto& function) { function(service); }), limits);
   } catch (const boost::system::system_error& error) {
     return MakeNetworkError("cannot listen on TCP address", address, error.code());
   }

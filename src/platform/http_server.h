@@ -4,10 +4,20 @@
 #include <optional>
 
 #include "io/http.h"
+#include "io/rate_limiter.h"
 #include "platform/event_loop.h"
 #include "platform/tls_context.h"
 
 namespace ronde {
+
+// Of one client; see GetClientKey.
+struct HttpClientLimits {
+  size_t max_connection_count = 16'384;  // WebSockets included.
+  // A connection, a request and each 4 KiB of a body take one token each.
+  RateLimit rate = kClientRequestLimit;
+  // A TLS proxy or a load generator on this machine stands for many clients.
+  bool is_loopback_exempt = true;
+};
 
 // Serves HTTP/1.1 and WebSocket. Destruction stops accepting connections and ends the calls to the service.
 class HttpServer {
@@ -19,7 +29,8 @@ class HttpServer {
   // accepts only TLS.
   static Result<std::unique_ptr<HttpServer>> Start(EventLoop& loop, const SocketAddress& address,
                                                    HttpService& service,
-                                                   const std::optional<TlsFiles>& tls_files = {});
+                                                   const std::optional<TlsFiles>& tls_files = {},
+                                                   const HttpClientLimits& limits = {});
   ~HttpServer();
 
   const SocketAddress& GetLocalAddress() const { return local_address_; }

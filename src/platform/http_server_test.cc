@@ -44,7 +44,7 @@ class HttpServerTest : public ::testing::Test, public HttpService {
 
   EventLoop loop;
   std::unique_ptr<HttpServer> server = *HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), *this);
-  const SocketAddress address = server->GetLocalAddress();
+  SocketAddress address = server->GetLocalAddress();
   HttpClient client{loop};
   std::vector<HttpResponder> pending_responders;
   WebSocketEnd client_end;
@@ -68,6 +68,39 @@ TEST_F(HttpServerTest, RefusesOversizedAndMalformedRequests) {
   EXPECT_EQ(get_status({"POST", "/", "", std::string(HttpServer::kMaxBodySize + 1, 'x')}), 413);
   EXPECT_EQ(get_status({"GET", "/", std::string(2 * HttpServer::kMaxHeaderSize, 'x')}), 431);
   EXPECT_EQ(get_status({"GET", "/a b"}), 400);
+}
+
+TEST_F(HttpServerTest, RefusesAClientAboveItsRate) {
+  server = *HttpServer::Start(loop, {address.ip}, *this, {}, {.rate = {1, 100}, .is_loopback_exempt = false});
+  const auto send_body = [&](size_t size) {
+    return *client.SendRequestAndWait(server->GetLocalAddress(), {"POST", "/", "", std::string(size, 'x')},
+                                      kTimeout);
+  };
+  EXPECT_EQ(send_body(HttpServer::kMaxBodySize).status, 429);
+  int admitted_count = 0;
+  while (admitted_count < 1000 && send_body(0).status == 201) ++admitted_count;
+  EXPECT_THAT(admitted_count, ::testing::AllOf(::testing::Ge(98), ::testing::Lt(1000)));
+  EXPECT_THAT(send_body(HttpServer::kMaxBodySize).body,
+              ::testing::ContainsRegex("resource_exhausted.*127.0.0.1 exceeds 1 requests"));
+}
+
+TEST_F(HttpServerTest, CountsAWebSocketAsAConnectionUntilItCloses) {
+  server = *HttpServer::Start(loop, {address.ip}, *this, {},
+                              {.max_connection_count = 1, .is_loopback_exempt = false});
+  address = server->GetLocalAddress();
+  ConnectEnds();
+  const auto get_status = [&] { return client.SendRequestAndWait(address, {"GET", "/"}, kTimeout)->status; };
+  EXPECT_EQ(get_status(), 429);
+  client_end.socket.reset();
+  ASSERT_TRUE(loop.RunUntil([this] { return server_end.is_closed; }, kTimeout));
+  server_end.socket.reset();
+  const Timestamp deadline = loop.GetNow() + kTimeout;
+  while (get_status() != 201) ASSERT_LT(loop.GetNow(), deadline);
+}
+
+TEST_F(HttpServerTest, DoesNotLimitLoopbackByDefault) {
+  server = *HttpServer::Start(loop, {address.ip}, *this, {}, {.max_connection_count = 0, .rate = {1, 0}});
+  EXPECT_EQ(client.SendRequestAndWait(server->GetLocalAddress(), {"GET", "/"}, kTimeout)->status, 201);
 }
 
 TEST_F(HttpServerTest, TimeoutReportsThatRequestWasSent) {

@@ -12,9 +12,11 @@
 #include <boost/beast/core/bind_handler.hpp>
 #include <map>
 
-#include "platform/native_address.h"
+#include "io/rate_limiter.h"
+#include "platform/connection_counter.h"
 #include "platform/network_stream.h"
 #include "platform/network_thread.h"
+#include "platform/tls_client.h"
 
 namespace ronde {
 namespace {
@@ -29,12 +31,6 @@ constexpr TimeDelta kAcceptRetryDelay = 100ms;
 constexpr size_t kMaxQueuedBytes = 256 << 10;
 constexpr size_t kReadSize = 4096;
 
-SocketAddress FromTcpEndpoint(const asio::ip::tcp::endpoint& endpoint) {
-  NativeAddress address{};
-  std::memcpy(&address, endpoint.data(), endpoint.size());
-  return FromNativeAddress(address);
-}
-
 class Connection;
 
 // Used on the network thread only, except for `loop` and `receiver`, which belong to the loop's thread.
@@ -44,8 +40,9 @@ struct SharedState {
   asio::ip::tcp::acceptor acceptor;
   asio::steady_timer accept_timer;
   std::optional<TlsContext> server_tls;
-  std::optional<asio::ssl::context> client_tls;
+  std::optional<TlsClient> client_tls;
   std::map<SocketAddress, std::weak_ptr<Connection>> connections;
+  ConnectionCounter connection_counter{options.max_connections_per_client};
   std::shared_ptr<MessageStreams::Receiver> receiver = std::make_shared<MessageStreams::Receiver>();
 };
 
@@ -59,7 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
         stream_(beast::tcp_stream(std::move(socket))),
         timer_(stream_.get_executor()) {}
 
-  void Accept() {
+  void Accept(std::shared_ptr<const void> permit) {
+    stream_.AttachObject(std::move(permit));
     Register();
     if (!state_->server_tls) return HandleOpen({});
     stream_.AcceptTls(state_->server_tls->GetCurrentContext(), BindHandler(&Connection::HandleOpen));
@@ -107,7 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void HandleConnect(const ErrorValue& error) {
     if (error || !state_->client_tls) return HandleOpen(error);
-    stream_.ConnectTls(*state_->client_tls, peer_.FormatIp(), BindHandler(&Connection::HandleOpen));
+    stream_.ConnectTls(*state_->client_tls->context, peer_.FormatIp(), BindHandler(&Connection::HandleOpen));
   }
 
   void HandleOpen(const ErrorValue& error) {
@@ -179,8 +177,10 @@ void AcceptConnections(const std::shared_ptr<SharedState>& state) {
       return state->accept_timer.async_wait([state](const ErrorValue&) { AcceptConnections(state); });
     }
     const SocketAddress peer = FromTcpEndpoint(socket.remote_endpoint(error));
-    if (!error && state->connections.size() < kMaxMessageStreams && !state->connections.contains(peer))
-      std::make_shared<Connection>(state, peer, std::move(socket))->Accept();
+    std::shared_ptr<const void> permit = state->connection_counter.AcquirePermit(GetClientKey(peer));
+    if (!error && permit && state->connections.size() < kMaxMessageStreams &&
+        !state->connections.contains(peer))
+      std::make_shared<Connection>(state, peer, std::move(socket))->Accept(std::move(permit));
     AcceptConnections(state);
   });
 }
@@ -234,15 +234,10 @@ Status LoadTlsContexts(SharedState& state) {
   Result<TlsContext> server_tls = TlsContext::Load(*state.options.tls_files);
   if (!server_tls) return server_tls.GetError();
   state.server_tls = *std::move(server_tls);
-  SSL_CTX* client_tls = state.client_tls.emplace(asio::ssl::context::tls_client).native_handle();
-  SSL_CTX_set_min_proto_version(client_tls, TLS1_2_VERSION);
-  SSL_CTX_set_verify(client_tls, SSL_VERIFY_PEER, nullptr);
-  const std::filesystem::path& file = state.options.tls_authority_file;
-  if ((file.empty() ? SSL_CTX_set_default_verify_paths(client_tls)
-                    : SSL_CTX_load_verify_file(client_tls, file.c_str())) == 1)
-    return kOk;
-  return Error{ErrorCode::kInvalidArgument,
-               fmt::format("{} is not a readable PEM file of certificates", file.native())};
+  const Result<TlsClient> client_tls = TlsClient::Load(state.options.tls_authority_file);
+  if (!client_tls) return client_tls.GetError();
+  state.client_tls = *client_tls;
+  return kOk;
 }
 
 }  // namespace

@@ -17,10 +17,11 @@ struct MessageStreamOptions {
   // The authorities of the peers to which TLS connections are opened. Empty selects the system's. A peer's
   // certificate must name its IP address.
   std::filesystem::path tls_authority_file;
+  size_t max_connections_per_client = 4096;  // See GetClientKey.
 };
 
 // Further connections are closed at once.
-inline constexpr size_t kMaxMessageStreams = 4096;
+inline constexpr size_t kMaxMessageStreams = 16'384;
 
 // Listens on `options.address`. The connections run on the loop's network thread. One is closed when its
 // first message takes over 10 s, after an hour without input, and when 256 KiB wait in either direction.

@@ -67,6 +67,14 @@ TEST_F(MessageStreamServerTest, FramesMessagesAndAnswersOnTheSameConnection) {
   EXPECT_EQ(caller.last_source, callee.address);
 }
 
+TEST_F(MessageStreamServerTest, LimitsTheConnectionsOfOneAddress) {
+  Server& callee = StartServer({.max_connections_per_client = 2});
+  for (size_t count = 1; count <= 3; ++count) {
+    SendText(StartServer(), callee, "text\n");
+    EXPECT_EQ(WaitForMessages(callee, count, count <= 2 ? 10s : 300ms), count <= 2);
+  }
+}
+
 TEST_F(MessageStreamServerTest, SendsOverTlsOnlyToATrustedCertificateForTheAddress) {
   const TemporaryDirectory directory;
   const auto create_certificate = [&](std::string_view name, std::string_view ip) {

@@ -15,6 +15,7 @@ struct NetworkStream::Layers {
 
   beast::tcp_stream tcp;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls;
+  std::shared_ptr<const void> attached_object;
 };
 
 NetworkStream::NetworkStream(beast::tcp_stream stream)
@@ -27,11 +28,18 @@ void NetworkStream::AcceptTls(asio::ssl::context& context, std::function<void(be
       .async_handshake(asio::ssl::stream_base::server, std::move(callback));
 }
 
-void NetworkStream::ConnectTls(asio::ssl::context& context, const std::string& ip,
+void NetworkStream::ConnectTls(asio::ssl::context& context, const std::string& host,
                                std::function<void(beast::error_code)> callback) {
   auto& tls = layers_->tls.emplace(layers_->tcp, context);
-  RONDE_CHECK(X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls.native_handle()), ip.c_str()) == 1);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls.native_handle()), host.c_str()) != 1) {
+    RONDE_CHECK(SSL_set1_host(tls.native_handle(), host.c_str()) == 1);
+    SSL_set_tlsext_host_name(tls.native_handle(), host.c_str());
+  }
   tls.async_handshake(asio::ssl::stream_base::client, std::move(callback));
+}
+
+void NetworkStream::AttachObject(std::shared_ptr<const void> object) {
+  layers_->attached_object = std::move(object);
 }
 
 beast::tcp_stream& NetworkStream::next_layer() { return layers_->tcp; }

@@ -28,9 +28,12 @@ class NetworkStream {
 
   // Runs the server's handshake. All later reads and writes are encrypted.
   void AcceptTls(boost::asio::ssl::context& context, std::function<void(boost::beast::error_code)> callback);
-  // Runs the client's handshake. The server's certificate must name `ip`.
-  void ConnectTls(boost::asio::ssl::context& context, const std::string& ip,
+  // Runs the client's handshake. The server's certificate must name `host`, an IP address or a DNS name.
+  void ConnectTls(boost::asio::ssl::context& context, const std::string& host,
                   std::function<void(boost::beast::error_code)> callback);
+
+  // Keeps `object` for as long as the connection.
+  void AttachObject(std::shared_ptr<const void> object);
 
   executor_type get_executor() { return next_layer().get_executor(); }
   boost::beast::tcp_stream& next_layer();

@@ -4,6 +4,8 @@
 
 #include <boost/beast/core/error.hpp>
 
+#include "platform/native_address.h"
+
 namespace ronde {
 
 NetworkThread::NetworkThread()
@@ -18,6 +20,12 @@ void NetworkThread::Stop() {
 
 boost::asio::ip::tcp::endpoint ToTcpEndpoint(const SocketAddress& address) {
   return {boost::asio::ip::make_address(address.FormatIp()), address.port};
+}
+
+SocketAddress FromTcpEndpoint(const boost::asio::ip::tcp::endpoint& endpoint) {
+  NativeAddress address{};
+  std::memcpy(&address, endpoint.data(), endpoint.size());
+  return FromNativeAddress(address);
 }
 
 Error MakeNetworkError(std::string_view operation, const SocketAddress& server,

@@ -26,6 +26,7 @@ class NetworkThread {
 };
 
 boost::asio::ip::tcp::endpoint ToTcpEndpoint(const SocketAddress& address);
+SocketAddress FromTcpEndpoint(const boost::asio::ip::tcp::endpoint& endpoint);
 
 // Returns kTimeout or kUnavailable, with the message "OPERATION SERVER: description".
 Error MakeNetworkError(std::string_view operation, const SocketAddress& server,

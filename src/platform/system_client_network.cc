@@ -9,8 +9,12 @@ namespace {
 
 class SystemClientNetwork final : public ClientNetwork {
  public:
-  SystemClientNetwork(EventLoop& loop, Counters& counters, const SocketAddress& local_address)
-      : loop_(loop), counters_(counters), local_address_(local_address), http_client_(loop) {}
+  SystemClientNetwork(EventLoop& loop, Counters& counters, const SocketAddress& local_address,
+                      std::optional<TlsClient> http_tls)
+      : loop_(loop),
+        counters_(counters),
+        local_address_(local_address),
+        http_client_(loop, {}, std::move(http_tls)) {}
 
   Result<std::unique_ptr<DatagramSocket>> CreateDatagramSocket() override {
     return CreateUdpSocket(loop_, counters_, local_address_,
@@ -41,8 +45,9 @@ class SystemClientNetwork final : public ClientNetwork {
 }  // namespace
 
 std::unique_ptr<ClientNetwork> CreateClientNetwork(EventLoop& loop, Counters& counters,
-                                                   const SocketAddress& local_address) {
-  return std::make_unique<SystemClientNetwork>(loop, counters, local_address);
+                                                   const SocketAddress& local_address,
+                                                   std::optional<TlsClient> http_tls) {
+  return std::make_unique<SystemClientNetwork>(loop, counters, local_address, std::move(http_tls));
 }
 
 }  // namespace ronde

@@ -12,6 +12,31 @@ namespace ronde {
 
 namespace ssl = boost::asio::ssl;
 
+Result<TlsFileContents> ReadTlsFiles(const TlsFiles& files) {
+  const Result<std::string> certificate = ReadWholeFile(files.certificate_file);
+  if (!certificate) return certificate.GetError();
+  const Result<std::string> key = ReadWholeFile(files.key_file);
+  if (!key) return key.GetError();
+  return TlsFileContents{*certificate, *key};
+}
+
+Status UseCertificate(ssl::context& context, const TlsFiles& files, const TlsFileContents& contents) {
+  // The default callback asks the terminal for the password of an encrypted key.
+  SSL_CTX_set_default_passwd_cb(context.native_handle(), [](char*, int, int, void*) { return 0; });
+  boost::system::error_code error;
+  if (context.use_certificate_chain(boost::asio::buffer(contents.certificate), error)) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("{} is not a PEM certificate chain: {}",
+                                                          files.certificate_file.native(), error.message())};
+  }
+  if (context.use_private_key(boost::asio::buffer(contents.key), ssl::context::pem, error) ||
+      SSL_CTX_check_private_key(context.native_handle()) != 1) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} is not the unencrypted PEM key of the certificate in {}",
+                             files.key_file.native(), files.certificate_file.native())};
+  }
+  return kOk;
+}
+
 Result<TlsContext> TlsContext::Load(TlsFiles files) {
   TlsContext context(std::move(files));
   if (const Status status = context.ReloadIfChanged(); !status) return status.GetError();
@@ -30,29 +55,15 @@ ssl::context& TlsContext::GetCurrentContext() {
 }
 
 Status TlsContext::ReloadIfChanged() {
-  const Result<std::string> certificate = ReadWholeFile(files_.certificate_file);
-  if (!certificate) return certificate.GetError();
-  const Result<std::string> key = ReadWholeFile(files_.key_file);
-  if (!key) return key.GetError();
-  if (file_contents_ == std::pair(*certificate, *key)) return kOk;
-  file_contents_ = {*certificate, *key};
+  const Result<TlsFileContents> contents = ReadTlsFiles(files_);
+  if (!contents) return contents.GetError();
+  if (file_contents_ == *contents) return kOk;
+  file_contents_ = *contents;
 
   auto context = std::make_shared<ssl::context>(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
-  // The default callback asks the terminal for the password of an encrypted key.
-  SSL_CTX_set_default_passwd_cb(context->native_handle(), [](char*, int, int, void*) { return 0; });
-  boost::system::error_code error;
-  if (context->use_certificate_chain(boost::asio::buffer(*certificate), error)) {
-    return Error{ErrorCode::kInvalidArgument, fmt::format("{} is not a PEM certificate chain: {}",
-                                                          files_.certificate_file.native(), error.message())};
-  }
-  if (context->use_private_key(boost::asio::buffer(*key), ssl::context::pem, error) ||
-      SSL_CTX_check_private_key(context->native_handle()) != 1) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("{} is not the unencrypted PEM key of the certificate in {}",
-                             files_.key_file.native(), files_.certificate_file.native())};
-  }
+  if (Status status = UseCertificate(*context, files_, *contents); !status) return status;
   // OpenSSL counts the references of open connections to the previous context.
   context_ = std::move(context);
   return kOk;

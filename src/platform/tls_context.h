@@ -17,6 +17,18 @@ struct TlsFiles {
   std::filesystem::path key_file;          // PEM, not encrypted.
 };
 
+struct TlsFileContents {
+  std::string certificate;
+  std::string key;
+
+  bool operator==(const TlsFileContents&) const = default;
+};
+
+Result<TlsFileContents> ReadTlsFiles(const TlsFiles& files);
+// Makes `context` present the certificate. `files` appear in the error.
+Status UseCertificate(boost::asio::ssl::context& context, const TlsFiles& files,
+                      const TlsFileContents& contents);
+
 // A server's TLS settings. It picks up a renewed certificate without a restart. Used by one thread at a time.
 class TlsContext {
  public:
@@ -34,7 +46,7 @@ class TlsContext {
   Status ReloadIfChanged();
 
   TlsFiles files_;
-  std::pair<std::string, std::string> file_contents_;
+  TlsFileContents file_contents_;
   std::shared_ptr<boost::asio::ssl::context> context_;
   Timestamp next_reload_time_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "crypto/aes_gcm.h"
 #include "crypto/hmac.h"
 #include "crypto/secure_random.h"
 
@@ -48,10 +49,10 @@ std::string GetRoomClaimKey(ParticipantId participant_id) {
   return fmt::format("/ronde/rooms/v1/{}", ToInteger(participant_id));
 }
 
-RoomArchive::RoomArchive(const RoomContext& context, std::string_view token_key)
+RoomArchive::RoomArchive(const RoomContext& context, KeyRing token_key)
     : context_(context),
       self_(context.membership.GetSelf().identity),
-      cipher_(CreateCipher(token_key)),
+      token_key_(std::move(token_key)),
       batch_timer_(context.scheduler, [this] { SendBatch(); }) {}
 
 void RoomArchive::StoreRecord(const RoomRecord& record) {
@@ -71,7 +72,8 @@ MetadataWrite RoomArchive::CreateRecordWrite(const RoomRecord& record) const {
   value.front() = kFormatVersion;
   AppendBytes(value, Serialize(record));
   value.resize(value.size() + AesGcm::kTagSize);
-  cipher_.EncryptInPlace(ReadNonce(value), AsBytes(key), MutableByteView(value).subspan(kHeaderSize));
+  CreateCipher(token_key_.GetCurrentKey())
+      .EncryptInPlace(ReadNonce(value), AsBytes(key), MutableByteView(value).subspan(kHeaderSize));
   return {key, std::string(AsText(value))};
 }
 
@@ -80,10 +82,14 @@ MetadataWrite RoomArchive::CreateOwnerWrite() const {
 }
 
 Result<RoomRecord> RoomArchive::DecryptRecord(const MetadataEntry& entry) const {
-  Bytes value(entry.value.begin(), entry.value.end());
-  if (value.size() < kHeaderSize || value.front() != kFormatVersion ||
-      !cipher_.DecryptInPlace(ReadNonce(value), AsBytes(entry.key),
-                              MutableByteView(value).subspan(kHeaderSize))) {
+  Bytes value;
+  const auto decrypt = [&](std::string_view key) {
+    value.assign(entry.value.begin(), entry.value.end());
+    return value.size() >= kHeaderSize && value.front() == kFormatVersion &&
+           CreateCipher(key).DecryptInPlace(ReadNonce(value), AsBytes(entry.key),
+                                            MutableByteView(value).subspan(kHeaderSize));
+  };
+  if (!token_key_.VerifyWithAnyKey(decrypt)) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("key={} was not written with version={} and this cluster's token key", entry.key,
                              kFormatVersion)};

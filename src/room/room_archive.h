@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "crypto/aes_gcm.h"
+#include "crypto/key_ring.h"
 #include "room/room_context.h"
 #include "room/room_record.h"
 
@@ -22,7 +22,7 @@ std::string GetRoomClaimKey(ParticipantId participant_id);
 // are batched, retried in the background, and never delay an answer.
 class RoomArchive {
  public:
-  RoomArchive(const RoomContext& context, std::string_view token_key);
+  RoomArchive(const RoomContext& context, KeyRing token_key);
 
   void StoreRecord(const RoomRecord& record);
   // Deletes the room's claim too.
@@ -33,6 +33,8 @@ class RoomArchive {
                                               const NodeIdentity& previous_owner) const;
   // Fails for another token key or format version.
   Result<RoomRecord> DecryptRecord(const MetadataEntry& entry) const;
+  // After a change, each record must be stored again, so that it outlives the earlier key.
+  uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }
 
  private:
   struct PendingWrite {
@@ -47,7 +49,7 @@ class RoomArchive {
 
   const RoomContext& context_;
   const NodeIdentity self_;
-  const AesGcm cipher_;
+  const KeyRing token_key_;
   std::map<ParticipantId, PendingWrite> pending_writes_;
   uint64_t last_sequence_number_ = 0;
   // Each batch rewrites the owner key on the condition of this revision, so one that is applied late fails.

@@ -29,7 +29,8 @@ RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
 
 void RoomReplicator::ArchiveRecord() {
   Bytes state = SerializeDurableState(record_);
-  if (state == archived_state_) return;
+  if (state == archived_state_ && archived_key_version_ == context_.archive.GetKeyVersion()) return;
+  archived_key_version_ = context_.archive.GetKeyVersion();
   archived_state_ = std::move(state);
   context_.archive.StoreRecord(record_);
 }

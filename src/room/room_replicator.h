@@ -33,6 +33,7 @@ class RoomReplicator {
   std::set<NodeIdentity> confirmed_standbys_;
   std::set<NodeIdentity> failed_standbys_;
   std::optional<Bytes> archived_state_;
+  uint32_t archived_key_version_ = 0;
   CallbackGuard guard_;
 };
 

@@ -9,9 +9,11 @@
 namespace ronde {
 
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-                         std::string token_key)
+                         KeyRing token_key)
     : token_key_(std::move(token_key)),
-      context_{edge.GetContext(), edge, metadata_store, network, endpoint_, archive_, lease_, std::bind_front(&RoomService::SelectRtpLoop, this)},
+      context_{
+          edge.GetContext(), edge,     metadata_store, network,
+          endpoint_,         archive_, lease_,         std::bind_front(&RoomService::SelectRtpLoop, this)},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       lease_(context_.scheduler, context_.membership),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
@@ -38,6 +40,11 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
                                                                   const SipPeer& peer, bool has_session) {
   // The same for each retransmission of the request.
   const std::string tag = fmt::format("{:x}", ComputeHash(AsBytes(request.call_id)));
+  if (const Status status = request_limiter_.AdmitRequest(request, peer.address, context_.scheduler.GetNow());
+      !status) {
+    context_.counters.Increment("sip_rate_limited_requests");
+    return CreateRefusal(request, status.GetError(), tag);
+  }
   if (!request.to.tag.empty() || request.method == "CANCEL") {
     // A 481 would make the room end a call that a standby is taking over.
     const std::string& user = request.request_uri.user;
@@ -66,9 +73,11 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   Result<JoinClaims> claims = AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
   if (!claims) {
     SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
+    if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());
     if (response.status == 401)
-      response.AddHeader("WWW-Authenticate",
-                         CreateDigestChallenge(invite, peer.address, token_key_, scheduler.GetWallTime()));
+      response.AddHeader(
+          "WWW-Authenticate",
+          CreateDigestChallenge(invite, peer.address, token_key_.GetCurrentKey(), scheduler.GetWallTime()));
     context_.counters.Increment(response.status == 401 ? "sip_challenges" : "sip_authentication_failures");
     return response;
   }

@@ -4,6 +4,7 @@
 #include "room/room_recovery.h"
 #include "room/room_session.h"
 #include "room/room_standby.h"
+#include "sip/sip_request_limiter.h"
 
 namespace ronde {
 
@@ -12,7 +13,7 @@ class RoomService {
  public:
   // The references must outlive this object.
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-              std::string token_key);
+              KeyRing token_key);
 
   size_t GetSessionCount() const { return sessions_.size(); }
   size_t GetStandbyRecordCount() const { return standby_.GetRecordCount(); }
@@ -31,10 +32,11 @@ class RoomService {
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);
 
-  const std::string token_key_;
+  const KeyRing token_key_;
   const RoomContext context_;
   InlineRtpLoop main_rtp_loop_;
   size_t next_rtp_loop_index_ = 0;
+  SipRequestLimiter request_limiter_;
   SharedLease lease_;
   SipEndpoint endpoint_;
   RoomArchive archive_;

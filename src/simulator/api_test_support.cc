@@ -76,13 +76,14 @@ void ScriptedParticipant::Connect(int index, bool uses_join_token) {
 }
 
 void ScriptedParticipant::SendJoin(bool uses_join_token) {
-  std::vector<OfferedTrack> tracks = ListSendingTracks();
+  std::vector<OfferedTrack> tracks = has_sources ? ListSendingTracks() : std::vector<OfferedTrack>();
   tracks.push_back({MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}});
   offer_.emplace(host_, GetDtlsContext(), tracks);
   json::object join = json::parse(R"({"type": "join", "version": 1, "view": {"layout": "main"}, "sources": [
       {"kind": "microphone", "mid": "0"},
       {"kind": "camera", "mid": "1", "layers": [{"width": 320, "height": 180, "frame_rate": 15, "bitrate_kbps": 100}]}]})")
                           .as_object();
+  if (!has_sources) join["sources"] = json::array();
   join["sdp"] = offer_->GetSdp();
   if (uses_join_token) {
     join["token"] = join_token;

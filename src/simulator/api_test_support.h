@@ -24,7 +24,8 @@ class ScriptedParticipant {
   boost::json::value FindLastMessage(std::string_view type) const;
   bool IsInCall() const { return is_open && !FindLastMessage("call").is_null(); }
 
-  const std::string join_token;
+  std::string join_token;
+  bool has_sources = true;
   int node_index = 0;
   bool is_open = false;  // Also while it connects.
   // Sent right after `join`.

@@ -195,6 +195,18 @@ TEST_F(ServerApiTest, RemovalHoldsDuringMetadataOutageAfterControllerHasMoved) {
   EXPECT_EQ(bob.FindLastMessage("call"), nullptr);
 }
 
+TEST_F(ServerApiTest, RemovalHoldsDuringMetadataOutageAfterEveryNodeHasRestarted) {
+  ScriptedParticipant& bob = Join("bob", 0);
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+  RestartAllNodes();
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(false);
+  Join("alice", 0);
+  bob.Connect(1, /*uses_join_token=*/true);
+  EXPECT_EQ(WaitForEviction(bob), "removed");
+  EXPECT_EQ(bob.FindLastMessage("call"), nullptr);
+}
+
 TEST_F(ServerApiTest, EndedCallStaysEndedUntilItIsCreatedAgain) {
   ScriptedParticipant& alice = Join("alice", 1);
   ScriptedRoom& room = DialRoom(2);

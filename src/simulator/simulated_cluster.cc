@@ -34,12 +34,12 @@ SimulatedCluster::SimulatedCluster(SimulatedWorld& world, const WorkloadCluster&
       operator_host_(world.AddSerialHost()),
       election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
   for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
-    control_hosts_.push_back({world.AddHost()});
+    control_hosts_.push_back({world.AddHost(), ClusterKeyRings(endpoints_.keys)});
     if (world.IsSharded()) control_hosts_.back().host.LimitResources({.peer_port = kPeerPort});
     monitor_addresses_.push_back(control_hosts_.back().host.GetAddress(kPeerPort));
   }
   for (int node_index = 0; node_index < config.node_count; ++node_index) {
-    nodes_.push_back({world.AddHost()});
+    nodes_.push_back({world.AddHost(), ClusterKeyRings(endpoints_.keys)});
     if (world.IsSharded()) nodes_.back().host.LimitResources({.peer_port = kPeerPort});
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
     endpoints_.sip_addresses.push_back(nodes_.back().host.GetAddress(kSipPort));
@@ -119,7 +119,7 @@ void SimulatedCluster::StartNode(int node_index) {
                  .burn_ns_per_pixel = config_.burn_ns_per_pixel,
                  .placement = config_.GetNodePlacement(),
                  .webhook_secret = std::string(kWebhookSecret)},
-      endpoints_.keys,
+      node.keys,
       NodeEnvironment{host,
                       *process.webrtc_server,
                       *process.peer_socket,
@@ -205,13 +205,19 @@ Status SimulatedCluster::CorruptNodeDisk(int node_index, uint64_t) {
   return kOk;
 }
 
+void SimulatedCluster::ReplaceKeys(const ClusterKeys& keys) {
+  endpoints_.keys = keys;
+  for (NodeHost& node : nodes_) node.keys.ReplaceKeys(keys);
+  for (ControlHost& control_host : control_hosts_) control_host.keys.ReplaceKeys(keys);
+}
+
 void SimulatedCluster::StartMonitor(int host_index) {
   ControlHost& control_host = control_hosts_[host_index];
   SimulatedHost& host = control_host.host;
   control_host.process = std::make_unique<MonitorProcess>();
   MonitorProcess& process = *control_host.process;
   process.socket = host.BindDatagramSocket(kPeerPort);
-  process.messenger.emplace(host, *process.socket, endpoints_.keys.cluster_key, control_host.counters);
+  process.messenger.emplace(host, *process.socket, control_host.keys.cluster_key, control_host.counters);
   process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_}, host,
                           *process.messenger, host.GetMetadataStore(), control_host.counters);
 }

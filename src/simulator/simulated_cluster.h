@@ -39,6 +39,9 @@ class SimulatedCluster : public ClusterDriver {
   // Null while the node is down or not registered.
   const NodeIncarnation* FindIncarnation(int node_index) const;
 
+  // Changes the key file of all nodes and monitors, and of the clients.
+  void ReplaceKeys(const ClusterKeys& keys);
+
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override;
   void DrainNode(int node_index) override;
@@ -70,6 +73,7 @@ class SimulatedCluster : public ClusterDriver {
   };
   struct NodeHost {
     SimulatedHost& host;
+    ClusterKeyRings keys;
     Counters counters;
     std::unique_ptr<NodeProcess> process;  // Null while the node is down.
     SimulatedDisk::Snapshot old_disk;
@@ -82,6 +86,7 @@ class SimulatedCluster : public ClusterDriver {
   };
   struct ControlHost {
     SimulatedHost& host;
+    ClusterKeyRings keys;
     Counters counters;
     std::unique_ptr<MonitorProcess> process;
     bool is_paused = false;

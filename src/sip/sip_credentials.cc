@@ -17,8 +17,8 @@ constexpr std::string_view kRealm = "ronde";
 // In both directions, because the node that verifies a nonce may have another clock than its issuer.
 constexpr int64_t kNonceLifetimeSeconds = 60;
 constexpr size_t kSecretSize = 15;
-// A PIN is its last day, counted from 2020-01-01, and 12 digits of a MAC. With that many, guessing needs no
-// lock-out, which a forged source address could trigger.
+// A PIN is its last day, counted from 2020-01-01, and 12 digits of a MAC. SipRequestLimiter bounds the
+// rate of guesses.
 constexpr std::chrono::sys_days kFirstPinDay = std::chrono::year(2020) / 1 / 1;
 constexpr size_t kPinDayDigitCount = 4;
 constexpr int64_t kMaxPinDay = 9999;
@@ -84,21 +84,24 @@ JoinClaims ParseUsername(std::string_view username, const CallId& call_id) {
   return claims;
 }
 
-Result<JoinClaims> VerifyPin(const CallId& call_id, std::string_view pin, std::string_view token_key,
+Result<JoinClaims> VerifyPin(const CallId& call_id, std::string_view pin, const KeyRing& token_key,
                              WallTime now) {
   const int64_t day = ParseSdpInteger<uint16_t>(pin.substr(0, kPinDayDigitCount)).value_or(0);
-  if (!AreSecretsEqual(pin, DerivePin(call_id, day, token_key)))
+  if (!token_key.VerifyWithAnyKey(
+          [&](std::string_view key) { return AreSecretsEqual(pin, DerivePin(call_id, day, key)); }))
     return Error{ErrorCode::kPermissionDenied, fmt::format("wrong PIN for call_id={}", call_id)};
   if (day < GetPinDay(now)) return Error{ErrorCode::kPermissionDenied, "the PIN has expired"};
   return JoinClaims{.call_id = call_id};
 }
 
-Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, std::string_view token_key,
+Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, const KeyRing& token_key,
                                 WallTime now) {
   JoinClaims claims = ParseUsername(digest["username"], call_id);
-  const std::string expected_response =
-      ComputeDigest(digest, DerivePassword(claims.call_id, digest["username"], token_key));
-  if (!AreSecretsEqual(boost::to_lower_copy(digest["response"], std::locale::classic()), expected_response))
+  const auto is_derived_from = [&](std::string_view key) {
+    return AreSecretsEqual(boost::to_lower_copy(digest["response"], std::locale::classic()),
+                           ComputeDigest(digest, DerivePassword(claims.call_id, digest["username"], key)));
+  };
+  if (!token_key.VerifyWithAnyKey(is_derived_from))
     return Error{ErrorCode::kPermissionDenied,
                  fmt::format("wrong username or password for call_id={}", call_id)};
   if (claims.expiry_time <= now) return Error{ErrorCode::kPermissionDenied, "the credentials have expired"};
@@ -148,7 +151,7 @@ std::string CreateDigestResponse(const SipMessage& invite, DigestParameters chal
 }
 
 Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
-                                      std::string_view token_key, WallTime now) {
+                                      const KeyRing& token_key, WallTime now) {
   const auto [call_id, pin] = SplitSdpPair(invite.request_uri.user, "*");
   // The message must not repeat the user part, which may hold a mistyped PIN.
   if (!ValidateCallId(call_id))
@@ -158,7 +161,9 @@ Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddr
     const int64_t issue_seconds =
         ParseSdpInteger<uint32_t>(SplitSdpPair(digest["nonce"], ".").first).value_or(0);
     if (std::abs(GetUnixSeconds(now) - issue_seconds) <= kNonceLifetimeSeconds &&
-        AreSecretsEqual(digest["nonce"], DeriveNonce(invite, source, token_key, issue_seconds))) {
+        token_key.VerifyWithAnyKey([&](std::string_view key) {
+          return AreSecretsEqual(digest["nonce"], DeriveNonce(invite, source, key, issue_seconds));
+        })) {
       return VerifyDigest(CallId(call_id), std::move(digest), token_key, now);
     }
   }

@@ -37,6 +37,6 @@ std::string CreateDigestResponse(const SipMessage& invite, DigestParameters chal
 // PIN's holder is empty. Fails with kUnauthenticated if a challenge is due, with kPermissionDenied for a
 // wrong or expired secret, and with kNotFound for an invalid call ID.
 Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
-                                      std::string_view token_key, WallTime now);
+                                      const KeyRing& token_key, WallTime now);
 
 }  // namespace ronde

@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 
+#include "launcher/etcd_certificates.h"
 #include "launcher/process_commands.h"
 #include "platform/child_process.h"
 #include "platform/files.h"
@@ -24,8 +25,9 @@ class EtcdStoreTest : public ::testing::Test {
  protected:
   void SetUp() override {
     for (int index = 0; index < kMemberCount; ++index) {
-      members.emplace_back(MakeEtcdCommand(directory.GetPath(), layout, index),
-                           directory.GetPath() / fmt::format("etcd-{}.log", index));
+      members.emplace_back(
+          MakeEtcdCommand(directory.GetPath(), layout, index, EtcdTlsScope::kClientsAndPeers),
+          directory.GetPath() / fmt::format("etcd-{}.log", index));
       ASSERT_TRUE(members.back().Start());
     }
     WriteWithRetries({"ready", ""});
@@ -39,6 +41,12 @@ class EtcdStoreTest : public ::testing::Test {
     return *std::move(result);
   }
 
+  std::optional<TlsClient> CreateClientTls(std::string_view directory_name) const {
+    const std::filesystem::path path = directory.GetPath() / directory_name;
+    RONDE_CHECK(GenerateEtcdCertificates(path, layout.etcd_client_addresses).IsOk());
+    return *LoadEtcdTls(path / kEtcdClientDirectoryName);
+  }
+
   void WriteWithRetries(const MetadataWrite& write) {
     const Timestamp deadline = loop.GetNow() + kTimeout;
     while (!ExecuteAndWait({.writes = {write}})) ASSERT_LT(loop.GetNow(), deadline);
@@ -50,7 +58,8 @@ class EtcdStoreTest : public ::testing::Test {
       *PrepareClusterLayout(directory.GetPath(), kMemberCount, 0, 20000, reservations);
   std::deque<ChildProcess> members;
   EventLoop loop;
-  EtcdStore store{loop, layout.etcd_client_addresses};
+  const std::optional<TlsClient> tls = CreateClientTls(kEtcdTlsDirectoryName);
+  EtcdStore store{loop, layout.etcd_client_addresses, tls};
 };
 
 TEST_F(EtcdStoreTest, AppliesWritesOnlyIfConditionsHold) {
@@ -69,6 +78,29 @@ TEST_F(EtcdStoreTest, AppliesWritesOnlyIfConditionsHold) {
       *ExecuteAndWait({.conditions = {{"key", first.revision}}, .writes = {{"key"}}, .reads = {{"key"}}});
   EXPECT_TRUE(deletion.conditions_held);
   EXPECT_TRUE(deletion.reads.at(0).empty());
+}
+
+TEST_F(EtcdStoreTest, BothSidesRequireACertificateOfTheAuthority) {
+  const auto is_served = [&](const SocketAddress& address, std::optional<TlsClient> client_tls) {
+    const auto response = HttpClient(loop, {}, std::move(client_tls))
+                              .SendRequestAndWait(address, {"GET", "/version"}, kTimeout);
+    return response && response->status == 200;
+  };
+  CreateClientTls("other");
+  const auto load_tls = [&](std::string_view authority, std::string_view own) {
+    const std::filesystem::path path = directory.GetPath() / own;
+    return *TlsClient::Load(directory.GetPath() / authority / "client/ca.pem",
+                            TlsFiles{path / "certificate.pem", path / "key.pem"});
+  };
+  const SocketAddress& address = layout.etcd_client_addresses[0];
+  EXPECT_TRUE(is_served(address, tls));
+  EXPECT_FALSE(is_served(address, std::nullopt));
+  EXPECT_FALSE(is_served(address, *TlsClient::Load(directory.GetPath() / "etcd-tls/client/ca.pem")));
+  EXPECT_FALSE(is_served(address, load_tls("etcd-tls", "other/client")));
+  EXPECT_FALSE(is_served(address, load_tls("other", "etcd-tls/client")));
+  EXPECT_FALSE(is_served(address, TlsClient{tls->context, "other.example"}));
+  EXPECT_TRUE(is_served(layout.etcd_peer_addresses[0], load_tls("etcd-tls", "etcd-tls/127.0.0.1")));
+  EXPECT_FALSE(is_served(layout.etcd_peer_addresses[0], tls));
 }
 
 TEST_F(EtcdStoreTest, PagesThroughPrefix) {

@@ -85,6 +85,7 @@ cluster = { nodes = 5 }
 calls = [{ count = 4, members = { browser = 2, phone = 1 }, recorded_share = 1, join_spread_s = 0 }]
 )";
   options.external_cluster->etcd_addresses = cluster->GetEtcdAddresses();
+  options.etcd_tls_directory = directory.GetPath() / "etcd-tls/client";
   options.media_share = 0.5;
   options.generator_count = 2;
   options.start_unix_s =

@@ -4,6 +4,9 @@
 
 #include <boost/json/parse.hpp>
 
+#include "launcher/cluster_layout.h"
+#include "launcher/process_config.h"
+#include "platform/child_process.h"
 #include "platform/files.h"
 #include "platform/http_client.h"
 
@@ -125,6 +128,63 @@ TEST_F(LocalClusterTest, RevokesNodeThatIsKilledWithEtcdLeader) {
         cluster->KillNode(1);
       },
       [&] { ASSERT_TRUE(cluster->RestartNode(1)); });
+}
+
+TEST_F(LocalClusterTest, RotatesAllKeysWithoutARestart) {
+  const ClusterKeys old_keys = cluster->GetKeys();
+  const boost::json::value incarnation = GetNodeField(0, "incarnation");
+  const std::filesystem::path key_file = directory.GetPath() / "keys.toml";
+  for (const char* step : {"stage", "activate", "retire"}) {
+    ChildProcess command({RONDE_EXECUTABLE, "config", "rotate-keys", step, key_file},
+                         directory.GetPath() / "command.log");
+    ASSERT_TRUE(command.Start());
+    ASSERT_TRUE(WaitUntil([&] { return !command.IsRunning(); }));
+    const std::string line = "keys loaded fingerprint=" + ComputeKeyFingerprint(*LoadClusterKeys(key_file));
+    for (const auto& log : std::filesystem::directory_iterator(directory.GetPath() / "logs")) {
+      if (log.path().filename().native().starts_with("etcd")) continue;
+      ASSERT_TRUE(WaitUntil([&] { return ReadWholeFile(log.path())->find(line) != std::string::npos; }))
+          << log.path();
+    }
+    EXPECT_EQ(GetNodeField(0, "incarnation"), step == std::string_view("retire") ? nullptr : incarnation);
+  }
+  const ClusterKeys new_keys = *LoadClusterKeys(key_file);
+  EXPECT_NE(new_keys.cluster_key, old_keys.cluster_key);
+
+  // A restarted node knows only the new cluster key, and an invalid file changes nothing.
+  ASSERT_TRUE(cluster->RestartNode(1));
+  const auto is_served = [&](int node_index) {
+    const auto response = client.SendRequestAndWait(cluster->GetHttpAddresses()[node_index],
+                                                    {"GET", "/v1/nodes", "Bearer " + new_keys.api_key}, 5s);
+    return response && response->status == 200 &&
+           boost::json::parse(response->body).at("is_complete") == true;
+  };
+  ASSERT_TRUE(WaitUntil([&] { return is_served(1); }));
+  ASSERT_TRUE(WriteWholeFile(key_file, "token_key = 1"));
+  ASSERT_TRUE(WaitUntil([&] {
+    return ReadWholeFile(directory.GetPath() / "logs/node-0.log")->find("keeping the previous keys") !=
+           std::string::npos;
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return is_served(0); }));
+}
+
+TEST_F(LocalClusterTest, MigratesEtcdDataThatWasCreatedWithoutTls) {
+  options.data_directory /= "earlier";
+  int64_t last_incarnation = 0;
+  for (const bool has_tls : {false, true, true}) {
+    cluster.reset();
+    options.enable_etcd_tls = has_tls;
+    SetUp();
+    ASSERT_TRUE(cluster);
+    const int64_t incarnation = GetNodeField(0, "incarnation").as_int64();
+    EXPECT_GT(incarnation, std::exchange(last_incarnation, incarnation));
+    const ClusterLayout layout = *LoadClusterLayout(options.data_directory);
+    for (const auto* addresses : {&layout.etcd_client_addresses, &layout.etcd_peer_addresses}) {
+      for (const SocketAddress& address : *addresses) {
+        const auto response = client.SendRequestAndWait(address, {"GET", "/version"}, 5s);
+        EXPECT_EQ(response && response->status == 200, !has_tls) << address.ToString();
+      }
+    }
+  }
 }
 
 TEST_F(LocalClusterTest, RefusesSecondClusterInSameDirectory) {
