@@ -34,3 +34,9 @@ if all three have restarted or were outranked, no edge has the settings, and etc
 I assumed that the API could answer once the controller had the change. In the simulation, `readmit` followed at once by a join was refused:
 the edge still had the old settings for a round trip. The controller now answers when every edge with participants has confirmed the version,
 and names those that have not. An edge without participants forgets its settings before the next join.
+
+## The copies did not survive maintenance
+
+A review found the hole above wider than it reads: the copies were sent once, so after any rolling restart no node had one, and every etcd outage in the
+next 24 hours let removed participants in. The sweep that deletes expired keys reads all of them anyway. It now sends the others to their three
+nodes again, and also runs 2 s after a change of the membership. A call still starts without etcd, for the reason above.
