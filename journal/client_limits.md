@@ -16,3 +16,5 @@ PIN falls in under 10 hours, and the guesser chooses its expiry. At 20 per secon
 and has 20 addresses, or forges them, can block that call's PIN on a node for as long as they send.
 
 The review also found that the buffer for a chunked body's size line had no bound, and that one address could hold all 4,096 SIP connections for an hour.
+My bound on that buffer then crashed the node: after the refusal, discarding the rest of the input asked the full buffer for more space, which throws. No unit
+test sent such a request; one sent by hand to an installed node found it.

@@ -157,6 +157,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // Closing with unread input would reset the connection and could lose the response (RFC 9112, section 9.6).
   void DiscardInput() {
+    buffer_.clear();
     stream_.next_layer().async_read_some(buffer_.prepare(16384),
                                          [self = shared_from_this()](beast::error_code error, size_t) {
                                            if (!error) self->DiscardInput();

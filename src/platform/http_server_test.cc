@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "platform/http_client.h"
+#include "platform/tcp_test_client.h"
 #include "platform/web_socket_connection.h"
 
 namespace ronde {
@@ -28,6 +29,7 @@ class HttpServerTest : public ::testing::Test, public HttpService {
  protected:
   void HandleRequest(HttpRequest request, HttpResponder responder) override {
     if (request.target == "/unanswered") return pending_responders.push_back(std::move(responder));
+    if (request.target == "/unauthenticated") return responder({401});
     responder({201, "text/plain", request.method + request.target + request.authorization + request.body});
   }
 
@@ -68,6 +70,17 @@ TEST_F(HttpServerTest, RefusesOversizedAndMalformedRequests) {
   EXPECT_EQ(get_status({"POST", "/", "", std::string(HttpServer::kMaxBodySize + 1, 'x')}), 413);
   EXPECT_EQ(get_status({"GET", "/", std::string(2 * HttpServer::kMaxHeaderSize, 'x')}), 431);
   EXPECT_EQ(get_status({"GET", "/a b"}), 400);
+}
+
+TEST_F(HttpServerTest, ClosesAfterAWrongCredentialOrAnEndlessChunkHeader) {
+  for (const std::string& request :
+       {std::string("GET /unauthenticated HTTP/1.1\r\n\r\n"),
+        "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1;" + std::string(200'000, 'x')}) {
+    TcpTestClient connection(loop, address);
+    connection.WriteBytes(AsBytes(request));
+    EXPECT_TRUE(loop.RunUntil([&] { return connection.IsClosed(); }, kTimeout));
+    EXPECT_EQ(client.SendRequestAndWait(address, {"GET", "/"}, kTimeout)->status, 201);
+  }
 }
 
 TEST_F(HttpServerTest, RefusesAClientAboveItsRate) {

@@ -43,6 +43,15 @@ class LocalClusterTest : public ::testing::Test {
     return EventLoop().RunUntil(condition, kTimeout);
   }
 
+  // Returns the output of `ronde`.
+  static std::string RunCommand(std::vector<std::string> arguments) {
+    const TemporaryDirectory output_directory;
+    arguments.insert(arguments.begin(), RONDE_EXECUTABLE);
+    ChildProcess command(std::move(arguments), output_directory.GetPath() / "output");
+    EXPECT_TRUE(command.Start() && WaitUntil([&] { return !command.IsRunning(); }));
+    return *ReadWholeFile(command.GetLogPath());
+  }
+
   // Node 0 observes, and is never the target of a fault.
   bool WaitForLiveNodeCount(size_t count) {
     return WaitUntil([&] {
@@ -135,11 +144,9 @@ TEST_F(LocalClusterTest, RotatesAllKeysWithoutARestart) {
   const boost::json::value incarnation = GetNodeField(0, "incarnation");
   const std::filesystem::path key_file = directory.GetPath() / "keys.toml";
   for (const char* step : {"stage", "activate", "retire"}) {
-    ChildProcess command({RONDE_EXECUTABLE, "config", "rotate-keys", step, key_file},
-                         directory.GetPath() / "command.log");
-    ASSERT_TRUE(command.Start());
-    ASSERT_TRUE(WaitUntil([&] { return !command.IsRunning(); }));
+    const std::string output = RunCommand({"config", "rotate-keys", step, key_file});
     const std::string line = "keys loaded fingerprint=" + ComputeKeyFingerprint(*LoadClusterKeys(key_file));
+    EXPECT_THAT(output, ::testing::HasSubstr(line));
     for (const auto& log : std::filesystem::directory_iterator(directory.GetPath() / "logs")) {
       if (log.path().filename().native().starts_with("etcd")) continue;
       ASSERT_TRUE(WaitUntil([&] { return ReadWholeFile(log.path())->find(line) != std::string::npos; }))
@@ -165,6 +172,23 @@ TEST_F(LocalClusterTest, RotatesAllKeysWithoutARestart) {
            std::string::npos;
   }));
   EXPECT_TRUE(WaitUntil([&] { return is_served(0); }));
+}
+
+TEST_F(LocalClusterTest, CommandsSendTheApiKeyOnlyToATrustedCertificate) {
+  cluster.reset();
+  const std::filesystem::path tls_directory = directory.GetPath() / "etcd-tls/127.0.0.1";
+  options.network.tls_certificate_file = tls_directory / "certificate.pem";
+  options.network.tls_key_file = tls_directory / "key.pem";
+  SetUp();
+  const std::string port = std::to_string(LoadClusterLayout(directory.GetPath())->https_addresses[0].port);
+  const auto list_nodes = [&](const std::string& server, const std::string& authority_file) {
+    return RunCommand({"node", "list", "--server", server, "--ca-file", authority_file, "--key-file",
+                       directory.GetPath() / "keys.toml"});
+  };
+  using ::testing::HasSubstr;
+  EXPECT_THAT(list_nodes("HTTPS://127.0.0.1:" + port + "/", tls_directory / "ca.pem"), HasSubstr("zone-0"));
+  EXPECT_THAT(list_nodes("https://127.0.0.1:" + port, ""), HasSubstr("certificate verify failed"));
+  EXPECT_THAT(list_nodes("https://127.0.0.1/path", ""), HasSubstr("must have the form"));
 }
 
 TEST_F(LocalClusterTest, MigratesEtcdDataThatWasCreatedWithoutTls) {
