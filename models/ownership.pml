@@ -119,7 +119,7 @@ active [WRITER_COUNT] proctype Writer() {
        pending_timestamp = (is_attached -> timestamp : 0)
      }
   :: d_step { Deliver() }
-  :: d_step {  // Release the key. Frames may still be in flight.
+  :: d_step {  // Release the key, as a stop or a handover does. Frames may still be in flight.
        key_owner == _pid ->
        frame_count = MAX_FRAME_COUNT;
        key_owner = NO_OWNER;

@@ -27,7 +27,7 @@ endfunction()
 
 ronde_install_service(monitor)
 ronde_install_service(node StateDirectory=ronde StateDirectoryMode=0700
-                      AmbientCapabilities=CAP_NET_BIND_SERVICE)
+                      AmbientCapabilities=CAP_NET_BIND_SERVICE SuccessExitStatus=4 RestartPreventExitStatus=4)
 install(
   FILES sysctl.conf
   DESTINATION lib/sysctl.d

@@ -85,13 +85,15 @@ json::object SumCounts(std::span<const NodeStatus> statuses) {
 
 json::object ToJson(const NodeRecord& node, const Survey& survey) {
   const auto status = std::ranges::equal_range(survey.nodes, node.identity.id, {}, &NodeStatus::node_id);
-  return {{"node_id", ToInteger(node.identity.id)},
-          {"incarnation", ToInteger(node.identity.incarnation)},
-          {"zone", node.zone},
-          {"public_url", node.public_url},
-          {"state", status.empty() ? "unreachable" : (status.front().has_lease ? "ready" : "cut_off")},
-          {"slots_total", node.encoder_slots},
-          {"load", status.empty() ? json::value() : json::value(SumCounts(status))}};
+  const char* connected_state = node.IsDraining() ? "draining" : "ready";
+  return {
+      {"node_id", ToInteger(node.identity.id)},
+      {"incarnation", ToInteger(node.identity.incarnation)},
+      {"zone", node.zone},
+      {"public_url", node.public_url},
+      {"state", status.empty() ? "unreachable" : (status.front().has_lease ? connected_state : "cut_off")},
+      {"slots_total", node.encoder_slots},
+      {"load", status.empty() ? json::value() : json::value(SumCounts(status))}};
 }
 
 std::vector<NodeId> ListNodeIds(std::span<const NodeRecord> nodes) {

@@ -48,9 +48,11 @@ struct EdgeReport {
   // Both are repeated until a controller has acknowledged them.
   std::vector<Departure> departures;
   std::vector<TimelineEvent> events;
+  // A client is connected whose handover is not committed. It needs the call's state, and is not listed.
+  bool has_pending_handover = false;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, events)
+                  settings_version, previous_settings, departures, events, has_pending_handover)
 };
 
 struct CallStateUpdate {

@@ -20,7 +20,7 @@ constexpr size_t kTimelineCapacityPerType = 20;
 }  // namespace
 
 NodeIdentity SelectController(const Membership& membership, const CallId& call_id) {
-  return SelectNodeByHash(membership.GetLiveNodes(), call_id)->identity;
+  return SelectNodeByHash(membership.GetSchedulableNodes(), call_id)->identity;
 }
 
 ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger,
@@ -79,7 +79,7 @@ void ControllerLink::SendReport() {
   const Timestamp now = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);
-  has_participants_ = !report.participants.empty();
+  has_participants_ = !report.participants.empty() || report.has_pending_handover;
   if (is_attached_) {
     report.state_version = state_.version;
   } else if (state_.version > 0) {

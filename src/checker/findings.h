@@ -117,6 +117,7 @@ struct RunFindings {
   LatencyFindings switch_latency;
   LatencyFindings resume_latency;
   std::map<EventAction, DurationHistogram> resume_latency_by_action;
+  std::map<ClientKind, DurationHistogram> freeze_duration_by_kind;
   LatencyFindings freeze_duration;
 
   ShareCounter served;

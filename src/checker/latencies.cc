@@ -115,14 +115,25 @@ void MeasureStartupLatencies(const ViewerRecord& viewer, RunFindings& findings) 
 
 void MeasureFreezes(const ViewerRecord& viewer, RunFindings& findings) {
   for (const DemandedSubscription& subscription : viewer.subscriptions) {
-    std::optional<FrameGap> longest;
-    for (const FrameGap& gap : viewer.ListGaps(subscription)) {
-      if (!gap.previous_frame || (longest && gap.GetDuration() <= longest->GetDuration())) continue;
-      if (!viewer.IsPathImpaired(subscription.source, gap.start - kInFlightAllowance, gap.end)) longest = gap;
+    const std::vector<FrameGap> gaps = viewer.ListGaps(subscription);
+    const auto find_longest = [&](RunTime min_end_time) {
+      const FrameGap* longest = nullptr;
+      for (const FrameGap& gap : gaps) {
+        if (!gap.previous_frame || gap.end < min_end_time) continue;
+        if (longest != nullptr && gap.GetDuration() <= longest->GetDuration()) continue;
+        if (!viewer.IsPathImpaired(subscription.source, gap.start - kInFlightAllowance, gap.end))
+          longest = &gap;
+      }
+      return longest;
+    };
+    const TimeDelta frame_interval = GetFrameInterval(subscription.periods.front().frame_rate);
+    if (const FrameGap* gap = find_longest(viewer.call.plan.workload.warmup)) {
+      findings.freeze_duration_by_kind[viewer.call.plan.clients[viewer.client_index].kind].AddSample(
+          gap->GetDuration() - frame_interval);
     }
-    if (!longest) continue;
-    const TimeDelta excess =
-        longest->GetDuration() - GetFrameInterval(subscription.periods.front().frame_rate);
+    const FrameGap* longest = find_longest(RunTime::min());
+    if (longest == nullptr) continue;
+    const TimeDelta excess = longest->GetDuration() - frame_interval;
     findings.freeze_duration.AddSample(excess, longest->start, [&] {
       return fmt::format(
           "{}: no decodable frame for {:.0f} ms",

@@ -164,6 +164,21 @@ class RecordingInspector {
               });
   }
 
+  // True if a drained writer's successor is recorded from its first frame, and no viewer has received a
+  // frame of the drained writer after `last`.
+  bool IsLosslessHandover(const RecordedFrameRecord& last, const RecordedFrameRecord& first) const {
+    const bool was_drained =
+        std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
+          return call_.plan.events[event.event_index].definition.action == EventAction::kDrainNode &&
+                 std::ranges::count(event.node_ids, last.writer.id) > 0;
+        });
+    const auto output = call_.GetRenditionOutputs().find({kMainComposite, last.epoch});
+    const bool is_tail_missing =
+        output != call_.GetRenditionOutputs().end() &&
+        output->second.frames.upper_bound(last.frame_number) != output->second.frames.end();
+    return was_drained && first.frame_number == 1 && !is_tail_missing;
+  }
+
   // Compares the stamps, so that a timeline without holes cannot hide missing or repeated video.
   void CheckAdjacentSegments(const ReadSegmentRecord& previous, const ReadSegmentRecord& segment) {
     CheckFact(segment.listing.index > previous.listing.index && segment.listing.start >= previous.listing.end,
@@ -183,7 +198,8 @@ class RecordingInspector {
                          -ToMilliseconds(*interval));
     });
     const bool is_continuous =
-        is_same_epoch && first.frame_number == last.frame_number + 1 && interval <= kMaxFrameInterval;
+        (is_same_epoch ? first.frame_number == last.frame_number + 1 : IsLosslessHandover(last, first)) &&
+        interval <= kMaxFrameInterval;
     CheckFact(is_continuous || HasGapWithin(previous.listing.end, segment.listing.start), &segment, [&] {
       return fmt::format("epoch={} frame_number={} follows epoch={} frame_number={} without a gap marker",
                          ToInteger(first.epoch), first.frame_number, ToInteger(last.epoch),

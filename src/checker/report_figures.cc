@@ -120,6 +120,18 @@ json::object MeasureUnsampledClients(const RunHistory& history) {
           {"rejoined_ms", ToJson(rejoin_latency)}};
 }
 
+// True if the client had to join or dial again as a new participant, or was not back when it left.
+bool WasDropped(const ClientHistory& client) {
+  const ConnectionRecord* last_joined = nullptr;
+  for (const ConnectionRecord& connection : client.connections) {
+    if (!connection.joined_time) continue;
+    if (last_joined != nullptr && last_joined->participant_id != connection.participant_id) return true;
+    last_joined = &connection;
+  }
+  return last_joined != nullptr && last_joined != &client.connections.back() &&
+         last_joined->end_time < client.connections.back().end_time && last_joined->end_reason != "left";
+}
+
 json::array CreateTimeline(const RunFindings& findings) {
   json::array timeline;
   for (const SecondFindings& second : findings.timeline) {
@@ -165,6 +177,11 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   for (const auto& [action, histogram] : findings.resume_latency_by_action)
     resume_by_action[GetName(action)] = ToJson(histogram);
   figures["resume_ms_by_action"] = std::move(resume_by_action);
+  json::object freeze_by_kind;
+  for (const auto& [kind, histogram] : findings.freeze_duration_by_kind)
+    freeze_by_kind[GetName(kind)] = ToJson(histogram);
+  figures["freeze_ms_by_kind"] = std::move(freeze_by_kind);
+  figures["dropped_clients"] = std::ranges::count_if(history.clients, WasDropped);
   figures["false_failovers"] = findings.false_failover_count;
   figures["keyframe_requests"] =
       json::object{{"total", findings.keyframe_request_count},

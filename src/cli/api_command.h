@@ -15,6 +15,7 @@ struct ApiOptions {
   std::string identity;
   std::string kind = "microphone";
   std::optional<int> ttl_s;
+  uint32_t node_id = 0;
 
   // Returns the path of the call, followed by `suffix`.
   Result<std::string> GetCallPath(std::string_view suffix) const;
@@ -42,5 +43,6 @@ ApiSubcommand AddApiSubcommand(CLI::App& parent, const char* name, const char* d
 void AddCallSubcommands(CLI::App& call);
 void AddExplainSubcommand(CLI::App& call);
 void AddNodeListSubcommand(CLI::App& node);
+void AddMaintenanceSubcommands(CLI::App& node);
 
 }  // namespace ronde

@@ -12,6 +12,7 @@
 #include "launcher/process_config.h"
 #include "media_threads/threaded_transport.h"
 #include "node/node.h"
+#include "node/node_drain.h"
 #include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
@@ -30,6 +31,8 @@ namespace {
 
 // A node that cannot reach etcd within this time exits anyway, and the monitors revoke it.
 constexpr TimeDelta kLeaveTimeout = 2s;
+// The systemd unit does not restart the node after it.
+constexpr int kDecommissionedExitCode = 4;
 
 int GetEncoderThreadCount(int encoder_slots) {
   return std::max(1, std::min(encoder_slots, static_cast<int>(std::thread::hardware_concurrency())));
@@ -43,16 +46,24 @@ Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, N
       https ? HttpServer::Start(loop, https->address, node, https->files) : std::unique_ptr<HttpServer>();
   if (!https_server) return https_server.GetError();
   Timer leave_timer(loop, [&] { loop.Stop(); });
+  int exit_code = 0;
+  node.SetLeaveCallback([&](bool is_decommissioned) {
+    if (is_decommissioned) exit_code = kDecommissionedExitCode;
+    loop.Stop();
+  });
   const Registration signal_watch = WatchTerminationSignals(loop, [&] {
-    if (leave_timer.IsRunning()) return;
-    spdlog::info("node is leaving the cluster after a termination signal");
-    leave_timer.StartAfter(kLeaveTimeout);
-    node.LeaveCluster([&] { loop.Stop(); });
+    if (!leave_timer.IsRunning()) {
+      spdlog::info("node is draining after a termination signal; a second one makes it leave at once");
+      leave_timer.StartAfter(NodeDrain::kTimeout + kLeaveTimeout);
+      return node.Drain();
+    }
+    leave_timer.StartNoLaterThan(loop.GetNow() + kLeaveTimeout);
+    node.LeaveCluster();
   });
   spdlog::info("node started node_id={} public_url={} media_address={}", ToInteger(config.node.node_id),
                config.node.public_url, config.network.media.local_addresses.front().ToString());
   loop.Run();
-  return 0;
+  return exit_code;
 }
 
 // Returns null for a production node.
@@ -155,6 +166,7 @@ void AddNodeCommand(CLI::App& app) {
   const auto config_path = std::make_shared<std::string>();
   node.add_option("config", *config_path, "Configuration file (docs/configuration.md)");
   AddNodeListSubcommand(node);
+  AddMaintenanceSubcommands(node);
   SetCommandHandler(node, [config_path, &node]() -> Result<int> {
     if (!node.get_subcommands().empty()) return 0;
     if (config_path->empty()) throw CLI::RequiredError("config, or a subcommand,");

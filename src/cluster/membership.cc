@@ -6,6 +6,22 @@ namespace ronde {
 
 const NodeRecord* Membership::FindNode(NodeId node_id) const { return FindNodeById(GetLiveNodes(), node_id); }
 
+const std::vector<NodeRecord>& Membership::GetSchedulableNodes() const {
+  return schedulable_nodes_.empty() ? GetLiveNodes() : schedulable_nodes_;
+}
+
+bool Membership::IsUnschedulable(NodeId node_id) const {
+  const NodeRecord* node = schedulable_nodes_.empty() ? nullptr : FindNode(node_id);
+  return node != nullptr && node->IsDraining();
+}
+
+void Membership::UpdateSchedulableNodes() {
+  schedulable_nodes_.clear();
+  if (std::ranges::any_of(GetLiveNodes(), &NodeRecord::IsDraining))
+    std::ranges::remove_copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_),
+                                &NodeRecord::IsDraining);
+}
+
 bool Membership::IsLive(const NodeIdentity& node) const {
   const NodeRecord* record = FindNode(node.id);
   return record != nullptr && record->identity == node;
@@ -35,15 +51,29 @@ void Membership::NotifyObservers(Callback MembershipObserver::* callback, const 
 }
 
 void Membership::NotifyNodeAdded(const NodeRecord& node) {
+  UpdateSchedulableNodes();
   NotifyObservers(&MembershipObserver::on_node_added, node);
 }
 
 void Membership::NotifyNodeRevoked(const NodeIdentity& node) {
+  UpdateSchedulableNodes();
   NotifyObservers(&MembershipObserver::on_node_revoked, node);
 }
 
 void Membership::NotifyLeaseChanged(bool has_lease) {
   NotifyObservers(&MembershipObserver::on_lease_changed, has_lease);
+}
+
+void Membership::NotifyNodeDraining(const NodeRecord& node) {
+  UpdateSchedulableNodes();
+  NotifyObservers(&MembershipObserver::on_node_draining, node);
+}
+
+MetadataTransaction MakeDrainTransaction(const NodeIdentity& node, DrainState state) {
+  MetadataTransaction transaction{.conditions = {MakeRegisteredCondition(node)},
+                                  .writes = {MakeDrainWrite({node, state})}};
+  if (state == DrainState::kDraining) transaction.conditions.push_back({GetDrainKey(node.id), 0});
+  return transaction;
 }
 
 MetadataCondition MakeRegisteredCondition(const NodeIdentity& node) {

@@ -18,6 +18,7 @@ struct MembershipObserver {
   std::function<void(const NodeRecord&)> on_node_added;
   std::function<void(const NodeIdentity&)> on_node_revoked;
   std::function<void(bool has_lease)> on_lease_changed;
+  std::function<void(const NodeRecord&)> on_node_draining;
 };
 
 // One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
@@ -29,6 +30,10 @@ class Membership {
   virtual const NodeRecord& GetSelf() const = 0;
   // Sorted by node ID, the local node included. References are valid until the next change of the view.
   virtual const std::vector<NodeRecord>& GetLiveNodes() const = 0;
+  // The nodes that take new work: those that are not draining, or all if every node is.
+  const std::vector<NodeRecord>& GetSchedulableNodes() const;
+  // True if the node is draining, and another one can take its work.
+  bool IsUnschedulable(NodeId node_id) const;
   // Returns null if the node has no live incarnation.
   const NodeRecord* FindNode(NodeId node_id) const;
   bool IsLive(const NodeIdentity& node) const;
@@ -59,15 +64,19 @@ class Membership {
   void NotifyNodeAdded(const NodeRecord& node);
   void NotifyNodeRevoked(const NodeIdentity& node);
   void NotifyLeaseChanged(bool has_lease);
+  void NotifyNodeDraining(const NodeRecord& node);
 
  private:
   using ObserverMap = std::map<uint64_t, MembershipObserver>;
 
+  void UpdateSchedulableNodes();
   template <typename Callback, typename Argument>
   void NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument);
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
   uint64_t next_observer_id_ = 0;
+  // Empty if no node is draining, or all are.
+  std::vector<NodeRecord> schedulable_nodes_;
 };
 
 // Transaction conditions that hold if and only if the incarnation is still registered, or was revoked.
@@ -75,5 +84,7 @@ MetadataCondition MakeRegisteredCondition(const NodeIdentity& node);
 MetadataCondition MakeRevokedCondition(const NodeIdentity& node);
 // Revokes an incarnation that is known to have stopped writing.
 MetadataTransaction CreateRevocation(const NodeIdentity& node);
+// Marks a registered incarnation as draining or decommissioning. A drain does not replace an earlier mark.
+MetadataTransaction MakeDrainTransaction(const NodeIdentity& node, DrainState state);
 
 }  // namespace ronde

@@ -25,17 +25,19 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
       metadata_store_(metadata_store),
       counters_(counters),
       callbacks_(std::move(callbacks)),
-      directory_(metadata_store, {.on_node_added =
-                                      [this](const NodeRecord& node) {
-                                        if (outage_lease_) outage_lease_->HandleViewChange();
-                                        NotifyNodeAdded(node);
-                                      },
-                                  .on_node_revoked =
-                                      [this](const NodeIdentity& node) {
-                                        if (outage_lease_) outage_lease_->HandleViewChange();
-                                        NotifyNodeRevoked(node);
-                                      },
-                                  .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      directory_(metadata_store,
+                 {.on_node_added =
+                      [this](const NodeRecord& node) {
+                        if (outage_lease_) outage_lease_->HandleViewChange();
+                        NotifyNodeAdded(node);
+                      },
+                  .on_node_revoked =
+                      [this](const NodeIdentity& node) {
+                        if (outage_lease_) outage_lease_->HandleViewChange();
+                        NotifyNodeRevoked(node);
+                      },
+                  .on_updated = [this] { HandleDirectoryUpdate(); },
+                  .on_node_draining = [this](const NodeRecord& node) { NotifyNodeDraining(node); }}),
       write_repeat_timer_(scheduler, [this] { SendRegistration(); }),
       registration_timer_(scheduler, [this] { ProbeMonitors(); }),
       registered_timer_(scheduler, callbacks_.on_registered),
@@ -93,7 +95,8 @@ void MembershipAgent::Register(uint32_t generation, Revision generation_key_revi
   registration_generation_ = generation;
   registration_write_ = {
       .conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
-      .writes = {{node_key, EncodeNodeRecord(config_.self, generation)}},
+      .writes = {{node_key, EncodeNodeRecord(config_.self, generation)},
+                 {GetDrainKey(config_.self.identity.id)}},
       .reads = {{generation_key}, {node_key}}};
   SendRegistration();
 }
@@ -154,14 +157,16 @@ void MembershipAgent::StartLease() {
   registered_timer_.StartAfter(0us);
 }
 
-void MembershipAgent::Deregister() {
+void MembershipAgent::Deregister(bool is_decommissioned) {
   if (state_ >= State::kLeaving) return;
   if (state_ == State::kRegistering) return HandleRevocation();
   StopLease(State::kLeaving);
   // After an error, the monitors revoke the node for its silence.
+  const NodeIdentity& self = config_.self.identity;
+  MetadataTransaction transaction = CreateRevocation(self);
+  if (is_decommissioned) transaction.writes.push_back(MakeDrainWrite({self, DrainState::kDecommissioned}));
   metadata_store_.ExecuteTransaction(
-      CreateRevocation(config_.self.identity),
-      guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
+      std::move(transaction), guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
 }
 
 void MembershipAgent::HandleRevocation() {

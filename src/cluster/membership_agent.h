@@ -36,7 +36,8 @@ class MembershipAgent : public Membership {
   ~MembershipAgent() override;
 
   // Gives up the lease and revokes this incarnation without waiting for the monitors. `on_revoked` follows.
-  void Deregister();
+  // With `is_decommissioned`, the same transaction records that no segment depends on this node.
+  void Deregister(bool is_decommissioned = false);
 
   // Has the samples of a majority of the monitors once the node is registered.
   ClusterClock& GetClusterClock() { return scheduler_; }

@@ -11,6 +11,8 @@ namespace ronde {
 namespace {
 
 constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
+constexpr std::string_view kDrainPrefix = "/ronde/membership/drains/";
+constexpr uint8_t kDrainRecordVersion = 1;
 constexpr int kRevisionBitCount = 40;
 constexpr uint8_t kNodeRecordVersion = 2;
 
@@ -52,6 +54,19 @@ std::optional<NodeId> ParseNodeKey(std::string_view key) {
 
 std::string GetMonitorKey(const SocketAddress& address) {
   return std::string(kMonitorPrefix) + address.ToString();
+}
+
+std::string GetDrainKey(NodeId node_id) { return fmt::format("{}{}", kDrainPrefix, ToInteger(node_id)); }
+
+std::optional<DrainRecord> DecodeDrainRecord(const MetadataEntry& entry) {
+  if (!entry.key.starts_with(kDrainPrefix)) return std::nullopt;
+  const auto content = Deserialize<std::pair<uint8_t, DrainRecord>>(AsBytes(entry.value));
+  return content && content->first == kDrainRecordVersion ? std::optional(content->second) : std::nullopt;
+}
+
+MetadataWrite MakeDrainWrite(const DrainRecord& record) {
+  return {GetDrainKey(record.node.id),
+          std::string(AsText(Serialize(std::pair(kDrainRecordVersion, record))))};
 }
 
 std::string EncodeNodeRecord(NodeRecord node, uint32_t generation) {

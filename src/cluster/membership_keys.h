@@ -31,6 +31,19 @@ std::string GetNodeKey(NodeId node_id);
 std::optional<NodeId> ParseNodeKey(std::string_view key);
 std::string GetMonitorKey(const SocketAddress& address);
 
+struct DrainRecord {
+  NodeIdentity node;
+  DrainState state = DrainState::kNone;
+
+  RONDE_SERIALIZE(node, state)
+};
+
+// The key outlives the incarnation. The node's next registration deletes it.
+std::string GetDrainKey(NodeId node_id);
+// Returns nothing for another key, or a value of an unknown version.
+std::optional<DrainRecord> DecodeDrainRecord(const MetadataEntry& entry);
+MetadataWrite MakeDrainWrite(const DrainRecord& record);
+
 // The revision of the node's key completes its incarnation, so `node.identity.incarnation` is ignored.
 std::string EncodeNodeRecord(NodeRecord node, uint32_t generation);
 Result<NodeRecord> DecodeNodeRecord(const MetadataEntry& entry);

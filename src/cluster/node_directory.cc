@@ -61,6 +61,7 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
     if (entry.key.starts_with(kMonitorPrefix)) monitor_key_revisions_[entry.key] = entry.revision;
   }
   horizon_ = horizon;
+  for (const MetadataEntry& entry : changes.updated) ApplyDrainRecord(entry);
   callbacks_.on_updated();
 }
 
@@ -78,6 +79,15 @@ void NodeDirectory::AddNode(const MetadataEntry& entry) {
   if (GetGeneration(node->identity.incarnation) != generation_) return;
   nodes_.insert(std::ranges::lower_bound(nodes_, node->identity.id, {}, GetNodeId), *node);
   callbacks_.on_node_added(*node);
+}
+
+void NodeDirectory::ApplyDrainRecord(const MetadataEntry& entry) {
+  const std::optional<DrainRecord> record = DecodeDrainRecord(entry);
+  if (!record) return;
+  const auto node = std::ranges::find(nodes_, record->node, &NodeRecord::identity);
+  if (node == nodes_.end() || node->drain_state >= record->state) return;
+  node->drain_state = record->state;
+  if (callbacks_.on_node_draining) callbacks_.on_node_draining(*node);
 }
 
 bool NodeDirectory::RemoveNode(NodeId node_id) {

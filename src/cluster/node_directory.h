@@ -13,12 +13,14 @@ namespace ronde {
 // The registered nodes, as a watch of the metadata store reports them. It never moves backwards.
 class NodeDirectory {
  public:
-  // None may be null or destroy the directory.
+  // None may destroy the directory.
   struct Callbacks {
     std::function<void(const NodeRecord&)> on_node_added;
     std::function<void(const NodeIdentity&)> on_node_revoked;
     // Follows each batch of changes.
     std::function<void()> on_updated;
+    // The node's `drain_state` has increased. May be null.
+    std::function<void(const NodeRecord&)> on_node_draining;
   };
 
   NodeDirectory(MetadataStore& metadata_store, Callbacks callbacks);
@@ -38,6 +40,7 @@ class NodeDirectory {
   void ApplyChanges(const MetadataChanges& changes);
   void RemoveNodesIf(const std::function<bool(const NodeRecord&)>& predicate);
   void AddNode(const MetadataEntry& entry);
+  void ApplyDrainRecord(const MetadataEntry& entry);
   // Returns false if the node is pinned.
   bool RemoveNode(NodeId node_id);
 

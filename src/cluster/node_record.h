@@ -9,14 +9,19 @@
 
 namespace ronde {
 
-// What a node registers. It is constant for one incarnation.
+// Stored values: append only. The state of an incarnation only increases. See docs/maintenance.md.
+enum class DrainState : uint8_t { kNone, kDraining, kDecommissioning, kDecommissioned };
+
+// What a node registers. It is constant for one incarnation, except for `drain_state`.
 struct NodeRecord {
   NodeIdentity identity;
   std::string zone;
   SocketAddress peer_address;
   std::string public_url;
   int encoder_slots = 0;
+  DrainState drain_state = DrainState::kNone;  // From a key of its own, so it is not serialized.
 
+  bool IsDraining() const { return drain_state != DrainState::kNone; }
   bool operator==(const NodeRecord&) const = default;
   RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
 };

@@ -16,6 +16,12 @@ void FakeMembership::RevokeNode(NodeIdentity node) {
   }
 }
 
+void FakeMembership::SetDrainState(NodeId node_id, DrainState state) {
+  NodeRecord& node = *std::ranges::find(live_nodes_, node_id, GetNodeId);
+  node.drain_state = state;
+  NotifyNodeDraining(node);
+}
+
 void FakeMembership::SetLease(bool has_lease) {
   if (std::exchange(has_lease_, has_lease) != has_lease) NotifyLeaseChanged(has_lease);
 }

@@ -15,6 +15,7 @@ class FakeMembership : public Membership {
   // Revokes an earlier incarnation of the node first.
   void AddNode(const NodeRecord& node);
   void RevokeNode(NodeIdentity node);
+  void SetDrainState(NodeId node_id, DrainState state);
   void SetLease(bool has_lease);
   void SetControlPlaneReachable(bool is_reachable) { is_control_plane_reachable_ = is_reachable; }
   void SetLoad(NodeId node_id, NodeLoad load) { loads_[node_id] = load; }

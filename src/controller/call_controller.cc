@@ -115,7 +115,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
     if (has_resumed_participant_ && IsYoung()) settings_loader_.ScheduleSecondRead();
     if (report.previous_state) AdoptState(*report.previous_state);
-    if (report.participants.empty()) edge.expiry_time = now;
+    if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
     std::erase_if(report.participants, [&](const Participant& participant) {

@@ -31,7 +31,7 @@ NodeId CallPlacer::PlaceParticipant(const PlacementRequest& request, Participant
 NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCounts call_counts) const {
   if (const auto last = last_assignments_.find(request.call_id); last != last_assignments_.end())
     call_counts.try_emplace(last->second.node_id, 1);
-  const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
   std::vector<EdgeCandidate> candidates;
   size_t new_node_count = 0;
   double total_load = 0;
@@ -50,7 +50,7 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
 }
 
 NodeId CallPlacer::SelectLightlyLoadedNode() const {
-  const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
   const auto draw_node = [&] {
     return nodes[context_.scheduler.GenerateRandom() % nodes.size()].identity.id;
   };

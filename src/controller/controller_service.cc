@@ -70,19 +70,22 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                                         ? controller->CountParticipantsByEdge()
                                                         : CallPlacer::ParticipantCounts{}));
       }));
-  registrations_.push_back(context_.membership.AddObserver(
-      {.on_node_added =
-           [this](const NodeRecord&) {
-             std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
-           },
-       .on_node_revoked =
-           [this](const NodeIdentity& node) {
-             for (auto& [call_id, controller] : controllers_) controller.HandleNodeRevoked(node);
-           },
-       .on_lease_changed =
-           [this](bool) {
-             for (auto& [call_id, controller] : controllers_) controller.HandleLeaseChange();
-           }}));
+  const auto remove_moved_calls = [this](const NodeRecord&) {
+    std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
+  };
+  registrations_.push_back(
+      context_.membership.AddObserver({.on_node_added = remove_moved_calls,
+                                       .on_node_revoked =
+                                           [this](const NodeIdentity& node) {
+                                             for (auto& [call_id, controller] : controllers_)
+                                               controller.HandleNodeRevoked(node);
+                                           },
+                                       .on_lease_changed =
+                                           [this](bool) {
+                                             for (auto& [call_id, controller] : controllers_)
+                                               controller.HandleLeaseChange();
+                                           },
+                                       .on_node_draining = remove_moved_calls}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr TimeDelta kRefreshInterval = 1s;
 // Longer than a metadata transaction.
 constexpr TimeDelta kRequestTimeout = 1200ms;
+// Longer than a successor waits for its inputs, its predecessor and a metadata transaction.
+constexpr TimeDelta kHandoverTimeout = 4s;
 // With the age of the load figures, this bounds the time until a freed slot serves a waiting request.
 constexpr TimeDelta kRefusalRetryInterval = 400ms;
 constexpr TimeDelta kErrorRetryInterval = 50ms;
@@ -21,7 +23,7 @@ constexpr size_t kMaxCandidates = 8;
 std::vector<PlacementNode> ListPlacementNodes(const Membership& membership,
                                               std::span<const VideoSource> sources) {
   std::vector<PlacementNode> nodes;
-  for (const NodeRecord& node : membership.GetLiveNodes()) {
+  for (const NodeRecord& node : membership.GetSchedulableNodes()) {
     nodes.push_back(
         {node.identity.id, node.encoder_slots, membership.GetLoad(node.identity.id).slots_used,
          static_cast<int>(std::ranges::count(sources, node.identity, &VideoSource::ingress_node))});
@@ -64,9 +66,11 @@ void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
 void RenditionSupervisor::StopRendition() {
   // Requests to one node arrive in order, so this also ends a start that is under way.
   const std::optional<NodeId> node_id = location_ && !awaited_node_ ? location_->origin.id : awaited_node_;
-  if (node_id)
-    context_.messenger.Call(*node_id, StopRenditionRequest{call_id_, key_}, kRequestTimeout,
-                            [](const Status&) {});
+  for (const std::optional<NodeId>& host : {node_id, successor_}) {
+    if (host)
+      context_.messenger.Call(*host, StopRenditionRequest{call_id_, key_}, kRequestTimeout,
+                              [](const Status&) {});
+  }
 }
 
 std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
@@ -78,12 +82,44 @@ std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
 void RenditionSupervisor::Advance() {
   // Without a lease, another node may control the call by now.
   if (!context_.membership.HasLease()) return timer_.StartAfter(kErrorRetryInterval);
-  if (location_ && !context_.membership.IsRevoked(location_->origin))
-    return SendRequest(location_->origin.id);
-  PlaceRendition();
+  if (!location_ || context_.membership.IsRevoked(location_->origin)) return PlaceRendition();
+  if (context_.membership.IsUnschedulable(location_->origin.id)) RequestHandover();
+  SendRequest(location_->origin.id);
+}
+
+void RenditionSupervisor::RequestHandover() {
+  const Membership& membership = context_.membership;
+  if (!successor_ || membership.FindNode(*successor_) == nullptr) {
+    const std::vector<NodeId> candidates =
+        RankEncoderNodes(ListPlacementNodes(membership, specification_->content.tiles),
+                         specification_->preferred_node, context_.scheduler.GenerateRandom());
+    if (candidates.empty()) return;
+    successor_ = candidates.front();
+  }
+  StartRenditionRequest request = CreateRequest();
+  request.predecessor = location_;
+  context_.messenger.Call(
+      *successor_, request, kHandoverTimeout,
+      handover_guard_.Bind(std::bind_front(&RenditionSupervisor::HandleHandoverResponse, this, *successor_)));
+}
+
+void RenditionSupervisor::HandleHandoverResponse(NodeId node_id,
+                                                 const Result<StartRenditionResponse>& response) {
+  // The successor has enough earlier requests to answer.
+  if (!response && response.GetError().code == ErrorCode::kResourceExhausted) return;
+  if (successor_ == node_id) successor_.reset();
+  if (!response || response->outcome != StartOutcome::kStarted) return;
+  guard_.CancelCallbacks();
+  awaited_node_.reset();
+  SetLocation(response->location);
+  timer_.StartAfter({});
 }
 
 void RenditionSupervisor::PlaceRendition() {
+  // It holds a slot and has the inputs already.
+  if (const auto successor = std::exchange(successor_, std::nullopt);
+      successor && context_.membership.FindNode(*successor) != nullptr)
+    return SendRequest(*successor);
   if (!context_.membership.IsControlPlaneReachable()) return Refuse(DeliveryReason::kControlPlaneUnavailable);
   is_failover_ |= location_.has_value();
   // The delay applies here, so that neither a new controller nor a change of the tiles skips it.
@@ -114,20 +150,22 @@ void RenditionSupervisor::TryNextCandidate() {
 void RenditionSupervisor::SendRequest(NodeId node_id) {
   awaited_node_ = node_id;
   has_unsent_changes_ = false;
-  const StartRenditionRequest request{
-      .call_id = call_id_,
-      .key = key_,
-      .admission_class = is_failover_         ? AdmissionClass::kFailover
-                         : key_.IsComposite() ? AdmissionClass::kComposite
-                                              : AdmissionClass::kTranscode,
-      .layout = specification_->content.layout,
-      .tiles = specification_->content.tiles,
-      .overlay = specification_->overlay,
-      .recording_id = specification_->recording_id,
-      .audio_locations = specification_->audio_locations,
-      .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
-  context_.messenger.Call(node_id, request, kRequestTimeout,
+  context_.messenger.Call(node_id, CreateRequest(), kRequestTimeout,
                           guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));
+}
+
+StartRenditionRequest RenditionSupervisor::CreateRequest() const {
+  return {.call_id = call_id_,
+          .key = key_,
+          .admission_class = is_failover_         ? AdmissionClass::kFailover
+                             : key_.IsComposite() ? AdmissionClass::kComposite
+                                                  : AdmissionClass::kTranscode,
+          .layout = specification_->content.layout,
+          .tiles = specification_->content.tiles,
+          .overlay = specification_->overlay,
+          .recording_id = specification_->recording_id,
+          .audio_locations = specification_->audio_locations,
+          .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
 }
 
 void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
@@ -161,6 +199,8 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
   location_ = location;
+  successor_.reset();
+  handover_guard_.CancelCallbacks();
   failover_time_.reset();
   refusal_.reset();
   on_status_changed_();

@@ -46,6 +46,10 @@ class RenditionSupervisor {
   void PlaceRendition();
   void TryNextCandidate();
   void SendRequest(NodeId node_id);
+  StartRenditionRequest CreateRequest() const;
+  // Starts or updates a successor while the rendition's node is draining.
+  void RequestHandover();
+  void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);
   void SetLocation(const StreamLocation& location);
   void Refuse(DeliveryReason reason);
@@ -62,11 +66,13 @@ class RenditionSupervisor {
   // The nodes left to try in the current placement, best last.
   std::vector<NodeId> candidates_;
   std::optional<NodeId> awaited_node_;
+  std::optional<NodeId> successor_;
   bool has_unsent_changes_ = false;
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
   Timer timer_;
   CallbackGuard guard_;
+  CallbackGuard handover_guard_;
 };
 
 }  // namespace ronde

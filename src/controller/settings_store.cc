@@ -129,7 +129,7 @@ void SettingsStore::ListCreatedCalls(const CallId& start_after, int limit,
 }
 
 void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const {
-  const auto nodes = RankNodesByHash(context_.membership.GetLiveNodes(), call_id);
+  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), call_id);
   for (size_t rank = first_rank; rank < std::min(kCopyCount, nodes.size()); ++rank) {
     context_.messenger.Call(nodes[rank]->identity.id, CallSettingsNotice{call_id, settings}, kCopyTimeout,
                             [](const Result<SettingsOutcome>&) {});

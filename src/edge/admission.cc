@@ -51,7 +51,7 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
 }
 
 std::vector<const NodeRecord*> RankOtherNodes(const Membership& membership, std::string_view key) {
-  std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetLiveNodes(), key);
+  std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetSchedulableNodes(), key);
   std::erase_if(nodes,
                 [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
   return nodes;

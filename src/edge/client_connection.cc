@@ -18,7 +18,9 @@ ClientConnection::ClientConnection(const Host& host, std::unique_ptr<WebSocket> 
     : host_(host),
       web_socket_(std::move(web_socket)),
       join_timer_(host.context.scheduler,
-                  [this] { CloseWithError({ErrorCode::kTimeout, "no join message within 10 s"}); }),
+                  [this] {
+                    CloseWithError({ErrorCode::kTimeout, "no join, or no commit of a handover, within 10 s"});
+                  }),
       close_timer_(host.context.scheduler, std::move(on_closed)) {
   web_socket_->SetCallbacks({[this](std::string_view text) { HandleText(text); }, [this] { Close(); }});
   join_timer_.StartAfter(kJoinTimeout);
@@ -26,6 +28,10 @@ ClientConnection::ClientConnection(const Host& host, std::unique_ptr<WebSocket> 
 
 void ClientConnection::AdviseReconnect(std::string_view reason) {
   if (session_) web_socket_->SendMessage(FormatReconnect(reason));
+}
+
+void ClientConnection::OfferHandover(const NodeRecord& target) {
+  web_socket_->SendMessage(FormatHandover(GetSignallingUrl(target)));
 }
 
 void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
@@ -82,6 +88,9 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
     session_->PublishData(*data);
   } else if (const auto* recording = std::get_if<RecordingMessage>(&message)) {
     SetRecording(*recording);
+  } else if (std::holds_alternative<CommitMessage>(message)) {
+    join_timer_.Stop();
+    session_->CommitHandover();
   } else if (std::holds_alternative<LeaveMessage>(message)) {
     session_->MarkAsLeft();
     Close();
@@ -98,8 +107,11 @@ Status ClientConnection::Join(const JoinMessage& join) {
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
-  if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether)
+  if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
+    if (context.membership.IsUnschedulable(context.membership.GetSelf().identity.id))
+      return Error{ErrorCode::kUnavailable, "this node is draining: try another node"};
     return StartSession(join);
+  }
   is_placing_ = true;
   RequestPlacement(context.messenger, context.membership,
                    {admission_.call_id, context.placement, context.membership.GetSelf().identity.id}, guard_,
@@ -147,7 +159,7 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
       host_.turn, std::to_string(ToInteger(admission_.participant.id)), context.scheduler.GetWallTime());
   web_socket_->SendMessage(
       FormatJoined(admission_.participant, admission_.can_record, *answer_sdp, resume, ice_servers));
-  join_timer_.Stop();
+  if (!session->IsHandoverPending()) join_timer_.Stop();
   session_ = std::move(session);
   session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
   if (join.resume) {

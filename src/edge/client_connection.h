@@ -21,6 +21,9 @@ class ClientConnection {
   ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket, std::function<void()> on_closed);
 
   void AdviseReconnect(std::string_view reason);
+  void OfferHandover(const NodeRecord& target);
+  // Null until the client has joined.
+  const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
   // Sends a new resume token if the standbys have changed or the token or its key is old.
   void RefreshResumeInfo(bool has_membership_changed);
 

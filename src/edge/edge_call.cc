@@ -29,16 +29,22 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
       call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }),
       settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
-bool EdgeCall::AddMember(const Participant& participant, Member& member) {
+bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is_handover) {
   LocalParticipant& local = participants_[participant.id];
   if (local.participant.generation >= participant.generation) return false;
   if (local.member != nullptr) local.member->HandleSuperseded();
-  local = {participant, &member};
+  local = {.participant = participant, .member = &member, .is_handover_pending = is_handover};
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   controller_link_.ScheduleReport();
   return true;
+}
+
+void EdgeCall::CommitHandover(const Participant& participant) {
+  if (LocalParticipant* local = FindGeneration(participant.id, participant.generation))
+    local->is_handover_pending = false;
+  controller_link_.ScheduleReport();
 }
 
 EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id, uint32_t generation) {
@@ -148,7 +154,8 @@ void EdgeCall::DeliverData(const DataMessage& message) {
   for (const auto& [participant_id, local] : participants_) {
     const bool is_recipient =
         message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
-    if (is_recipient && local.member != nullptr && participant_id != message.sender_id)
+    if (is_recipient && local.member != nullptr && !local.is_handover_pending &&
+        participant_id != message.sender_id)
       local.member->SendMessage(text);
   }
 }
@@ -157,7 +164,10 @@ void EdgeCall::FillReport(EdgeReport& report) {
   std::erase_if(participants_, [&](const auto& entry) {
     return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
   });
-  for (const auto& [participant_id, local] : participants_) report.participants.push_back(local.participant);
+  for (const auto& [participant_id, local] : participants_) {
+    report.has_pending_handover |= local.is_handover_pending;
+    if (!local.is_handover_pending) report.participants.push_back(local.participant);
+  }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
 }
 

@@ -33,7 +33,9 @@ class EdgeCall {
   EdgeCall(const EdgeContext& context, const CallId& call_id);
 
   // Returns false if this node already serves the same or a later generation of the participant.
-  bool AddMember(const Participant& participant, Member& member);
+  // With `is_handover`, the member receives media, but the controller learns of it only by `CommitHandover`.
+  bool AddMember(const Participant& participant, Member& member, bool is_handover = false);
+  void CommitHandover(const Participant& participant);
   // Both do nothing if the participant's generation was superseded.
   void UpdateMember(const Participant& participant);
   // A participant who has not left stays in the call for `kResumeGracePeriod`.
@@ -83,6 +85,7 @@ class EdgeCall {
     Member* member = nullptr;  // Null while disconnected.
     Timestamp expiry_time;
     bool is_superseded = false;
+    bool is_handover_pending = false;
   };
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);

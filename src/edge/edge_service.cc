@@ -32,7 +32,8 @@ EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport,
       membership_observer_(
           context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
                                           [this](const NodeIdentity&) { HandleMembershipChange(); },
-                                          [this](bool has_lease) { HandleLeaseChange(has_lease); }})) {
+                                          [this](bool has_lease) { HandleLeaseChange(has_lease); },
+                                          [this](const NodeRecord&) { HandleMembershipChange(); }})) {
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 

@@ -19,6 +19,7 @@ class EdgeService {
   const EdgeContext& GetContext() const { return context_; }
   const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
   size_t CountParticipants() const;
+  std::map<uint64_t, ClientConnection>& GetConnections() { return connections_; }
 
  private:
   void HandleMembershipChange();

@@ -63,13 +63,15 @@ Result<std::string> ParticipantSession::AcceptOffer(const JoinMessage& join, Web
        .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, this),
        .on_keyframe_requested = [this](int track_index, int) { egress_->HandleKeyframeRequest(track_index); },
        .on_estimate_changed = [this](DataRate) { egress_->HandleEstimateChange(); }});
-  if (!call_.AddMember(participant_, *this)) {
+  is_handover_pending_ = join.resume && join.resume->is_handover;
+  if (!call_.AddMember(participant_, *this, is_handover_pending_)) {
     return Error{ErrorCode::kConflict,
                  fmt::format("generation={} of the participant was already used", participant_.generation)};
   }
   for (size_t index = 0; index < track_indexes.size(); ++index)
     AddSource(join.sources[index], track_indexes[index]);
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, *connection_, send_to_client_);
+  if (is_handover_pending_) egress_->DisablePrefetch();
   AnnounceSources();
   return answer_sdp;
 }
@@ -191,10 +193,22 @@ void ParticipantSession::HandleSettingsChange() {
   send_to_client_(FormatMuted(muted_kinds_));
 }
 
-void ParticipantSession::HandleConnected() {
+void ParticipantSession::CommitHandover() {
+  if (!std::exchange(is_handover_pending_, false)) return;
+  context_.counters.Increment("edge_handovers");
+  if (connection_->IsConnected()) StartIngress();
+  egress_->SetMinReplayTime(context_.scheduler.GetNow());
+  call_.CommitHandover(participant_);
+}
+
+void ParticipantSession::StartIngress() {
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.ingress) source.ingress->HandleConnected();
   }
+}
+
+void ParticipantSession::HandleConnected() {
+  if (!is_handover_pending_) StartIngress();
   audio_listener_ = call_.GetAudio().AddListener(participant_.id, *connection_);
   egress_->HandleConnected();
 }
@@ -202,6 +216,11 @@ void ParticipantSession::HandleConnected() {
 void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
+  if (is_handover_pending_) {
+    if (entry->second.ingress)
+      entry->second.ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
+    return;
+  }
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return context_.counters.Increment("edge_rate_limited_frames");
   received.frame->participant_id = participant_.id;

@@ -25,6 +25,10 @@ class ParticipantSession : public EdgeCall::Member {
   // Call once the client has the answer.
   void StartReceiving(const JoinMessage& join);
 
+  // Makes this connection the participant's, and publishes its sources. Does nothing without a handover.
+  void CommitHandover();
+  bool IsHandoverPending() const { return is_handover_pending_; }
+
   VideoEgress& GetEgress() { return *egress_; }
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   // Each of these answers the client later.
@@ -58,6 +62,7 @@ class ParticipantSession : public EdgeCall::Member {
   void ConfirmAdmission();
   void AnnounceSources();
   void HandleConnected();
+  void StartIngress();
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded(int track_index, int layer_index);
 
@@ -72,6 +77,7 @@ class ParticipantSession : public EdgeCall::Member {
   // A client that resumes may have missed the end of a mute.
   bool needs_muted_message_ = false;
   bool has_left_ = false;
+  bool is_handover_pending_ = false;
   std::unique_ptr<MediaConnection> connection_;
   std::map<int, Source> sources_by_track_;
   FrameRateLimiter frame_limiter_;

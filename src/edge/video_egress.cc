@@ -136,7 +136,7 @@ void VideoEgress::UpdateSlots() {
                              (connect_time_ && now - *connect_time_ >= kMeasurementTime);
   const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slots_.size());
   DeliveryPlan plan = PlanDelivery(requests, media, link_, viewer_);
-  if (!connect_time_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
+  if (!connect_time_ && is_prefetch_enabled_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
   allocated_rate_ = plan.allocated_rate;
   desired_rate_ = plan.desired_rate;
   client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(desired_rate_) * 1.01 + kNonVideoRate);

@@ -27,6 +27,8 @@ class VideoEgress {
   void ObserveCompositeTime(std::function<void(CaptureTime)> observer) {
     composite_time_observer_ = std::move(observer);
   }
+  // For a client that still receives on another connection, and so has seen the frames of the cache.
+  void DisablePrefetch() { is_prefetch_enabled_ = false; }
   void SetView(View view);
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
@@ -55,6 +57,7 @@ class VideoEgress {
   VideoSlot::Client client_;
   std::deque<VideoSlot> slots_;
   StreamPrefetcher prefetcher_;
+  bool is_prefetch_enabled_ = true;
   View view_;
   SubscriberLink link_;
   VideoBudget budget_;

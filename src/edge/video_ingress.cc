@@ -54,8 +54,24 @@ void VideoIngress::HandleConnected() {
   for (Layer& layer : layers_) layer.activity_time = layer.demand_end_time = now;
   first_request_time_ =
       now + (source_.id.kind == SourceKind::kScreen ? kInitialScreenKeyframeWait : kInitialKeyframeWait);
+  // A sender that has started already sends no keyframe unrequested, and may lack the uplink for a layer.
+  if (started_layers_ != 0) {
+    first_request_time_ = now;
+    for (int index = 1; index < std::ssize(layers_); ++index) {
+      if ((started_layers_ >> index & 1) == 0) SetLayerAvailable(index, false);
+    }
+  }
   keyframe_timer_.StartAt(*first_request_time_);
   layer_timer_.StartPeriodic(kLayerCheckInterval);
+}
+
+void VideoIngress::HandleUnpublishedFrame(int layer_index, const Frame& frame) {
+  if (!has_spatial_layers_ || frame.spatial_layer >= layer_index) started_layers_ |= 1 << layer_index;
+}
+
+void VideoIngress::ScheduleFirstKeyframeRequest(TimeDelta delay) {
+  first_request_time_ = context_.scheduler.GetNow() + delay;
+  keyframe_timer_.StartAt(*first_request_time_);
 }
 
 void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,

@@ -21,6 +21,10 @@ class VideoIngress {
                ClientSender send_to_client, std::function<void()> on_source_changed);
 
   void HandleConnected();
+  // For the frames that precede `HandleConnected` in a handover, which are not published.
+  void HandleUnpublishedFrame(int layer_index, const Frame& frame);
+  // Call after `HandleConnected` for a sender that does not start with a keyframe.
+  void ScheduleFirstKeyframeRequest(TimeDelta delay);
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
   void RequestKeyframe(int layer_index);

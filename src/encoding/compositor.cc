@@ -11,6 +11,8 @@ namespace {
 
 // Keeps two pictures apart on the 90 kHz RTP clock, also when the second follows a late one at once.
 constexpr TimeDelta kMinCaptureInterval = 1ms;
+// A handover that takes longer leaves a gap in the recording, instead of one long frame.
+constexpr TimeDelta kMaxHandoverInterval = 400ms;
 // Removed tiles are kept for their transit times.
 constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 
@@ -29,6 +31,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                     environment.scheduler.GetNow().time_since_epoch()),
       frame_timer_(environment.scheduler,
                    [this] {
+                     if (!output_.IsWriting()) return;
                      if (std::exchange(is_picture_due_, true))
                        environment_.counters.Increment("encoding_pictures_skipped");
                      ComposeDuePicture();
@@ -53,7 +56,7 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
     tile.name = name != request.overlay.names.end() ? name->second : "";
     if (!tile.reader) {
       tile.reader = environment_.backend.create_reader(
-          source.id, std::bind_front(&Compositor::HandleFrame, this, std::ref(tile.state)));
+          source.id, std::bind_front(&Compositor::HandleFrame, this, std::ref(tile)));
     }
     const StreamTarget target = SelectInputLayer(source, tile.cell.height, format_.frame_rate);
     tile.reader->SetTarget(target);
@@ -64,10 +67,19 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
   for (Tile* tile : previous_tiles) {
     if (std::ranges::count(visible_tiles_, tile) > 0) continue;
     tile->reader.reset();
+    tile->has_input = false;
     tile->state.ClearFrames();
     tile->removal_time = environment_.scheduler.GetNow();
   }
   EraseRemovedTiles();
+}
+
+bool Compositor::HasAllInputs() const { return std::ranges::all_of(visible_tiles_, &Tile::has_input); }
+
+// The first picture starts where the predecessor's last one ends, so that a recording is contiguous.
+void Compositor::ContinueAfter(FramePosition position) {
+  AdvanceClock(position);
+  continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
 }
 
 void Compositor::HideFrozenTile(SourceId source, TimeDelta capture_time) {
@@ -88,11 +100,12 @@ void Compositor::EraseRemovedTiles() {
   }
 }
 
-void Compositor::HandleFrame(TileState& state, const Frame& frame, const ImagePointer& image) {
+void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image) {
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   last_input_time_ = environment_.scheduler.GetNow();
-  state.AddFrame(frame, *capture_time, last_input_time_, image);
+  tile.has_input = true;
+  tile.state.AddFrame(frame, *capture_time, last_input_time_, image);
 }
 
 // A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
@@ -104,8 +117,12 @@ void Compositor::ComposeDuePicture() {
   // any.
   if (!output_.CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
-  last_capture_time_ = AlignCompositeTime(
-      std::max(GetCaptureTime(now), last_capture_time_ + kMinCaptureInterval), output_.GetKey().rung);
+  CaptureTime capture_time = GetCaptureTime(now);
+  if (const auto time = std::exchange(continuation_time_, std::nullopt);
+      time > capture_time - kMaxHandoverInterval)
+    capture_time = *time;
+  last_capture_time_ = AlignCompositeTime(std::max(capture_time, last_capture_time_ + kMinCaptureInterval),
+                                          output_.GetKey().rung);
   Picture picture{.position = {.capture_time = last_capture_time_},
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};

@@ -18,6 +18,8 @@ class Compositor : public PictureProducer {
 
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
+  bool HasAllInputs() const override;
+  void ContinueAfter(FramePosition position) override;
   // See HideFrozenTileMessage.
   void HideFrozenTile(SourceId source, TimeDelta capture_time);
 
@@ -31,11 +33,12 @@ class Compositor : public PictureProducer {
     Rectangle cell;
     std::string name;
     TimeDelta frame_interval{};
+    bool has_input = false;
     // Set while the tile is not in the composite.
     std::optional<Timestamp> removal_time;
   };
 
-  void HandleFrame(TileState& state, const Frame& frame, const ImagePointer& image);
+  void HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image);
   void EraseRemovedTiles();
   void ComposeDuePicture();
   CaptureTime GetCaptureTime(Timestamp now) const {
@@ -52,6 +55,8 @@ class Compositor : public PictureProducer {
   // From the monotonic clock to the composite's timeline. It never decreases.
   TimeDelta clock_offset_;
   CaptureTime last_capture_time_;
+  // The capture time of the first picture after a handover.
+  std::optional<CaptureTime> continuation_time_;
   bool is_recording_ = false;
   bool is_picture_due_ = false;
   Timer frame_timer_;

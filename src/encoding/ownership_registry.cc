@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership_keys.h"
+
 namespace ronde {
 namespace {
 
@@ -85,6 +87,17 @@ void OwnershipRegistry::ReleaseOwnership(const RenditionId& id) {
                                          DeleteOwnKey(id, entry);
                                        }
                                      }));
+}
+
+void OwnershipRegistry::ReleaseEpoch(const RenditionId& id, Epoch epoch, std::function<void()> on_finished) {
+  const std::string key = id.GetOwnershipKey();
+  metadata_store_.ExecuteTransaction(
+      {.conditions = {MakeRegisteredCondition(self_), {key, GetRevision(Incarnation{ToInteger(epoch)})}},
+       .writes = {{.key = key}}},
+      guard_.Bind([this, id, on_finished = std::move(on_finished)](const Result<MetadataResponse>& response) {
+        if (!response || !response->conditions_held) ScheduleReleaseRetry(id);
+        on_finished();
+      }));
 }
 
 // An acquisition that starts after this check writes a higher revision, so a delayed delete cannot hit it.

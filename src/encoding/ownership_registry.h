@@ -24,6 +24,8 @@ class OwnershipRegistry {
   Registration AcquireOwnership(const RenditionId& id, Callback callback);
   // Deletes the key in the background if it names this node and is not in use. Retries after errors.
   void ReleaseOwnership(const RenditionId& id);
+  // The same in one transaction, for a rendition that has stopped after it ran under `epoch`.
+  void ReleaseEpoch(const RenditionId& id, Epoch epoch, std::function<void()> on_finished);
 
  private:
   struct Acquisition {

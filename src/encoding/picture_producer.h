@@ -13,6 +13,10 @@ class PictureProducer {
   virtual void SetContent(const StartRenditionRequest& request) = 0;
   // When the latest decodable frame of any source arrived.
   virtual Timestamp GetLastInputTime() const = 0;
+  // True once each source has delivered a decodable frame.
+  virtual bool HasAllInputs() const = 0;
+  // Continues the stream of a predecessor whose last frame was at `position`.
+  virtual void ContinueAfter(FramePosition position) = 0;
 };
 
 }  // namespace ronde

@@ -43,8 +43,14 @@ class RenditionHost {
   Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
   void HideFrozenTile(const HideFrozenTileMessage& message);
   Status CheckSender(const NodeIdentity& sender) const;
-  // Reserves a slot and starts to acquire the ownership, or returns the refusal.
+  void HandleReleaseRequest(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
+                            const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
+  // Reserves a slot, or returns the refusal.
   std::optional<StartOutcome> AdmitRendition(const RenditionId& id);
+  void CreateProducer(const RenditionId& id);
+  // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
+  void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);
+  void AcquireOwnership(const RenditionId& id);
   void CompleteStart(const RenditionId& id, const Result<Ownership>& ownership);
   // Frees the slot, and answers the requests that wait for the start with `response`.
   void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);
@@ -52,6 +58,7 @@ class RenditionHost {
   void StopIdleRenditions();
 
   const RenditionEnvironment environment_;
+  Messenger& messenger_;
   OwnershipRegistry ownership_registry_;
   OwnershipSweeper ownership_sweeper_;
   // Each entry holds one slot.
@@ -59,6 +66,7 @@ class RenditionHost {
   Timer idle_timer_;
   Registration start_handler_;
   Registration stop_handler_;
+  Registration release_handler_;
   Registration hide_tile_handler_;
 };
 

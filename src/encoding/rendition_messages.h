@@ -47,9 +47,12 @@ struct StartRenditionRequest {
   std::vector<StreamLocation> audio_locations;
   // A request with a lower version than the previous one from the same node only refreshes.
   uint64_t version = 0;
+  // Asks for a handover from this location: the answer waits until the inputs are decodable and its node has
+  // stopped writing. The request only updates a rendition that is starting or running.
+  std::optional<StreamLocation> predecessor;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version)
+                  version, predecessor)
 };
 
 // From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
@@ -63,6 +66,19 @@ struct HideFrozenTileMessage {
   TimeDelta capture_time{};
 
   RONDE_SERIALIZE(call_id, key, source, capture_time)
+};
+
+// From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers once the ownership
+// is released, with the position of the last frame, if there was one.
+struct ReleaseRenditionRequest {
+  static constexpr MessageType kType{"encoding.release_rendition", Lane::kControl};
+  using Response = std::optional<FramePosition>;
+
+  CallId call_id;
+  RenditionKey key;
+  Epoch epoch{};
+
+  RONDE_SERIALIZE(call_id, key, epoch)
 };
 
 // Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.

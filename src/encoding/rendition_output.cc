@@ -18,24 +18,27 @@ KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
 }  // namespace
 
 RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
-                                 const RenditionKey& key, Epoch epoch)
+                                 const RenditionKey& key)
     : environment_(environment),
       call_id_(call_id),
       key_(key),
-      publication_(environment.router.Publish(key.GetStreamId(call_id), epoch,
-                                              {.on_keyframe_request =
-                                                   [this] {
-                                                     RequestKeyframe();
-                                                     if (callbacks_.on_keyframe_request)
-                                                       callbacks_.on_keyframe_request();
-                                                   },
-                                               .on_position_reported =
-                                                   [this](FramePosition position) {
-                                                     if (callbacks_.on_position_reported)
-                                                       callbacks_.on_position_reported(position);
-                                                   }})),
       encoder_(environment.backend.create_encoder(key)),
       keyframe_limiter_(SelectKeyframeRate(key)) {}
+
+void RenditionOutput::StartWriting(Epoch epoch) {
+  publication_ = environment_.router.Publish(key_.GetStreamId(call_id_), epoch,
+                                             {.on_keyframe_request =
+                                                  [this] {
+                                                    RequestKeyframe();
+                                                    if (callbacks_.on_keyframe_request)
+                                                      callbacks_.on_keyframe_request();
+                                                  },
+                                              .on_position_reported =
+                                                  [this](FramePosition position) {
+                                                    if (callbacks_.on_position_reported)
+                                                      callbacks_.on_position_reported(position);
+                                                  }});
+}
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
   if (recording_id == recording_id_) return;
@@ -85,6 +88,7 @@ void RenditionOutput::WriteFrame(const FramePointer& frame) {
     keyframe_limiter_.ClearRequest();
     environment_.counters.Increment("encoding_keyframes");
   }
+  last_position_ = frame->position;
   // The recording comes first: local subscribers are served inside `SendFrame`, which takes time in which the
   // lease could end.
   if (recording_sink_) recording_sink_->WriteFrame(frame);

@@ -18,15 +18,19 @@ struct RenditionOutputCallbacks {
 // while the node has its lease.
 class RenditionOutput {
  public:
-  RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id, const RenditionKey& key,
-                  Epoch epoch);
+  RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id, const RenditionKey& key);
+
+  // Call once the node owns the rendition. Until then, the producer only reads its inputs.
+  void StartWriting(Epoch epoch);
+  bool IsWriting() const { return publication_ != nullptr; }
+  std::optional<FramePosition> GetLastPosition() const { return last_position_; }
 
   // Each callback is optional, and runs from a scheduler task.
   void SetCallbacks(RenditionOutputCallbacks callbacks) { callbacks_ = std::move(callbacks); }
   // A change finishes the previous recording.
   void SetRecording(const std::optional<std::string>& recording_id);
 
-  bool IsReady() const { return !is_encoding_ && HasMedia(); }
+  bool IsReady() const { return IsWriting() && !is_encoding_ && HasMedia(); }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
@@ -51,12 +55,13 @@ class RenditionOutput {
   const CallId call_id_;
   const RenditionKey key_;
   RenditionOutputCallbacks callbacks_;
-  const std::unique_ptr<Publication> publication_;
+  std::unique_ptr<Publication> publication_;
   const std::unique_ptr<VideoEncoder> encoder_;
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
   KeyframeRequestLimiter keyframe_limiter_;
   Timestamp last_keyframe_time_;
+  std::optional<FramePosition> last_position_;
   // True if the next frame must be a keyframe, whatever the rate limit.
   bool needs_keyframe_ = true;
   bool is_encoding_ = false;

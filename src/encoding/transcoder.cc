@@ -38,7 +38,9 @@ void Transcoder::SetContent(const StartRenditionRequest& request) {
 
 void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_input_time_ = environment_.scheduler.GetNow();
-  if (!AdmitPosition(frame.position)) return;
+  has_input_ = true;
+  if (!output_.IsWriting() || frame.position <= predecessor_position_ || !AdmitPosition(frame.position))
+    return;
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   if (queue_.size() == kMaxQueuedPictures) {

@@ -16,6 +16,8 @@ class Transcoder : public PictureProducer {
 
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
+  bool HasAllInputs() const override { return has_input_ || !reader_; }
+  void ContinueAfter(FramePosition position) override { predecessor_position_ = position; }
 
  private:
   void HandleFrame(const Frame& frame, const ImagePointer& image);
@@ -30,6 +32,8 @@ class Transcoder : public PictureProducer {
   std::unique_ptr<SourceReader> reader_;
   Timestamp last_input_time_;
   std::optional<FramePosition> next_position_;
+  std::optional<FramePosition> predecessor_position_;
+  bool has_input_ = false;
   std::deque<Picture> queue_;
 };
 

@@ -53,7 +53,9 @@ class ProcessCluster final : public LocalCluster {
   // The nodes need etcd to leave the cluster. The control hosts have nothing to flush, and are killed.
   ~ProcessCluster() override {
     for (ChildProcess& node : nodes_) {
+      // The second signal skips the drain. Two equal signals could be delivered as one.
       node.SendSignal(SIGTERM);
+      node.SendSignal(SIGINT);
       node.SendSignal(SIGCONT);
     }
     WaitUntil([this] { return std::ranges::none_of(nodes_, &ChildProcess::IsRunning); }, kStopTimeout);

@@ -88,9 +88,9 @@ std::vector<SocketAddress> ReadStandbys(const json::value& message) {
   return standbys;
 }
 
-std::vector<SocketAddress> ReadRedirect(const json::value& message) {
+std::vector<SocketAddress> ReadRedirect(const json::value& message, std::string_view key) {
   std::vector<SocketAddress> addresses;
-  AppendNodeAddress(GetString(message, "url"), addresses);
+  AppendNodeAddress(GetString(message, key), addresses);
   return addresses;
 }
 

@@ -34,7 +34,7 @@ auto RequireValue(const Parsed& parsed, std::string_view key) {
 // These throw, for `ReadJson`, if a field is missing or invalid.
 SourceId GetSource(const boost::json::value& object);
 std::vector<SocketAddress> ReadStandbys(const boost::json::value& message);
-std::vector<SocketAddress> ReadRedirect(const boost::json::value& message);
+std::vector<SocketAddress> ReadRedirect(const boost::json::value& message, std::string_view key = "url");
 // Returns the request with which the application server finds the client's node, if it does.
 std::optional<HttpRequest> CreatePlacementLookup(const ClientEnvironment& environment,
                                                  ClientIndex client_index);

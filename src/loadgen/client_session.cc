@@ -17,6 +17,9 @@ namespace json = boost::json;
 // Without media, the absence of UDP packets means nothing, and only the WebSocket's own timeouts apply.
 constexpr TimeDelta kThinnedSilenceBeforePing = 2s;
 constexpr TimeDelta kThinnedPongTimeout = 5s;
+// Covers a keyframe from each rate-limited sender.
+constexpr TimeDelta kMaxHandoverDuration = 3s;
+constexpr TimeDelta kHandoverPollInterval = 20ms;
 
 }  // namespace
 
@@ -31,12 +34,14 @@ json::array FormatPositions(const PositionTracker& positions) {
 }
 
 ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket,
-                             json::object credentials, TimeDelta join_timeout, Callbacks callbacks)
+                             json::object credentials, TimeDelta join_timeout, bool is_handover,
+                             Callbacks callbacks)
     : client_(client),
       callbacks_(std::move(callbacks)),
       connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
       offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
       web_socket_(std::move(web_socket)),
+      handover_timer_(client.environment.scheduler, [this] { CheckHandover(); }),
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
       probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
@@ -50,6 +55,10 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
           },
       .on_close = [this] { Fail("websocket closed"); },
   });
+  if (is_handover) {
+    handover_.emplace();
+    credentials.at("resume").as_object()["handover"] = true;
+  }
   web_socket_->SendMessage(FormatJoin(std::move(credentials), offer_.GetSdp(), client_.media));
   liveness_timer_.StartAfter(join_timeout);
 }
@@ -57,7 +66,8 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
 ClientSession::~ClientSession() { CloseMedia(); }
 
 void ClientSession::CloseMedia() {
-  if (connection_) client_.media.StopSending();
+  if (connection_ && !handover_) client_.media.StopSending();
+  handover_timer_.Stop();
   connection_.reset();
   socket_.reset();
   if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
@@ -76,6 +86,39 @@ void ClientSession::Leave() {
 void ClientSession::SendPositions() {
   web_socket_->SendMessage(json::serialize(
       json::object{{"type", "positions"}, {"positions", FormatPositions(client_.positions)}}));
+}
+
+void ClientSession::HandleConnected() {
+  GetRecord().connected_time = client_.environment.clock.GetNow();
+  if (handover_) return handover_timer_.StartPeriodic(kHandoverPollInterval);
+  client_.media.StartSending(*connection_, GetRecord().participant_id);
+}
+
+void ClientSession::CheckHandover() {
+  const std::vector<SlotsMessageRecord>& messages = client_.history.slots_messages;
+  const auto is_waiting = [this](const SlotRecord& slot) {
+    return (slot.mode == "forward" || slot.mode == "transcode") &&
+           !client_.video_handover->HasSwitched(slot.source);
+  };
+  const bool is_ready = !client_.history.has_media || messages.empty() ||
+                        std::ranges::none_of(messages.back().slots, is_waiting);
+  if (!error_code_ &&
+      (is_ready || client_.environment.clock.GetNow() - *GetRecord().connected_time >= kMaxHandoverDuration))
+    callbacks_.on_joined();
+}
+
+void ClientSession::CommitHandover() {
+  if (!handover_) return;
+  handover_timer_.Stop();
+  PendingHandover handover = *std::exchange(handover_, std::nullopt);
+  GetRecord().joined_time = client_.environment.clock.GetNow();
+  client_.positions.AdoptConnection(handover.positions);
+  if (handover.slots) {
+    handover.slots->time = client_.environment.clock.GetNow();
+    client_.history.slots_messages.push_back(*std::move(handover.slots));
+  }
+  web_socket_->SendMessage(R"({"type":"commit"})");
+  client_.media.StartSending(*connection_, GetRecord().participant_id);
 }
 
 void ClientSession::RequestKeyframes() {
@@ -100,6 +143,8 @@ void ClientSession::HandleMessage(const json::value& message) {
   } else if (type == "redirect") {
     callbacks_.on_resume_token({}, ReadRedirect(message));
     Fail(type, type);
+  } else if (type == "reconnect" && message.as_object().contains("handover_url")) {
+    if (!error_code_ && !handover_) callbacks_.on_handover_offered(ReadRedirect(message, "handover_url"));
   } else if (type == "reconnect") {
     Fail("reconnect: " + GetString(message, "reason"));
   } else if (!connection_) {
@@ -109,7 +154,7 @@ void ClientSession::HandleMessage(const json::value& message) {
   } else if (type == "slots") {
     HandleSlots(message);
   } else if (type == "slot_timing") {
-    client_.positions.AddTiming(
+    GetPositions().AddTiming(
         GetSource(message),
         RequireValue(connection_->GetParameters().FindTrack(GetString(message, "mid")), "mid"),
         GetInteger<uint32_t>(message, "rtp_timestamp"),
@@ -137,11 +182,7 @@ void ClientSession::HandleJoined(const json::value& message) {
   Result<std::unique_ptr<PeerConnection>> connection = offer_.AcceptAnswer(
       GetString(message, "sdp"), *socket_, environment.counters,
       {.pacing_rate = client_.link.GetPacingRate()},
-      {.on_connected =
-           [this] {
-             GetRecord().connected_time = client_.environment.clock.GetNow();
-             client_.media.StartSending(*connection_, GetRecord().participant_id);
-           },
+      {.on_connected = [this] { HandleConnected(); },
        .on_closed = [this](const Error& cause) { Fail(cause.message); },
        .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
        .on_keyframe_needed = [this](
@@ -150,10 +191,15 @@ void ClientSession::HandleJoined(const json::value& message) {
        .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
   if (!connection) return Fail(connection.GetError().message);
   connection_ = std::move(*connection);
-  GetRecord().joined_time = environment.clock.GetNow();
-  client_.positions.ResetTimings();
+  if (!handover_) GetRecord().joined_time = environment.clock.GetNow();
+  GetPositions().ResetTimings();
   CheckLiveness();
-  callbacks_.on_joined();
+  client_.video_handover.reset();
+  if (handover_) {
+    client_.video_handover.emplace(client_.history, connection_index_);
+  } else {
+    callbacks_.on_joined();
+  }
 }
 
 void ClientSession::HandleResumeToken(const json::value& message) {
@@ -163,18 +209,25 @@ void ClientSession::HandleResumeToken(const json::value& message) {
 }
 
 void ClientSession::HandleSlots(const json::value& message) {
-  client_.history.slots_messages.push_back(ReadSlotsMessage(message, client_.environment.clock.GetNow()));
+  SlotsMessageRecord slots = ReadSlotsMessage(message, client_.environment.clock.GetNow());
+  if (handover_) {
+    handover_->slots = std::move(slots);
+  } else {
+    client_.history.slots_messages.push_back(std::move(slots));
+  }
 }
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
   last_frame_time_ = received.arrival_time;
+  if (handover_ && received.frame->codec == Codec::kOpus) return;
   const RunClock& clock = client_.environment.clock;
   const Timestamp exit_time =
       socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);
   const FrameDelivery delivery{clock.ToRunTime(exit_time), clock.ToRunTime(socket_->GetLastArrivalTime()),
                                connection_index_};
   if (const std::optional<SourceId> source = RecordReceivedFrame(received, delivery, client_.history)) {
-    client_.positions.AddFrame(*source, received.track_index, received.rtp_timestamp);
+    if (client_.video_handover) client_.video_handover->FilterLastFrame();
+    GetPositions().AddFrame(*source, received.track_index, received.rtp_timestamp);
   }
 }
 

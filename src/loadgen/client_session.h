@@ -8,6 +8,7 @@
 #include "loadgen/emulated_socket.h"
 #include "loadgen/emulated_web_socket.h"
 #include "loadgen/position_tracker.h"
+#include "loadgen/video_handover.h"
 
 namespace ronde {
 
@@ -22,28 +23,44 @@ class ClientSession {
     AccessLink& link;
     ClientMedia& media;
     PositionTracker& positions;
+    std::optional<VideoHandover>& video_handover;
   };
   struct Callbacks {
-    // The node accepted the join. Must destroy the client's previous session, and not this one.
+    // The node accepted the join, or a handover is ready for its commit. Must destroy the client's previous
+    // session, and not this one.
     std::function<void()> on_joined;
     std::function<void(std::string resume_token, const std::vector<SocketAddress>& standbys)> on_resume_token;
     // Called at most once, from a timer; it may destroy the session. A session that has joined continues to
     // send and receive. `error_code` is that of an `error` message, or empty.
     std::function<void(const std::string& error_code)> on_failed;
+    std::function<void(const std::vector<SocketAddress>& targets)> on_handover_offered;
   };
 
-  // `credentials` has the `token` or `resume` field and the `view` of the `join` message.
+  // `credentials` has the `token` or `resume` field and the `view` of the `join` message. With `is_handover`,
+  // the session only receives video until `CommitHandover`.
   ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, boost::json::object credentials,
-                TimeDelta join_timeout, Callbacks callbacks);
+                TimeDelta join_timeout, bool is_handover, Callbacks callbacks);
   ~ClientSession();
 
   void SendPositions();
+  bool IsConnected() const { return connection_ && connection_->IsConnected(); }
+  // Call after the previous session was destroyed. Does nothing without a handover.
+  void CommitHandover();
   void RequestKeyframes();
   void UpdatePacingRate();
   // Ends the media and sends `leave`, which needs the session for the link's delay.
   void Leave();
 
  private:
+  // What replaces the client's state at the commit.
+  struct PendingHandover {
+    PositionTracker positions;
+    std::optional<SlotsMessageRecord> slots;
+  };
+
+  PositionTracker& GetPositions() { return handover_ ? handover_->positions : client_.positions; }
+  void HandleConnected();
+  void CheckHandover();
   ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
   void HandleMessage(const boost::json::value& message);
   void HandleJoined(const boost::json::value& message);
@@ -70,6 +87,8 @@ class ClientSession {
   std::unique_ptr<EmulatedWebSocket> standby_probe_;
   std::optional<Timestamp> ping_time_;
   std::optional<std::string> error_code_;  // Set once the session has failed or left.
+  std::optional<PendingHandover> handover_;
+  Timer handover_timer_;
   Timer liveness_timer_;
   Timer probe_timer_;
   Timer failure_timer_;

@@ -27,6 +27,10 @@ class NodeConnector {
     candidates_.assign(standbys.begin(), standbys.end());
   }
 
+  void PrependCandidates(const std::vector<SocketAddress>& nodes) {
+    candidates_.insert(candidates_.begin(), nodes.begin(), nodes.end());
+  }
+
   // Opens the first connection. With `lookup`, it goes to the node that a random node names in response. The
   // application server sends that request, so it does not cross the client's link.
   void StartFirstConnection(std::optional<HttpRequest> lookup);

@@ -102,8 +102,8 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   boost::json::object credentials = CreateJoinCredentials(environment_, client_index_, resume_token_,
                                                           ++generation_, FormatPositions(positions_));
   joining_session_ = std::make_unique<ClientSession>(
-      ClientSession::Client{environment_, history_, link_, media_, positions_}, std::move(web_socket),
-      std::move(credentials), backoff_.GetJoinTimeout(),
+      ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
+      std::move(web_socket), std::move(credentials), backoff_.GetJoinTimeout(), is_handing_over_,
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =
@@ -111,7 +111,12 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
                 resume_token_ = std::move(resume_token);
                 connector_->SetStandbys(standbys);
               },
-          .on_failed = [this](const std::string& error_code) { HandleFailure(error_code); }});
+          .on_failed =
+              [this, generation = generation_](const std::string& error_code) {
+                is_handing_over_ ? HandleHandoverFailure(generation == session_generation_, error_code)
+                                 : HandleFailure(error_code);
+              },
+          .on_handover_offered = std::bind_front(&SyntheticClient::StartHandover, this)});
 }
 
 void SyntheticClient::HandleJoined() {
@@ -119,6 +124,24 @@ void SyntheticClient::HandleJoined() {
   session_ = std::move(joining_session_);
   backoff_.RecordJoin();
   if (is_resumed) session_->SendPositions();
+  session_generation_ = generation_;
+  is_handing_over_ = false;
+  session_->CommitHandover();
+}
+
+void SyntheticClient::StartHandover(const std::vector<SocketAddress>& targets) {
+  if (std::exchange(is_handing_over_, true)) return;
+  connector_->PrependCandidates(targets);
+  StartConnecting(1);
+}
+
+// If the new session has failed, the client stays where it is, and the node repeats its offer.
+void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code) {
+  if (has_old_session_failed && joining_session_ && joining_session_->IsConnected()) return HandleJoined();
+  is_handing_over_ = false;
+  joining_session_.reset();
+  video_handover_.reset();
+  if (has_old_session_failed) HandleFailure(error_code);
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.

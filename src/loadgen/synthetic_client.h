@@ -36,6 +36,8 @@ class SyntheticClient {
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
   void HandleJoined();
+  void StartHandover(const std::vector<SocketAddress>& targets);
+  void HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code);
   TimeDelta ComputeRetryDelay(const std::string& error_code);
   void HandleFailure(const std::string& error_code);
 
@@ -52,6 +54,9 @@ class SyntheticClient {
   ReconnectBackoff backoff_{scheduler_};
   std::string resume_token_;
   uint32_t generation_ = 0;
+  std::optional<VideoHandover> video_handover_;
+  bool is_handing_over_ = false;
+  uint32_t session_generation_ = 0;  // Of `session_`.
   std::unique_ptr<ClientSession> session_;
   std::unique_ptr<ClientSession> joining_session_;
   std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.

@@ -1,6 +1,7 @@
 #include "loadgen/target_selection.h"
 
 #include <algorithm>
+#include <climits>
 #include <map>
 
 #include "media/rendition.h"
@@ -22,6 +23,9 @@ int ScoreNode(EventTarget target, int node_index, const TargetCandidates& candid
       return 1 + static_cast<int>(status.sample.slots_used);
     case EventTarget::kMostParticipants:
       return 1 + status.participant_count;
+    case EventTarget::kOldest:
+      return latest_status ? INT_MAX - static_cast<int>(ToInteger(status.sample.node.incarnation) % INT_MAX)
+                           : 0;
     case EventTarget::kZone:
       return node_index % candidates.zone_count == candidates.node_indexes.front() % candidates.zone_count;
     case EventTarget::kEncoder: {

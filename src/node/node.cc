@@ -37,23 +37,33 @@ void Node::StartRegistration() {
                                          environment_.on_registered(membership_agent_->GetSelf().identity);
                                        incarnation_ = std::make_unique<NodeIncarnation>(
                                            config_, keys_, environment_, *messenger_, *membership_agent_,
-                                           membership_agent_->GetClusterClock());
+                                           membership_agent_->GetClusterClock(),
+                                           [this](bool is_decommissioned) {
+                                             is_decommissioned_ = is_decommissioned;
+                                             LeaveCluster();
+                                           });
                                      },
                                  .on_revoked = [this] { HandleRevocation(); }});
 }
 
 void Node::HandleRevocation() {
+  is_leaving_ |= incarnation_ && incarnation_->GetDrain().IsStarted();
   incarnation_.reset();
   membership_agent_.reset();
   messenger_.reset();
-  if (on_left_) return on_left_();
+  if (is_leaving_) {
+    if (on_left_) std::exchange(on_left_, nullptr)(is_decommissioned_);
+    return;
+  }
   spdlog::warn("node_id={} was revoked, and registers as a new incarnation", ToInteger(config_.node_id));
   StartRegistration();
 }
 
-void Node::LeaveCluster(std::function<void()> on_left) {
-  on_left_ = std::move(on_left);
-  if (incarnation_) return membership_agent_->Deregister();
+void Node::Drain() { incarnation_ ? incarnation_->GetDrain().RequestDrain() : LeaveCluster(); }
+
+void Node::LeaveCluster() {
+  is_leaving_ = true;
+  if (incarnation_) return membership_agent_->Deregister(is_decommissioned_);
   HandleRevocation();
 }
 

@@ -55,9 +55,14 @@ class Node : public HttpService {
   void HandleRequest(HttpRequest request, HttpResponder responder) override;
   void AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) override;
 
+  // `on_left` runs once the node has left the cluster for good, also after a drain that the API started.
+  void SetLeaveCallback(std::function<void(bool is_decommissioned)> on_left) {
+    on_left_ = std::move(on_left);
+  }
+  // Moves the node's work away, and then leaves. `on_left` may run inside this call, and inside the next.
+  void Drain();
   // Revokes the incarnation, so that other nodes take over its work at once, and does not register again.
-  // `on_left` may run inside this call.
-  void LeaveCluster(std::function<void()> on_left);
+  void LeaveCluster();
 
   // Returns the routes of the HTTP API, as "METHOD path". The node must be registered.
   std::vector<std::string> ListRoutes() const;
@@ -76,7 +81,9 @@ class Node : public HttpService {
   std::unique_ptr<MembershipAgent> membership_agent_;
   // Null until the node is registered.
   std::unique_ptr<NodeIncarnation> incarnation_;
-  std::function<void()> on_left_;
+  std::function<void(bool)> on_left_;
+  bool is_leaving_ = false;
+  bool is_decommissioned_ = false;
 };
 
 }  // namespace ronde

@@ -5,6 +5,7 @@
 #include "api/recording_routes.h"
 #include "encoding/software_encoder.h"
 #include "encoding/synthetic_encoder.h"
+#include "node/maintenance_routes.h"
 #include "node/node_metrics.h"
 #include "node/placement_route.h"
 
@@ -37,7 +38,8 @@ boost::json::value DescribeProcess(const NodeEnvironment& environment) {
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
-                                 Membership& membership, ClusterClock& cluster_clock)
+                                 Membership& membership, ClusterClock& cluster_clock,
+                                 std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       metadata_limiter_(environment.scheduler, environment.metadata_store, environment.counters,
@@ -68,6 +70,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_)}),
       call_routes_({cluster_clock, messenger, membership, environment.counters},
                    controller_service_.GetSettingsStore(), recording_service_),
+      drain_(
+          edge_, rendition_host_, recording_service_, environment.metadata_store,
+          [this] {
+            if (rooms_) rooms_->RequestKeyframes();
+          },
+          std::move(on_drained)),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, metadata_limiter_.GetUrgentStore(), *environment.room_network, keys.token_key);
@@ -76,6 +84,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddPlacementRoute(http_router_, edge_.GetContext());
+  AddMaintenanceRoutes(http_router_, edge_.GetContext(), environment.metadata_store);
   AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));
@@ -86,6 +95,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   http_router_.AddRoute(
       "GET", "/readyz",
       [this](const ApiRequest&, const HttpResponder& responder) {
+        if (drain_.IsStarted())
+          return responder(MakeErrorResponse({ErrorCode::kUnavailable, "the node is draining"}));
         responder(membership_.HasLease()
                       ? MakeJsonResponse({{"ready", true}})
                       : MakeErrorResponse({ErrorCode::kUnavailable, "the node has no lease"}));

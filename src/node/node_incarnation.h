@@ -12,6 +12,7 @@
 #include "edge/edge_service.h"
 #include "encoding/rendition_host.h"
 #include "node/node.h"
+#include "node/node_drain.h"
 #include "room/room_service.h"
 #include "webhook/webhook_service.h"
 #include "whip/whip_service.h"
@@ -23,8 +24,10 @@ class NodeIncarnation {
  public:
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
-                  Messenger& messenger, Membership& membership, ClusterClock& cluster_clock);
+                  Messenger& messenger, Membership& membership, ClusterClock& cluster_clock,
+                  std::function<void(bool is_decommissioned)> on_drained);
 
+  NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
   EdgeService& GetEdge() { return edge_; }
   const EdgeService& GetEdge() const { return edge_; }
@@ -49,6 +52,7 @@ class NodeIncarnation {
   std::optional<RoomService> rooms_;
   ClusterSurvey cluster_survey_;
   CallRoutes call_routes_;
+  NodeDrain drain_;
   HttpRouter http_router_;
 };
 

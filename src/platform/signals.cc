@@ -24,7 +24,8 @@ Registration WatchTerminationSignals(EventLoop& loop, std::function<void()> call
   auto watch =
       std::make_shared<Registration>(loop.WatchReadable(GetSignalEvent(), [callback = std::move(callback)] {
         eventfd_t signal_count = 0;
-        if (eventfd_read(GetSignalEvent(), &signal_count) == 0) callback();
+        if (eventfd_read(GetSignalEvent(), &signal_count) != 0) return;
+        for (; signal_count > 0; --signal_count) callback();
       }));
   for (const int number : kTerminationSignals) {
     const bool was_ignored = std::signal(number, NotifySignalEvent) == SIG_IGN;

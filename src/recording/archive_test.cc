@@ -120,6 +120,29 @@ TEST_F(ArchiveTest, ReadsAndRepairsArchivedRecordingAfterTwoLostDisks) {
   ExpectListing(reader_index, 5);
 }
 
+TEST_F(ArchiveTest, EvacuatesArchivedRecordingAndItsPage) {
+  const RecordingId id = AddRecordingWithVideo();
+  const RecordingTimeline timeline = cluster.GetTimeline(0, id);
+  AddEmptyRecordings(20);
+  AdvanceDays(1);
+  ASSERT_THAT(ReadKeys(GetRecordKey(id)), testing::IsEmpty());
+
+  const auto get_page_nodes = [&] { return ReadLastPage().record.ledgers[0].fragments[0].nodes; };
+  const std::set<NodeId> removed_nodes = {timeline.segments[0].replicas.back(), get_page_nodes().back()};
+  for (const NodeId node_id : removed_nodes) {
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
+      cluster.GetNode(index).membership->SetDrainState(node_id, DrainState::kDecommissioning);
+    ASSERT_TRUE(cluster.CallService<std::monostate>(ToInteger(node_id), &RecordingService::EvacuateSegments));
+  }
+  for (const NodeId node_id : removed_nodes) {
+    cluster.KillNode(ToInteger(node_id));
+    EXPECT_THAT(get_page_nodes(), testing::Not(testing::Contains(node_id)));
+  }
+  // Before a repair could start.
+  cluster.ExpectThreeCopies(0, id);
+  ExpectSegmentsKept(timeline.segments, cluster.GetTimeline(0, id));
+}
+
 TEST_F(ArchiveTest, ReportsUnreadablePageAsUnavailable) {
   const RecordingId id = AddRecordingWithVideo();
   AddEmptyRecordings(20);

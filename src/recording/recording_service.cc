@@ -1,5 +1,6 @@
 #include "recording/recording_service.h"
 
+#include "recording/evacuation.h"
 #include "recording/recording_control.h"
 #include "recording/recording_reader.h"
 #include "recording/recording_sweeper.h"
@@ -56,6 +57,7 @@ struct RecordingService::Components {
   SegmentStore store;
   TailStore tail_store;
   WriterHost writer_host;
+  size_t unevacuated_count = 0;
   TaskSet tasks;
 };
 
@@ -113,6 +115,14 @@ size_t RecordingService::GetWriterCount() const { return components_->writer_hos
 size_t RecordingService::CountDegradedRecordings() const {
   return components_->repair_scheduler.CountDegradedRecordings();
 }
+
+void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
+  components_->tasks.AddTask(
+      ronde::EvacuateSegments(components_->context, components_->files, components_->unevacuated_count),
+      std::move(callback));
+}
+
+size_t RecordingService::GetUnevacuatedCount() const { return components_->unevacuated_count; }
 
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
   components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),

@@ -73,6 +73,11 @@ class RecordingService {
   // Counts the recordings on this node's disk that lack a third copy.
   size_t CountDegradedRecordings() const;
 
+  // Calls `callback` once no segment depends on this node's disk. The node must be marked as draining.
+  void EvacuateSegments(Callback<std::monostate> callback);
+  // The recordings that the current pass of `EvacuateSegments` has not yet moved or confirmed.
+  size_t GetUnevacuatedCount() const;
+
   void ListRecordings(RecordingQuery query, Callback<RecordingPage> callback);
   // Shows saved segments only; works while recording.
   void GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback);

@@ -34,9 +34,15 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
       tail_sender_(context),
       selector_(config_.recording_id),
       membership_observer_(
-          context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) {
-            if (std::ranges::count(write_set_, node) > 0) WakeTask();
-          }})) {}
+          context.membership.AddObserver({.on_node_revoked =
+                                              [this](const NodeIdentity& node) {
+                                                if (std::ranges::count(write_set_, node) > 0) WakeTask();
+                                              },
+                                          .on_node_draining =
+                                              [this](const NodeRecord& node) {
+                                                if (std::ranges::count(write_set_, node.identity) > 0)
+                                                  WakeTask();
+                                              }})) {}
 
 Task<Status> RecordingWriter::WriteLedger() {
   Status status = co_await OpenLedger();

@@ -23,7 +23,7 @@ std::vector<NodeIdentity> ReplicaSelector::SelectReplicas(std::span<const NodeRe
   const auto compute_cost = [&](const NodeRecord* node) {
     const auto failure = failure_times_.find(node->identity);
     const auto same_zone_count = static_cast<size_t>(std::ranges::count(zones, node->zone));
-    return std::tuple(failure == failure_times_.end() ? Timestamp::min() : failure->second,
+    return std::tuple(failure == failure_times_.end() ? Timestamp::min() : failure->second, node->drain_state,
                       same_zone_count == kReplicaCount - 1,
                       std::ranges::count(current_nodes, node->identity.id) == 0, same_zone_count);
   };

@@ -16,8 +16,9 @@ class ReplicaSelector {
   void ReportFailure(const NodeIdentity& node, Timestamp now) { failure_times_[node] = now; }
 
   // Returns kReplicaCount of `live_nodes`, sorted, or none if there are fewer. In order of priority, it
-  // avoids failed nodes, avoids a single zone, keeps `current_nodes`, uses distinct zones and follows the
-  // recording's rendezvous hash. So writer, recovery and repair replace a node by the same one.
+  // avoids failed nodes, avoids draining nodes, avoids a single zone, keeps `current_nodes`, uses distinct
+  // zones and follows the recording's rendezvous hash. So writer, recovery and repair replace a node by the
+  // same one.
   std::vector<NodeIdentity> SelectReplicas(std::span<const NodeRecord> live_nodes,
                                            const std::vector<NodeId>& current_nodes, Timestamp now);
 

@@ -86,7 +86,8 @@ class TimelineBuilder {
  private:
   // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
   TimeDelta ComputeOffset(CaptureTime start_time) const {
-    return end_time_ ? std::max(0us, *end_time_ + kMinGapDuration - start_time) : 0us;
+    // After a handover, no gap precedes it.
+    return end_time_ ? std::max(0us, *end_time_ + (gap_reason_ ? kMinGapDuration : 0us) - start_time) : 0us;
   }
 
   // The first writer saved nothing, but its frames were recovered from the first one on.

@@ -26,6 +26,7 @@ class RoomMedia {
   Timestamp GetLastReceiveTime() const { return connection_.GetLastReceiveTime(); }
   // Copies what changes with each packet into the record.
   void UpdateRecord();
+  void RequestCameraKeyframe() { participant_->HandleKeyframeNeeded(); }
 
  private:
   Status Negotiate(SipDescription remote, Role role);

@@ -8,6 +8,8 @@ constexpr TimeDelta kKeyframeRetryInterval = 300ms;
 constexpr TimeDelta kMaxTimelineStep = 250ms;
 // A longer time empties a longer queue before a lower rung starts, and adds to the freeze.
 constexpr TimeDelta kQueueDrainTime = 200ms;
+// A keyframe request needs the SSRC of a packet, which follows the answer to a re-INVITE within a frame.
+constexpr TimeDelta kResumedPacketDelay = 50ms;
 // Above every rung.
 constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
 
@@ -58,6 +60,12 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
 
   const bool is_starting = !std::exchange(is_started_, is_started) && is_started;
   if (is_starting) camera_.HandleConnected();
+  // After a takeover, the room continues its stream, possibly within a frame, and sends no keyframe
+  // unrequested.
+  if (is_starting && participant_.generation > 1) {
+    has_received_video_ = true;
+    camera_.ScheduleFirstKeyframeRequest(kResumedPacketDelay);
+  }
   if (is_starting && audio) audio_listener_ = call_.GetAudio().AddListener(participant_.id, *this);
   View view{ViewLayout::kManual};
   if (video && video->is_receiving) {

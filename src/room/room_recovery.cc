@@ -28,7 +28,7 @@ RoomRecovery::RoomRecovery(const RoomContext& context, const RoomArchive& archiv
 }
 
 bool RoomRecovery::IsResponsible() const {
-  const auto nodes = RankNodesByHash(context_.membership.GetLiveNodes(), kArchiveOwnerPrefix);
+  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), kArchiveOwnerPrefix);
   return std::ranges::count(nodes | std::views::take(kRedundancy), context_.membership.GetSelf().identity,
                             &NodeRecord::identity) > 0;
 }
@@ -75,7 +75,7 @@ void RoomRecovery::RestoreRecord(const NodeIdentity& owner, const MetadataEntry&
   record->composite_time = AlignCompositeTime(std::max(stored_time, now), GetCompositeRung(stored_time));
   record->reported_video_status.clear();
   record->standbys.clear();
-  const auto nodes = RankNodesByHash(context_.membership.GetLiveNodes(), entry.key);
+  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), entry.key);
   for (const NodeRecord* node : nodes | std::views::take(kRedundancy))
     context_.messenger.Send(node->identity.id, RestoreRoomMessage{owner, *record});
 }

@@ -37,7 +37,8 @@ void RoomReplicator::ArchiveRecord() {
 
 void RoomReplicator::ReplicateRecord() {
   std::erase_if(record_.standbys, [this](const NodeIdentity& node) {
-    return context_.membership.IsRevoked(node) || node == context_.membership.GetSelf().identity;
+    return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id) ||
+           node == context_.membership.GetSelf().identity;
   });
   if (record_.standbys.size() < kStandbyCount) failed_standbys_.clear();
   AddStandbys();
@@ -47,7 +48,7 @@ void RoomReplicator::ReplicateRecord() {
 bool RoomReplicator::IsReplicated() const {
   const size_t copy_count = std::ranges::count_if(
       record_.standbys, [this](const NodeIdentity& node) { return confirmed_standbys_.contains(node); });
-  return copy_count >= kStandbyCount || copy_count + 1 >= context_.membership.GetLiveNodes().size();
+  return copy_count >= kStandbyCount || copy_count + 1 >= context_.membership.GetSchedulableNodes().size();
 }
 
 void RoomReplicator::ReleaseRecord() {

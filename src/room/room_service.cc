@@ -25,6 +25,10 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                }),
       recovery_(context_, archive_) {}
 
+void RoomService::RequestKeyframes() {
+  for (auto& [key, session] : sessions_) session.RequestCameraKeyframe();
+}
+
 void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) {
   const auto session = sessions_.find({request.call_id, request.from.tag});
   const bool has_session = session != sessions_.end();
@@ -58,6 +62,8 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
     return CreateRefusal(request, 405, "the method is not supported", tag);
   if (!context_.membership.HasLease())
     return CreateRefusal(request, 503, "this node is cut off from the cluster: try another node", tag);
+  if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
+    return CreateRefusal(request, 503, "this node is draining: try another node", tag);
   if (request.method == "OPTIONS") {
     SipMessage response = CreateSipResponse(request, 200, tag);
     AddCapabilityHeaders(response);

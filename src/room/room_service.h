@@ -15,6 +15,10 @@ class RoomService {
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
               KeyRing token_key);
 
+  // Call just before the node leaves. The re-INVITE overtakes the encoding, so the standby gets the
+  // keyframes.
+  void RequestKeyframes();
+
   size_t GetSessionCount() const { return sessions_.size(); }
   size_t GetStandbyRecordCount() const { return standby_.GetRecordCount(); }
 

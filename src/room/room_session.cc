@@ -73,6 +73,10 @@ void RoomSession::TakeOver() {
   SendReinvite();
 }
 
+void RoomSession::RequestCameraKeyframe() {
+  if (is_established_ && !HasEnded()) media_.RequestCameraKeyframe();
+}
+
 void RoomSession::HandleDecision(const std::optional<DeliveryDecision>& decision) {
   decision_ = decision;
   admission_timer_.StartAfter({});

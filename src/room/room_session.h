@@ -23,6 +23,7 @@ class RoomSession {
   // For a request that carries the dialog's tags.
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
   void HandleCancel(const SipMessage& cancel, const SipPeer& peer);
+  void RequestCameraKeyframe();
   const std::string& GetLocalTag() const { return record_.dialog.local.tag; }
 
  private:

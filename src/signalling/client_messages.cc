@@ -90,7 +90,7 @@ JoinMessage ReadJoin(const JsonReader& reader) {
     const JsonReader resume = reader.ReadObject("resume");
     join.resume = {resume.ReadString("token"),
                    static_cast<uint32_t>(resume.ReadInteger("generation", 2, kMaxGeneration)),
-                   ReadPositions(resume)};
+                   ReadPositions(resume), resume.ReadBoolean("handover", false)};
   } else {
     join.token = reader.ReadString("token");
   }
@@ -140,9 +140,11 @@ ClientMessage ReadMessage(const JsonReader& reader) {
     return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), request_id};
   if (type == "data") return PublishDataMessage{ReadData(reader), request_id};
   if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), request_id};
+  if (type == "commit") return CommitMessage{};
   if (type == "leave") return LeaveMessage{};
   if (type != "ping")
-    reader.RejectField("type", "one of join, view, source, positions, roster, data, recording, ping, leave");
+    reader.RejectField("type",
+                       "one of join, view, source, positions, roster, data, recording, commit, ping, leave");
   return PingMessage{};
 }
 

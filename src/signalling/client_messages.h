@@ -34,6 +34,8 @@ struct ResumeRequest {
   std::string token;
   uint32_t generation = 0;
   SourcePositions positions;
+  // The previous connection remains the participant's until `commit`.
+  bool is_handover = false;
 };
 
 struct JoinMessage {
@@ -75,11 +77,13 @@ struct RecordingMessage {
   uint32_t request_id = 0;
 };
 
+struct CommitMessage {};
 struct PingMessage {};
 struct LeaveMessage {};
 
-using ClientMessage = std::variant<JoinMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
-                                   PublishDataMessage, RecordingMessage, PingMessage, LeaveMessage>;
+using ClientMessage =
+    std::variant<JoinMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage, PublishDataMessage,
+                 RecordingMessage, CommitMessage, PingMessage, LeaveMessage>;
 
 // Fails with kInvalidArgument and a message that names the field.
 Result<ClientMessage> ParseClientMessage(std::string_view text);

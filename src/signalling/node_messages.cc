@@ -156,6 +156,10 @@ std::string FormatReconnect(std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}});
 }
 
+std::string FormatHandover(std::string_view url) {
+  return FormatMessage("reconnect", {{"reason", "node_draining"}, {"handover_url", url}});
+}
+
 std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }
 
 std::string FormatEviction(DepartureReason reason) {

@@ -134,6 +134,9 @@ void SimulatedCluster::StartNode(int node_index) {
                       },
                       {},
                       create_webhook_transport_ ? create_webhook_transport_(host) : nullptr});
+  process.node->SetLeaveCallback([this, node_index, &host](bool) {
+    host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
+  });
   process.http_service = host.ServeHttp(kHttpPort, *process.node);
 }
 
@@ -147,9 +150,7 @@ void SimulatedCluster::KillNode(int node_index) {
 void SimulatedCluster::DrainNode(int node_index) {
   NodeHost& node = nodes_.at(node_index);
   if (!node.process) return;
-  node.process->node->LeaveCluster([this, node_index, &host = node.host] {
-    host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
-  });
+  node.process->node->Drain();
 }
 
 Status SimulatedCluster::RestartNode(int node_index, EventDisk disk) {

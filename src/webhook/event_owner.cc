@@ -42,7 +42,7 @@ void EventOwner::HandleMembershipChange() {
   std::erase_if(
       peers_, [&](const auto& entry) { return !membership.IsLive({entry.first, entry.second.incarnation}); });
   for (auto& [node_id, peer] : peers_) peer.is_backup = false;
-  const std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetLiveNodes(), call_id_);
+  const std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetSchedulableNodes(), call_id_);
   for (size_t rank = 1; rank < nodes.size() && rank <= kFetchCount; ++rank)
     GetPeer(*nodes[rank]).is_backup = rank <= kBackupCount;
 }

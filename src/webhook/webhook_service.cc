@@ -41,7 +41,8 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
         responder(CheckOwner(notice.call_id, self));
       }));
   const auto handle_change = [this](const auto&) { HandleMembershipChange(); };
-  registrations_.push_back(context_.membership.AddObserver({handle_change, handle_change}));
+  registrations_.push_back(
+      context_.membership.AddObserver({handle_change, handle_change, nullptr, handle_change}));
   tick_timer_.StartPeriodic(kTickInterval);
 }
 

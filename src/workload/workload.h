@@ -111,6 +111,7 @@ enum class EventTarget : uint8_t {
   kSource,
   kRelay,
   kReplica,
+  kOldest,  // The node that registered first.
 };
 
 enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
@@ -122,9 +123,9 @@ inline constexpr std::array<std::string_view, 20> kEventActionNames = {
     "kill_node",      "pause_node",      "partition_node",    "drain_node",     "fill_disk",
     "corrupt_disk",   "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
     "impair_network", "partition_link",  "partition_control", "partition_zone", "slow_disk"};
-inline constexpr std::array<std::string_view, 9> kEventTargetNames = {
-    "random", "most_encodes", "most_participants", "zone", "encoder", "controller", "source",
-    "relay",  "replica"};
+inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
+    "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
+    "source", "relay",        "replica",           "oldest"};
 
 inline std::string_view GetName(EventAction action) { return kEventActionNames.at(ToInteger(action)); }
 inline std::string_view GetName(EventTarget target) { return kEventTargetNames.at(ToInteger(target)); }

@@ -182,8 +182,11 @@ void ReadNodeSelection(TomlReader& table, const Workload& workload, WorkloadEven
     event.peer_target = ReadEnum<EventTarget>(table, "peer", kEventTargetNames, 0);
     event.peer_count = table.ReadInteger("peer_count", 1, workload.cluster.node_count, 1);
   }
-  const EventTarget role = std::max(event.target, event.peer_target);
-  const bool is_role = role >= EventTarget::kEncoder;
+  const auto names_role = [](EventTarget target) {
+    return target >= EventTarget::kEncoder && target <= EventTarget::kReplica;
+  };
+  const EventTarget role = names_role(event.target) ? event.target : event.peer_target;
+  const bool is_role = names_role(role);
   if (is_role && !event.group_index) {
     table.ReportError(role == event.target ? "target" : "peer",
                       fmt::format("the role {:?} needs calls = \"GROUP\"", GetName(role)));

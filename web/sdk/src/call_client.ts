@@ -1,5 +1,6 @@
 import { RondeError } from "./error.js";
 import { canSendAs, type LocalSource, type VideoCodec } from "./local_source.js";
+import { Handover } from "./handover.js";
 import { MediaConnection } from "./media_connection.js";
 import {
   type CallMessage,
@@ -40,7 +41,7 @@ export interface ConnectOptions {
 }
 
 export interface CallListener {
-  /** Called after the first join and after each failover, which replaces all remote tracks. */
+  /** Called after the first join and after each failover or handover, which replaces all remote tracks. */
   onConnected(joined: Joined, media: MediaConnection): void;
   onReconnecting(): void;
   onMessage(message: CallMessage): void;
@@ -75,6 +76,7 @@ export class CallClient {
   private view: View = { layout: "manual", subscriptions: [] };
   private isReconnecting = false;
   private hasLeft = false;
+  private handover: Promise<void> | undefined;
 
   constructor(
     url: string,
@@ -140,6 +142,7 @@ export class CallClient {
 
   private async connect(urls: string[], createCredentials: () => Credentials, timeoutMs: number) {
     const media = new MediaConnection(this.sources, this.options.maxVideoTracks, () => {
+      if (media !== this.session?.media) return;
       if (!this.isReconnecting) this.transportFallback.selectNextTransport();
       this.reconnect();
     });
@@ -168,8 +171,14 @@ export class CallClient {
     }
   }
 
-  private startSession(signalling: SignallingConnection, media: MediaConnection, joined: Joined): void {
-    if (this.session) signalling.send({ type: "positions", positions: this.session.media.getPositions() });
+  private startSession(
+    signalling: SignallingConnection,
+    media: MediaConnection,
+    joined: Joined,
+    handover?: Handover,
+  ): void {
+    if (this.session && !handover)
+      signalling.send({ type: "positions", positions: this.session.media.getPositions() });
     this.closeSession();
     const silenceDetector = new SilenceDetector(
       () => media.getReceiveProgress(),
@@ -185,14 +194,53 @@ export class CallClient {
       (message) => this.handleMessage(session, message),
       () => this.reconnect(),
     );
-    const { sdp, configuration } = this.transportFallback.restrict(joined.sdp, joined.ice_servers);
-    this.runOrFail(session, media.acceptAnswer(sdp, configuration));
-    this.runOrFail(session, media.setDegradationPreference(this.options.degradationPreference));
+    if (handover) signalling.send({ type: "commit" });
+    else this.runOrFail(session, this.startMedia(media, joined));
     this.requests.resume((message) => signalling.send(message));
     this.listener.onConnected(joined, media);
+    for (const message of handover?.heldMessages ?? []) this.handleMessage(session, message);
     // The application may have changed these while the join was in flight.
     this.setView(this.view);
     for (const source of this.sources) this.updateSource(source);
+  }
+
+  private async startMedia(media: MediaConnection, joined: Joined): Promise<void> {
+    const { sdp, configuration } = this.transportFallback.restrict(joined.sdp, joined.ice_servers);
+    await Promise.all([
+      media.acceptAnswer(sdp, configuration),
+      media.setDegradationPreference(this.options.degradationPreference),
+    ]);
+  }
+
+  /** After a failure, the client stays where it is, and the draining node repeats its offer. */
+  private startHandover(session: Session, url: string): void {
+    if (this.isReconnecting) return;
+    this.handover ??= this.runHandover(session, url)
+      .catch((error: Error) => console.warn(`the handover to ${url} failed: ${error.message}`))
+      .finally(() => (this.handover = undefined));
+  }
+
+  private async runHandover(session: Session, url: string): Promise<void> {
+    const createCredentials = (): Credentials => ({
+      resume: {
+        token: this.resumeInfo.resume_token,
+        generation: ++this.generation,
+        positions: session.media.getPositions(),
+        handover: true,
+      },
+    });
+    const [signalling, media, joined] = await this.connect([url], createCredentials, MIN_RESUME_TIMEOUT_MS);
+    const handover = new Handover(signalling, media);
+    try {
+      await this.startMedia(media, joined);
+      const isReady = await handover.waitUntilReady(session.media, () => this.isReconnecting || this.hasLeft);
+      if (isReady && !this.hasLeft) this.startSession(signalling, media, joined, handover);
+    } finally {
+      if (this.session?.media !== media) {
+        signalling.close();
+        media.close();
+      }
+    }
   }
 
   private handleMessage(session: Session, message: NodeMessage): void {
@@ -216,6 +264,8 @@ export class CallClient {
       case "layers":
         return this.runOrFail(session, media.setActiveLayers(message.kind, message.active));
       case "reconnect":
+        if (message.handover_url && this.isUrlAllowed(message.handover_url))
+          return this.startHandover(session, message.handover_url);
         return this.reconnect();
       case "error":
         if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));
@@ -242,6 +292,9 @@ export class CallClient {
   }
 
   private async resumeOnStandby(preferredUrl?: string): Promise<void> {
+    const failedSession = this.session;
+    if (this.handover) await this.handover;
+    if (this.session !== failedSession) return;
     let joinToken: string | undefined;
     let isResumable = true;
     const createCredentials = (): Credentials => {

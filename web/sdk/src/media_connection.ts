@@ -104,6 +104,10 @@ export class MediaConnection {
       : undefined;
   }
 
+  isConnected(): boolean {
+    return this.peerConnection.connectionState === "connected";
+  }
+
   getStats(): Promise<RTCStatsReport> {
     return this.peerConnection.getStats();
   }

@@ -97,7 +97,7 @@ export interface Joined extends ResumeInfo, RosterEntry {
 
 export type Credentials =
   | { token: string; allow_redirect?: boolean }
-  | { resume: { token: string; generation: number; positions: Position[] } };
+  | { resume: { token: string; generation: number; positions: Position[]; handover?: boolean } };
 
 export type Request =
   | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
@@ -122,6 +122,7 @@ export type ClientMessage =
     } & Credentials)
   | { type: "view"; view: View }
   | { type: "source"; kind: SourceKind; enabled: boolean }
+  | { type: "commit" }
   | { type: "positions"; positions: Position[] }
   | { type: "ping" | "leave" };
 
@@ -142,6 +143,6 @@ export type NodeMessage =
   | { type: "slots"; slots: Slot[] }
   | { type: "layers"; kind: SourceKind; active: boolean[] }
   | { type: "redirect"; url: string }
-  | { type: "reconnect"; reason: string }
+  | { type: "reconnect"; reason: string; handover_url?: string }
   | { type: "error"; code: string; message: string; reason?: "removed" | "call_ended" }
   | { type: "pong" };

@@ -166,15 +166,17 @@ export class Room extends EventEmitter<RoomEvents> {
 
   private handleConnected(joined: Joined, media: MediaConnection): void {
     const isFailover = this.state === "reconnecting";
+    const isHandover = this.state === "connected";
     this.state = "connected";
     this.nodeId = joined.node_id;
     Object.assign(this.localParticipant, convertToParticipantInfo(joined), { canRecord: joined.can_record });
     this.playAudio(media.getAudioTracks());
-    if (!isFailover) return;
-    this.participants.delayRemovals();
-    this.subscriptions.applySlots([]);
+    if (!isFailover && !isHandover) return;
     // The new node reports only tiles that are late.
     this.emit("lateTilesChanged", []);
+    if (isHandover) return;
+    this.participants.delayRemovals();
+    this.subscriptions.applySlots([]);
     this.emit("reconnected");
   }
 
