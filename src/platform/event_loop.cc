@@ -14,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxEventCount = 256;
 constexpr TimeDelta kConditionInterval = 10ms;
-constexpr TimeDelta kImminentTaskDelay = 5ms;
 constexpr TimeDelta kMaxBlockingTime = 1h;
 // Tasks that keep scheduling due tasks yield to input and output after this time.
 constexpr TimeDelta kMaxTaskPhaseDuration = 5ms;
@@ -49,7 +48,7 @@ WallTime EventLoop::GetWallTime() const {
 
 TaskId EventLoop::ScheduleTask(Timestamp deadline, std::function<void()> task) {
   if (deadline <= now_) due_time_ = std::max(due_time_, deadline);
-  return tasks_.AddTask(deadline, std::move(task), /*is_imminent=*/deadline <= now_ + kImminentTaskDelay);
+  return tasks_.AddTask(deadline, std::move(task));
 }
 
 void EventLoop::Run() { RunIterations(nullptr, Timestamp::max()); }

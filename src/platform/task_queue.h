@@ -11,9 +11,7 @@ namespace ronde {
 // steady state.
 class TaskQueue {
  public:
-  // `is_imminent` does not affect the order. It selects a second, small heap, so that the many tasks that run
-  // within an iteration or two do not pass through every level of the large one.
-  TaskId AddTask(Timestamp deadline, std::function<void()> task, bool is_imminent = false);
+  TaskId AddTask(Timestamp deadline, std::function<void()> task);
   void CancelTask(TaskId task_id);
   // Returns Timestamp::max() if the queue is empty.
   Timestamp GetNextDeadline();
@@ -33,18 +31,13 @@ class TaskQueue {
     auto operator<=>(const HeapEntry&) const = default;
   };
 
-  using Heap = std::vector<HeapEntry>;  // Also holds entries of cancelled tasks.
-
   bool IsPending(TaskId task_id) const;
   std::function<void()> ReleaseSlot(TaskId task_id);
-  // Returns the heap whose top is the next task, or an empty one.
-  Heap& FindNextHeap();
-  static void PopHeapEntry(Heap& heap);
+  void PopHeapEntry();
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indices_;
-  Heap imminent_heap_;
-  Heap later_heap_;
+  std::vector<HeapEntry> heap_;  // Also holds entries of cancelled tasks.
   uint64_t next_sequence_ = 0;
 };
 

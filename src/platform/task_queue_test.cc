@@ -17,8 +17,7 @@ RC_GTEST_PROP(TaskQueueTest, AgreesWithSortedMap, ()) {
     const Timestamp time(TimeDelta(*rc::gen::inRange(0, 20)));
     const int operation = *rc::gen::element(0, 0, 1, 2);
     if (operation == 0) {
-      all_task_ids.push_back(
-          queue.AddTask(time, [&, index] { last_run_index = index; }, *rc::gen::arbitrary<bool>()));
+      all_task_ids.push_back(queue.AddTask(time, [&, index] { last_run_index = index; }));
       expected_tasks[{time, index}] = all_task_ids.back();
     } else if (operation == 1 && !all_task_ids.empty()) {
       const TaskId task_id = *rc::gen::elementOf(all_task_ids);
