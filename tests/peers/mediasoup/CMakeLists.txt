@@ -1,6 +1,7 @@
 # A project of its own, which `build` configures: mediasoup's worker with upstream's release options.
 cmake_minimum_required(VERSION 3.25)
-project(mediasoup_worker LANGUAGES C CXX)
+# libsrtp needs the top-level project to have a version.
+project(mediasoup_worker VERSION 1 LANGUAGES C CXX)
 set(CMAKE_CXX_STANDARD 20)
 add_compile_options(-w)
 
