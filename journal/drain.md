@@ -60,6 +60,10 @@ the assembler then waits 400 ms or more for the missing packets, and requests we
 
 ## Not reached
 
+With real processes on a loaded machine, a room's camera froze for 375 and 296 ms in two runs. The likely cause is that the takeover's two
+transactions outlast the encoding of the keyframe, which then goes to the old node. A claim while the old node still forwards would take etcd
+out of the freeze; it was not built. So `tests/faults/rolling_restart.toml` has only browsers as senders.
+
 `rolling_restart` at scale 0.25 drops no client, has no gap in 252 segments and violates no promise, but browsers' freezes are 86 ms at the
 median, 448 ms at p99 and 548 ms at most. The 20 longest were all of a screen share or a phone's camera. Their first keyframe takes about
 250 ms of the uplink, shares it with the camera's keyframes, and a frame in flight on the old connection is lost. Committing just before the

@@ -15,10 +15,15 @@ constexpr TimeDelta kFailureLifetime = 30s;
 std::vector<NodeIdentity> ReplicaSelector::SelectReplicas(std::span<const NodeRecord> live_nodes,
                                                           const std::vector<NodeId>& current_nodes,
                                                           Timestamp now) {
-  if (live_nodes.size() < kReplicaCount) return {};
   std::erase_if(failure_times_, [&](const auto& failure) { return now - failure.second > kFailureLifetime; });
 
   std::vector<const NodeRecord*> candidates = RankNodesByHash(live_nodes, recording_id_);
+  // A decommission would miss a segment that arrives after it has checked the recording.
+  std::erase_if(candidates, [&](const NodeRecord* node) {
+    return node->drain_state >= DrainState::kDecommissioning &&
+           std::ranges::count(current_nodes, node->identity.id) == 0;
+  });
+  if (candidates.size() < kReplicaCount) return {};
   std::vector<std::string_view> zones;
   const auto compute_cost = [&](const NodeRecord* node) {
     const auto failure = failure_times_.find(node->identity);

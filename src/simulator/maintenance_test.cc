@@ -137,6 +137,32 @@ TEST(DrainTest, MovesCallToOneNodeWithoutFreezeOrGap) {
   }
 }
 
+TEST(DrainTest, MovesRoomsWithoutFreezeForBrowsers) {
+  const Result<Workload> workload = ParseWorkload(R"(
+name = "test"
+duration_s = 12
+warmup_s = 4
+expect = [{ figure = "freeze_ms_by_kind.browser.max", max = 300 }, { figure = "dropped_clients", max = 0 }]
+[cluster]
+nodes = 2
+[[calls]]
+name = "hybrid"
+members = { browser = 1, room = 2 }
+join_spread_s = 1
+[[events]]
+at_s = 6
+action = "drain_node"
+target = "most_participants"
+)",
+                                                  "test.toml", {});
+  const RunHistory history = *RunSimulation(*CreateRunPlan(*workload));
+  const RunReport report = CreateRunReport(history);
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  EXPECT_TRUE(std::ranges::any_of(history.clients, [](const ClientHistory& client) {
+    return client.connections.front().end_reason == "re-INVITE from another node";
+  }));
+}
+
 // The restart after `for_s` kills the node in each phase of its drain.
 TEST(DrainTest, KeepsPromisesWhenNodeCrashesDuringDrain) {
   for (const double duration_s : {0.05, 0.15, 0.25, 0.35, 0.5, 0.8, 1.1}) {
