@@ -35,7 +35,10 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
            event.action == EventAction::kSkewNodeClock;
   });
   // A killed node's ports are free until its restart, so concurrent runs search from different ports.
-  const auto first_port = static_cast<uint16_t>(21'000 + getpid() % 110 * 100);
+  // All stay below 32768, where Linux's ephemeral ports start: a connection could take one before its node.
+  constexpr int kPortsPerNode = 6;
+  const int start_count = std::max(1, 110 - workload.cluster.node_count * kPortsPerNode / 100);
+  const auto first_port = static_cast<uint16_t>(21'000 + getpid() % start_count * 100);
   return {.data_directory = data_directory,
           .node_count = workload.cluster.node_count,
           .zone_count = workload.cluster.zone_count,
