@@ -50,11 +50,12 @@ void LaneSender::ExpireMessages(Timestamp now) {
   sent_offset_ = std::max(sent_offset_, acked_offset_);
 }
 
-void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer) {
+void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale) {
   const bool has_new_data = sent_offset_ < GetSendLimit();
   if (!has_new_data && acked_offset_ < sent_offset_ && probe_time_ <= now) {
     missing_ranges_.push_back({sent_offset_ - std::min(sent_offset_, kProbeSize), sent_offset_});
-    probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+    const int growth = retry_scale > 1 ? 4 : 2;
+    probe_interval_ = std::min(growth * probe_interval_, kMaxProbeInterval * retry_scale);
     probe_time_ = now + probe_interval_;
   }
 

@@ -22,7 +22,8 @@ class LaneSender {
 
   // Starts the lifetime of new messages and drops those whose lifetime has ended.
   void ExpireMessages(Timestamp now);
-  void WriteRecords(Timestamp now, RecordWriter& writer);
+  // `retry_scale` multiplies the longest interval between probes.
+  void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale = 1);
 
   bool IsEmpty() const { return messages_.empty(); }
   // When `WriteRecords` has output. Timestamp::min() means now, and Timestamp::max() never.

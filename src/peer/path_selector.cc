@@ -16,12 +16,14 @@ bool PathSelector::IsStalled(Timestamp now) const {
   return wait_start_time_ && now - *wait_start_time_ >= kStallTimeout;
 }
 
-PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, Timestamp now) {
+PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, int retry_scale, Timestamp now) {
   if (is_awaiting_ack && !wait_start_time_) wait_start_time_ = now;
   const bool is_stalled = is_awaiting_ack && IsStalled(now);
   if (!IsStalled(now)) search_round_ = 0;
   if ((!is_stalled && !detour_) || now < next_probe_time_) return {};
-  next_probe_time_ = now + kProbeInterval;
+  next_probe_time_ = now + kProbeInterval * retry_scale;
+  // The third round is the first with the monitors, and must start within the resume deadline.
+  if (retry_scale > 1 && search_round_ == 1) ++search_round_;
   return {true, is_stalled ? std::optional(search_round_++) : std::nullopt};
 }
 

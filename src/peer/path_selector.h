@@ -20,7 +20,12 @@ class PathSelector {
   const std::optional<SocketAddress>& GetDetour() const { return detour_; }
 
   // Call before each transmission. `is_awaiting_ack` tells whether reliable data is outstanding.
-  Probes PollProbes(bool is_awaiting_ack, Timestamp now);
+  // `retry_scale` multiplies the time until the next probes.
+  Probes PollProbes(bool is_awaiting_ack, int retry_scale, Timestamp now);
+  // When the next round of a running search is due.
+  Timestamp GetNextRoundTime() const {
+    return search_round_ > 0 && wait_start_time_ ? next_probe_time_ : Timestamp::max();
+  }
   void HandleProgress() { wait_start_time_.reset(); }
   void HandleDirectReply(Timestamp now);
   void HandleDetourReply(const SocketAddress& detour, Timestamp now);

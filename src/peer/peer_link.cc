@@ -108,7 +108,7 @@ void PeerLink::HandleAck(const AckRecord& ack) {
 
 void PeerLink::SendProbes(Timestamp now) {
   const PathSelector::Probes probes =
-      path_.PollProbes(!std::ranges::all_of(senders_, &LaneSender::IsEmpty), now);
+      path_.PollProbes(!std::ranges::all_of(senders_, &LaneSender::IsEmpty), context_.retry_scale, now);
   if (!context_.select_detours) return;
   if (probes.is_direct_due)
     SendRoutingRecord({RoutingRecord::Operation::kProbe, RoutingRecord::Hop::kDirect});
@@ -146,7 +146,7 @@ void PeerLink::Flush() {
   if (session_.IsEstablished()) {
     for (const UnreliableMessage& message : unreliable_messages_) writer.WriteUnreliable(*message.bytes);
     unreliable_messages_.clear();
-    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer);
+    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer, context_.retry_scale);
     for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer);
   } else if (needs_handshake || handshake_time_ <= now) {
     needs_handshake = true;
@@ -193,6 +193,9 @@ void PeerLink::ScheduleFlush() {
   } else if (has_unreliable || !std::ranges::all_of(senders_, &LaneSender::IsEmpty)) {
     deadline = handshake_time_;
   }
+  // Unscaled retransmissions are frequent enough to carry the search.
+  if (context_.retry_scale > 1 && !std::ranges::all_of(senders_, &LaneSender::IsEmpty))
+    deadline = std::min(deadline, path_.GetNextRoundTime());
   if (deadline != Timestamp::max()) {
     flush_timer_.StartNoLaterThan(std::max(deadline, context_.scheduler.GetNow()));
   }

@@ -24,6 +24,9 @@ struct PeerContext {
   using DetourSelector =
       std::function<std::vector<SocketAddress>(const SocketAddress& peer, int search_round)>;
   DetourSelector select_detours;
+  // Multiplies the intervals of repeated probes. It grows with the number of links, so that a slow process is
+  // not flooded by its peers, and does not flood them; see journal/retry_storm.md.
+  int retry_scale = 1;
 };
 
 // The session and the lanes to one remote address. It sends from a task that runs after the current batch

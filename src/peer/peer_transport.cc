@@ -1,10 +1,17 @@
 #include "peer/peer_transport.h"
 
+#include <algorithm>
+
 namespace ronde {
 namespace {
 
 // At a monitor's rate limit, this passes a keyframe of 1 MB.
 constexpr TimeDelta kMaxForwardingBurst = 50ms;
+
+// Up to 31 links, probes repeat at their shortest intervals. With more, their total rate stays the same until
+// the interval of a search for a detour reaches 2 s.
+constexpr size_t kLinksPerRetryScale = 16;
+constexpr size_t kMaxRetryScale = 20;
 
 }  // namespace
 
@@ -60,6 +67,7 @@ PeerLink* PeerTransport::FindLink(const SocketAddress& address) {
   if (link == links_.end()) {
     if (links_.size() >= kMaxPeerCount) return nullptr;
     link = links_.emplace(address, std::make_unique<PeerLink>(context_, address)).first;
+    UpdateRetryScale();
   }
   return link->second.get();
 }
@@ -81,6 +89,7 @@ void PeerTransport::HandlePacket(const SocketAddress& source, MutableByteView pa
     auto new_link = std::make_unique<PeerLink>(context_, source);
     if (!new_link->HandlePacket(packet, received_messages_, routing_record)) return;
     link = links_.emplace(source, std::move(new_link)).first;
+    UpdateRetryScale();
   }
   if (detour) link->second->GetPath().HandleDetourPacket(*detour, context_.scheduler.GetNow());
   if (!received_messages_.empty()) return DeliverMessages(source, received_messages_);
@@ -141,6 +150,12 @@ void PeerTransport::DeliverMessages(SocketAddress source, std::vector<ReceivedMe
 void PeerTransport::RemoveIdleLinks() {
   const Timestamp idle_time = context_.scheduler.GetNow() - kIdleTimeout;
   std::erase_if(links_, [&](const auto& entry) { return entry.second->GetLastActivityTime() <= idle_time; });
+  UpdateRetryScale();
+}
+
+void PeerTransport::UpdateRetryScale() {
+  context_.retry_scale =
+      static_cast<int>(std::clamp<size_t>(links_.size() / kLinksPerRetryScale, 1, kMaxRetryScale));
 }
 
 }  // namespace ronde

@@ -52,6 +52,7 @@ class PeerTransport {
   bool AdmitForwardedPacket(size_t size);
   void DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue);
   void RemoveIdleLinks();
+  void UpdateRetryScale();
 
   PeerContext context_;
   const SocketAddress local_address_;

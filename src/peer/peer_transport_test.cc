@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <set>
 
@@ -77,6 +78,33 @@ TEST(PeerTransportTest, LimitsWhatItForwardsAsDetour) {
   EXPECT_FALSE(link.receiver.received[Lane::kControl].empty());
   EXPECT_GT(detour.counters.GetCounter("peer_rate_limited_packets"), 0);
   EXPECT_LT(detour.counters.GetCounter("peer_bytes_sent"), 250'000);
+}
+
+TEST(PeerTransportTest, ProbesOfStalledLinksDoNotGrowWithTheirNumber) {
+  const auto count_packets = [](int peer_count) {
+    SimulatedWorld world;
+    Endpoint sender(world);
+    Endpoint detour(world);
+    std::set<int> search_rounds;
+    sender.transport->SetDetourSelector([&](const SocketAddress&, int search_round) {
+      search_rounds.insert(search_round);
+      return std::vector{detour.socket->GetLocalAddress()};
+    });
+    std::deque<Endpoint> peers;
+    while (std::ssize(peers) < peer_count) sender.SendMessage(peers.emplace_back(world), Lane::kControl, 0);
+    world.RunFor(100ms);
+    for (Endpoint& peer : peers) {
+      peer.transport.reset();
+      sender.SendMessage(peer, Lane::kControl, 1);
+    }
+    world.RunFor(1s);
+    const uint64_t start_count = sender.counters.GetCounter("peer_packets_sent");
+    world.RunFor(1900ms);
+    EXPECT_TRUE(search_rounds.contains(2)) << "peer_count=" << peer_count;
+    world.RunFor(1100ms);
+    return sender.counters.GetCounter("peer_packets_sent") - start_count;
+  };
+  EXPECT_LT(count_packets(300), 2 * count_packets(30));
 }
 
 TEST(PeerTransportTest, DeliversInOrderAndOnceDespiteLossDuplicationAndReordering) {
