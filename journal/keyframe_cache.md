@@ -17,7 +17,7 @@ Simulated: `peak_mix --load 0.4` for 32 s, one run each, with one binary and one
 | Replay the last keyframe and the base layer | 263 / 1,047 / 1,184 | 636 | 615 |
 | Replay, and prefetch during the handshake | 257 / 999 / 1,177 | 636 | 669 |
 | Replay, prefetch, first estimate | 264 / 816 / 1,566 | 634 | 501 |
-| Those three, and the node as DTLS client. **Chosen.** | 258 / 810 / 1,569 | 634 | 449 |
+| Those three, and the node as DTLS client. Chosen at first. | 258 / 810 / 1,569 | 634 | 449 |
 | Those three, and the keyframe alone if the replay is too large | 264 / 737 / 1,047 | 634 | 501 |
 
 - **Wrong guess: the prefetch is the main gain.** Alone it adds keyframes, because the slot still starts on the small layer. It pays only
@@ -41,6 +41,29 @@ The whole of `peak_mix` now simulates at 260 / 800 and 848. `uneven_mix` was wri
   heavy churn. On `peak_mix` p99.9 is 1.5 ms.
 - Seed 32 fails the quality gate before and after (`frozen_tile_share` 0.0028 and 0.0022). The flagged tiles are phones and screens, whose
   keyframes take 200 to 240 ms on their uplinks.
+
+## Reversal: the keyframe alone
+
+Two new workloads with one or two replaced members per member and minute, and a new speaker every 2 to 3 s, showed that the cost above is not
+confined to p99.9. In A (296 participants, 40% phones) the replayed frames were over 1% of all frames, and the run failed the gate on them. B has
+402 participants in large grids. Simulated, one run each:
+
+| Workload | Replay | Forwarding delay p99 / p99.9 | `join_ms` p50 / p99 | `freeze_ms.p99` | `frozen_tile_share` | Keyframe requests |
+|---|---|---|---|---|---|---|
+| A | Keyframe and base layer | **30.9** / 758 | 285 / 1,148 | 375 | 0.0016 | 771 |
+| A | Base layer for phones and screens only | 1.7 / 495 | 270 / 1,148 | 582 | 0.0015 | 923 |
+| A | Keyframe alone, and a request. **Chosen.** | 1.6 / 38 | 269 / 808 | 642 | 0.0017 | 956 |
+| A | None | 1.6 / 36 | 520 / 1,232 | 375 | 0.0018 | 1,048 |
+| B | Keyframe and base layer | 3.1 / 420 | 256 / 834 | 339 | 0.0023 | 905 |
+| B | Base layer for phones and screens only | 3.0 / 40 | 258 / 854 | 759 | 0.0023 | 1,203 |
+| B | Keyframe alone, and a request | 2.8 / 35 | 259 / 767 | 759 | 0.0032 | 1,219 |
+| B | None | 2.7 / 35 | 523 / 1,182 | 343 | 0.0033 | 1,582 |
+
+The gate is fixed, so the default must not fail it on an ordinary busy call. The price is real: `join_ms` now measures the first picture, which can
+stand still for most of a second, and moving video starts about when it did without a cache. Commit c36ae9a has the replay of the base layer.
+
+Both workloads fail `frozen_tile_share` with every option. Each keyframe of a phone takes about 270 ms on its uplink, so it makes that tile
+late by definition for three to five frames.
 
 ## Not solved: `switch_ms.p99`
 

@@ -223,26 +223,27 @@ TEST_F(VideoPathTest, SharesOneKeyframeLimitAndKeepsLowerLayersActiveForSpatialL
   EXPECT_THAT(layer_messages_, testing::ElementsAre(testing::HasSubstr("[true,true,false]")));
 }
 
-TEST_F(VideoPathTest, StartsLateViewerFromCachedFramesWithCompressedTimestamps) {
+TEST_F(VideoPathTest, StartsLateViewerWithCachedKeyframeAndContinuesAtRequestedOne) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
   SendPictures(20);
   const int request_count = sender_.keyframe_request_count;
   const auto& frames = AddViewer(360, 1, DataRate::FromKbps(2000)).connection.sent_frames;
-  const size_t replay_count = frames.size();
-  ASSERT_GT(replay_count, 10);
+  ASSERT_EQ(frames.size(), 1);
   EXPECT_TRUE(frames[0].frame->is_keyframe);
-  EXPECT_EQ(frames.back().rtp_timestamp - frames[0].rtp_timestamp, 90 * (replay_count - 1));
-  SendPictures(10);
-  ASSERT_GE(frames.size(), replay_count + 10);
-  EXPECT_NEAR(frames[replay_count].rtp_timestamp - frames[replay_count - 1].rtp_timestamp, 3000, 1);
-  EXPECT_EQ(sender_.keyframe_request_count, request_count);
+  SendPictures(30);
+  ASSERT_GT(frames.size(), 10);
+  EXPECT_TRUE(frames[1].frame->is_keyframe);
+  // The cached keyframe has the timestamp of the newest picture, which was 19 pictures after it.
+  const TimeDelta interval = frames[1].frame->position.capture_time - frames[0].frame->position.capture_time;
+  EXPECT_LT(frames[1].rtp_timestamp - frames[0].rtp_timestamp, 90 * (interval - 500ms) / 1ms);
+  EXPECT_EQ(sender_.keyframe_request_count, request_count + 1);
 }
 
 TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrCacheHasExpired) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
-  for (const auto& [picture_count, estimate_kbps] : {std::pair{20, 300}, {60, 20'000}}) {
+  for (const auto& [picture_count, estimate_kbps] : {std::pair{20, 1}, {60, 20'000}}) {
     SendPictures(picture_count);
     const Viewer& viewer = AddViewer(360, 1, DataRate::FromKbps(estimate_kbps));
     EXPECT_EQ(viewer.GetHeight(), 0);
