@@ -39,13 +39,15 @@ void LossBasedLimit::RecordSentBytes(int64_t byte_count, Timestamp now) {
   sent_byte_count_ += byte_count;
 }
 
-void LossBasedLimit::HandleReport(double loss_share, std::optional<RoundTripSample> round_trip, Timestamp now) {
+void LossBasedLimit::HandleReport(double loss_share, std::optional<RoundTripSample> round_trip,
+                                  Timestamp now) {
   if (round_trip && loss_share < kCongestionLossShare) HandleRoundTrip(*round_trip, now);
   if (!interval_start_time_ || now - *interval_start_time_ < kMinReportInterval) return;
   const DataRate sent_rate =
       DataRate::FromBytes(std::exchange(sent_byte_count_, 0), now - *interval_start_time_);
   interval_start_time_.reset();
-  if (loss_share >= kCongestionLossShare && now >= settle_time_) HandleCongestion(sent_rate * (1 - loss_share), now);
+  if (loss_share >= kCongestionLossShare && now >= settle_time_)
+    HandleCongestion(sent_rate * (1 - loss_share), now);
 }
 
 void LossBasedLimit::HandleCongestion(DataRate delivered_rate, Timestamp now) {
@@ -75,15 +77,17 @@ void LossBasedLimit::HandleRoundTrip(RoundTripSample sample, Timestamp now) {
   if (probe_packet_count_ == 0) {
     if (sample.send_time < settle_time_ - kSettleTime + kQueueDrainTime) return;
     const int64_t byte_count = limit_->GetBitsPerSecond() / 8 * kProbeDuration / 1s;
-    probe_packet_count_ = std::clamp(static_cast<int>(byte_count / kProbePacketSize) + 2, 3, kMaxProbePacketCount);
+    probe_packet_count_ =
+        std::clamp(static_cast<int>(byte_count / kProbePacketSize) + 2, 3, kMaxProbePacketCount);
     // From here on, a trial without evidence is the last resort.
     expiry_time_ = settle_time_ + kMaxLimitDuration;
     return;
   }
   if (!first_probe_time_ || sample.send_time < *first_probe_time_ - kSendTimeTolerance) return;
   // A token bucket passes the first packet at once.
-  const DataRate capacity = DataRate::FromBytes((probe_packet_count_ - 1) * int64_t{kProbePacketSize},
-                                                std::max<TimeDelta>(sample.round_trip_time - min_round_trip_time_, 1ms));
+  const DataRate capacity =
+      DataRate::FromBytes((probe_packet_count_ - 1) * int64_t{kProbePacketSize},
+                          std::max<TimeDelta>(sample.round_trip_time - min_round_trip_time_, 1ms));
   const DataRate limit = capacity * kUsableShare - kAudioRate;
   if (limit < std::min(*limit_ * kMinRaiseRatio, kSufficientRate)) return;
   limit_ = limit;

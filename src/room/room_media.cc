@@ -18,7 +18,7 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
                    .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
                    .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },
                    .on_estimate_changed = [this] { participant_->HandleEstimateChange(); },
- .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }}) {
+                   .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
 }
@@ -53,8 +53,9 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
     if (!remote.streams[kind]) continue;
     const Result<uint16_t> rtp_port = connection_.BindPorts(kind);
     if (!rtp_port) return rtp_port.GetError();
-    std::vector<SipFormat>& formats =
-        local.streams[kind].emplace(CreateLocalStream(kind, *remote.streams[kind], *rtp_port)).encoding.formats;
+    std::vector<SipFormat>& formats = local.streams[kind]
+                                          .emplace(CreateLocalStream(kind, *remote.streams[kind], *rtp_port))
+                                          .encoding.formats;
     // The room sends with the payload types of the offer.
     if (role == Role::kAnswer)
       formats.insert(formats.end(), offered->encoding.formats.begin(), offered->encoding.formats.end());
@@ -84,13 +85,12 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
 }
 
 SipStream RoomMedia::CreateLocalStream(MediaKind kind, const SipStream& remote, uint16_t rtp_port) const {
-  SipStream stream{
-      .section_index = remote.section_index,
-      .rtp_address = {context_.network.listeners.address.ip, rtp_port},
-      .has_rtcp_mux = remote.has_rtcp_mux,
-      .is_sending = remote.is_receiving,
-      .is_receiving = remote.is_sending,
-      .encoding = remote.encoding};
+  SipStream stream{.section_index = remote.section_index,
+                   .rtp_address = {context_.network.listeners.address.ip, rtp_port},
+                   .has_rtcp_mux = remote.has_rtcp_mux,
+                   .is_sending = remote.is_receiving,
+                   .is_receiving = remote.is_sending,
+                   .encoding = remote.encoding};
   if (kind == MediaKind::kVideo) stream.max_bitrate = kRoomCameraFormat.bitrate;
   if (!remote.crypto) return stream;
   const std::optional<SipCrypto> previous =
