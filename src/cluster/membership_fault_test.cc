@@ -1,8 +1,7 @@
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "cluster/membership_test_support.h"
+#include "simulation/seed_count_test_support.h"
 
 namespace ronde {
 namespace {
@@ -85,16 +84,10 @@ class RandomFaults {
   std::set<uint32_t> stopped_ips_;
 };
 
-// RONDE_SEED_COUNT extends the search.
-uint64_t GetSeedCount() {
-  const char* text = std::getenv("RONDE_SEED_COUNT");
-  return text ? std::stoull(text) : 60;
-}
-
 // The nodes' views are stale here, so no node joins: see the conditions in docs/membership.md.
 TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseWhileViewsAreStale) {
   uint64_t revocation_count = 0;
-  for (uint64_t seed = 1; seed <= GetSeedCount() && !HasFailure(); ++seed) {
+  for (int seed = 1; seed <= GetSeedCount(60) && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     MembershipTestCluster cluster(3 + seed % 8, seed);
     RandomSource& random = cluster.world.GetRandomSource();
@@ -116,7 +109,7 @@ TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseWhileViewsAreStale) {
 }
 
 TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseAndClusterRecovers) {
-  const uint64_t seed_count = GetSeedCount();
+  const uint64_t seed_count = GetSeedCount(60);
   uint64_t revocation_count = 0;
   uint64_t outage_lease_count = 0;
   for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {

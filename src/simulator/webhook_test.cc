@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "simulation/seed_count_test_support.h"
 #include "simulator/api_test_support.h"
 #include "webhook/webhook_sender.h"
 
@@ -206,8 +207,7 @@ TEST_P(WebhookFaultTest, EachStayIsOneJoinAndOneLeave) {
   EXPECT_EQ(RequestJson("GET", "/v1/cluster").at_pointer("/load/pending_webhook_count"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, WebhookFaultTest, testing::Range(1, 9));
-INSTANTIATE_TEST_SUITE_P(DISABLED_MoreSeeds, WebhookFaultTest, testing::Range(9, 301));
+INSTANTIATE_TEST_SUITE_P(Seeds, WebhookFaultTest, testing::Range(1, GetSeedCount(8) + 1));
 
 }  // namespace
 }  // namespace ronde
