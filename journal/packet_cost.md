@@ -109,6 +109,14 @@ highest medians: 2.0 to 2.3 ms on the sender's node, and 4.2 to 4.9 ms on other 
 frame for 148 viewers is over 2 ms of kernel time, and a second node adds an iteration on each side. p99.9 was 33 to 36 ms in every variant, which is one frame
 interval: a viewer that switches layers holds a frame back for the keyframe (`StreamSwitcher::HandleCurrentFrame`).
 
+## Result
+
+On a machine with no other work, meetings reach 2.4 times mediasoup and a broadcast 3.9 times. The ratio for meetings is the same as the single run before
+these changes, although the pairs above show 19%: the ratio itself moves between machines and hours (2.8 in one busy run). The bare forwarder reaches
+2.7 and 4.9 times, so the targets of 3 and 5 need fewer or cheaper kernel messages, and no longer less work in Ronde.
+
+Offloading everything after an iteration of over 3 ms keeps a burst of joins from also paying for inline media. That rule is a precaution, and was not measured alone.
+
 ## Not tried
 
 - Link-time optimization: the profile's user time is cache misses, not calls.
