@@ -27,6 +27,7 @@ ThreadedTransport::~ThreadedTransport() {
 
 std::vector<RtpLoop*> ThreadedTransport::ListRtpLoops() {
   std::vector<RtpLoop*> loops;
+  loops.reserve(threads_.size());
   for (MediaThread& thread : threads_) loops.push_back(&thread);
   return loops;
 }
