@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <list>
 #include <random>
 
@@ -28,17 +29,27 @@ constexpr size_t kThinnedClientsPerThread = 2000;
 // For the threads to start and generate their DTLS keys.
 constexpr TimeDelta kStartDelay = 300ms;
 
+// A killed node's ports are free until its restart. So concurrent runs search from different ports, and all
+// avoid the ephemeral range, from which any connection could take one.
+uint16_t SelectFirstPort(int node_count) {
+  constexpr int kPortsPerNode = 6;
+  constexpr int kPortCount = 11'000;
+  int base_port = 21'000;
+  int min_ephemeral_port = 0;
+  int max_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> min_ephemeral_port >> max_ephemeral_port;
+  if (min_ephemeral_port < base_port + kPortCount && max_ephemeral_port + kPortCount < UINT16_MAX)
+    base_port = std::max(base_port, max_ephemeral_port + 1);
+  const int start_count = std::max(1, (kPortCount - node_count * kPortsPerNode) / 100);
+  return static_cast<uint16_t>(base_port + getpid() % start_count * 100);
+}
+
 LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOptions& options,
                                          const std::filesystem::path& data_directory) {
   const bool needs_fault_injection = std::ranges::any_of(workload.events, [](const WorkloadEvent& event) {
     return event.action == EventAction::kPartitionNode || event.action == EventAction::kFillDisk ||
            event.action == EventAction::kSkewNodeClock;
   });
-  // A killed node's ports are free until its restart, so concurrent runs search from different ports.
-  // All stay below 32768, where Linux's ephemeral ports start: a connection could take one before its node.
-  constexpr int kPortsPerNode = 6;
-  const int start_count = std::max(1, 110 - workload.cluster.node_count * kPortsPerNode / 100);
-  const auto first_port = static_cast<uint16_t>(21'000 + getpid() % start_count * 100);
   return {.data_directory = data_directory,
           .node_count = workload.cluster.node_count,
           .zone_count = workload.cluster.zone_count,
@@ -51,7 +62,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .enable_fault_injection = needs_fault_injection,
           .enable_thinned_calls = options.media_share < 1,
           .enable_etcd_tls = options.enable_etcd_tls,
-          .first_port = first_port};
+          .first_port = SelectFirstPort(workload.cluster.node_count)};
 }
 
 size_t GetDefaultThreadCount(const RunHistory& history) {
