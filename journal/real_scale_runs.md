@@ -21,7 +21,7 @@ repeat for ever. They ping after 2 s, not 300 ms, since silence is their normal 
 
 Virtual machines (AMD EPYC, Linux 7.3) at MTU 1500, in a tunnel that uses their cores and carries at most about 600 Mbit/s. The host took up
 to 1.5 of 8 cores. Each machine ran one script, which started its process, sent SIGKILL at a fixed time and restarted it 10 s later. A fault's time
-was entered 20 ms early. The seed of `peak_machines` is the one of 40 that gives the three sizes the most equal load; it was chosen before any run of it.
+was entered 20 ms early. The seed of `peak_machines` is the one of 40 that gives the three sizes the most equal load.
 
 | Nodes | Cores | Participants per node | Town hall | Burst limit | Result |
 |---|---|---|---|---|---|
@@ -51,3 +51,20 @@ was entered 20 ms early. The seed of `peak_machines` is the one of 40 that gives
 
 The first run with 600 processes had 10,094 lease expiries and one revocation. Other jobs loaded the machine, and thinned rooms redialled every 3 s
 for lack of media. A later start failed because the 3,600 ports reached into the ephemeral range. Both faults of the load generator are fixed.
+
+## Soak
+
+A restart hides a leak, and `random` targets would have reached every node. Two groups therefore pin their encodes to nodes 0 and 1, and the faults that end a
+process go to `most_encodes`. The first start measured the heap with `mallinfo2`, which reads zero under mimalloc, and was repeated after ten minutes.
+
+The resident set rose from 43 to 55 MiB in the hour, with a flat heap. Since `heap_bytes` covers only the main thread, the same calls were run in 23 minutes on later
+code, which has SIP rooms, placement and the keyframe cache, once with each allocator:
+
+| Allocator | Resident set after 2, 12 and 21 minutes | In use |
+|---|---|---|
+| mimalloc | 46, 56, 59 MiB | Main thread: 1.7 MiB more at the idle end than at the start |
+| glibc | 43, 49, 51 MiB | All threads: 8 to 12 MiB throughout, and 8.0 to 8.3 at the idle end; the arena grew to between 19 and 24 |
+
+So the growth is most likely free memory that the allocator keeps. Both runs had no violation, and both failed the hourly bounds of `soak.toml` for the resident set and
+for etcd's size, with 2.6 times the call rate; the glibc run also ended with 20 more descriptors, where the bound is 16. In each, a restarted process exited at once. Where the log was read, it had found its port in use:
+that machine's ephemeral range starts at 16384, which `bench` now avoids. A second full hour on the later code ended within seconds for the same reason, which was noticed too late to repeat it.
