@@ -133,11 +133,24 @@ void RenditionSupervisor::PlaceRendition() {
                                                           : AdmissionPriority::kTranscode;
   const std::vector<PlacementNode> nodes =
       ListPlacementNodes(context_.membership, specification_->content.tiles);
-  if (!IsAdmitted(priority, nodes)) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  const bool is_admitted = IsAdmitted(priority, nodes);
+  free_slot_time_ = is_admitted ? free_slot_time_.value_or(now) : std::optional<Timestamp>();
+  if (!is_admitted || IsYieldingFreeSlots()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  free_slot_time_.reset();
   candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
   candidates_.resize(std::min(candidates_.size(), kMaxCandidates));
   std::ranges::reverse(candidates_);
   TryNextCandidate();
+}
+
+// Otherwise a freed slot goes to whichever refused rendition retries first, usually one on the slot's own
+// node.
+bool RenditionSupervisor::IsYieldingFreeSlots() const {
+  return is_failover_ && refusal_ == DeliveryReason::kEncoderBudgetExhausted &&
+         context_.scheduler.GetNow() <
+             *free_slot_time_ + GetFreedSlotDelay(key_.IsComposite(),
+                                                  specification_->recording_id.has_value(),
+                                                  specification_->audience_size);
 }
 
 void RenditionSupervisor::TryNextCandidate() {

@@ -44,6 +44,7 @@ class RenditionSupervisor {
  private:
   void Advance();
   void PlaceRendition();
+  bool IsYieldingFreeSlots() const;
   void TryNextCandidate();
   void SendRequest(NodeId node_id);
   StartRenditionRequest CreateRequest() const;
@@ -70,6 +71,7 @@ class RenditionSupervisor {
   bool has_unsent_changes_ = false;
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
+  std::optional<Timestamp> free_slot_time_;  // Since when each retry has seen a free slot.
   Timer timer_;
   CallbackGuard guard_;
   CallbackGuard handover_guard_;

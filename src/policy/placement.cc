@@ -16,6 +16,10 @@ constexpr double kSourceWeight = 0.25;
 constexpr double kTieBreakWeight = 0.1;
 // Must exceed the spread in time with which controllers learn of a revocation, or the order blurs.
 constexpr TimeDelta kFailoverDelayStep = 4ms;
+// Until a waiting recording on any node has seen a freed slot and has asked for it.
+constexpr TimeDelta kFreedSlotVisibilityDelay = 300ms;
+// Separates composites from transcodes by more than the spread of their retries.
+constexpr int kFreedSlotDelayFactor = 6;
 // Audiences are ranked by their binary logarithm, up to 512 participants.
 constexpr int kLargestAudienceClass = 10;
 
@@ -47,6 +51,12 @@ TimeDelta GetFailoverDelay(bool is_composite, bool is_recorded, size_t audience_
   const int size_class = std::min<int>(std::bit_width(audience_size), kLargestAudienceClass);
   return kFailoverDelayStep *
          (2 + kLargestAudienceClass - size_class + (is_composite ? 0 : kLargestAudienceClass));
+}
+
+TimeDelta GetFreedSlotDelay(bool is_composite, bool is_recorded, size_t audience_size) {
+  if (is_recorded) return {};
+  return kFreedSlotVisibilityDelay +
+         kFreedSlotDelayFactor * GetFailoverDelay(is_composite, false, audience_size);
 }
 
 std::vector<NodeId> RankEncoderNodes(std::span<const PlacementNode> nodes,

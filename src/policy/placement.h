@@ -32,6 +32,9 @@ bool IsAdmitted(AdmissionPriority priority, std::span<const PlacementNode> nodes
 // cluster do not coordinate, so this order decides who gets the last slots: recordings, then composites with
 // larger audiences, then transcodes.
 TimeDelta GetFailoverDelay(bool is_composite, bool is_recorded, size_t audience_size);
+// For a rendition whose failover was refused: how long slots must stay free before it takes one. It gives the
+// same order.
+TimeDelta GetFreedSlotDelay(bool is_composite, bool is_recorded, size_t audience_size);
 
 // Returns the nodes with a free slot, best first: `preferred_node`, then by a score that favours the
 // rendition's sources and a low load. `seed` breaks ties, so that controllers which act on the same
