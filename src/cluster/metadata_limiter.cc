@@ -7,10 +7,9 @@
 namespace ronde {
 namespace {
 
-// A transaction without an answer leaves the window after this long, since it may be lost in an election.
-constexpr TimeDelta kStallTimeout = 400ms;
-// The limit of a MetadataTransaction.
-constexpr size_t kMaxRangeCount = 128;
+// A full cluster window of such transactions must take etcd less than their timeout of 1 s, or an overload
+// sustains itself. 1,024 of 16 keys take 0.7 s.
+constexpr size_t kMaxRangeCount = 16;
 
 // Scans are not merged, which bounds the size of a response.
 bool IsMergeable(const MetadataTransaction& transaction) {
@@ -39,9 +38,7 @@ void MetadataLimiter::Store::ExecuteTransaction(MetadataTransaction transaction,
 
 void MetadataLimiter::SendRequests() {
   const size_t window = std::max<size_t>(kClusterWindow / std::max<size_t>(get_node_count_(), 1), 1);
-  std::erase_if(send_times_,
-                [this](const auto& entry) { return entry.second + kStallTimeout <= scheduler_.GetNow(); });
-  while (send_times_.size() < window) {
+  while (in_flight_count_ < window) {
     const bool are_reads_next =
         !read_queue_.empty() &&
         (urgent_queue_.empty() || read_queue_.front().expiry_time < urgent_queue_.front().expiry_time);
@@ -55,9 +52,7 @@ void MetadataLimiter::SendRequests() {
     queue.pop_front();
   }
   for (const Queue* queue : {&urgent_queue_, &read_queue_, &background_queue_}) {
-    if (!queue->empty())
-      timer_.StartNoLaterThan(
-          std::min(queue->front().expiry_time, send_times_.begin()->second + kStallTimeout));
+    if (!queue->empty()) timer_.StartNoLaterThan(queue->front().expiry_time);
   }
 }
 
@@ -65,40 +60,43 @@ void MetadataLimiter::SendRequests() {
 void MetadataLimiter::SendMergedReads() {
   MetadataTransaction merged;
   std::vector<Request> requests;
-  while (!read_queue_.empty() &&
-         merged.reads.size() + read_queue_.front().transaction.reads.size() <= kMaxRangeCount) {
-    const Request& request = requests.emplace_back(std::move(read_queue_.front()));
-    read_queue_.pop_front();
-    merged.reads.insert(merged.reads.end(), request.transaction.reads.begin(),
-                        request.transaction.reads.end());
+  // Retries repeat the ranges of requests that are still waiting.
+  for (Request& request : std::exchange(read_queue_, {})) {
+    std::vector<MetadataRange> new_ranges = request.transaction.reads;
+    std::erase_if(new_ranges,
+                  [&](const MetadataRange& range) { return std::ranges::count(merged.reads, range) > 0; });
+    if (merged.reads.size() + new_ranges.size() > kMaxRangeCount) {
+      read_queue_.push_back(std::move(request));
+      continue;
+    }
+    merged.reads.insert(merged.reads.end(), new_ranges.begin(), new_ranges.end());
+    requests.push_back(std::move(request));
   }
   counters_.GetCounter("metadata_merged_reads") += requests.size() - 1;
   // A callback may destroy this object.
   const auto call_guarded = guard_.Bind([](const MetadataStore::Callback& callback,
                                            Result<MetadataResponse> result) { callback(std::move(result)); });
-  SendTransaction(std::move(merged), [requests = std::move(requests),
-                                      call = call_guarded](const Result<MetadataResponse>& response) mutable {
-    size_t first_index = 0;
+  SendTransaction(merged, [ranges = merged.reads, requests = std::move(requests),
+                           call = call_guarded](const Result<MetadataResponse>& response) mutable {
     for (const Request& request : requests) {
       if (!response) {
         call(request.callback, response.GetError());
         continue;
       }
       MetadataResponse part{response->conditions_held, response->revision};
-      for (size_t count = 0; count < request.transaction.reads.size(); ++count)
-        part.reads.push_back(response->reads.at(first_index++));
+      for (const MetadataRange& range : request.transaction.reads)
+        part.reads.push_back(response->reads.at(std::ranges::find(ranges, range) - ranges.begin()));
       call(request.callback, std::move(part));
     }
   });
 }
 
 void MetadataLimiter::SendTransaction(MetadataTransaction transaction, MetadataStore::Callback callback) {
-  const uint64_t id = next_transaction_id_++;
-  send_times_[id] = scheduler_.GetNow();
+  ++in_flight_count_;
   store_.ExecuteTransaction(
       std::move(transaction),
-      guard_.Bind([this, id, callback = std::move(callback)](Result<MetadataResponse> response) {
-        send_times_.erase(id);
+      guard_.Bind([this, callback = std::move(callback)](Result<MetadataResponse> response) {
+        --in_flight_count_;
         // The requests that the callback makes compete for the free position too.
         timer_.StartNoLaterThan(scheduler_.GetNow());
         callback(std::move(response));

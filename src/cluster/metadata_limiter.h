@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "base/counters.h"
 #include "io/metadata_store.h"
@@ -66,8 +65,7 @@ class MetadataLimiter {
   Queue background_queue_;
   Store urgent_store_{*this, urgent_queue_};
   Store background_store_{*this, background_queue_};
-  uint64_t next_transaction_id_ = 0;
-  std::map<uint64_t, Timestamp> send_times_;  // Of the transactions that occupy the window, by ID.
+  size_t in_flight_count_ = 0;
   Timer timer_;
   CallbackGuard guard_;
 };

@@ -49,22 +49,24 @@ TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {
   EXPECT_EQ(CountTransactions(), 4);
 }
 
-TEST_F(MetadataLimiterTest, MergesAtMostAsManyReadsAsTransactionAllows) {
-  for (int count = 0; count < 200; ++count) Read("a");
+TEST_F(MetadataLimiterTest, MergesSixteenDistinctReads) {
+  Write(limiter_.GetUrgentStore(), "19");
+  for (int count = 0; count < 200; ++count) Read(std::to_string(count % 20));
   world_.RunFor(1s);
-  EXPECT_EQ(outcomes_.size(), 200);
+  EXPECT_EQ(std::ranges::count(outcomes_, "absent"), 190);
+  EXPECT_EQ(std::ranges::count(outcomes_, "value of 19"), 10);
   EXPECT_EQ(CountTransactions(), 3);
 }
 
-TEST_F(MetadataLimiterTest, LostTransactionFreesWindowAndExpiredOneIsNeverSent) {
+TEST_F(MetadataLimiterTest, TimeoutFreesWindowAndExpiredTransactionIsNeverSent) {
   world_.GetMetadataService().SetAvailable(false);
-  for (const char* key : {"a", "b", "c"}) Write(limiter_.GetUrgentStore(), key);
-  world_.RunFor(MetadataLimiter::kQueueTimeout);
+  for (const char* key : {"a", "b"}) Write(limiter_.GetUrgentStore(), key);
+  world_.RunFor(700ms);
   EXPECT_THAT(outcomes_, ElementsAre("unavailable"));
   world_.GetMetadataService().SetAvailable(true);
-  Write(limiter_.GetUrgentStore(), "d");
+  Write(limiter_.GetUrgentStore(), "c");
   world_.RunFor(1s);
-  EXPECT_THAT(outcomes_, ElementsAre("unavailable", "d", "timeout", "timeout"));
+  EXPECT_THAT(outcomes_, ElementsAre("unavailable", "timeout", "c"));
   EXPECT_EQ(CountTransactions(), 1);
 }
 

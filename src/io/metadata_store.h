@@ -25,6 +25,8 @@ struct MetadataRange {
   bool is_prefix = false;
   std::string start_after;  // For paging through a prefix: the last key of the previous page.
   int limit = 0;            // Zero means no limit.
+
+  bool operator==(const MetadataRange&) const = default;
 };
 
 struct MetadataCondition {

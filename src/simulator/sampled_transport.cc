@@ -58,6 +58,8 @@ void PacketlessConnection::ScheduleNextTurn() {
 }
 
 void PacketlessConnection::DeliverSpeechPacket() {
+  // The client's successor with media speaks for itself.
+  if (!sample_.calls_without_media.contains(sample_.plan.calls[GetPlan().call_index].call_id)) return;
   --remaining_packet_count_ > 0 ? speech_timer_.StartAfter(kSpeechPacketInterval) : ScheduleNextTurn();
   const auto microphone = std::ranges::find_if(parameters_.tracks, [](const TrackParameters& track) {
     return track.kind == MediaKind::kAudio && track.direction == TrackDirection::kReceive;
