@@ -1,6 +1,6 @@
 // Usage: node scripts/plot_scaling.js [--measure SCALE]...
 // Draws docs/scaling.svg from docs/scaling.json. Each --measure first runs peak_spread at that scale with
-// build/release/bin/ronde, and replaces the row of its node count. The scales 0.1, 1 and 2 are committed.
+// build/release/bin/ronde, and replaces the row of its node count.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
