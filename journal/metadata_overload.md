@@ -24,5 +24,5 @@ that an election would not block a node. Under overload every transaction is una
 
 - By the counts of a small run, a zone loss at the peak is about 7 s of etcd's work. Composites cannot all resume within 3 s unless controllers start
   without their two reads.
-- The order is not strict. At 150 nodes, 15% of the free slots went to unrecorded composites while recordings waited. Of the slots freed later, 33
-  of 37 did too, because a node sees its own first. Refused renditions now wait at least 300 ms unless they are recorded: that made it 11%, and 1 of 35.
+- The order is not strict. At 150 nodes, 15% of the free slots went to unrecorded composites while recordings waited. Of the slots freed in the next 6 s, 20
+  of 26 did too, because a node sees its own first. Refused renditions now wait at least 300 ms unless they are recorded: that made it 12%, and 0 of 33.
