@@ -91,6 +91,7 @@ Status ClientConnection::DispatchMessage(const ClientMessage& message) {
   } else if (std::holds_alternative<CommitMessage>(message)) {
     join_timer_.Stop();
     session_->CommitHandover();
+    session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
   } else if (std::holds_alternative<LeaveMessage>(message)) {
     session_->MarkAsLeft();
     Close();
@@ -164,7 +165,7 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
   session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
   if (join.resume) {
     AdvancePositions(join.resume->positions);
-    // Until the `positions` message shows that the client has left its previous connection.
+    // Until `positions` or `commit` shows that the client has left its previous connection.
     session_->GetEgress().SetMinReplayTime(Timestamp::max());
   }
   session_->StartReceiving(join);

@@ -123,7 +123,7 @@ void SyntheticClient::HandleJoined() {
   const bool is_resumed = session_ != nullptr;
   session_ = std::move(joining_session_);
   backoff_.RecordJoin();
-  if (is_resumed) session_->SendPositions();
+  if (is_resumed && !is_handing_over_) session_->SendPositions();
   session_generation_ = generation_;
   is_handing_over_ = false;
   session_->CommitHandover();
@@ -139,6 +139,9 @@ void SyntheticClient::StartHandover(const std::vector<SocketAddress>& targets) {
 void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code) {
   if (has_old_session_failed && joining_session_ && joining_session_->IsConnected()) return HandleJoined();
   is_handing_over_ = false;
+  // After a commit, `video_handover_` still describes that earlier handover.
+  if (video_handover_ && video_handover_->GetNewConnectionIndex() + 1u == history_.connections.size())
+    video_handover_->RestoreOldFrames();
   joining_session_.reset();
   video_handover_.reset();
   if (has_old_session_failed) HandleFailure(error_code);

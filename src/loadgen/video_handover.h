@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "history/client_history.h"
 
@@ -15,6 +16,10 @@ class VideoHandover {
 
   // Removes the last record of `ClientHistory::received_frames` if it is not shown.
   void FilterLastFrame();
+  // For a handover that has failed. The SDK shows the old connection until the commit, so its frames replace
+  // those of the new one.
+  void RestoreOldFrames();
+  uint16_t GetNewConnectionIndex() const { return new_connection_index_; }
   bool HasSwitched(SourceId source) const { return switched_sources_.contains(source); }
 
  private:
@@ -23,6 +28,7 @@ class VideoHandover {
   ClientHistory& history_;
   const uint16_t new_connection_index_;
   std::set<SourceId> switched_sources_;
+  std::vector<ReceivedFrameRecord> removed_old_frames_;
 };
 
 }  // namespace ronde

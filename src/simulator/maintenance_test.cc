@@ -103,7 +103,9 @@ TEST_F(MaintenanceTest, DrainRefusesJoinsAndEndsAtItsTimeout) {
 }
 
 // Drains the node of a call at 6 s. `further_events` follow that event's table.
-RunHistory SimulateDrain(std::string_view further_events) {
+RunHistory SimulateDrain(
+    std::string_view further_events,
+    std::string_view call_keys = "members = { browser = 3, phone = 1 }\nrecorded_share = 1.0") {
   const std::string text = R"(
 name = "test"
 duration_s = 16
@@ -112,8 +114,8 @@ warmup_s = 4
 nodes = 5
 [[calls]]
 name = "team"
-members = { browser = 3, phone = 1 }
-recorded_share = 1.0
+)" + std::string(call_keys) +
+                           R"(
 join_spread_s = 1
 [[events]]
 at_s = 6
@@ -168,6 +170,16 @@ TEST(DrainTest, KeepsPromisesWhenNodeCrashesDuringDrain) {
   for (const double duration_s : {0.05, 0.15, 0.25, 0.35, 0.5, 0.8, 1.1}) {
     const RunReport report = CreateRunReport(SimulateDrain(fmt::format("for_s = {}", duration_s)));
     EXPECT_TRUE(report.is_successful) << "duration_s=" << duration_s << report.summary;
+  }
+}
+
+// The screen's keyframe is slow, so the successor fails when only some sources play on the new connection.
+TEST(DrainTest, KeepsPromisesWhenSuccessorCrashesDuringHandover) {
+  for (const double time_s : {6.5, 6.6, 6.68, 6.7, 6.72, 6.8}) {
+    const RunReport report = CreateRunReport(SimulateDrain(
+        fmt::format("[[events]]\nat_s = {}\naction = 'kill_node'\ntarget = 'most_participants'", time_s),
+        "members = { browser = 3, room = 1 }\nscreen_share = 1.0"));
+    EXPECT_TRUE(report.is_successful) << "time_s=" << time_s << report.summary;
   }
 }
 
