@@ -41,3 +41,10 @@ So the model charges both alike, and what helps is fewer transactions.
 
 Timers and the work inside a task are free. A scan of all nodes or participants, such as the one in [media_sampling.md](media_sampling.md), appears
 only in a profile of the simulator. Encoders have a core each. A node's memory is not modelled.
+
+## Wrong model: one queue for the main thread
+
+At first the main thread ran every task in the order of arrival. After a crash, some hundred resumes at 0.5 ms each then held a survivor's
+compositors for 203 to 208 ms, and the full-size `zone_loss` and `budget_exhausted_in_failover` had 4 and 10 violations of the deadline. A real node had
+the same fault once, and has since run clients' messages as background tasks for 5 ms at a time (`media_threads.md`). With that rule in the model, and the
+same costs, both runs have no violation, and their `resume_ms.p99` fell from 1,325 and 1,435 ms to 977 and 1,020.

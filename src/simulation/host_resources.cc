@@ -1,5 +1,7 @@
 #include "simulation/host_resources.h"
 
+#include <utility>
+
 namespace ronde {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr double kPeerReceiveCost = 6e-6;      // Per datagram, with the handler
 constexpr double kStreamMessageCost = 15e-6;
 constexpr double kStreamSendCostPerByte = 10e-9;
 constexpr double kStreamReceiveCostPerByte = 50e-9;  // A `join` is by far the largest message.
+
+constexpr TimeDelta kMaxBackgroundDuration = 5ms;
 
 constexpr double kUdpHeaderSize = 28;
 constexpr double kTcpHeaderSize = 52;
@@ -63,10 +67,28 @@ void HostResources::SendStreamMessage(size_t size) {
            .sent_bytes = size + kTcpHeaderSize});
 }
 
-void HostResources::ReceiveStreamMessage(size_t size) {
-  ++stream_message_count_;
-  AddWork({.main_thread_seconds = kStreamMessageCost + size * kStreamReceiveCostPerByte,
-           .received_bytes = size + kTcpHeaderSize});
+void HostResources::ReceiveStreamMessage(size_t size, std::function<void()> handle_message) {
+  stream_messages_.emplace_back(size, std::move(handle_message));
+  if (!std::exchange(is_stream_task_scheduled_, true))
+    host_.ScheduleTask(event_queue_.GetNow(), [this] { HandleStreamMessages(); });
+}
+
+void HostResources::HandleStreamMessages() {
+  const Timestamp now = event_queue_.GetNow();
+  while (!stream_messages_.empty()) {
+    const Timestamp busy_end_time = main_thread_.AddJob(now, {});
+    if (busy_end_time > now + kMaxBackgroundDuration) {
+      host_.ScheduleTask(busy_end_time, [this] { HandleStreamMessages(); });
+      return;
+    }
+    const auto [size, handle_message] = std::move(stream_messages_.front());
+    stream_messages_.pop_front();
+    ++stream_message_count_;
+    AddWork({.main_thread_seconds = kStreamMessageCost + size * kStreamReceiveCostPerByte,
+             .received_bytes = size + kTcpHeaderSize});
+    handle_message();
+  }
+  is_stream_task_scheduled_ = false;
 }
 
 Timestamp HostResources::AddWork(const HostUsage& work) {
@@ -97,6 +119,8 @@ void HostResources::DropBacklog() {
   SetBackgroundRate({});
   for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_}) queue->DropBacklog();
   event_queue_.SetBusyUntil({});
+  is_stream_task_scheduled_ = false;
+  std::exchange(stream_messages_, {});
 }
 
 HostUsage HostResources::GetUsage() const {

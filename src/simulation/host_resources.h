@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+
+#include "io/scheduler.h"
 #include "simulation/event_queue.h"
 #include "simulation/service_queue.h"
 
@@ -29,15 +32,17 @@ struct HostUsage {
 // busy with earlier ones. The costs are constants, since measured ones would not be reproducible.
 class HostResources {
  public:
-  // `event_queue` stands for the main thread.
-  HostResources(EventQueue& event_queue, const HostCapacity& capacity)
-      : event_queue_(event_queue), capacity_(capacity) {}
+  // `event_queue` stands for the main thread of `host`.
+  HostResources(Scheduler& host, EventQueue& event_queue, const HostCapacity& capacity)
+      : host_(host), event_queue_(event_queue), capacity_(capacity) {}
 
   // Returns when the message has left the network interface.
   Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);
   void ReceiveDatagram(uint16_t port, size_t size);
   void SendStreamMessage(size_t size);
-  void ReceiveStreamMessage(size_t size);
+  // As in `EventLoop`, such messages are background tasks: they run in order, and yield to all other due
+  // tasks every 5 ms.
+  void ReceiveStreamMessage(size_t size, std::function<void()> handle_message);
 
   // Sets the usage per second of traffic that is not simulated packet by packet.
   void SetBackgroundRate(const HostUsage& rate);
@@ -50,7 +55,9 @@ class HostResources {
  private:
   // Returns when the work is done and its output has left.
   Timestamp AddWork(const HostUsage& work);
+  void HandleStreamMessages();
 
+  Scheduler& host_;
   EventQueue& event_queue_;
   const HostCapacity capacity_;
   ServiceQueue main_thread_;
@@ -60,6 +67,8 @@ class HostResources {
   HostUsage background_rate_;
   Timestamp background_start_time_;
   uint64_t stream_message_count_ = 0;
+  std::deque<std::pair<size_t, std::function<void()>>> stream_messages_;
+  bool is_stream_task_scheduled_ = false;
 };
 
 }  // namespace ronde

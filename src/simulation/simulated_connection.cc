@@ -93,13 +93,14 @@ void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnecti
   const std::shared_ptr<Channel> channel = channel_;
   if (channel == nullptr) return;
   if (HostResources* resources = channel->GetSource().GetResources()) resources->SendStreamMessage(size);
-  channel->Send(
-      {[&host = channel->GetDestination(), size, weak_peer = peer_, on_arrival = std::move(on_arrival)] {
-        const Pointer peer = weak_peer.lock();
-        if (peer == nullptr || peer->channel_ == nullptr) return;
-        if (HostResources* resources = host.GetResources()) resources->ReceiveStreamMessage(size);
-        on_arrival(*peer);
-      }});
+  auto deliver = [weak_peer = peer_, on_arrival = std::move(on_arrival)] {
+    const Pointer peer = weak_peer.lock();
+    if (peer != nullptr && peer->channel_ != nullptr) on_arrival(*peer);
+  };
+  channel->Send({[&host = channel->GetDestination(), size, deliver = std::move(deliver)]() mutable {
+    HostResources* resources = host.GetResources();
+    resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver)) : deliver();
+  }});
 }
 
 void SimulatedConnection::Close() {

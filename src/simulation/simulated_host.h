@@ -55,7 +55,9 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   SimulatedWorld& GetWorld() { return world_; }
   Shard& GetShard() { return shard_; }
   // Gives the host a finite CPU and network interface. It must have a shard of its own.
-  void LimitResources(const HostCapacity& capacity) { resources_.emplace(shard_.GetEventQueue(), capacity); }
+  void LimitResources(const HostCapacity& capacity) {
+    resources_.emplace(*this, shard_.GetEventQueue(), capacity);
+  }
   // Null if they are unlimited.
   HostResources* GetResources() { return resources_ ? &*resources_ : nullptr; }
 
