@@ -1,4 +1,4 @@
-// Usage: node scripts/plot_scaling.js [--measure SCALE]...
+// Usage: esbuild scripts/plot_scaling.ts --outfile=build/plot.mjs && node build/plot.mjs [--measure SCALE]...
 // Draws docs/scaling.svg from docs/scaling.json. Each --measure first runs peak_spread at that scale with
 // build/release/bin/ronde, and replaces the row of its node count.
 import { spawn } from "node:child_process";
@@ -10,10 +10,8 @@ import readline from "node:readline";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 
-/**
- * @typedef {{ mean: number, max?: number }} Figure
- * @typedef {{ nodes: number, figures: Record<string, Figure> }} Row
- */
+type Figure = { mean: number; max?: number };
+type Row = { nodes: number; figures: Record<string, Figure> };
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 const dataPath = path.join(root, "docs/scaling.json");
@@ -30,14 +28,12 @@ const PANELS = Object.entries({
 const PANEL = { width: 300, height: 200, plotHeight: 120, barWidth: 36, columnCount: 3 };
 const COLORS = { mean: "#1f5fa8", max: "#a9c6e8" };
 
-/** @param {number | undefined} processId */
-function readResidentMib(processId) {
+function readResidentMib(processId: number | undefined): number {
   const status = fs.readFileSync(`/proc/${processId}/status`, "utf8");
   return Number(/VmRSS:\s*(\d+)/.exec(status)?.[1]) / 1024;
 }
 
-/** @type {(scale: string) => Promise<Row>} */
-async function measureRow(scale) {
+async function measureRow(scale: string): Promise<Row> {
   const directory = fs.mkdtempSync(path.join(os.tmpdir(), "ronde-scaling-"));
   const reportPath = path.join(directory, "report.json");
   const options = ["--scale", scale, "--report", reportPath];
@@ -62,13 +58,11 @@ async function measureRow(scale) {
   return { nodes: report.nodes, figures: Object.fromEntries(figures) };
 }
 
-/** @type {(x: number, y: number, text: string | number) => string} */
-function drawText(x, y, text) {
+function drawText(x: number, y: number, text: string | number): string {
   return `<text x="${x}" y="${y.toFixed(1)}">${text}</text>`;
 }
 
-/** @type {(rows: Row[], key: string, title: string) => string[]} */
-function drawPanel(rows, key, title) {
+function drawPanel(rows: Row[], key: string, title: string): string[] {
   const limit = Math.max(...rows.flatMap((row) => Object.values(row.figures[key] ?? {})));
   const baseline = PANEL.plotHeight + 45;
   const elements = [drawText(PANEL.width / 2, 20, title)];
@@ -88,8 +82,7 @@ function drawPanel(rows, key, title) {
   return elements;
 }
 
-/** @param {Row[]} rows */
-function drawFigure(rows) {
+function drawFigure(rows: Row[]): string {
   const width = PANEL.width * PANEL.columnCount;
   const height = PANEL.height * Math.ceil(PANELS.length / PANEL.columnCount) + 20;
   const panels = PANELS.flatMap(([key, title], index) => {
@@ -114,8 +107,7 @@ function drawFigure(rows) {
 const { values } = parseArgs({ options: { measure: { type: "string", multiple: true } } });
 for (const scale of values.measure ?? []) {
   const row = await measureRow(scale);
-  /** @type {Row[]} */
-  const rows = JSON.parse(fs.readFileSync(dataPath, "utf8"));
+  const rows: Row[] = JSON.parse(fs.readFileSync(dataPath, "utf8"));
   const updatedRows = [...rows.filter((other) => other.nodes !== row.nodes), row];
   updatedRows.sort((first, second) => first.nodes - second.nodes);
   fs.writeFileSync(dataPath, `${JSON.stringify(updatedRows, null, 2)}\n`);
