@@ -13,10 +13,12 @@
 // variant: NO_GRANT_MAJORITY     One grant renews.
 // variant: NO_WITHHOLDING        A monitor grants while its vote is outstanding.
 // variant: NO_VOTE_CONDITION     The revocation is not conditional on the voters' keys.
-// variant: NO_RESTART_WRITE      A restarted monitor grants before it has rewritten its key.
+// variant: NO_RESTART_WRITE      A restarted monitor grants without a recent renewal or a rewrite of its key.
+// variant: NO_VOTE_EXPIRY        The votes of a monitor's earlier process can be used at any later time.
 // variant: NO_NODE_QUORUM        A monitor votes without attestations from half the nodes.
 // variant: NO_ATTESTATION_PAUSE  A peer attests while its outage report is valid.
 // variant: NO_RENEWAL_COMPARISON The node accepts the report of a peer that lost the monitors much later.
+// run-options: -m3000000
 
 #define MONITOR_COUNT 3
 #define PEER_COUNT 2
@@ -44,9 +46,10 @@
 typedef MonitorState {
   byte grant_age;                 // Saturates at LEASE_DURATION.
   bool is_withholding;
-  bool is_vote_valid;             // The key in the store has the revision of a vote.
+  bool is_vote_valid;             // The key in the store has the revision of an unexpired vote.
   bool is_in_transaction;         // A revocation in flight holds that vote.
   bool knows_revocation;
+  bool is_restarted;              // The process has not rewritten its key yet.
   bool has_renewed_later[PEER_COUNT];  // RENEWAL_LEAD or more after this monitor's last grant.
   bool has_attested[PEER_COUNT];       // Such a renewal.
 }
@@ -77,7 +80,8 @@ inline ClearAttestations(m) {
 }
 
 inline Attest(m, p) {
-  monitors[m].has_renewed_later[p] && attestation_pause[p] == 0 -> monitors[m].has_attested[p] = true
+  !monitors[m].is_restarted && monitors[m].has_renewed_later[p] && attestation_pause[p] == 0 ->
+  monitors[m].has_attested[p] = true
 }
 
 // Its votes to other monitors, and their transactions, are part of `is_vote_valid`.
@@ -93,7 +97,7 @@ active [MONITOR_COUNT] proctype Monitor() {
   :: d_step { Attest(_pid, 0) }
   :: d_step { Attest(_pid, 1) }
   :: d_step {  // Vote.
-       monitors[_pid].grant_age >= SILENCE_TIMEOUT && HAS_NODE_QUORUM(_pid) ->
+       !monitors[_pid].is_restarted && monitors[_pid].grant_age >= SILENCE_TIMEOUT && HAS_NODE_QUORUM(_pid) ->
 #ifndef NO_WITHHOLDING
        monitors[_pid].is_withholding = true;
 #endif
@@ -105,11 +109,18 @@ active [MONITOR_COUNT] proctype Monitor() {
        monitors[_pid].is_in_transaction = false;
 #endif
        monitors[_pid].is_withholding = false;
+       monitors[_pid].is_restarted = false;
        monitors[_pid].knows_revocation = is_revoked
+     }
+  :: d_step {  // Accept a renewal whose monitors cannot vote before the earlier process's votes expire,
+               // which is at the next tick.
+       monitors[_pid].is_restarted && COUNT(grant_age < SILENCE_TIMEOUT) >= GRANT_QUORUM ->
+       monitors[_pid].is_withholding = false
      }
   :: d_step {  // Restart, which loses the memory of votes.
        ClearAttestations(_pid);
        monitors[_pid].knows_revocation = false;
+       monitors[_pid].is_restarted = true;
 #ifdef NO_RESTART_WRITE
        monitors[_pid].is_withholding = false
 #else
@@ -153,7 +164,10 @@ active proctype Environment() {
   :: d_step { COUNT(is_in_transaction) >= VOTE_QUORUM -> is_revoked = true }
   :: d_step {  // Tick.
        for (index : 0 .. MONITOR_COUNT - 1) {
-         monitors[index].grant_age = monitors[index].grant_age + (monitors[index].grant_age < LEASE_DURATION)
+         monitors[index].grant_age = monitors[index].grant_age + (monitors[index].grant_age < LEASE_DURATION);
+#ifndef NO_VOTE_EXPIRY
+         monitors[index].is_vote_valid = monitors[index].is_vote_valid && !monitors[index].is_restarted
+#endif
        }
        index = 0;
        Decrement(attestation_pause[0]);

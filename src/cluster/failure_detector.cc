@@ -21,8 +21,8 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   state.heartbeat_time = now;
   state.is_suspect = false;
   // A time in the future refers to the clock of an earlier boot.
-  if (heartbeat.attested_renewal_time && *heartbeat.attested_renewal_time <= now) {
-    state.attested_renewal_time = std::max(state.attested_renewal_time, *heartbeat.attested_renewal_time);
+  if (heartbeat.is_attesting && heartbeat.renewal_time && *heartbeat.renewal_time <= now) {
+    state.attested_renewal_time = std::max(state.attested_renewal_time, *heartbeat.renewal_time);
   }
   return state.vote_revision < key_revision;
 }

@@ -37,13 +37,14 @@ struct Heartbeat {
   Timestamp send_time;
   // False if the monitor's replies do not arrive. Such a heartbeat counts as silence.
   bool is_receiving_replies = false;
-  // A lower bound, on the monitor's clock, of the node's last renewal. Absent while a peer may hold its
-  // lease by an OutageReport of this node.
-  std::optional<Timestamp> attested_renewal_time;
+  // A lower bound, on the monitor's clock, of the node's last renewal.
+  std::optional<Timestamp> renewal_time;
+  // False while a peer may hold its lease by an OutageReport of this node.
+  bool is_attesting = false;
   NodeLoad load;
   // Present for the one monitor that supplies the other nodes' loads.
   std::optional<LoadCursor> load_cursor;
-  RONDE_SERIALIZE(send_time, is_receiving_replies, attested_renewal_time, load, load_cursor)
+  RONDE_SERIALIZE(send_time, is_receiving_replies, renewal_time, is_attesting, load, load_cursor)
 };
 
 enum class HeartbeatOutcome : uint8_t {
@@ -111,7 +112,10 @@ struct RevocationVotes {
 
   Revision key_revision = 0;
   std::vector<NodeIdentity> suspects;  // Sorted.
-  RONDE_SERIALIZE(key_revision, suspects)
+  Timestamp send_time;
+  // The latest `send_time` that the sender has from the receiver. The votes expire relative to it.
+  std::optional<Timestamp> receiver_time;
+  RONDE_SERIALIZE(key_revision, suspects, send_time, receiver_time)
 };
 
 }  // namespace ronde

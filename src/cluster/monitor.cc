@@ -11,14 +11,25 @@ namespace {
 constexpr TimeDelta kDetectorInterval = 25ms;
 // Shorter than the store's timeout, since a request to a failed etcd leader is not answered.
 constexpr TimeDelta kWriteRetryInterval = 200ms;
-// A monitor grants nothing before its first write, and may be the one that completes the majority.
+// A monitor grants no new lease before its first write, and may be the one that completes the majority.
 constexpr TimeDelta kFirstWriteRetryInterval = 50ms;
+// Counted on the receiver's clock from a time before the votes were sent, so no revocation is sent with the
+// votes of a process that ended this long ago. It must exceed the monitors' round trip by a heartbeat
+// interval.
 constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
+// A node that renewed at most this long before the monitor's start cannot have a majority of votes against it
+// until the earlier process's votes have expired.
+constexpr TimeDelta kMaxRenewalAgeAtStart = kSilenceTimeout - kVoteLifetime - kClockMargin;
 // With the voters' conditions, this stays below the store's limit of 128.
 constexpr size_t kMaxRevocationBatchSize = 100;
 // The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
 constexpr size_t kMaxForwardedBytesPerSecond = 25'000'000;
 constexpr std::string_view kMonitorRecordVersion = "1";
+
+// A `receiver_time` in the future refers to the clock of an earlier boot.
+bool AreVotesCurrent(const RevocationVotes& votes, Timestamp now) {
+  return votes.receiver_time && *votes.receiver_time > now - kVoteLifetime && *votes.receiver_time <= now;
+}
 
 }  // namespace
 
@@ -30,6 +41,7 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
       messenger_(messenger),
       metadata_store_(metadata_store),
       counters_(counters),
+      start_time_(scheduler.GetNow()),
       load_table_(scheduler.GenerateRandom()),
       directory_(metadata_store, {.on_node_added = [this](const NodeRecord& node) { AddNode(node.identity); },
                                   .on_node_revoked =
@@ -108,18 +120,35 @@ HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& h
 }
 
 HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat) {
-  if (!IsRegistered()) return HeartbeatOutcome::kWithheld;
+  if (!IsRegistered()) {
+    if (!CanGrantBeforeRegistration(node, heartbeat)) return HeartbeatOutcome::kWithheld;
+    // A later vote must count the silence from this grant.
+    detector_.HandleHeartbeat(node, {.is_receiving_replies = true}, GetKeyRevision(), scheduler_.GetNow());
+    return HeartbeatOutcome::kGranted;
+  }
   if (detector_.HandleHeartbeat(node, heartbeat, GetKeyRevision(), scheduler_.GetNow())) {
     return HeartbeatOutcome::kGranted;
   }
   return directory_.IsRevoked(node) ? HeartbeatOutcome::kRevoked : HeartbeatOutcome::kWithheld;
 }
 
+bool Monitor::CanGrantBeforeRegistration(const NodeIdentity& node, const Heartbeat& heartbeat) const {
+  if (has_run_detector_ || !heartbeat.renewal_time || directory_.IsRevoked(node)) return false;
+  // A time in the future refers to the clock of an earlier boot.
+  return *heartbeat.renewal_time >= start_time_ - kMaxRenewalAgeAtStart &&
+         *heartbeat.renewal_time <= scheduler_.GetNow();
+}
+
 void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
   if (!IsMonitorAddress(sender.address)) {
     return counters_.Increment("monitor_votes_from_unknown_addresses");
   }
-  received_votes_[sender.address] = {std::move(votes), scheduler_.GetNow() + kVoteLifetime};
+  const Timestamp now = scheduler_.GetNow();
+  const ReceivedVotes previous = std::exchange(received_votes_[sender.address], {std::move(votes), now});
+  // The sender could not count the votes that it has received, since their `receiver_time` was too old.
+  if (previous.arrival_time < now - kVoteLifetime / 2 && !published_votes_.suspects.empty()) {
+    SendVotes(sender.address);
+  }
   RevokeSuspects();
 }
 
@@ -127,6 +156,7 @@ void Monitor::RunDetector() {
   const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
   if (!IsRegistered()) return;
+  has_run_detector_ = true;
   PublishVotes();
   RevokeSuspects();
 }
@@ -150,17 +180,28 @@ void Monitor::PublishVotes() {
   if (votes.suspects == published_votes_.suspects && !is_repeat_due) return;
   published_votes_ = std::move(votes);
   next_publication_time_ = now + kHeartbeatInterval;
-  messenger_.SendToMany(config_.monitor_addresses, published_votes_);
+  for (const SocketAddress& address : config_.monitor_addresses) SendVotes(address);
+}
+
+void Monitor::SendVotes(const SocketAddress& address) {
+  RevocationVotes votes = published_votes_;
+  votes.send_time = scheduler_.GetNow();
+  if (address == config_.address) {
+    votes.receiver_time = votes.send_time;
+  } else if (const auto received = received_votes_.find(address); received != received_votes_.end()) {
+    votes.receiver_time = received->second.votes.send_time;
+  }
+  messenger_.Send(address, votes);
 }
 
 void Monitor::RevokeSuspects() {
   const Timestamp now = scheduler_.GetNow();
-  std::erase_if(received_votes_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
   std::map<std::vector<SocketAddress>, std::vector<NodeIdentity>> nodes_by_voters;
   for (const NodeIdentity& node : published_votes_.suspects) {
     if (!directory_.IsLive(node) || revocation_retry_times_[node] > now) continue;
     std::vector<SocketAddress> voters;
     for (const auto& [address, received] : received_votes_) {
+      if (!AreVotesCurrent(received.votes, now)) continue;
       if (std::ranges::binary_search(received.votes.suspects, node)) voters.push_back(address);
     }
     const size_t majority_count = config_.monitor_addresses.size() / 2 + 1;

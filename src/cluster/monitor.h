@@ -24,7 +24,7 @@ class Monitor {
  private:
   struct ReceivedVotes {
     RevocationVotes votes;
-    Timestamp expiry_time;
+    Timestamp arrival_time = Timestamp::min();
   };
 
   // Whether the view is past this process's first write of its key, which voids an earlier process's votes.
@@ -37,10 +37,13 @@ class Monitor {
   void HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded);
   HeartbeatReply CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat);
   HeartbeatOutcome DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat);
+  // Whether this process has cast no vote, and no vote of an earlier process can revoke `node`.
+  bool CanGrantBeforeRegistration(const NodeIdentity& node, const Heartbeat& heartbeat) const;
   void HandleVotes(const MessageSender& sender, RevocationVotes votes);
   void RunDetector();
   void WriteKey();
   void PublishVotes();
+  void SendVotes(const SocketAddress& address);
   void RevokeSuspects();
   void RevokeNodes(const std::vector<SocketAddress>& voters, std::span<const NodeIdentity> nodes);
 
@@ -50,6 +53,8 @@ class Monitor {
   Messenger& messenger_;
   MetadataStore& metadata_store_;
   Counters& counters_;
+  const Timestamp start_time_;
+  bool has_run_detector_ = false;
   FailureDetector detector_;
   LoadTable load_table_;
   NodeDirectory directory_;

@@ -79,8 +79,9 @@ void MonitorClient::SendHeartbeats() {
 void MonitorClient::SendHeartbeat(const MonitorState& monitor) {
   const Timestamp now = scheduler_.GetNow();
   Heartbeat heartbeat{.send_time = now, .is_receiving_replies = IsReplying(monitor), .load = local_load_};
-  if (renewal_time_ && heartbeat.is_receiving_replies && now >= attestation_start_time_) {
-    heartbeat.attested_renewal_time = *renewal_time_ + monitor.min_clock_offset;
+  if (renewal_time_ && heartbeat.is_receiving_replies) {
+    heartbeat.renewal_time = *renewal_time_ + monitor.min_clock_offset;
+    heartbeat.is_attesting = now >= attestation_start_time_;
   }
   if (forwarder_index_ && !IsReplyingDirectly(monitor)) {
     messenger_.Send(monitors_[*forwarder_index_].address,

@@ -148,6 +148,46 @@ TEST(MonitorTest, GrantsNothingAfterRestartUntilEarlierVotesAreVoid) {
   EXPECT_FALSE(cluster.IsInStore(identity));
 }
 
+TEST(MonitorTest, ExtendsRunningLeasesAfterRestartWithoutMetadataStore) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    MembershipTestCluster cluster(5, seed);
+    cluster.CrashProcess(cluster.monitors[2]);
+    cluster.RunFor(1s + cluster.world.GetRandomSource().GenerateDelay(kHeartbeatInterval));
+    cluster.world.GetMetadataService().SetAvailable(false);
+    cluster.StartMonitor(2);
+    // The two remaining nodes are too few for the control-plane exception.
+    for (const size_t index : {0, 2, 3}) cluster.CrashProcess(cluster.nodes[index]);
+    for (const size_t index : {0, 3}) cluster.CrashProcess(cluster.monitors[index]);
+    const auto has_lost_lease = [&] { return !cluster.HasLease(1) || !cluster.HasLease(4); };
+    EXPECT_FALSE(cluster.RunUntil(has_lost_lease, 2s));
+    cluster.world.GetMetadataService().SetAvailable(true);
+    EXPECT_FALSE(cluster.RunUntil(has_lost_lease, 2s));
+  }
+}
+
+// The fixture fails if node 0 holds a lease after its revocation.
+TEST(MonitorTest, IgnoresDelayedVotesOfEarlierProcess) {
+  std::optional<WatchOnlyStore> store;
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  SimulatedNetwork& network = cluster.world.GetNetwork();
+  SimulatedHost& voter = cluster.monitors[2].host;
+  for (const size_t index : {0, 1})
+    network.SetConditions(voter, cluster.monitors[index].host, LinkConditions{.delay = 2s});
+  network.SetPartitioned(voter, cluster.nodes[0].host, true);
+  cluster.RunFor(1s);
+  cluster.CrashProcess(cluster.monitors[2]);
+  network.SetPartitioned(voter, cluster.nodes[0].host, false);
+  cluster.StartMonitorWithStore(2, store.emplace(voter.GetMetadataStore()));
+  for (const size_t index : {0, 1}) {
+    network.SetPartitioned(cluster.monitors[index].host, cluster.nodes[0].host, true);
+  }
+  cluster.RunFor(4s);
+  EXPECT_TRUE(cluster.IsInStore(identity));
+  EXPECT_TRUE(cluster.HasLease(0));
+}
+
 TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
   MembershipTestCluster cluster(5);
   const NodeIdentity identity = cluster.GetIdentity(0);
