@@ -95,7 +95,8 @@ void RoomSession::ReportAdmission() {
       return;
     SipMessage info = record_.dialog.CreateRequest("INFO");
     info.AddHeader(kVideoStatusHeader, record_.reported_video_status);
-    return SendInfo(std::move(info));
+    SendInfo(std::move(info));
+    return ReplicateRecord();
   }
   if (media_.IsReceivingVideo() && !has_video_status) return;
   // While the control plane is unavailable, no node could do better, so the room gets audio until it returns.
@@ -213,6 +214,10 @@ void RoomSession::SendReinvite() {
   if (pending_ack_ || !context_.membership.HasLease()) return reinvite_timer_.StartAfter(kReinviteRetryDelay);
   SipMessage invite = record_.dialog.CreateRequest("INVITE");
   AddSessionHeaders(invite);
+  // Only changes are reported, and the room may have another status: after an unanswered INFO, or one that
+  // the previous owner did not replicate.
+  if (!record_.reported_video_status.empty())
+    invite.AddHeader(kVideoStatusHeader, record_.reported_video_status);
   if (const SessionTimer& timer = record_.session_timer; timer.interval != TimeDelta())
     invite.session_expires = {static_cast<uint32_t>(timer.interval / 1s),
                               timer.is_local_refresher ? "uac" : "uas"};

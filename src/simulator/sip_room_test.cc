@@ -372,6 +372,15 @@ TEST_F(SipRoomTest, ExactlyOneStandbyTakesOverEachTime) {
   EXPECT_EQ(room.requests.size(), 4);
 }
 
+TEST_F(SipRoomTest, TakeoverReplacesAVideoStatusThatWasNotReplicated) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.KillNode(0);
+  ASSERT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(1s);
+  ASSERT_THAT(room.requests, SizeIs(1));
+  EXPECT_EQ(room.requests.back().FindHeader(kVideoStatusHeader), "transcode composite");
+}
+
 TEST_F(SipRoomTest, SurvivesTheWinnerFailingBeforeItReplicates) {
   ScriptedRoom& room = DialRoom();
   cluster_.KillNode(0);
