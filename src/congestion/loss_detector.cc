@@ -15,10 +15,16 @@ constexpr double kMinLossShare = 0.12;
 constexpr double kRequiredDeviationCount = 2;
 // After a decrease, the sender needs this long to switch layers, with a keyframe that may be lost too.
 constexpr TimeDelta kSettlingTime = 700ms;
+// An interval that spans a longer pause would mix old losses with a rate that says nothing about the link.
+constexpr TimeDelta kMaxSendPause = 1s;
 
 }  // namespace
 
 void LossDetector::AddResult(const PacketResult& result) {
+  if (result.send_time - std::exchange(last_send_time_, result.send_time) > kMaxSendPause) {
+    interval_ = {};
+    lossy_interval_count_ = 0;
+  }
   if (result.send_time < settled_time_) return;
   if (interval_.packet_count++ == 0) interval_.first_send_time = result.send_time;
   interval_.last_send_time = result.send_time;

@@ -42,6 +42,7 @@ class LossDetector {
 
   Interval interval_;
   Timestamp interval_start_time_;
+  Timestamp last_send_time_;
   Timestamp settled_time_;  // Packets that were sent earlier are ignored.
   int lossy_interval_count_ = 0;
   std::optional<Congestion> congestion_;  // The first verdict of the current run of lossy intervals.
