@@ -104,18 +104,55 @@ the fix.
 | 1469 | A room's tile was 297 ms late without a flag, after a takeover without a camera clock | The first keyframe was delayed and became the minimum transit time. The fast frames before it were undecodable, and never counted. | The assembler measures them. My first version did so only for assembled frames, and the seed still failed. |
 | 8690 | A camera stepped back by 200 ms at a reconnect | The old connection delivered frames while its `slot_timing` was stuck in TCP, so the client reported an older position, and the new node replayed its cache | A resumed client gets only keyframes that arrived after its `positions` message |
 
-## Not fixed
+## With drains
 
-**A lease ends while etcd loses requests** (6989). One zone restarts, and another is killed 21 ms later, while etcd loses 60% of its requests. The
-restarted monitors cannot rewrite their keys, so there is no majority, and the two surviving nodes are too few for the exception. They stop for about 0.4 s, which is
-safe. The checker excuses that only after both majorities were absent at one instant, which they never were here. It was not widened.
+At `e32e1c6`, 9 of the seeds 1 to 10,000 failed, eight of them with a drain. Seed 732 is the one failure of 1,500 with `--placement together`.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 6989 | A composite stopped for 0.4 s | [Below](#a-restarted-monitor-without-etcd) | |
+| 1672 | A room had video, but its last status stayed `refuse` | The owner exited before it had replicated that INFO. Its successor took `transcode` for reported already. | A re-INVITE states the record's status, and a change is replicated at once |
+| 7920, 8475, 8605, 9418 | A phone resumed after 3.0 to 3.4 s | Both connections of a handover sent video into 300 kbps, and the new one's estimate fell to a budget of 9 to 61 kbps | The old node sends no video for 1.5 s on such a link |
+| 7133, 9218 | A sender stayed at a few frames/s for good | Load generator: a handover's connection kept the pacing rate of an uplink limit that ended before its commit | It follows the link |
+| 7570 | Resume after 4.7 s | Load generator: the target paused after the client had switched to it. The client returned to the old connection, whose frames it had discarded. | It requests keyframes |
+| 732 | A room was paused for 4 s on a healthy link | One interval of the loss detector held a dip's last losses, 4 s without video, and new packets, which gave 40 kbps | A pause of 1 s restarts the interval |
+
+The suspension removes the tail and costs the ordinary case. A phone's longest freeze in one drain, with six seeds each:
+
+| Call | Overlap | Suspension |
+|---|---|---|
+| 4 phones | 429 to 788 ms | 1,053 to 1,119 ms |
+| 4 phones and a browser that shares its screen | 255 to 716 ms | 783 to 1,246 ms |
+
+The 3 s are a promise and the freeze is not, so the suspension stays. Starting it when the new connection is up would be shorter, but needs a
+message from the client or the target; it was not built. My first condition ignored a view that was refused at the offer and served during
+the handover, and 8475 still failed.
+
+### A restarted monitor without etcd
+
+In 6989 a monitor restarts, and 21 ms later two others die with etcd's leader and all but two nodes. Three monitors run, but the restarted one
+must rewrite its key first, and the election outlasts the lease. The seed's lost requests, which were blamed at first, only prolong that.
+
+| Option | Objection |
+|---|---|
+| Accept a write that only the watch shows | No write is applied during the election |
+| Record on disk whether a vote was cast | An old disk would deny a vote |
+| Expire votes on the receiver's clock, and grant nodes that renewed around the restart (chosen) | Monitors need a round trip below 200 ms |
+
+A vote used to expire 300 ms after its arrival, which bounds nothing if it was delayed. It now echoes a time of its receiver, so no revocation is
+sent with an earlier process's vote later than 300 ms after the restart. The monitors of a renewal do not vote for 600 ms, and their earlier votes
+are void. So after a renewal at most 275 ms before the restart, no revocation with the old vote can succeed, however late etcd applies it.
+`lease.pml` verifies this in 444,918 states, and fails without the expiry (`NO_VOTE_EXPIRY`).
+
+My first version read the renewal from the attestation, and 6989 still failed: nodes stop attesting once they answer each other's outage probes.
+
+## Not fixed
 
 **The lease ends during etcd's election** (1016, 4506, earlier 6989). Most nodes and three or more control hosts are down, and the hosts
 restart shortly before the survivor's lease ends. A restarted monitor must rewrite its key before it grants, which waits for the election, so
 the composite stops for 0.3 to 0.8 s. The checker allows a stop only while the hosts are down. Retrying the monitor's first write every 50 ms
-instead of 200 ms only shortens the stop. Granting earlier is the model's variant `NO_RESTART_WRITE`, which fails. It might be safe for a node whose
-lease was valid at the monitor's start, if votes expired within 100 ms on their receiver's clock; that is neither modelled nor built.
-It would also rest on etcd applying no revocation late, which nothing bounds. The checker now allows the stop [for 1 s after the restart](check_review.md#open).
+instead of 200 ms only shortens the stop. Granting earlier is the model's variant `NO_RESTART_WRITE`, which fails, unless the node
+[renewed just before the restart](#a-restarted-monitor-without-etcd). The checker now allows the stop [for 1 s after the restart](check_review.md#open).
 
 **Rooms over SIP.** With the load generator's rooms on SIP, which is not merged, 12 of the seeds 1 to 1,500 failed. Their logs point to a
 room that dials again, after losing its owner and both standbys or after an outage longer than its 3 s media timeout. Eleven resumed

@@ -32,6 +32,7 @@ void ClientConnection::AdviseReconnect(std::string_view reason) {
 
 void ClientConnection::OfferHandover(const NodeRecord& target) {
   web_socket_->SendMessage(FormatHandover(GetSignallingUrl(target)));
+  if (session_) session_->GetEgress().SuspendVideoOnSlowLink();
 }
 
 void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {

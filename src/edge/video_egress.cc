@@ -22,6 +22,11 @@ constexpr TimeDelta kUpgradeCheckInterval = 250ms;
 // limits a composite's; see `LimitPositions`.
 constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
 constexpr size_t kMaxRememberedPositions = 256;
+// A higher estimate may only reflect what the view has needed, and not the link's capacity.
+constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
+// A phone's new connection plays by then. If the handover fails, this and a keyframe must fit the resume
+// deadline.
+constexpr TimeDelta kHandoverSuspension = 1500ms;
 
 bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
@@ -95,6 +100,16 @@ void VideoEgress::HandleConnected() {
   UpdateSlots();
 }
 
+void VideoEgress::SuspendVideoOnSlowLink() {
+  // A view that is not served now may be served during the handover.
+  const bool fits_twice = allocated_rate_ > DataRate() && GetAvailableRate() >= allocated_rate_ * 2;
+  if (fits_twice || GetAvailableRate() >= kMaxSlowLinkRate) return;
+  context_.counters.Increment("edge_handover_suspensions");
+  suspension_end_time_ = context_.scheduler.GetNow() + kHandoverSuspension;
+  for (VideoSlot& slot : slots_) slot.StopStream();
+  UpdateSlots();
+}
+
 void VideoEgress::HandleEstimateChange() {
   has_estimate_ = true;
   if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_) UpdateSlots();
@@ -145,6 +160,8 @@ void VideoEgress::UpdateSlots() {
   // Starting on small layers for a moment would cost each of them a keyframe.
   const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
   if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
+  const bool is_suspended = now < suspension_end_time_;
+  if (is_suspended) update_timer_.StartNoLaterThan(suspension_end_time_);
 
   if (client_.positions.size() > kMaxRememberedPositions) {
     std::erase_if(client_.positions, [&](const auto& entry) {
@@ -159,7 +176,7 @@ void VideoEgress::UpdateSlots() {
       has_changed = true;
       ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);
     }
-    slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred);
+    slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred || is_suspended);
   }
   if (has_changed) SendSlots();
 }

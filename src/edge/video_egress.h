@@ -35,6 +35,8 @@ class VideoEgress {
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   void HandleConnected();
   void HandleEstimateChange();
+  // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
+  void SuspendVideoOnSlowLink();
   void HandleKeyframeRequest(int track_index);
   // Call when the call's sources or renditions have changed.
   void UpdateSlots();
@@ -68,6 +70,7 @@ class VideoEgress {
   std::vector<SourceId> late_tiles_;
   std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
   std::function<void(CaptureTime)> composite_time_observer_;
+  Timestamp suspension_end_time_ = Timestamp::min();
   Timer update_timer_;
 };
 

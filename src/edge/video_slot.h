@@ -42,6 +42,8 @@ class VideoSlot {
   // Takes `Client::positions` into account after the client has reported later ones.
   void RefreshPosition();
   void HandleKeyframeRequest();
+  // Until the next `ApplyDecision` that does not defer the start.
+  void StopStream() { switcher_.reset(); }
 
   const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
   int GetTrackIndex() const { return track_index_; }

@@ -62,6 +62,7 @@ void SyntheticClient::ApplyEvents() {
   link_.downlink.SetConditions(conditions.downlink);
   scheduler_.SetWallClockOffset(conditions.wall_clock_offset);
   if (session_) session_->UpdatePacingRate();
+  if (joining_session_) joining_session_->UpdatePacingRate();
   if (room_call_) room_call_->UpdatePacingRate();
   keyframe_request_timer_.Stop();
   if (conditions.keyframe_requests_per_second > 0) {
@@ -143,8 +144,10 @@ void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const s
   if (video_handover_ && video_handover_->GetNewConnectionIndex() + 1u == history_.connections.size())
     video_handover_->RestoreOldFrames();
   joining_session_.reset();
+  const bool has_discarded_frames = video_handover_ && video_handover_->HasSwitchedAnySource();
   video_handover_.reset();
-  if (has_old_session_failed) HandleFailure(error_code);
+  if (has_old_session_failed) return HandleFailure(error_code);
+  if (has_discarded_frames) session_->RequestKeyframes();
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.

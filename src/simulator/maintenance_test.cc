@@ -2,8 +2,10 @@
 
 #include <boost/json/value_to.hpp>
 
+#include "checker/run_analysis.h"
 #include "checker/run_report.h"
 #include "simulator/api_test_support.h"
+#include "simulator/random_workload.h"
 #include "simulator/scripted_room_test_support.h"
 #include "simulator/simulation_run.h"
 #include "workload/workload_parser.h"
@@ -163,6 +165,29 @@ target = "most_participants"
   EXPECT_TRUE(std::ranges::any_of(history.clients, [](const ClientHistory& client) {
     return client.connections.front().end_reason == "re-INVITE from another node";
   }));
+}
+
+TEST(DrainTest, NewConnectionFollowsUplinkThatRecoversDuringHandover) {
+  const RunReport report = CreateRunReport(SimulateDrain(R"(
+[[events]]
+at_s = 5.9
+for_s = 0.7
+action = "limit_link"
+calls = "team"
+count = 4
+uplink_kbps = 140
+)"));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+}
+
+// In seed 7570 the target pauses during a handover. In the others, a phone's downlink cannot carry two
+// streams.
+TEST(DrainTest, ResumesInTimeAfterFailedOrSlowHandover) {
+  for (const uint64_t seed : {7570, 7920, 8475, 8605, 9418}) {
+    const Result<Workload> workload = ParseWorkload(GenerateRandomWorkload(seed), "random", {});
+    const RunHistory history = *RunSimulation(*CreateRunPlan(*workload));
+    EXPECT_EQ(AnalyzeRun(history).findings.resume.violation_count, 0) << "seed=" << seed;
+  }
 }
 
 // The restart after `for_s` kills the node in each phase of its drain.
