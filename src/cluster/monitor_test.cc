@@ -173,10 +173,11 @@ TEST(MonitorTest, IgnoresDelayedVotesOfEarlierProcess) {
   const NodeIdentity identity = cluster.GetIdentity(0);
   SimulatedNetwork& network = cluster.world.GetNetwork();
   SimulatedHost& voter = cluster.monitors[2].host;
-  for (const size_t index : {0, 1})
-    network.SetConditions(voter, cluster.monitors[index].host, LinkConditions{.delay = 2s});
   network.SetPartitioned(voter, cluster.nodes[0].host, true);
   cluster.RunFor(1s);
+  for (const size_t index : {0, 1})
+    network.SetConditions(voter, cluster.monitors[index].host, LinkConditions{.delay = 2s});
+  cluster.RunFor(300ms);
   cluster.CrashProcess(cluster.monitors[2]);
   network.SetPartitioned(voter, cluster.nodes[0].host, false);
   cluster.StartMonitorWithStore(2, store.emplace(voter.GetMetadataStore()));
