@@ -114,7 +114,7 @@ At `e32e1c6`, 9 of the seeds 1 to 10,000 failed, eight of them with a drain. See
 | 1672 | A room had video, but its last status stayed `refuse` | The owner exited before it had replicated that INFO. Its successor took `transcode` for reported already. | A re-INVITE states the record's status, and a change is replicated at once |
 | 7920, 8475, 8605, 9418 | A phone resumed after 3.0 to 3.4 s | Both connections of a handover sent video into 300 kbps, and the new one's estimate fell to a budget of 9 to 61 kbps | The old node sends no video for 1.5 s on such a link |
 | 7133, 9218 | A sender stayed at a few frames/s for good | Load generator: a handover's connection kept the pacing rate of an uplink limit that ended before its commit | It follows the link |
-| 7570 | Resume after 4.7 s | Load generator: the target paused after the client had switched to it. The client returned to the old connection, whose frames it had discarded. | It requests keyframes |
+| 7570 | Resume after 4.7 s | Load generator: the target paused after the client had switched to it. The client returned to the old connection, whose frames it had discarded. | It restores those frames, which the SDK has shown all along |
 | 732 | A room was paused for 4 s on a healthy link | One interval of the loss detector held a dip's last losses, 4 s without video, and new packets, which gave 40 kbps | A pause of 1 s restarts the interval |
 
 The suspension removes the tail and costs the ordinary case. A phone's longest freeze in one drain, with six seeds each:

@@ -144,10 +144,8 @@ void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const s
   if (video_handover_ && video_handover_->GetNewConnectionIndex() + 1u == history_.connections.size())
     video_handover_->RestoreOldFrames();
   joining_session_.reset();
-  const bool has_discarded_frames = video_handover_ && video_handover_->HasSwitchedAnySource();
   video_handover_.reset();
-  if (has_old_session_failed) return HandleFailure(error_code);
-  if (has_discarded_frames) session_->RequestKeyframes();
+  if (has_old_session_failed) HandleFailure(error_code);
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.

@@ -21,7 +21,6 @@ class VideoHandover {
   void RestoreOldFrames();
   uint16_t GetNewConnectionIndex() const { return new_connection_index_; }
   bool HasSwitched(SourceId source) const { return switched_sources_.contains(source); }
-  bool HasSwitchedAnySource() const { return !switched_sources_.empty(); }
 
  private:
   SourceId GetSource(const ReceivedFrameRecord& frame) const;
