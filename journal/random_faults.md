@@ -148,6 +148,16 @@ My first version read the renewal from the attestation, and 6989 still failed: n
 
 ## Not fixed
 
+At `9925d1a`, none of the seeds 1 to 10,000 fails. With `--placement together` (at `42587f2`), the seeds 1 to 1,500 passed, which was misleading:
+6 of 10,000 fail. They were found too late to fix, and also fail at `9925d1a`.
+
+| Seeds | What the logs show | Open question |
+|---|---|---|
+| 5149, 5907, 7698 | A phone joins 1.9 to 2.3 s after a fault that does not touch its call, gets the cached keyframe, and the next frame about 570 ms later. With `kMaxReplayDuration` at 0, all three pass. | Without the replay the first picture comes later, so removing it would only hide the wait. The checker counts a freeze that begins within 3 s of any fault from that fault; it was not changed. |
+| 5573 | Three zone partitions overlap until 6.13 s. A phone is admitted at 7.74 s, with its ninth attempt. The speaker changes at 8.46 s, before its first frame, and video resumes at 9.15 s. | Why it got no frame in the 720 ms before the change |
+| 7337 | All nodes are down until 10.76 s. The room dials again at 12.8 s, the speaker changes at 13.40 s, and a phone resumes at 14.05 s. | Why no standby or archived record restored the room sooner |
+| 6157 | A room is taken over at 7.7 s behind 250 kbps. The limit ends at 12.5 s, and the room has 180p until after 20.4 s. | Probably the estimator's backoff after a wrong increase; not confirmed |
+
 **The lease ends during etcd's election** (1016, 4506, earlier 6989). Most nodes and three or more control hosts are down, and the hosts
 restart shortly before the survivor's lease ends. A restarted monitor must rewrite its key before it grants, which waits for the election, so
 the composite stops for 0.3 to 0.8 s. The checker allows a stop only while the hosts are down. Retrying the monitor's first write every 50 ms
