@@ -52,18 +52,33 @@ confined to p99.9. In A (296 participants, 40% phones) the replayed frames were 
 |---|---|---|---|---|---|---|
 | A | Keyframe and base layer | **30.9** / 758 | 285 / 1,148 | 375 | 0.0016 | 771 |
 | A | Base layer for phones and screens only | 1.7 / 495 | 270 / 1,148 | 582 | 0.0015 | 923 |
-| A | Keyframe alone, and a request. **Chosen.** | 1.6 / 38 | 269 / 808 | 642 | 0.0017 | 956 |
+| A | Keyframe alone, and a request | 1.6 / 38 | 269 / 808 | 642 | 0.0017 | 956 |
 | A | None | 1.6 / 36 | 520 / 1,232 | 375 | 0.0018 | 1,048 |
 | B | Keyframe and base layer | 3.1 / 420 | 256 / 834 | 339 | 0.0023 | 905 |
 | B | Base layer for phones and screens only | 3.0 / 40 | 258 / 854 | 759 | 0.0023 | 1,203 |
 | B | Keyframe alone, and a request | 2.8 / 35 | 259 / 767 | 759 | 0.0032 | 1,219 |
 | B | None | 2.7 / 35 | 523 / 1,182 | 343 | 0.0033 | 1,582 |
 
-The gate is fixed, so the default must not fail it on an ordinary busy call. The price is real: `join_ms` now measures the first picture, which can
-stand still for most of a second, and moving video starts about when it did without a cache. Commit c36ae9a has the replay of the base layer.
+The gate is fixed, so the default must not fail it on an ordinary busy call. The keyframe alone became the default, although `join_ms` then
+measures a picture that can stand still for most of a second. Commit c36ae9a has the unbounded replay, and 9925d1a the keyframe alone.
 
 Both workloads fail `frozen_tile_share` with every option. Each keyframe of a phone takes about 270 ms on its uplink, so it makes that tile
 late by definition for three to five frames.
+
+## Second reversal: at most three frames
+
+I had compared the options without faults. With the default placement, random-fault seeds 5149, 5907 and 7698 failed: a picture that stands still
+for over 500 ms is a freeze, and one that ends over 3 s after a fault breaks the resume promise. So the base layer is replayed again, but only
+while it is short. No picture stands still, and few frames are late.
+
+| Frames at most | A: delay p99 / p99.9 | A: `join_ms` p50 / p99 | B: `join_ms` | `uneven_mix`: `join_ms` | `freeze_ms.p99`, A |
+|---|---|---|---|---|---|
+| 1 | 1.6 / 36 | 416 / 1,184 | 289 / 1,143 | 351 / 1,142 | 375 |
+| 2 | 1.6 / 40 | 332 / 1,153 | 260 / 1,118 | 261 / 994 | 375 |
+| 3. **Chosen.** | 1.6 / 40 | 288 / 1,153 | 259 / 1,082 | 259 / 945 | 375 |
+| 4 | 1.6 / 44 | 279 / 1,153 | 259 / 1,082 | 258 / 873 | 375 |
+
+`join_ms.p99` is 180 to 340 ms higher than with the keyframe alone, and now measures moving video.
 
 ## Not solved: `switch_ms.p99`
 

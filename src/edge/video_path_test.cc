@@ -223,45 +223,46 @@ TEST_F(VideoPathTest, SharesOneKeyframeLimitAndKeepsLowerLayersActiveForSpatialL
   EXPECT_THAT(layer_messages_, testing::ElementsAre(testing::HasSubstr("[true,true,false]")));
 }
 
-TEST_F(VideoPathTest, StartsLateViewerWithCachedKeyframeAndContinuesAtRequestedOne) {
+TEST_F(VideoPathTest, StartsLateViewerFromCachedFramesWithCompressedTimestamps) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
-  SendPictures(20);
+  SendPictures(4);
   const int request_count = sender_.keyframe_request_count;
   const auto& frames = AddViewer(360, 1, DataRate::FromKbps(2000)).connection.sent_frames;
-  ASSERT_EQ(frames.size(), 1);
+  const size_t replay_count = frames.size();
+  ASSERT_EQ(replay_count, 3);
   EXPECT_TRUE(frames[0].frame->is_keyframe);
-  SendPictures(30);
-  ASSERT_GT(frames.size(), 10);
-  EXPECT_TRUE(frames[1].frame->is_keyframe);
-  // The cached keyframe has the timestamp of the newest picture, which was 19 pictures after it.
-  const TimeDelta interval = frames[1].frame->position.capture_time - frames[0].frame->position.capture_time;
-  EXPECT_LT(frames[1].rtp_timestamp - frames[0].rtp_timestamp, 90 * (interval - 500ms) / 1ms);
-  EXPECT_EQ(sender_.keyframe_request_count, request_count + 1);
+  EXPECT_EQ(frames.back().rtp_timestamp - frames[0].rtp_timestamp, 90 * (replay_count - 1));
+  SendPictures(10);
+  ASSERT_GE(frames.size(), replay_count + 10);
+  EXPECT_NEAR(frames[replay_count].rtp_timestamp - frames[replay_count - 1].rtp_timestamp, 3000, 1);
+  EXPECT_EQ(sender_.keyframe_request_count, request_count);
 }
 
-TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrCacheHasExpired) {
+TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrHaveTooManyFrames) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
-  for (const auto& [picture_count, estimate_kbps] : {std::pair{20, 1}, {60, 20'000}}) {
-    SendPictures(picture_count);
-    const Viewer& viewer = AddViewer(360, 1, DataRate::FromKbps(estimate_kbps));
-    EXPECT_EQ(viewer.GetHeight(), 0);
-    SendPictures(2);
-    EXPECT_EQ(viewer.GetHeight(), 360);
-  }
+  SendPictures(4);
+  const Viewer& slow_viewer = AddViewer(360, 1, DataRate::FromKbps(1));
+  EXPECT_EQ(slow_viewer.GetHeight(), 0);
+  SendPictures(1);
+  const Viewer& late_viewer = AddViewer(360, 1, DataRate::FromKbps(20'000));
+  EXPECT_EQ(late_viewer.GetHeight(), 0);
+  SendPictures(35);
+  EXPECT_EQ(slow_viewer.GetHeight(), 360);
+  EXPECT_EQ(late_viewer.GetHeight(), 360);
 }
 
 TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {
   StartSender(SourceKind::kCamera);
   const Viewer& first_viewer = AddViewer(360);
-  SendPictures(20);
-  const FramePosition position = first_viewer.connection.sent_frames.at(5).frame->position;
+  SendPictures(4);
+  const FramePosition position = first_viewer.connection.sent_frames.at(1).frame->position;
   Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
   viewer.connection.estimate = DataRate::FromKbps(20'000);
   viewer.client.positions[ingress_->GetSource().id] = position;
   ApplyPolicy(viewer);
-  SendPictures(3);
+  SendPictures(35);
   EXPECT_TRUE(viewer.connection.sent_frames.at(0).frame->is_keyframe);
   EXPECT_GT(viewer.connection.sent_frames[0].frame->position, position);
 }
@@ -269,13 +270,13 @@ TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {
 TEST_F(VideoPathTest, DoesNotReplayFramesThatPreviousConnectionMayHaveDelivered) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
-  SendPictures(20);
+  SendPictures(4);
   Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
   viewer.connection.estimate = DataRate::FromKbps(20'000);
   viewer.client.min_replay_time = contexts_[1].scheduler.GetNow();
   ApplyPolicy(viewer);
   EXPECT_EQ(viewer.GetHeight(), 0);
-  SendPictures(3);
+  SendPictures(35);
   EXPECT_EQ(viewer.GetHeight(), 360);
 }
 

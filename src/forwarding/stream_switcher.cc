@@ -19,6 +19,7 @@ constexpr TimeDelta kMaxLag = 1s;
 // A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
 // publisher's rate limit has only deferred.
 constexpr TimeDelta kKeyframeRetryInterval = 1s;
+constexpr TimeDelta kReplayInterval = 1ms;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
   return layer_index && (layer_mask >> *layer_index & 1) != 0;
@@ -64,26 +65,31 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
                                                               prefetched_state_})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
-  if (const size_t replay_size = current_ ? 0 : ReplayCachedKeyframe(max_replay_size, max_replay_age))
+  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size, max_replay_age))
     return replay_size;
   input->subscription->RequestKeyframe();
   keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
   return 0;
 }
 
-size_t StreamSwitcher::ReplayCachedKeyframe(size_t max_size, TimeDelta max_age) {
-  const std::optional<CachedKeyframe> cached =
-      pending_->subscription->FindCachedKeyframe(std::min(max_age, KeyframeCache::kMaxAge));
-  if (!cached || cached->frame->payload.size() > max_size || keyframe_filter_ ||
-      !IsAfterLastPosition(cached->frame->position, kSamePictureMargin)) {
+size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age) {
+  const std::span<const FramePointer> frames =
+      pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
+  size_t size = 0;
+  for (const FramePointer& frame : frames) size += frame->payload.size();
+  if (size == 0 || size > max_size || keyframe_filter_ ||
+      !IsAfterLastPosition(frames.front()->position, kSamePictureMargin)) {
     return 0;
   }
   current_ = std::exchange(pending_, std::nullopt);
-  newest_position_ = cached->newest_position;
-  replay_shift_ = newest_position_.capture_time - cached->frame->position.capture_time;
-  DeliverFrame(cached->frame);
-  if (std::exchange(replay_shift_, {}) > TimeDelta::zero()) current_->subscription->RequestKeyframe();
-  return cached->frame->payload.size();
+  newest_position_ = frames.back()->position;
+  CaptureTime replay_time = newest_position_.capture_time - kReplayInterval * std::ssize(frames);
+  for (const FramePointer& frame : frames) {
+    replay_time += kReplayInterval;
+    replay_shift_ = std::max(replay_time - frame->position.capture_time, TimeDelta());
+    DeliverFrame(frame);
+  }
+  return size;
 }
 
 void StreamSwitcher::Stop() {

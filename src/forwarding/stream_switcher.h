@@ -35,7 +35,7 @@ class StreamSwitcher {
   void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
   // The memory to prefetch for each frame of later targets, instead of this object alone.
   void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
-  // A new stream starts at once with the cached keyframe if that has at most `max_replay_size` bytes and
+  // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes and
   // `max_replay_age`. Returns the number of bytes that it has replayed.
   size_t SetTarget(const StreamTarget& target, size_t max_replay_size = 0,
                    TimeDelta max_replay_age = TimeDelta::max());
@@ -56,7 +56,7 @@ class StreamSwitcher {
     std::unique_ptr<Subscription> subscription;
   };
 
-  size_t ReplayCachedKeyframe(size_t max_size, TimeDelta max_age);
+  size_t ReplayCachedFrames(size_t max_size, TimeDelta max_age);
   void HandleFrame(StreamId stream_id, const FramePointer& frame);
   void HandleCurrentFrame(const FramePointer& frame);
   void HandlePendingFrame(const FramePointer& frame);

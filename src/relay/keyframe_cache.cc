@@ -3,17 +3,26 @@
 namespace ronde {
 
 void KeyframeCache::AddFrame(const FramePointer& frame, Timestamp now) {
-  if (frame->is_keyframe && frame->codec != Codec::kOpus) keyframe_ = {frame, now};
-  if (keyframe_ && frame->temporal_layer == 0) keyframe_->newest_position = frame->position;
+  if (frame->is_keyframe && frame->codec != Codec::kOpus) {
+    frames_.clear();
+    keyframe_time_ = now;
+    byte_count_ = 0;
+  } else if (frames_.empty() || frame->temporal_layer > 0) {
+    return;
+  }
+  frames_.push_back(frame);
+  byte_count_ += frame->payload.size();
+  if (byte_count_ > kMaxByteCount || frames_.size() > kMaxFrameCount) Clear();
   RemoveExpiredFrames(now);
 }
 
 void KeyframeCache::RemoveExpiredFrames(Timestamp now) {
-  if (keyframe_ && now - keyframe_->arrival_time > kMaxAge) Clear();
+  if (!frames_.empty() && now - keyframe_time_ > kMaxAge) Clear();
 }
 
-std::optional<CachedKeyframe> KeyframeCache::FindKeyframe(Timestamp min_arrival_time) const {
-  return keyframe_ && keyframe_->arrival_time >= min_arrival_time ? keyframe_ : std::nullopt;
+std::span<const FramePointer> KeyframeCache::GetFrames(Timestamp min_keyframe_time) const {
+  if (keyframe_time_ < min_keyframe_time) return {};
+  return frames_;
 }
 
 }  // namespace ronde

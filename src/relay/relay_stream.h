@@ -35,8 +35,8 @@ class RelayStream {
   void UpdateLocation(const StreamLocation& location);
   void RequestKeyframe();
   void ReportPosition(FramePosition position);
-  std::optional<CachedKeyframe> FindCachedKeyframe(TimeDelta max_age) const {
-    return cache_.FindKeyframe(context_.scheduler.GetNow() - max_age);
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const {
+    return cache_.GetFrames(context_.scheduler.GetNow() - max_age);
   }
 
   void HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message);

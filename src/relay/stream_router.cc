@@ -52,9 +52,9 @@ class SubscriptionHandle : public Subscription {
   void ReportPosition(FramePosition position) override {
     if (const auto stream = stream_.lock()) stream->ReportPosition(position);
   }
-  std::optional<CachedKeyframe> FindCachedKeyframe(TimeDelta max_age) const override {
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const override {
     const auto stream = stream_.lock();
-    return stream ? stream->FindCachedKeyframe(max_age) : std::nullopt;
+    return stream ? stream->GetCachedFrames(max_age) : std::span<const FramePointer>();
   }
 
  private:

@@ -7,7 +7,6 @@
 #include "base/counters.h"
 #include "io/scheduler.h"
 #include "media/source.h"
-#include "relay/keyframe_cache.h"
 
 namespace ronde {
 
@@ -57,8 +56,9 @@ class Subscription {
   virtual void UpdateLocation(const StreamLocation& location) = 0;
   // Reports the highest position that the subscriber has consumed, for example through another node.
   virtual void ReportPosition(FramePosition position) = 0;
-  // Returns the keyframe of this node's `KeyframeCache`, if it arrived within `max_age`.
-  virtual std::optional<CachedKeyframe> FindCachedKeyframe(TimeDelta max_age) const = 0;
+  // Returns the frames of this node's `KeyframeCache`, if its keyframe arrived within `max_age`. They are
+  // valid until the stream's next frame.
+  virtual std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const = 0;
 };
 
 struct StreamRouterOptions {
