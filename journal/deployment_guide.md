@@ -44,7 +44,7 @@ browser; it is about 100 ms when nothing happens. Each row is one run.
 - Debian's coturn did not start with port 443 until it got `CAP_NET_BIND_SERVICE`, and the sample had no certificate.
 - The guide used `etcdctl` and `nft` without installing them.
 - With the default start limit, systemd gave up on a node for good after five starts whose media address was not assigned (in a container on one
-  machine). The shipped units keep that default.
+  machine). The units now have no start limit.
 - In a container with cgroup v1, a killed node restarted only after about 30 s, although its watchdog had exited. With cgroup v2, Debian's default, it took 1.2 s.
 - Chromium did not find the TURN server's name in `/etc/hosts` until it was listed with a trailing dot.
 
