@@ -5,7 +5,7 @@ Both checks are model-reviewed: no person took part.
 ## Second check
 
 A model that wrote none of the code reviewed the changes since the tag `baseline`, and checked what clients got with its own scripts. They
-share only the history file's reader with `src/checker`. The last commit checked is **9925d1a**. The 32-core machine was shared, at a load
+share only the history file's reader with `src/checker`. The commit checked is **9925d1a**, and [in part](#after-the-last-change-to-the-keyframe-cache) 2d91688. The 32-core machine was shared, at a load
 average of 35 to 150.
 
 ### Promises and checks
@@ -73,6 +73,12 @@ exhaust the budget, so they show nothing, and `rolling_restart` missed its 300 m
 1,600 simulated schedules were aimed at the new parts: a drain with a kill, a second drain, a partition, a disk fault or an etcd fault;
 a writer, its tail's replica and its successor failing in turn; clock steps; repeated failovers. The checker failed 7 of 1,584 at 1cc27bb, and 3 of 1,600 at 9925d1a,
 where the audit read 23,643 segments.
+
+### After the last change to the keyframe cache
+
+409344d came after those runs, so two were repeated at 2d91688. The real clients passed, with a longest freeze of 1,519 ms. The checker failed 1 of the
+1,600 schedules, the one whose first segment has no tile. The standing cached keyframe no longer fails one. Nothing was changed for the other
+cases under "Not fixed", so a run that lacks one does not show a fix.
 
 ### Fixed
 
