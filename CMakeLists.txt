@@ -34,8 +34,11 @@ find_package(GTest REQUIRED)
 enable_testing()
 include(cmake/modules.cmake)
 
-file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
-foreach(module_file IN LISTS module_files)
+file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt testing/*/CMakeLists.txt
+     tools/*/CMakeLists.txt)
+# The mutation tests read the targets of the modules and of the integration tests.
+file(GLOB test_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+foreach(module_file IN LISTS module_files test_files)
   get_filename_component(module_directory ${module_file} DIRECTORY)
   add_subdirectory(${module_directory})
 endforeach()

@@ -1,26 +1,37 @@
 include(GoogleTest)
 
-# Builds the current directory as the library ronde_<name>, and its *_test.cc files as <name>_test.
-# Files named *_test_support.cc are linked into the test only.
+# Builds the *_test.cc and *_test_support.cc files of the current directory as <name>_test, which links the
+# libraries that follow `name`.
+function(ronde_add_test name)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc *_test_support.cc)
+  if(NOT test_sources)
+    return()
+  endif()
+  add_executable(${name}_test ${test_sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  target_compile_definitions(${name}_test PRIVATE RONDE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)
+endfunction()
+
+# Builds the current directory as the library ronde_<name>, and its tests as <name>_test.
+# Headers are included by their path below src/. Those of testing/ and tools/ are included by their path in the
+# repository, which only their users have on the include path.
 #   DEPENDS       libraries that the module links
 #   TEST_DEPENDS  additional libraries that its tests link
 function(ronde_add_module name)
   cmake_parse_arguments(ARG "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  set(test_sources ${sources})
-  list(FILTER test_sources INCLUDE REGEX "_test(_support)?\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|_test_support|/main)\\.cc$")
 
   add_library(ronde_${name} STATIC ${sources})
-  target_include_directories(ronde_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(ronde_${name} PUBLIC ${ARG_DEPENDS})
-
-  if(test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE ronde_${name} ${ARG_TEST_DEPENDS} GTest::gmock
-                                               GTest::gtest_main rapidcheck)
-    target_compile_definitions(${name}_test PRIVATE RONDE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         PROPERTIES LABELS unit ENVIRONMENT RC_PARAMS=seed=1)
+  set(include_directory ${PROJECT_SOURCE_DIR}/src)
+  cmake_path(IS_PREFIX include_directory ${CMAKE_CURRENT_SOURCE_DIR} is_product)
+  if(NOT is_product)
+    set(include_directory ${PROJECT_SOURCE_DIR})
   endif()
+  target_include_directories(ronde_${name} PUBLIC ${include_directory})
+  target_link_libraries(ronde_${name} PUBLIC ${ARG_DEPENDS})
+  ronde_add_test(${name} ronde_${name} ${ARG_TEST_DEPENDS})
 endfunction()

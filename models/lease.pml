@@ -1,4 +1,4 @@
-// The lease of one node, with the control-plane exception (docs/membership.md).
+// The lease of one node, with the control-plane exception (docs/develop/membership.md).
 // Property: the node never holds a lease once its revocation is in the metadata store.
 //
 // There are three monitors, the node and two peers, so the peer sample is the whole cluster. Every step is

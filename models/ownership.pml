@@ -1,4 +1,4 @@
-// Ownership of one rendition, and fencing at one receiver (docs/membership.md).
+// Ownership of one rendition, and fencing at one receiver (docs/develop/membership.md).
 // Properties:
 //   1. A key is taken over only after its owner released it or was revoked.
 //   2. The epochs that a receiver accepts never decrease, and follow the order of acquisition.

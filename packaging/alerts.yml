@@ -1,4 +1,4 @@
-# Prometheus alert rules for Ronde. They expect one scrape job named "ronde" (docs/monitoring.md).
+# Prometheus alert rules for Ronde. They expect one scrape job named "ronde" (docs/operate/monitoring.md).
 groups:
   - name: ronde
     rules:

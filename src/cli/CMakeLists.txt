@@ -1,5 +1,5 @@
-ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_demo ronde_launcher
-                             ronde_media_threads ronde_node)
+ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_demo ronde_local_cluster
+                             ronde_transport_threads ronde_node)
 
 add_executable(ronde main.cc)
 target_link_libraries(ronde PRIVATE ronde_cli)
@@ -26,5 +26,6 @@ add_custom_command(
 set_source_files_properties(
   web_files.cc
   PROPERTIES COMPILE_OPTIONS
-             "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs"
-             OBJECT_DEPENDS "${web_sources};${bundle_files};${PROJECT_SOURCE_DIR}/docs/openapi.json")
+             "-Wa,-I${web_directory},-I${CMAKE_CURRENT_BINARY_DIR},-I${PROJECT_SOURCE_DIR}/docs/integrate"
+             OBJECT_DEPENDS
+             "${web_sources};${bundle_files};${PROJECT_SOURCE_DIR}/docs/integrate/openapi.json")

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include "bench/bench_run.h"
 #include "cli/workload_command.h"
-#include "launcher/process_config.h"
+#include "server/configuration/process_config.h"
+#include "tools/bench/bench_run.h"
 
 namespace ronde {
 namespace {
@@ -26,7 +26,7 @@ Result<std::vector<SocketAddress>> ParseAddresses(std::string_view option,
   return addresses;
 }
 
-Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments) {
+Result<tools::ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments) {
   const auto http_addresses = ParseAddresses("--server", arguments.servers);
   if (!http_addresses) return http_addresses.GetError();
   const auto sip_addresses = ParseAddresses("--sip-server", arguments.sip_servers);
@@ -35,10 +35,10 @@ Result<ClusterEndpoints> LoadEndpoints(const ExternalClusterArguments& arguments
   if (!etcd_addresses) return etcd_addresses.GetError();
   const Result<ClusterKeys> keys = LoadClusterKeys(arguments.key_file);
   if (!keys) return keys.GetError();
-  return ClusterEndpoints{*http_addresses, *keys, *sip_addresses, *etcd_addresses};
+  return tools::ClusterEndpoints{*http_addresses, *keys, *sip_addresses, *etcd_addresses};
 }
 
-void AddGeneratorOptions(CLI::App& bench, BenchOptions& options) {
+void AddGeneratorOptions(CLI::App& bench, tools::BenchOptions& options) {
   CLI::Option* start_time =
       bench
           .add_option("--start-time", options.start_unix_s, "Unix time of the start, on the clock of node 0")
@@ -54,7 +54,8 @@ void AddGeneratorOptions(CLI::App& bench, BenchOptions& options) {
       bench.add_option("--generator-index", options.generator_index, "This machine, from 0")->needs(count));
 }
 
-void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& arguments, BenchOptions& options) {
+void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& arguments,
+                               tools::BenchOptions& options) {
   const auto add_address_list = [&](const char* name, std::vector<std::string>& texts,
                                     const char* description) {
     return bench.add_option(name, texts, description)
@@ -87,22 +88,24 @@ void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& argume
 void AddBenchCommand(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand(
       "bench", "Run a workload on a new local cluster or a running one, and check the result");
-  const auto options = std::make_shared<BenchOptions>();
+  const auto options = std::make_shared<tools::BenchOptions>();
   const auto arguments = std::make_shared<ExternalClusterArguments>();
   SetWorkloadHandler(
-      bench, [options, arguments](RunPlan plan, const ProgressCallback& on_progress) -> Result<RunHistory> {
+      bench,
+      [options, arguments](tools::RunPlan plan,
+                           const tools::ProgressCallback& on_progress) -> Result<tools::RunHistory> {
         if (!arguments->servers.empty()) {
-          const Result<ClusterEndpoints> endpoints = LoadEndpoints(*arguments);
+          const Result<tools::ClusterEndpoints> endpoints = LoadEndpoints(*arguments);
           if (!endpoints) return endpoints.GetError();
           options->external_cluster = *endpoints;
         }
-        Result<BenchResult> result = RunBench(std::move(plan), *options, on_progress);
+        Result<tools::BenchResult> result = tools::RunBench(std::move(plan), *options, on_progress);
         if (!result) return result.GetError();
-        const GeneratorLoad& load = result->generator_load;
+        const tools::GeneratorLoad& load = result->generator_load;
         fmt::print(
             stderr,
             "Load generator: {} of {} timers over {} ms late (at most {:.1f} ms), {} datagrams dropped\n",
-            load.late_probe_count, load.probe_count, ToMilliseconds(GeneratorLoad::kMaxLateness),
+            load.late_probe_count, load.probe_count, ToMilliseconds(tools::GeneratorLoad::kMaxLateness),
             ToMilliseconds(load.max_lateness), load.dropped_datagram_count);
         return std::move(result->history);
       });

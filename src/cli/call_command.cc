@@ -5,15 +5,15 @@
 #include <fstream>
 #include <thread>
 
-#include "auth/tokens.h"
+#include "base/auth/tokens.h"
 #include "cli/api_command.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
-#include "demo/demo_participant.h"
+#include "media/video_codec/y4m_clip.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
 #include "platform/thread_worker_pool.h"
-#include "video/y4m_clip.h"
+#include "tools/demo/demo_participant.h"
 
 namespace ronde {
 namespace {
@@ -66,7 +66,7 @@ class DemoCall {
     const Registration signal_watch = WatchTerminationSignals(loop_, [&] { is_interrupted = true; });
     const auto is_stopped = [&] { return is_interrupted || error_.has_value(); };
     const auto are_connected = [&] {
-      return std::ranges::all_of(participants_, &DemoParticipant::IsConnected);
+      return std::ranges::all_of(participants_, &tools::DemoParticipant::IsConnected);
     };
     if (!loop_.RunUntil([&] { return is_stopped() || are_connected(); }, kJoinTimeout)) {
       error_ = {ErrorCode::kTimeout,
@@ -78,7 +78,7 @@ class DemoCall {
       std::fflush(stdout);
       loop_.RunUntil(is_stopped, options_.duration_s.value_or(INT32_MAX) * 1s);
     }
-    for (DemoParticipant& participant : participants_) participant.Leave();
+    for (tools::DemoParticipant& participant : participants_) participant.Leave();
     loop_.RunUntil([] { return false; }, kLeaveDelay);
     if (error_) return *error_;
     return 0;
@@ -86,7 +86,7 @@ class DemoCall {
 
  private:
   // The identity is random, so that a second command adds participants instead of replacing these.
-  void AddParticipant(std::string name, DemoParticipantOptions participant) {
+  void AddParticipant(std::string name, tools::DemoParticipantOptions participant) {
     participant.token = CreateJoinToken({.call_id = options_.call_id,
                                          .identity = fmt::format("demo-{:016x}", loop_.GenerateRandom()),
                                          .name = std::move(name),
@@ -115,10 +115,10 @@ class DemoCall {
   const DtlsContext dtls_context_;
   ThreadWorkerPool worker_pool_{loop_, static_cast<int>(std::max(1U, std::thread::hardware_concurrency()))};
   const std::unique_ptr<ClientNetwork> network_;
-  const DemoEnvironment environment_;
+  const tools::DemoEnvironment environment_;
   std::ofstream composite_file_;
   std::optional<Error> error_;
-  std::deque<DemoParticipant> participants_;
+  std::deque<tools::DemoParticipant> participants_;
 };
 
 Result<int> JoinCall(const JoinOptions& options) {

@@ -9,9 +9,9 @@
 #include <set>
 
 #include "cli/command.h"
-#include "launcher/cluster_layout.h"
-#include "launcher/process_config.h"
 #include "platform/http_client.h"
+#include "server/configuration/process_config.h"
+#include "server/local_cluster/cluster_layout.h"
 
 namespace ronde {
 namespace {

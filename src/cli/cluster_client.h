@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "auth/cluster_keys.h"
+#include "base/auth/cluster_keys.h"
+#include "base/io/socket_address.h"
 #include "base/units.h"
 #include "cli/server_option.h"
-#include "io/socket_address.h"
 
 namespace CLI {
 class App;

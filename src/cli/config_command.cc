@@ -3,10 +3,10 @@
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "launcher/etcd_certificates.h"
-#include "launcher/process_config.h"
 #include "platform/files.h"
 #include "platform/toml_file.h"
+#include "server/configuration/etcd_certificates.h"
+#include "server/configuration/process_config.h"
 
 namespace ronde {
 namespace {

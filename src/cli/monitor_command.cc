@@ -1,13 +1,13 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
-#include "cluster/monitor.h"
-#include "launcher/key_file_watcher.h"
-#include "launcher/process_config.h"
+#include "cluster/membership/monitor.h"
 #include "platform/etcd_store.h"
 #include "platform/json_log_formatter.h"
 #include "platform/signals.h"
 #include "platform/udp_socket.h"
+#include "server/configuration/key_file_watcher.h"
+#include "server/configuration/process_config.h"
 
 namespace ronde {
 namespace {
@@ -38,7 +38,8 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
 void AddMonitorCommand(CLI::App& app) {
   CLI::App& monitor = *app.add_subcommand("monitor", "Run the failure detector of one control host");
   const auto config_path = std::make_shared<std::string>();
-  monitor.add_option("config", *config_path, "Configuration file (docs/configuration.md)")->required();
+  monitor.add_option("config", *config_path, "Configuration file (docs/operate/configuration.md)")
+      ->required();
   SetCommandHandler(monitor, [config_path] { return RunMonitor(*config_path); });
 }
 

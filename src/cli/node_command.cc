@@ -2,17 +2,12 @@
 
 #include <algorithm>
 
+#include "base/io/timer.h"
 #include "base/serialization.h"
 #include "cli/api_command.h"
 #include "cli/sip_listeners.h"
 #include "cli/web_files.h"
-#include "cluster/membership.h"
-#include "io/timer.h"
-#include "launcher/key_file_watcher.h"
-#include "launcher/process_config.h"
-#include "media_threads/threaded_transport.h"
-#include "node/node.h"
-#include "node/node_drain.h"
+#include "cluster/membership/membership.h"
 #include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
@@ -24,7 +19,12 @@
 #include "platform/signals.h"
 #include "platform/thread_worker_pool.h"
 #include "platform/udp_socket.h"
-#include "webrtc/webrtc_server.h"
+#include "rtc/webrtc/webrtc_server.h"
+#include "server/configuration/key_file_watcher.h"
+#include "server/configuration/process_config.h"
+#include "server/node/node.h"
+#include "server/node/node_drain.h"
+#include "server/transport_threads/threaded_transport.h"
 
 namespace ronde {
 namespace {
@@ -164,7 +164,7 @@ void AddNodeCommand(CLI::App& app) {
   CLI::App& node =
       *app.add_subcommand("node", "Run one media node, or manage the nodes")->require_subcommand(0, 1);
   const auto config_path = std::make_shared<std::string>();
-  node.add_option("config", *config_path, "Configuration file (docs/configuration.md)");
+  node.add_option("config", *config_path, "Configuration file (docs/operate/configuration.md)");
   AddNodeListSubcommand(node);
   AddMaintenanceSubcommands(node);
   SetCommandHandler(node, [config_path, &node]() -> Result<int> {

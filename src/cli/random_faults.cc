@@ -9,9 +9,9 @@
 #include <cstring>
 #include <map>
 
-#include "checker/run_analysis.h"
-#include "simulator/random_workload.h"
-#include "simulator/simulation_run.h"
+#include "tools/checker/run_analysis.h"
+#include "tools/simulator/random_workload.h"
+#include "tools/simulator/simulation_run.h"
 
 namespace ronde {
 namespace {
@@ -21,17 +21,18 @@ constexpr rlim_t kCpuLimitSeconds = 120;
 constexpr uint64_t kProgressInterval = 500;
 
 // Returns one line for each run error and for each violated promise.
-std::string FindFailures(uint64_t seed, const WorkloadOverrides& overrides) {
-  const Result<Workload> workload = ParseWorkload(GenerateRandomWorkload(seed), "random", overrides);
-  Result<RunPlan> plan = workload ? CreateRunPlan(*workload) : workload.GetError();
-  const Result<RunHistory> history = plan ? RunSimulation(*std::move(plan)) : plan.GetError();
-  const RunAnalysis analysis =
-      history ? AnalyzeRun(*history) : RunAnalysis{.run_errors = {history.GetError().message}};
+std::string FindFailures(uint64_t seed, const tools::WorkloadOverrides& overrides) {
+  const Result<tools::Workload> workload =
+      tools::ParseWorkload(tools::GenerateRandomWorkload(seed), "random", overrides);
+  Result<tools::RunPlan> plan = workload ? tools::CreateRunPlan(*workload) : workload.GetError();
+  const Result<tools::RunHistory> history = plan ? tools::RunSimulation(*std::move(plan)) : plan.GetError();
+  const tools::RunAnalysis analysis =
+      history ? tools::AnalyzeRun(*history) : tools::RunAnalysis{.run_errors = {history.GetError().message}};
   std::string text;
   for (const std::string& error : analysis.run_errors)
     text += fmt::format("seed {}: error: {}\n", seed, error);
-  for (const auto& [key, member] : kPromiseKeys) {
-    const PromiseFindings& findings = analysis.findings.*member;
+  for (const auto& [key, member] : tools::kPromiseKeys) {
+    const tools::PromiseFindings& findings = analysis.findings.*member;
     if (findings.violation_count == 0) continue;
     text += fmt::format("seed {}: {}={}, first at {}\n", seed, key, findings.violation_count,
                         findings.first_violations.GetCases().begin()->second);
@@ -39,7 +40,7 @@ std::string FindFailures(uint64_t seed, const WorkloadOverrides& overrides) {
   return text;
 }
 
-[[noreturn]] void RunChildProcess(uint64_t seed, const WorkloadOverrides& overrides) {
+[[noreturn]] void RunChildProcess(uint64_t seed, const tools::WorkloadOverrides& overrides) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   setrlimit(RLIMIT_CPU, &cpu_limit);
   const std::string failures = FindFailures(seed, overrides);
@@ -71,7 +72,7 @@ Result<SeedRange> ParseSeedRange(std::string_view text) {
   return SeedRange{static_cast<uint64_t>(first), static_cast<uint64_t>(last)};
 }
 
-Result<int> RunRandomFaults(SeedRange seeds, int job_count, const WorkloadOverrides& overrides) {
+Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::WorkloadOverrides& overrides) {
   const uint64_t seed_count = seeds.last - seeds.first + 1;
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t next_seed = seeds.first;

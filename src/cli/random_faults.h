@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "workload/workload_parser.h"
+#include "tools/workload/workload_parser.h"
 
 namespace ronde {
 
@@ -19,6 +19,6 @@ Result<SeedRange> ParseSeedRange(std::string_view text);
 
 // Simulates the random workload of each seed in a child process of its own, so that a crash or an endless
 // loop fails that seed only. Prints each failure with its replay command, and returns the exit code.
-Result<int> RunRandomFaults(SeedRange seeds, int job_count, const WorkloadOverrides& overrides);
+Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::WorkloadOverrides& overrides);
 
 }  // namespace ronde

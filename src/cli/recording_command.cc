@@ -6,7 +6,7 @@
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/recording_export.h"
-#include "recording/recording_id.h"
+#include "recording/model/recording_id.h"
 
 namespace ronde {
 namespace {

@@ -7,7 +7,7 @@
 #include <boost/json/parse.hpp>
 
 #include "platform/files.h"
-#include "playback/playlist.h"
+#include "recording/playback/playlist.h"
 
 namespace ronde {
 namespace {

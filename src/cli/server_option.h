@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "io/socket_address.h"
+#include "base/io/socket_address.h"
 #include "platform/tls_client.h"
 
 namespace ronde {

@@ -6,8 +6,8 @@
 
 #include "cli/random_faults.h"
 #include "cli/workload_command.h"
-#include "simulator/random_workload.h"
-#include "simulator/simulation_run.h"
+#include "tools/simulator/random_workload.h"
+#include "tools/simulator/simulation_run.h"
 
 // Null in a program with another allocator.
 #pragma weak mi_option_enable
@@ -28,7 +28,7 @@ struct RandomFaultArguments {
 };
 
 Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults,
-                     const SimulationOptions& options) {
+                     const tools::SimulationOptions& options) {
   // All simulated nodes share this process's log.
   if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
   if (random_faults.seed_range) {
@@ -38,12 +38,12 @@ Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArgume
   if (!arguments.workload_path.empty()) {
     // A large run visits gigabytes in random order.
     if (mi_option_enable != nullptr) mi_option_enable(mi_option_large_os_pages);
-    return RunWorkloadFile(arguments, std::bind_front(RunConfiguredSimulation, options));
+    return RunWorkloadFile(arguments, std::bind_front(tools::RunConfiguredSimulation, options));
   }
   if (!random_faults.is_enabled)
     return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
-  const std::string text = GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
-  if (!random_faults.prints_workload) return RunWorkload(text, arguments, RunSimulation);
+  const std::string text = tools::GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
+  if (!random_faults.prints_workload) return RunWorkload(text, arguments, tools::RunSimulation);
   fmt::print("{}", text);
   return 0;
 }
@@ -72,7 +72,7 @@ void AddSimulateCommand(CLI::App& app) {
                 "Print the seed's workload file instead of running it")
       ->needs(is_random)
       ->excludes(seeds);
-  const auto options = std::make_shared<SimulationOptions>();
+  const auto options = std::make_shared<tools::SimulationOptions>();
   options->thread_count = CountUsableCores();
   simulate
       .add_option("--media-share", options->media_share,

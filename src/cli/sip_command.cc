@@ -2,7 +2,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
-#include "sip/sip_credentials.h"
+#include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
 namespace {
@@ -35,7 +35,8 @@ Result<int> PrintSecret(const SipOptions& options, bool is_pin) {
 }  // namespace
 
 void AddSipCommand(CLI::App& app) {
-  CLI::App& sip = *app.add_subcommand("sip", "Admit SIP room systems (docs/sip.md)")->require_subcommand(1);
+  CLI::App& sip =
+      *app.add_subcommand("sip", "Admit SIP room systems (docs/integrate/sip.md)")->require_subcommand(1);
   const auto options = std::make_shared<SipOptions>();
   CLI::App& pin = *sip.add_subcommand("pin", "Print the PIN with which any room dials sip:CALL*PIN@NODE");
   pin.add_option("--call", options->claims.call_id, "Call ID")->required();

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "launcher/process_config.h"
+#include "gateway/sip/room_network.h"
 #include "platform/event_loop.h"
-#include "room/room_network.h"
+#include "server/configuration/process_config.h"
 
 namespace ronde {
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "auth/tokens.h"
+#include "base/auth/tokens.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/join_url.h"

@@ -1,16 +1,16 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "auth/tokens.h"
+#include "base/auth/tokens.h"
+#include "base/io/timer.h"
 #include "cli/cluster_client.h"
 #include "cli/command.h"
 #include "cli/join_url.h"
-#include "io/timer.h"
-#include "launcher/cluster_layout.h"
-#include "launcher/local_cluster.h"
-#include "launcher/process_config.h"
 #include "platform/signals.h"
-#include "sip/sip_credentials.h"
+#include "rtc/sip/sip_credentials.h"
+#include "server/configuration/process_config.h"
+#include "server/local_cluster/cluster_layout.h"
+#include "server/local_cluster/local_cluster.h"
 
 namespace ronde {
 namespace {
@@ -81,7 +81,7 @@ void AddNetworkOptions(CLI::App& up, LocalNetworkOptions& network) {
   const auto set_ips = [&network](const std::vector<std::string>& texts) {
     for (const std::string& text : texts) network.ips.push_back(*SocketAddress::FromIp(text, 0));
   };
-  up.option_defaults()->always_capture_default(false)->group("Network (docs/network.md)");
+  up.option_defaults()->always_capture_default(false)->group("Network (docs/operate/network.md)");
   CLI::Option* ip =
       up.add_option_function<std::vector<std::string>>(
             "--ip", set_ips, "Address of this machine for media, SIP and HTTPS; one per IP version")
@@ -133,8 +133,8 @@ void AddUpCommand(CLI::App& app) {
       ->check(CLI::Range(0, 64));
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
       ->check(CLI::Range(1024, 65535));
-  CLI::Option* webhook_url =
-      up.add_option("--webhook-url", options->webhook_url, "URL that receives events (docs/webhooks.md)");
+  CLI::Option* webhook_url = up.add_option("--webhook-url", options->webhook_url,
+                                           "URL that receives events (docs/integrate/webhooks.md)");
   webhook_url->needs(up.add_option("--webhook-secret-file", options->webhook_secret_file,
                                    "File with the secret that signs them")
                          ->check(CLI::ExistingFile)

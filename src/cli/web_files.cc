@@ -34,7 +34,7 @@ std::map<std::string, HttpResponse> GetWebFiles() {
           {"/page.js", {200, "text/javascript; charset=utf-8", kRondePageJs}}};
 }
 
-std::string FormatReportHtml(const RunReport& report) {
+std::string FormatReportHtml(const tools::RunReport& report) {
   const std::string run =
       boost::json::serialize(boost::json::object{{"figures", report.figures},
                                                  {"plot", report.plot},

@@ -3,8 +3,8 @@
 #include <map>
 #include <string>
 
-#include "checker/run_report.h"
-#include "io/http.h"
+#include "base/io/http.h"
+#include "tools/checker/run_report.h"
 
 namespace ronde {
 
@@ -12,6 +12,6 @@ namespace ronde {
 std::map<std::string, HttpResponse> GetWebFiles();
 
 // Returns one self-contained page that plots the run, for --html.
-std::string FormatReportHtml(const RunReport& report);
+std::string FormatReportHtml(const tools::RunReport& report);
 
 }  // namespace ronde

@@ -5,21 +5,21 @@
 #include <fstream>
 #include <limits>
 
-#include "checker/run_report.h"
 #include "cli/web_files.h"
-#include "history/history_file.h"
 #include "platform/files.h"
-#include "workload/workload_parser.h"
+#include "tools/checker/run_report.h"
+#include "tools/history/history_file.h"
+#include "tools/workload/workload_parser.h"
 
 namespace ronde {
 namespace {
 
-Result<RunPlan> LoadPlan(std::string_view text, const WorkloadArguments& arguments) {
-  const Result<Workload> workload =
-      ParseWorkload(text, arguments.workload_path, arguments.overrides,
-                    [](const std::string& path) { return ReadWholeFile(path); });
+Result<tools::RunPlan> LoadPlan(std::string_view text, const WorkloadArguments& arguments) {
+  const Result<tools::Workload> workload =
+      tools::ParseWorkload(text, arguments.workload_path, arguments.overrides,
+                           [](const std::string& path) { return ReadWholeFile(path); });
   if (!workload) return workload.GetError();
-  return CreateRunPlan(*workload);
+  return tools::CreateRunPlan(*workload);
 }
 
 Error MakeWriteError(const std::filesystem::path& path) {
@@ -43,7 +43,7 @@ Status WriteOutput(const std::filesystem::path& path, const std::function<Status
   return MakeWriteError(path);
 }
 
-void PrintProgress(const RunProgress& progress) {
+void PrintProgress(const tools::RunProgress& progress) {
   fmt::print(stderr, "{:5.0f} s: {} nodes, {} participants, {} encoder slots in use\n",
              ToSeconds(progress.time), progress.node_count, progress.participant_count, progress.slots_used);
 }
@@ -52,11 +52,11 @@ void PrintProgress(const RunProgress& progress) {
 
 Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
                         const PlanRunner& run_plan) {
-  Result<RunPlan> plan = LoadPlan(text, arguments);
+  Result<tools::RunPlan> plan = LoadPlan(text, arguments);
   if (!plan) return plan.GetError();
   std::optional<std::string> history_path;
   if (arguments.history_directory) {
-    history_path = std::filesystem::path(*arguments.history_directory) / kHistoryFileName;
+    history_path = std::filesystem::path(*arguments.history_directory) / tools::kHistoryFileName;
   }
   for (const std::optional<std::string>& path : {arguments.report_path, arguments.html_path, history_path}) {
     if (const Status status = path ? PrepareOutput(*path) : kOk; !status) return status.GetError();
@@ -64,11 +64,11 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
   fmt::print(stderr, "Running {:?} with seed {}: {} calls and {} clients on {} nodes for {} s\n",
              plan->workload.name, plan->workload.seed, plan->calls.size(), plan->clients.size(),
              plan->workload.cluster.node_count, ToSeconds(plan->workload.duration));
-  const Result<RunHistory> history = run_plan(std::move(*plan), PrintProgress);
+  const Result<tools::RunHistory> history = run_plan(std::move(*plan), PrintProgress);
   if (!history) return history.GetError();
   if (history_path) {
-    const Status status =
-        WriteOutput(*history_path, [&](std::ostream& output) { return WriteHistory(*history, output); });
+    const Status status = WriteOutput(
+        *history_path, [&](std::ostream& output) { return tools::WriteHistory(*history, output); });
     if (!status) return status.GetError();
   }
   if (history->share.count > 1) {
@@ -76,7 +76,7 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
                history->share.index, history->share.count);
     return 0;
   }
-  const RunReport report = CreateRunReport(*history);
+  const tools::RunReport report = tools::CreateRunReport(*history);
   fmt::print("{}", report.summary);
   const auto write_report = [&](const std::optional<std::string>& path, const auto& format_report) -> Status {
     if (!path) return kOk;
@@ -85,7 +85,7 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
       return kOk;
     });
   };
-  if (const Status status = write_report(arguments.report_path, FormatReportJson); !status)
+  if (const Status status = write_report(arguments.report_path, tools::FormatReportJson); !status)
     return status.GetError();
   if (const Status status = write_report(arguments.html_path, FormatReportHtml); !status)
     return status.GetError();
@@ -99,7 +99,7 @@ Result<int> RunWorkloadFile(const WorkloadArguments& arguments, const PlanRunner
 
 std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
   auto arguments = std::make_shared<WorkloadArguments>();
-  subcommand.add_option("workload", arguments->workload_path, "Workload file (docs/workloads.md)");
+  subcommand.add_option("workload", arguments->workload_path, "Workload file (docs/develop/workloads.md)");
   subcommand.add_option("--report", arguments->report_path, "Write the report to this JSON file");
   subcommand.add_option("--html", arguments->html_path, "Plot the run in this self-contained HTML file");
   subcommand.add_option("--history", arguments->history_directory,

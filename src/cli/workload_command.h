@@ -1,19 +1,20 @@
 #pragma once
 
 #include "cli/command.h"
-#include "loadgen/run_coordinator.h"
-#include "workload/workload_parser.h"
+#include "tools/loadgen/run_coordinator.h"
+#include "tools/workload/workload_parser.h"
 
 namespace ronde {
 
-using PlanRunner = std::function<Result<RunHistory>(RunPlan plan, const ProgressCallback& on_progress)>;
+using PlanRunner =
+    std::function<Result<tools::RunHistory>(tools::RunPlan plan, const tools::ProgressCallback& on_progress)>;
 
 struct WorkloadArguments {
   std::string workload_path;
   std::optional<std::string> report_path;
   std::optional<std::string> html_path;
   std::optional<std::string> history_directory;
-  WorkloadOverrides overrides;
+  tools::WorkloadOverrides overrides;
 };
 
 // Adds the arguments that `bench` and `simulate` share. The workload is optional.

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "io/webhook_transport.h"
+#include "base/io/webhook_transport.h"
 #include "platform/event_loop.h"
 #include "platform/thread_pool.h"
 

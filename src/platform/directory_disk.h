@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "io/disk.h"
+#include "base/io/disk.h"
 #include "platform/event_loop.h"
 
 namespace ronde {

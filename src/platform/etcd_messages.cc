@@ -5,7 +5,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
-#include "auth/base64.h"
+#include "base/auth/base64.h"
 
 namespace ronde {
 namespace {

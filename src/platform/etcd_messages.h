@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "io/http.h"
-#include "io/metadata_store.h"
+#include "base/io/http.h"
+#include "base/io/metadata_store.h"
 
 // The requests and responses of etcd's v3 JSON gateway. It encodes bytes in base64 and 64-bit integers as
 // strings, and omits fields that have their default value.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/timer.h"
+#include "base/io/timer.h"
 #include "platform/etcd_messages.h"
 
 namespace ronde {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "io/metadata_store.h"
+#include "base/io/metadata_store.h"
 #include "platform/http_client.h"
 
 namespace ronde {

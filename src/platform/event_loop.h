@@ -10,8 +10,8 @@
 #include <span>
 #include <vector>
 
+#include "base/io/scheduler.h"
 #include "base/lifetime.h"
-#include "io/scheduler.h"
 #include "platform/file_descriptor.h"
 #include "platform/task_queue.h"
 

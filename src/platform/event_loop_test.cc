@@ -5,7 +5,7 @@
 #include <csignal>
 #include <thread>
 
-#include "io/timer.h"
+#include "base/io/timer.h"
 #include "platform/signals.h"
 #include "platform/thread_worker_pool.h"
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/inotify.h>
 
-#include "io/timer.h"
+#include "base/io/timer.h"
 #include "platform/toml_file.h"
 
 namespace ronde {

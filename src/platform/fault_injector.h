@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "io/datagram_socket.h"
-#include "io/disk.h"
-#include "io/metadata_store.h"
+#include "base/io/datagram_socket.h"
+#include "base/io/disk.h"
+#include "base/io/metadata_store.h"
 #include "platform/event_loop.h"
 
 namespace ronde {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "io/http.h"
+#include "base/io/http.h"
 #include "platform/event_loop.h"
 #include "platform/tls_client.h"
 

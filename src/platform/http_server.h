@@ -3,8 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "io/http.h"
-#include "io/rate_limiter.h"
+#include "base/io/http.h"
+#include "base/io/rate_limiter.h"
 #include "platform/event_loop.h"
 #include "platform/tls_context.h"
 

@@ -12,7 +12,7 @@
 #include <boost/beast/core/bind_handler.hpp>
 #include <map>
 
-#include "io/rate_limiter.h"
+#include "base/io/rate_limiter.h"
 #include "platform/connection_counter.h"
 #include "platform/network_stream.h"
 #include "platform/network_thread.h"

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/message_streams.h"
+#include "base/io/message_streams.h"
 #include "platform/event_loop.h"
 #include "platform/tls_context.h"
 

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "io/socket_address.h"
+#include "base/io/socket_address.h"
 #include "platform/file_descriptor.h"
 
 namespace ronde {

@@ -5,7 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
-#include "io/socket_address.h"
+#include "base/io/socket_address.h"
 
 namespace ronde {
 

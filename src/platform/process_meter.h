@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/process_usage.h"
+#include "base/io/process_usage.h"
 #include "platform/event_loop.h"
 
 namespace ronde {

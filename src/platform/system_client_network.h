@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/counters.h"
-#include "io/client_network.h"
+#include "base/io/client_network.h"
 #include "platform/event_loop.h"
 #include "platform/tls_client.h"
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "io/scheduler.h"
+#include "base/io/scheduler.h"
 
 namespace ronde {
 

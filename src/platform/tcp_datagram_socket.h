@@ -7,8 +7,8 @@
 #include <unordered_map>
 
 #include "base/counters.h"
-#include "io/datagram_socket.h"
-#include "io/timer.h"
+#include "base/io/datagram_socket.h"
+#include "base/io/timer.h"
 #include "platform/event_loop.h"
 
 namespace ronde {

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "io/datagram_socket.h"
+#include "base/io/datagram_socket.h"
 #include "platform/event_loop.h"
 #include "platform/native_address.h"
 

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "io/worker_pool.h"
+#include "base/io/worker_pool.h"
 #include "platform/event_loop.h"
 #include "platform/thread_pool.h"
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "config/toml_reader.h"
+#include "base/config/toml_reader.h"
 #include "platform/files.h"
 
 namespace ronde {

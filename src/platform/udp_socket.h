@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/counters.h"
-#include "io/datagram_socket.h"
+#include "base/io/datagram_socket.h"
 #include "platform/event_loop.h"
 
 namespace ronde {

@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "io/http.h"
+#include "base/io/http.h"
 #include "platform/event_loop.h"
 #include "platform/network_stream.h"
 

@@ -8,7 +8,7 @@ import { waitUntilPasses } from "./wait.js";
 
 const WITHOUT_MEDIA = { cameraHeight: 0, hasMicrophone: false };
 
-test("the example of docs/sdk.md shows those who joined earlier, and sends the devices", async (context) => {
+test("the example of docs/integrate/sdk.md shows those who joined earlier, and sends the devices", async (context) => {
   const cluster = await Cluster.start(context);
   const earlier = await SdkClient.join(cluster, 1, "earlier");
   const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));

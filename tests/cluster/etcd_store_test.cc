@@ -7,12 +7,12 @@
 #include <deque>
 #include <optional>
 
-#include "launcher/etcd_certificates.h"
-#include "launcher/process_commands.h"
 #include "platform/child_process.h"
 #include "platform/files.h"
+#include "server/configuration/etcd_certificates.h"
+#include "server/local_cluster/process_commands.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 using ::testing::ElementsAre;
@@ -137,4 +137,4 @@ TEST_F(EtcdStoreTest, FailsReadsAndWritesWithoutQuorum) {
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools

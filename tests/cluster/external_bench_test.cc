@@ -3,15 +3,15 @@
 
 #include <future>
 
-#include "bench/bench_run.h"
-#include "checker/run_report.h"
-#include "history/external_faults.h"
-#include "history/split_history.h"
-#include "launcher/local_cluster.h"
 #include "platform/files.h"
-#include "workload/workload_parser.h"
+#include "server/local_cluster/local_cluster.h"
+#include "tools/bench/bench_run.h"
+#include "tools/checker/run_report.h"
+#include "tools/history/external_faults.h"
+#include "tools/history/split_history.h"
+#include "tools/workload/workload_parser.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 using testing::HasSubstr;
@@ -121,4 +121,4 @@ TEST_F(ExternalBenchTest, RefusesClusterThatDoesNotMatchWorkload) {
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools

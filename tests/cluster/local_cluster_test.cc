@@ -1,16 +1,16 @@
-#include "launcher/local_cluster.h"
+#include "server/local_cluster/local_cluster.h"
 
 #include <gmock/gmock.h>
 
 #include <boost/json/parse.hpp>
 
-#include "launcher/cluster_layout.h"
-#include "launcher/process_config.h"
 #include "platform/child_process.h"
 #include "platform/files.h"
 #include "platform/http_client.h"
+#include "server/configuration/process_config.h"
+#include "server/local_cluster/cluster_layout.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 constexpr TimeDelta kTimeout = 30s;
@@ -221,4 +221,4 @@ TEST_F(LocalClusterTest, ApiRequiresKey) {
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools

@@ -6,13 +6,13 @@
 #include <sstream>
 #include <thread>
 
-#include "launcher/local_cluster.h"
 #include "platform/child_process.h"
 #include "platform/event_loop.h"
 #include "platform/files.h"
 #include "platform/http_client.h"
+#include "server/local_cluster/local_cluster.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 namespace json = boost::json;
@@ -175,4 +175,4 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools

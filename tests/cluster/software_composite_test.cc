@@ -3,17 +3,17 @@
 #include <deque>
 #include <set>
 
-#include "auth/tokens.h"
-#include "bitstream/frame_stamp.h"
-#include "demo/demo_participant.h"
-#include "launcher/local_cluster.h"
+#include "base/auth/tokens.h"
+#include "media/stamp/frame_stamp.h"
+#include "media/video_codec/image_decoder.h"
+#include "media/video_codec/test_pattern.h"
 #include "platform/files.h"
 #include "platform/system_client_network.h"
 #include "platform/thread_worker_pool.h"
-#include "video/image_decoder.h"
-#include "video/test_pattern.h"
+#include "server/local_cluster/local_cluster.h"
+#include "tools/demo/demo_participant.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 constexpr TimeDelta kTimeout = 30s;
@@ -99,4 +99,4 @@ TEST_F(SoftwareCompositeTest, ShowsEveryCameraBeforeAndAfterItsNodeIsKilled) {
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools

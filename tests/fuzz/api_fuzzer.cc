@@ -1,8 +1,8 @@
 #include <boost/json/parse.hpp>
 
-#include "api/page_query.h"
-#include "api/settings_request.h"
 #include "fuzz_input.h"
+#include "gateway/api/page_query.h"
+#include "gateway/api/settings_request.h"
 
 namespace ronde {
 namespace {

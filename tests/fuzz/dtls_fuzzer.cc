@@ -2,7 +2,7 @@
 // handling.
 
 #include "fuzz_input.h"
-#include "webrtc/dtls_transport.h"
+#include "rtc/webrtc/dtls_transport.h"
 
 namespace ronde {
 

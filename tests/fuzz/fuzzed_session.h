@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/check.h"
-#include "rtp/rtcp_messages.h"
-#include "rtp/rtp_packet.h"
-#include "rtp/rtp_session.h"
+#include "rtc/rtp/rtcp_messages.h"
+#include "rtc/rtp/rtp_packet.h"
+#include "rtc/rtp/rtp_session.h"
 
 namespace ronde {
 

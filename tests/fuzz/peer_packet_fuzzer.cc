@@ -1,5 +1,5 @@
+#include "cluster/transport/peer_session.h"
 #include "fuzz_input.h"
-#include "peer/peer_session.h"
 
 namespace ronde {
 

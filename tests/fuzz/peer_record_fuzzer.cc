@@ -1,9 +1,9 @@
 // The plaintext of a packet between nodes, and a serialized frame.
 
 #include "base/serialization.h"
+#include "cluster/transport/records.h"
 #include "fuzz_input.h"
-#include "media/frame.h"
-#include "peer/records.h"
+#include "media/model/frame.h"
 
 namespace ronde {
 

@@ -1,8 +1,8 @@
 // Arbitrary RTCP for a session that is sending video: reports, NACK, PLI, FIR and transport-wide feedback.
 
-#include "congestion/bandwidth_estimator.h"
 #include "fuzz_input.h"
 #include "fuzzed_session.h"
+#include "rtc/congestion/bandwidth_estimator.h"
 
 namespace ronde {
 

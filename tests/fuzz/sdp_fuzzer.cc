@@ -1,5 +1,5 @@
 #include "fuzz_input.h"
-#include "sdp/session_description.h"
+#include "rtc/sdp/session_description.h"
 
 namespace ronde {
 

@@ -1,5 +1,5 @@
+#include "call/signalling/client_messages.h"
 #include "fuzz_input.h"
-#include "signalling/client_messages.h"
 
 namespace ronde {
 

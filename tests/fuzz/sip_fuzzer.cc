@@ -1,8 +1,8 @@
 // A SIP message with its stream framing and its session description. Sofia-SIP is not instrumented.
 
 #include "fuzz_input.h"
-#include "sip/sip_message.h"
-#include "sip/sip_sdp.h"
+#include "rtc/sip/sip_message.h"
+#include "rtc/sip/sip_sdp.h"
 
 namespace ronde {
 

@@ -1,5 +1,5 @@
 #include "fuzz_input.h"
-#include "srtp/srtp_receiver.h"
+#include "rtc/srtp/srtp_receiver.h"
 
 namespace ronde {
 

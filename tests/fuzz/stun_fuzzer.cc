@@ -1,6 +1,6 @@
 #include "fuzz_input.h"
-#include "ice/datagram_kind.h"
-#include "ice/stun_message.h"
+#include "rtc/ice/datagram_kind.h"
+#include "rtc/ice/stun_message.h"
 
 namespace ronde {
 

@@ -1,6 +1,6 @@
-#include "auth/base64.h"
-#include "auth/tokens.h"
-#include "crypto/hmac.h"
+#include "base/auth/base64.h"
+#include "base/auth/tokens.h"
+#include "base/crypto/hmac.h"
 #include "fuzz_input.h"
 
 namespace ronde {

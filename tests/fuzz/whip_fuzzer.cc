@@ -1,6 +1,6 @@
+#include "call/signalling/client_messages.h"
 #include "fuzz_input.h"
-#include "signalling/client_messages.h"
-#include "whip/join_request.h"
+#include "gateway/whip/join_request.h"
 
 namespace ronde {
 

@@ -39,50 +39,55 @@ function(add_mutation_test name target test file original replacement)
 endfunction()
 
 add_mutation_test(edge_epoch_check relay_test StreamRouterTest.RejectsDelayedFramesOfOlderEpoch
-                  relay/relay_stream.cc "location.epoch < location_->epoch" "false")
+                  pipeline/relay/relay_stream.cc "location.epoch < location_->epoch" "false")
 add_mutation_test(
-  settings_before_state simulator_test ServerApiTest.RemovalSurvivesFailoverAndRestartOfEveryNode
-  controller/settings_loader.cc "ready_timer_.StartAfter(kReadyTimeout)" "MarkReady()")
-add_mutation_test(webhook_copies simulator_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
-                  webhook/event_owner.cc "rank <= kBackupCount" "false")
+  settings_before_state integration_test ServerApiTest.RemovalSurvivesFailoverAndRestartOfEveryNode
+  call/controller/settings_loader.cc "ready_timer_.StartAfter(kReadyTimeout)" "MarkReady()")
 add_mutation_test(
-  store_epoch_check recording_test RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease
-  recording/segment_store.cc "!ledger->second.is_fenced && !is_superseded" "true")
+  webhook_copies integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
+  gateway/webhook/event_owner.cc "rank <= kBackupCount" "false")
 add_mutation_test(
-  third_acknowledgement recording_test RecordingFaultTest.SavesNothingWhileOnlyTwoDisksAcceptWrites
-  recording/recording_writer.cc "if (!result) co_return result"
+  store_epoch_check recording_service_test
+  RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease recording/store/segment_store.cc
+  "!ledger->second.is_fenced && !is_superseded" "true")
+add_mutation_test(
+  third_acknowledgement recording_service_test RecordingFaultTest.SavesNothingWhileOnlyTwoDisksAcceptWrites
+  recording/writer/recording_writer.cc "if (!result) co_return result"
   "if (acknowledging_nodes_.size() < 2) co_return result")
 add_mutation_test(
-  segment_sync recording_test RecordingFaultTest.KeepsSavedSegmentsWhenAllNodesLosePower
-  recording/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())"
+  segment_sync recording_service_test RecordingFaultTest.KeepsSavedSegmentsWhenAllNodesLosePower
+  recording/store/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())"
   "completions.CreateCallback()(kOk)")
 add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdatasync
                   platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
-  old_disk_answer recording_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
-  recording/segment_store.cc "response{false, request.begin_index}" "response{true, request.begin_index}")
+  old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
+  recording/store/segment_store.cc "response{false, request.begin_index}"
+  "response{true, request.begin_index}")
 add_mutation_test(
-  old_disk_append recording_test RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation
-  recording/segment_store.cc "count(request.write_set, context_.membership.GetSelf().identity) == 0"
-  "empty(request.write_set)")
+  old_disk_append recording_service_test
+  RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation recording/store/segment_store.cc
+  "count(request.write_set, context_.membership.GetSelf().identity) == 0" "empty(request.write_set)")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
-  forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)" "true")
+  pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"
+  "true")
 add_mutation_test(
   tile_silence_deadline encoding_test CompositorTest.FlagsTileOfPausedNodeAndOmitsTileWithoutFrames
-  encoding/tile_state.cc "now - arrival_time_ > source_frame_interval + kDeadline" "false")
+  pipeline/encoding/tile_state.cc "now - arrival_time_ > source_frame_interval + kDeadline" "false")
 add_mutation_test(
   tile_transit_deadline encoding_test CompositorTest.KeepsFrameRateAndFlagsOnlyTheTileWithJitter
-  media/transit_window.cc "transit_time - arrivals_.front().transit_time > kMaxExcess" "false")
+  media/model/transit_window.cc "transit_time - arrivals_.front().transit_time > kMaxExcess" "false")
 add_mutation_test(
   slot_limit encoding_test RenditionHostTest.RefusesBeyondSlotCountUntilSlotIsFreed
-  encoding/rendition_host.cc "GetUsedSlotCount() >= membership.GetSelf().encoder_slots" "false")
+  pipeline/encoding/rendition_host.cc "GetUsedSlotCount() >= membership.GetSelf().encoder_slots" "false")
 add_mutation_test(
   writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
-  encoding/rendition_output.cc "if (environment_.membership.HasLease())" "if (true)")
+  pipeline/encoding/rendition_output.cc "if (environment_.membership.HasLease())" "if (true)")
 
 # Stale writes in a whole cluster. Each workload expects that edges and stores rejected some, and no violation.
-add_mutated_source(recorder_lease_check recording/recording_writer.cc "context_.membership.HasLease()" "true")
+add_mutated_source(recorder_lease_check recording/writer/recording_writer.cc "context_.membership.HasLease()"
+                   "true")
 add_mutant(no_lease_check ronde writer_lease_check.cc recorder_lease_check.cc)
 add_test(NAME mutation.stale_writes.delayed COMMAND ronde simulate
                                                     ${CMAKE_CURRENT_SOURCE_DIR}/delayed_writer.toml)

@@ -173,7 +173,7 @@ export class Site {
     return (await fetch(`http://${address}/v1/node`, { headers })).json();
   }
 
-  // The settings are those of docs/network.md. Returns the options of `ronde up`.
+  // The settings are those of docs/operate/network.md. Returns the options of `ronde up`.
   #startTurnServer() {
     const secretFile = join(this.directory, "turn-secret");
     writeFileSync(secretFile, "0123456789abcdef\n");

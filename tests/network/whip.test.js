@@ -79,7 +79,7 @@ test(
   { skip },
   async (context) => {
     const site = await Site.start(context, { upArguments: [`--ip=${PRIVATE_IP}`] });
-    // The command of docs/whip.md.
+    // The command of docs/integrate/whip.md.
     const input = "-re -f lavfi -i color=red:640x360:30,noise=alls=20:allf=t -re -f lavfi -i sine=r=48000";
     const video =
       "-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -g 30";

@@ -10,16 +10,16 @@
 #include <list>
 #include <regex>
 
-#include "ice/datagram_kind.h"
-#include "ice/ice_lite_agent.h"
-#include "loadgen/json_fields.h"
 #include "platform/http_server.h"
 #include "platform/udp_socket.h"
-#include "srtp/srtp_receiver.h"
-#include "srtp/srtp_sender.h"
-#include "webrtc/webrtc_transport.h"
+#include "rtc/ice/datagram_kind.h"
+#include "rtc/ice/ice_lite_agent.h"
+#include "rtc/srtp/srtp_receiver.h"
+#include "rtc/srtp/srtp_sender.h"
+#include "rtc/webrtc/webrtc_transport.h"
+#include "tools/loadgen/json_fields.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 struct Member;
@@ -168,14 +168,14 @@ class BareForwarder final : public HttpService, private WebRtcTransport {
 };
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools
 
 int main() {
   ronde::EventLoop loop;
   ronde::Counters counters;
   const ronde::SocketAddress address = *ronde::SocketAddress::FromIp("127.0.0.1", 0);
   const std::unique_ptr<ronde::DatagramSocket> socket = *ronde::CreateUdpSocket(loop, counters, address);
-  ronde::BareForwarder forwarder(loop, *socket, counters);
+  ronde::tools::BareForwarder forwarder(loop, *socket, counters);
   const std::unique_ptr<ronde::HttpServer> server = *ronde::HttpServer::Start(loop, address, forwarder);
   fmt::print("{{\"port\": {}, \"processId\": {}}}\n", server->GetLocalAddress().port, getpid());
   std::fflush(stdout);

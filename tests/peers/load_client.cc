@@ -4,14 +4,14 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "loadgen/client_media.h"
-#include "loadgen/json_fields.h"
-#include "loadgen/speech_payload.h"
-#include "media/audio_packet.h"
+#include "media/model/audio_packet.h"
 #include "platform/event_loop.h"
-#include "rtp/rtp_time.h"
+#include "rtc/rtp/rtp_time.h"
+#include "tools/loadgen/client_media.h"
+#include "tools/loadgen/json_fields.h"
+#include "tools/loadgen/speech_payload.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 constexpr TimeDelta kConnectTimeout = 10s;
@@ -184,4 +184,4 @@ void LoadClient::CountFrame(const ReceivedFrame& received) {
   if (!is_audio) environment_.totals.frame_delays.push_back(received.arrival_time - send_time);
 }
 
-}  // namespace ronde
+}  // namespace ronde::tools

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <vector>
 
-#include "bitstream/synthetic_video_stream.h"
-#include "io/client_network.h"
-#include "io/timer.h"
-#include "webrtc/client_offer.h"
+#include "base/io/client_network.h"
+#include "base/io/timer.h"
+#include "media/stamp/synthetic_video_stream.h"
+#include "rtc/webrtc/client_offer.h"
 
-namespace ronde {
+namespace ronde::tools {
 
 // One member of a call. It subscribes to every other member's camera and microphone.
 struct LoadMember {
@@ -41,9 +41,9 @@ struct LoadTotals {
   std::vector<TimeDelta> frame_delays;
 };
 
-// A client that behaves the same towards each compared server: it joins as docs/protocol.md describes, and
-// uses ICE, DTLS, SRTP, NACK, reports and whatever feedback the answer accepts. It exits the process on
-// failure.
+// A client that behaves the same towards each compared server: it joins as docs/integrate/protocol.md
+// describes, and uses ICE, DTLS, SRTP, NACK, reports and whatever feedback the answer accepts. It exits the
+// process on failure.
 class LoadClient {
  public:
   // The referenced objects outlive the client.
@@ -80,4 +80,4 @@ class LoadClient {
   Timer audio_timer_;
 };
 
-}  // namespace ronde
+}  // namespace ronde::tools

@@ -8,12 +8,12 @@
 #include <list>
 #include <thread>
 
-#include "auth/tokens.h"
-#include "launcher/process_config.h"
+#include "base/auth/tokens.h"
 #include "load_client.h"
 #include "platform/system_client_network.h"
+#include "server/configuration/process_config.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 constexpr int kMeetingSize = 6;
@@ -125,10 +125,10 @@ boost::json::object MeasureServer(const Options& options, const std::vector<Load
 }
 
 }  // namespace
-}  // namespace ronde
+}  // namespace ronde::tools
 
 int main(int argument_count, char** arguments) {
-  ronde::Options options;
+  ronde::tools::Options options;
   CLI::App app("Load generator of scripts/compare_peers");
   app.add_option("--port", options.port, "The server's signalling port on 127.0.0.1")->required();
   app.add_option("--process-id", options.process_id, "The process whose CPU time counts")->required();
@@ -142,7 +142,7 @@ int main(int argument_count, char** arguments) {
   const ronde::Result<ronde::ClusterKeys> keys =
       options.key_file.empty() ? ronde::GenerateClusterKeys() : ronde::LoadClusterKeys(options.key_file);
   if (!keys) return app.exit(CLI::ValidationError("--key-file", keys.GetError().message));
-  fmt::print("{}\n", boost::json::serialize(
-                         ronde::MeasureServer(options, ronde::ListMembers(options, keys->token_key))));
+  fmt::print("{}\n", boost::json::serialize(ronde::tools::MeasureServer(
+                         options, ronde::tools::ListMembers(options, keys->token_key))));
   return 0;
 }

@@ -1,4 +1,4 @@
-// The fields of docs/openapi.json that the dashboard shows.
+// The fields of docs/integrate/openapi.json that the dashboard shows.
 
 export interface Page {
   next_start_after: string | null;

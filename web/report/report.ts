@@ -11,7 +11,7 @@ import { createChart, type Marker, type Series } from "./chart";
 type Percentiles = Record<"p50" | "p99" | "p999" | "max" | "count", number>;
 type Second = Record<string, number | null> & { time_s: number };
 
-/** `figures` is the report of docs/workloads.md; src/checker/plot_data.cc writes `plot`. */
+/** `figures` is the report of docs/develop/workloads.md; tools/checker/plot_data.cc writes `plot`. */
 interface Run {
   summary: string;
   is_successful: boolean;

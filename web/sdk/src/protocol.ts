@@ -1,4 +1,4 @@
-// The messages of docs/protocol.md that this client uses.
+// The messages of docs/integrate/protocol.md that this client uses.
 
 export const PROTOCOL_VERSION = 1;
 

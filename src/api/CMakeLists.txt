@@ -1,2 +1,0 @@
-ronde_add_module(api DEPENDS ronde_auth ronde_controller ronde_io ronde_playback Boost::json Boost::url
-                 TEST_DEPENDS ronde_cluster_testing)

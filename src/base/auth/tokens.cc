@@ -1,0 +1,188 @@
+#include "base/auth/tokens.h"
+
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/auth/base64.h"
+#include "base/auth/cluster_keys.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMaxJoinTokenSize = 8192;
+constexpr double kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
+// Tolerates an issuer whose clock is ahead when it sets "nbf" to its current time.
+constexpr TimeDelta kNotBeforeLeeway = 60s;
+// Takes the position of the JWT header, and is not valid as one.
+constexpr std::string_view kResumeTokenHeader = "resume1";
+
+Error MakeTokenError(std::string_view problem) {
+  return Error{ErrorCode::kUnauthenticated, fmt::format("invalid token: {}", problem)};
+}
+
+std::string ComputeSignature(std::string_view signed_text, std::string_view key) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  RONDE_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), AsBytes(signed_text).data(),
+                   signed_text.size(), digest.data(), nullptr));
+  return EncodeBase64Url(AsText(digest));
+}
+
+std::string SignToken(std::string_view encoded_header, std::string_view payload, std::string_view key) {
+  const std::string signed_text = fmt::format("{}.{}", encoded_header, EncodeBase64Url(payload));
+  return fmt::format("{}.{}", signed_text, ComputeSignature(signed_text, key));
+}
+
+// Returns the decoded payload of "header.payload.signature".
+Result<std::string> VerifySignature(std::string_view token, const KeyRing& keys) {
+  if (std::ranges::count(token, '.') != 2) return MakeTokenError("expected three parts separated by '.'");
+  const std::string_view signed_text = token.substr(0, token.rfind('.'));
+  const auto is_signed_with = [&](std::string_view key) {
+    return AreSecretsEqual(token.substr(signed_text.size() + 1), ComputeSignature(signed_text, key));
+  };
+  if (!keys.VerifyWithAnyKey(is_signed_with))
+    return MakeTokenError("the signature does not match the cluster's token_key");
+  std::optional<std::string> payload = DecodeBase64Url(signed_text.substr(signed_text.find('.') + 1));
+  if (!payload) return MakeTokenError("the payload is not base64url");
+  return std::move(*payload);
+}
+
+Status CheckExpiry(WallTime expiry_time, WallTime now) {
+  if (now < expiry_time) return kOk;
+  return MakeTokenError(fmt::format("it expired {:.0f} s ago", ToSeconds(now - expiry_time)));
+}
+
+json::object ParseObjectOrEmpty(std::string_view text) {
+  json::error_code error;
+  json::value value = json::parse(text, error);
+  return value.is_object() ? std::move(value.get_object()) : json::object();
+}
+
+// Reads claims and keeps the first problem. A null claim counts as absent.
+class ClaimReader {
+ public:
+  explicit ClaimReader(json::object claims) : claims_(std::move(claims)) {}
+
+  std::optional<std::string> ReadString(std::string_view name, bool is_required) {
+    const json::value& value = claims_[name];
+    if (value.is_string()) return std::string(value.get_string());
+    if (is_required || !value.is_null()) ReportProblem(name, "a string");
+    return std::nullopt;
+  }
+
+  std::optional<double> ReadNumber(std::string_view name, double maximum, bool is_required) {
+    const json::value& value = claims_[name];
+    const double number = value.is_number() ? value.to_number<double>() : -1;
+    if (number >= 0 && number <= maximum) return number;
+    if (is_required || !value.is_null()) ReportProblem(name, fmt::format("a number from 0 to {}", maximum));
+    return std::nullopt;
+  }
+
+  bool ReadFlag(std::string_view name, bool default_value) {
+    const json::value& value = claims_[name];
+    if (!value.is_bool() && !value.is_null()) ReportProblem(name, "true or false");
+    return value.is_bool() ? value.get_bool() : default_value;
+  }
+
+  const std::string& GetProblem() const { return problem_; }
+
+ private:
+  void ReportProblem(std::string_view name, std::string_view expected) {
+    if (problem_.empty()) problem_ = fmt::format("the claim \"{}\" must be {}", name, expected);
+  }
+
+  json::object claims_;
+  std::string problem_;
+};
+
+}  // namespace
+
+Status ValidateJoinClaims(const JoinClaims& claims) {
+  if (claims.identity.empty() || claims.identity.size() > kMaxNameSize) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("identity has {} bytes, expected 1 to {}",
+                                                          claims.identity.size(), kMaxNameSize)};
+  }
+  if (claims.name.size() > kMaxNameSize) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("name has {} bytes, expected at most {}", claims.name.size(), kMaxNameSize)};
+  }
+  if (claims.layout != "grid" && claims.layout != "speaker") {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("layout={:?} must be grid or speaker", claims.layout)};
+  }
+  return ValidateCallId(claims.call_id);
+}
+
+std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key) {
+  json::object payload = {
+      {"call", claims.call_id},
+      {"sub", claims.identity},
+      {"exp", std::chrono::floor<std::chrono::seconds>(claims.expiry_time).time_since_epoch().count()}};
+  if (!claims.name.empty()) payload["name"] = claims.name;
+  if (claims.layout != JoinClaims().layout) payload["layout"] = claims.layout;
+  if (claims.encoder_node) payload["encoder_node"] = ToInteger(*claims.encoder_node);
+  if (claims.can_record) payload["can_record"] = true;
+  if (!claims.can_publish) payload["can_publish"] = false;
+  return SignToken(EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})"), json::serialize(payload), token_key);
+}
+
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now) {
+  if (token.size() > kMaxJoinTokenSize) {
+    return MakeTokenError(fmt::format("it has {} bytes, the limit is {}", token.size(), kMaxJoinTokenSize));
+  }
+  json::object header = ParseObjectOrEmpty(DecodeBase64Url(token.substr(0, token.find('.'))).value_or(""));
+  if (header["alg"] != "HS256" || header.contains("crit")) {
+    return MakeTokenError(R"(expected a JWT whose header has "alg": "HS256" and no "crit")");
+  }
+  const Result<std::string> payload = VerifySignature(token, token_key);
+  if (!payload) return payload.GetError();
+
+  ClaimReader reader(ParseObjectOrEmpty(*payload));
+  JoinClaims claims;
+  claims.call_id = reader.ReadString("call", true).value_or("");
+  claims.identity = reader.ReadString("sub", true).value_or("");
+  claims.name = reader.ReadString("name", false).value_or("");
+  claims.layout = reader.ReadString("layout", false).value_or(claims.layout);
+  claims.expiry_time = WallTime(std::chrono::seconds(
+      static_cast<int64_t>(reader.ReadNumber("exp", kMaxUnixSeconds, true).value_or(0))));
+  if (const std::optional<double> node_id = reader.ReadNumber("encoder_node", UINT32_MAX, false)) {
+    claims.encoder_node = NodeId{static_cast<uint32_t>(*node_id)};
+  }
+  claims.can_record = reader.ReadFlag("can_record", claims.can_record);
+  claims.can_publish = reader.ReadFlag("can_publish", claims.can_publish);
+  const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
+  if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
+  if (const Status status = ValidateJoinClaims(claims); !status)
+    return MakeTokenError(status.GetError().message);
+  if (const Status status = CheckExpiry(claims.expiry_time, now); !status) return status.GetError();
+  if (now + kNotBeforeLeeway < start_time) {
+    return MakeTokenError(fmt::format("it becomes valid in {:.0f} s", ToSeconds(start_time - now)));
+  }
+  return claims;
+}
+
+std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key) {
+  Bytes content;
+  AppendBigEndian(content, expiry_time.time_since_epoch().count());
+  AppendBytes(content, payload);
+  return SignToken(kResumeTokenHeader, AsText(content), token_key);
+}
+
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now) {
+  if (token.substr(0, token.find('.')) != kResumeTokenHeader)
+    return MakeTokenError("it is not a resume token");
+  const Result<std::string> content = VerifySignature(token, token_key);
+  if (!content) return content.GetError();
+  ByteReader reader(AsBytes(*content));
+  const WallTime expiry_time(TimeDelta(reader.ReadInteger<int64_t>()));
+  if (const Status status = CheckExpiry(expiry_time, now); !status) return status.GetError();
+  return Bytes(reader.GetRemaining().begin(), reader.GetRemaining().end());
+}
+
+}  // namespace ronde

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/crypto/key_ring.h"
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace ronde {
+
+// Of an identity or a name, in bytes.
+inline constexpr size_t kMaxNameSize = 256;
+
+// The claims of a join token (docs/integrate/protocol.md).
+struct JoinClaims {
+  CallId call_id;
+  std::string identity;
+  std::string name;             // Empty if the token has none.
+  std::string layout = "grid";  // Or "speaker".
+  std::optional<NodeId> encoder_node;
+  WallTime expiry_time;  // Stored in whole seconds.
+  bool can_record = false;
+  bool can_publish = true;  // Audio and video.
+
+  bool operator==(const JoinClaims&) const = default;
+};
+
+// Checks the call ID, the layout and the lengths of `identity` and `name`.
+Status ValidateJoinClaims(const JoinClaims& claims);
+
+// Returns an HS256 JSON Web Token (RFC 7519).
+std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key);
+
+// Fails with kUnauthenticated and a message that names the cause. The returned claims are valid.
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now);
+
+// Signs, but does not encrypt, an opaque payload. Neither kind of token verifies as the other.
+std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key);
+
+// Returns the payload, or fails with kUnauthenticated.
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now);
+
+}  // namespace ronde

@@ -1,1 +1,0 @@
-ronde_add_module(bench DEPENDS ronde_launcher ronde_loadgen ronde_platform)

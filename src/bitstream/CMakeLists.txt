@@ -1,1 +1,0 @@
-ronde_add_module(bitstream DEPENDS ronde_media)

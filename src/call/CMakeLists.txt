@@ -1,1 +1,0 @@
-ronde_add_module(call DEPENDS ronde_cluster ronde_policy)

@@ -1,0 +1,354 @@
+#include "call/controller/call_controller.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "call/controller/state_timeline.h"
+
+namespace ronde {
+namespace {
+
+// An edge that is live but cannot reach this node loses its participants after this long.
+constexpr TimeDelta kSilentEdgeTimeout = 10s;
+// A recording survives this long without participants, so that one who rejoins continues it.
+constexpr TimeDelta kEmptyRecordedCallTimeout = 10s;
+// A longer hold prevents more flapping when people interrupt each other.
+constexpr TimeDelta kMinSpeakerHold = 400ms;
+// Together these bound the cost of a large call's updates, each of which goes to every edge.
+constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
+constexpr TimeDelta kCountUpdateSpacing = 250ms;
+constexpr TimeDelta kRecordingRetryInterval = 250ms;
+constexpr size_t kTimelineCapacityPerType = 100;
+
+}  // namespace
+
+CallController::CallController(const ControllerContext& context, RecordingService& recording_service,
+                               SettingsStore& settings_store, CallObserver* observer, CallId call_id)
+    : context_(context),
+      recording_service_(recording_service),
+      observer_(observer),
+      call_id_(std::move(call_id)),
+      creation_time_(context.scheduler.GetNow()),
+      renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
+      recording_timer_(context.scheduler, [this] { RefreshRecording(); }),
+      last_occupied_time_(creation_time_),
+      update_timer_(context.scheduler, [this] { UpdateState(); }),
+      settings_loader_(context.scheduler, settings_store, call_id_,
+                       std::bind_front(&CallController::ApplySettings, this)),
+      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)),
+      timeline_(kTimelineCapacityPerType) {
+  state_.controller = context.membership.GetSelf().identity;
+  RefreshRecording();
+}
+
+bool CallController::IsYoung() const {
+  return context_.scheduler.GetNow() - creation_time_ < kResumeGracePeriod;
+}
+
+void CallController::HandleReport(NodeIdentity edge_node, EdgeReport report,
+                                  const Messenger::ResponseCallback<EdgeReport>& responder) {
+  const bool is_handover = report.previous_settings.has_value();
+  if (is_handover) ApplySettings(*report.previous_settings);
+  if (is_handover && report.previous_state && report.previous_state->controller != state_.controller)
+    settings_loader_.ScheduleSecondRead();
+  settings_loader_.RunWhenReady(edge_node.id,
+                                [this, edge_node, responder, report = std::move(report)]() mutable {
+                                  responder(ApplyReport(edge_node, std::move(report)));
+                                });
+  if (is_handover) settings_loader_.MarkReady();
+}
+
+void CallController::ApplySettings(const CallSettings& settings) {
+  if (settings.version <= settings_.version) return;
+  settings_ = settings;
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                               context_.scheduler.GetNow());
+  if (!edges_.empty()) ScheduleUpdate();
+}
+
+void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
+                                          const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
+  const bool was_connected = notice.identity.empty() ? IsActive() : roster_.HasIdentity(notice.identity);
+  ApplySettings(notice.settings);
+  confirmations_.WaitForEdges(settings_.version, [was_connected, responder](std::vector<NodeId> edges) {
+    responder(SettingsOutcome{was_connected, std::move(edges)});
+  });
+}
+
+std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node, edge] : edges_) {
+    const bool has_participants = edge.participant_count > 0 || !edge.report_time;
+    if (has_participants && edge.settings_version < settings_version && !context_.membership.IsRevoked(node))
+      node_ids.push_back(node.id);
+  }
+  return node_ids;
+}
+
+bool CallController::IsEvicted(const Participant& participant) const {
+  return settings_.FindEviction(participant, context_.scheduler.GetWallTime()).has_value();
+}
+
+void CallController::AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail) {
+  timeline_.AddEvent({.time = context_.scheduler.GetWallTime(),
+                      .type = type,
+                      .node_id = node_id,
+                      .detail = std::move(detail)});
+}
+
+EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeReport report) {
+  const Timestamp now = context_.scheduler.GetNow();
+  EdgeReportResponse response;
+  if (report.settings_version < settings_.version) response.settings = settings_;
+  const size_t evicted_count =
+      std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
+  for (TimelineEvent& event : report.events) timeline_.AddEvent(std::move(event));
+  Edge& edge = edges_[edge_node];
+  if (!edge.report_time || *edge.report_time <= report.send_time) {
+    edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
+    edge.participant_count = static_cast<int>(report.participants.size() + evicted_count);
+    edge.settings_version = report.settings_version;
+    confirmations_.CheckEdges();
+    response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
+    has_resumed_participant_ |= std::ranges::any_of(
+        report.participants, [](const Participant& participant) { return participant.generation > 1; });
+    if (has_resumed_participant_ && IsYoung()) settings_loader_.ScheduleSecondRead();
+    if (report.previous_state) AdoptState(*report.previous_state);
+    if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;
+    if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
+    ScheduleUpdate();
+    std::erase_if(report.participants, [&](const Participant& participant) {
+      return std::ranges::count(response.superseded_generations,
+                                std::pair(participant.id, participant.generation)) > 0;
+    });
+    if (observer_ != nullptr) observer_->HandleReport(report);
+  }
+  if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
+    response.state = state_;
+  return response;
+}
+
+void CallController::AdoptState(const CallState& state) {
+  const bool is_own_state = state.controller == state_.controller &&
+                            state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
+  if (is_own_state || !IsYoung()) return;
+  const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
+  for (const Participant* participant : state.ListParticipants())
+    edges_.try_emplace(participant->edge_node, adopted_edge);
+  for (const NodeIdentity& node : state.audio_nodes) {
+    Edge& edge = edges_.try_emplace(node, adopted_edge).first->second;
+    edge.has_adopted_audio = !edge.report_time;
+  }
+  roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                               context_.scheduler.GetNow());
+  if (!has_adopted_state_) {
+    described_state_.renditions = state.renditions;
+    const NodeId previous_node = state.controller.id;
+    if (context_.membership.IsRevoked(state.controller))
+      AddTimelineEvent(TimelineEventType::kNodeFailed, previous_node, "controller");
+    if (state.controller != state_.controller) {
+      AddTimelineEvent(TimelineEventType::kControllerMoved, state_.controller.id,
+                       fmt::format("from node {}", ToInteger(previous_node)));
+    }
+  }
+  is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
+  renditions_.AdoptRenditions(state.renditions);
+  if (recording_knowledge_ != RecordingKnowledge::kRead) {
+    recording_id_ = state.recording_id;
+    recording_knowledge_ = RecordingKnowledge::kPresumed;
+  }
+}
+
+void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (state_.active_speaker == participant_id || now - speaker_change_time_ < kMinSpeakerHold) return;
+  speaker_change_time_ = now;
+  roster_.SetActiveSpeaker(participant_id);
+  ScheduleUpdate();
+}
+
+Status CallController::PublishData(const DataMessage& message) {
+  Status status =
+      data_limiter_.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
+  if (status) context_.messenger.SendToMany(ListReportingEdges(), DataDelivery{call_id_, message});
+  return status;
+}
+
+void CallController::HandleNodeRevoked(NodeIdentity node) {
+  renditions_.HandleNodeRevoked(node);
+  if (const auto edge = edges_.find(node); edge != edges_.end()) {
+    AddTimelineEvent(TimelineEventType::kNodeFailed, node.id, "edge");
+    edge->second.expiry_time =
+        std::min(edge->second.expiry_time, context_.scheduler.GetNow() + kResumeGracePeriod);
+  }
+}
+
+void CallController::RefreshRecording() {
+  recording_timer_.Stop();
+  recording_guard_.CancelCallbacks();
+  recording_service_.FindActiveRecording(
+      call_id_, recording_guard_.Bind([this](const Result<std::optional<RecordingId>>& id) {
+        if (id) {
+          if (std::exchange(recording_id_, *id) != *id && observer_ != nullptr)
+            observer_->HandleRecordingChange(call_id_);
+          recording_knowledge_ = RecordingKnowledge::kRead;
+        } else {
+          recording_knowledge_ = std::max(recording_knowledge_, RecordingKnowledge::kPresumed);
+          recording_timer_.StartAfter(
+              kRecordingRetryInterval +
+              TimeDelta(context_.scheduler.GenerateRandom() % kRecordingRetryInterval.count()));
+        }
+        ScheduleUpdate();
+      }));
+}
+
+RosterPage CallController::GetRosterPage(uint32_t offset) const {
+  return {static_cast<uint32_t>(roster_.GetParticipantCount()),
+          roster_.ListParticipants(offset, RosterRequest::kPageSize)};
+}
+
+CallSummary CallController::GetSummary() const {
+  CallSummary summary{.call_id = call_id_,
+                      .controller_node = state_.controller.id,
+                      .participant_count = static_cast<uint32_t>(roster_.GetParticipantCount()),
+                      .edge_count = static_cast<uint32_t>(edges_.size()),
+                      .recording_id = recording_id_};
+  for (const RenditionStatus& status : state_.renditions) {
+    ++(status.location ? summary.rendition_count : summary.refused_rendition_count);
+    if (status.location && status.key == kMainComposite) summary.composite_node = status.location->origin.id;
+  }
+  return summary;
+}
+
+CallDescription CallController::DescribeCall(const DescribeCallRequest& request) const {
+  CallDescription description{
+      .summary = GetSummary(),
+      .active_speaker = state_.active_speaker,
+      .publishers = state_.publishers,
+      .renditions = state_.renditions,
+      .participants = roster_.ListParticipantsByIdentity(request.start_after, request.participant_limit + 1),
+      .settings = settings_};
+  description.has_more_participants = description.participants.size() > request.participant_limit;
+  if (description.has_more_participants) description.participants.pop_back();
+  if (request.needs_timeline) description.timeline = timeline_.ListEvents();
+  return description;
+}
+
+bool CallController::RunMaintenance() {
+  if (!settings_loader_.IsReady()) return true;
+  const Timestamp now = context_.scheduler.GetNow();
+  std::erase_if(edges_, [&](const auto& entry) {
+    // Adoption relies on knowing which edges have reported, the empty ones included.
+    if (entry.second.expiry_time > now || (IsYoung() && roster_.GetParticipantCount() > 0)) return false;
+    roster_.RemoveEdge(entry.first, now);
+    ScheduleUpdate();
+    return true;
+  });
+  if (!edges_.empty()) last_occupied_time_ = now;
+  if (!edges_.empty() || (recording_id_ && now - last_occupied_time_ < kEmptyRecordedCallTimeout))
+    return true;
+  EndCall();
+  return false;
+}
+
+void CallController::EndCall() {
+  renditions_.StopAllRenditions();
+  if (recording_id_) recording_service_.StopRecording(*recording_id_, [](const Result<RecordingSummary>&) {});
+}
+
+void CallController::ScheduleUpdate() {
+  update_timer_.StartNoLaterThan(
+      std::max(context_.scheduler.GetNow(), publish_time_ + kUpdateSpacingPerEdge * std::ssize(edges_)));
+}
+
+void CallController::UpdateState() {
+  if (!settings_loader_.IsReady()) return;
+  CallState state = state_;
+  roster_.FillState(state);
+  is_adoption_pending_ = false;
+  for (const auto& [node, edge] : edges_) {
+    if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
+      state.audio_nodes.push_back(node);
+  }
+  if (recording_knowledge_ != RecordingKnowledge::kUnknown && context_.membership.HasLease()) {
+    renditions_.ApplyDemand(ComputeDemand(state));
+  }
+  if (recording_id_ && !state.publishers.empty())
+    ReportVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
+  const bool is_encoder_missing = recording_id_ && renditions_.IsRefused(kMainComposite);
+  if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing) {
+    recording_service_.ReportMissingEncoder(*recording_id_);
+  }
+  state.renditions = renditions_.ListStatuses();
+  state.recording_id = recording_id_;
+  state.settings_version = settings_.version;
+
+  const bool has_urgent_change = state != state_;
+  state.participant_count = static_cast<uint32_t>(roster_.GetParticipantCount());
+  if (state == state_) return;
+  if (has_urgent_change || context_.scheduler.GetNow() >= publish_time_ + kCountUpdateSpacing) {
+    PublishState(std::move(state));
+  } else {
+    update_timer_.StartNoLaterThan(publish_time_ + kCountUpdateSpacing);
+  }
+}
+
+// After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
+void CallController::ReportVideoStart(const Participant& earliest_publisher) {
+  const WallTime time = earliest_publisher.join_time;
+  const bool is_first = std::exchange(recording_id_with_video_, recording_id_) != recording_id_;
+  if (!is_first && !(IsYoung() && earliest_publisher.generation > 1 && time < video_start_time_)) return;
+  recording_service_.ReportVideoStart(*recording_id_, time,
+                                      is_first ? std::nullopt : std::optional(video_start_time_));
+  video_start_time_ = time;
+}
+
+RenditionDemand CallController::ComputeDemand(const CallState& state) const {
+  RenditionDemand demand{.sources = state.ListSources(),
+                         .recording_id = recording_id_,
+                         .audio_locations = state.ListAudioLocations(call_id_),
+                         .audience_size = roster_.GetParticipantCount(),
+                         .is_recovering = has_resumed_participant_ && IsYoung()};
+  for (const auto& [node, edge] : edges_)
+    demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
+  for (const Participant& publisher : state.publishers) {
+    demand.names[publisher.id] = publisher.name.empty() ? publisher.identity : publisher.name;
+  }
+  if (recording_id_) demand.keys.insert(kMainComposite);
+  if (const Participant* earliest = roster_.FindEarliestParticipant()) {
+    demand.layout = earliest->composite_layout;
+    demand.preferred_node = earliest->encoder_node_hint;
+  }
+  return demand;
+}
+
+void CallController::PublishState(CallState state) {
+  publish_time_ = context_.scheduler.GetNow();
+  // The monotonic clock keeps versions increasing across the controllers that this incarnation runs.
+  state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
+  state_ = std::move(state);
+  AddRenditionEvents(described_state_, state_, context_.scheduler.GetWallTime(), timeline_);
+  described_state_.renditions = state_.renditions;
+  context_.messenger.SendToMany(ListReportingEdges(), CallStateUpdate{call_id_, state_});
+}
+
+std::map<NodeId, int> CallController::CountParticipantsByEdge() const {
+  std::map<NodeId, int> counts;
+  for (const auto& [node, edge] : edges_) {
+    if (edge.participant_count > 0 && context_.membership.IsLive(node))
+      counts[node.id] = edge.participant_count;
+  }
+  return counts;
+}
+
+std::vector<NodeId> CallController::ListReportingEdges() const {
+  std::vector<NodeId> destinations;
+  for (const auto& [node, edge] : edges_) {
+    if (edge.report_time && !context_.membership.IsRevoked(node)) destinations.push_back(node.id);
+  }
+  return destinations;
+}
+
+}  // namespace ronde

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "call/controller/rendition_set.h"
+#include "call/controller/roster.h"
+#include "call/controller/settings_confirmations.h"
+#include "call/controller/settings_loader.h"
+#include "call/protocol/call_messages.h"
+#include "call/protocol/data_message.h"
+#include "call/protocol/inspection_messages.h"
+#include "recording/service/recording_service.h"
+
+namespace ronde {
+
+// Follows the calls that this node controls.
+class CallObserver {
+ public:
+  virtual ~CallObserver() = default;
+  // For each accepted report. `report.participants` has only those who are in the call.
+  virtual void HandleReport(const EdgeReport& report) = 0;
+  // A recording of the call may have started or stopped.
+  virtual void HandleRecordingChange(const CallId& call_id) = 0;
+};
+
+// Controls one call: merges the reports of its edge nodes into the call's state, sends that state back, and
+// keeps the renditions running that subscribers and the recording need. All its state is rebuilt from the
+// edges and the metadata store. Destruction leaves the renditions to the next controller.
+class CallController {
+ public:
+  CallController(const ControllerContext& context, RecordingService& recording_service,
+                 SettingsStore& settings_store, CallObserver* observer, CallId call_id);
+
+  // Answers once the call's settings are known, unless the edge reports again before that.
+  void HandleReport(NodeIdentity edge_node, EdgeReport report,
+                    const Messenger::ResponseCallback<EdgeReport>& responder);
+  // Ignores settings that are not newer.
+  void ApplySettings(const CallSettings& settings);
+  void HandleSettingsNotice(const CallSettingsNotice& notice,
+                            const Messenger::ResponseCallback<CallSettingsNotice>& responder);
+  bool IsActive() const { return roster_.GetParticipantCount() > 0; }
+  CallSummary GetSummary() const;
+  CallDescription DescribeCall(const DescribeCallRequest& request) const;
+  void HandleSpeakerClaim(ParticipantId participant_id);
+  // Sends the message to every edge of the call.
+  Status PublishData(const DataMessage& message);
+  void HandleNodeRevoked(NodeIdentity node);
+  void HandleLeaseChange() { ScheduleUpdate(); }
+  // Reads the call's active recording from the metadata store, until that succeeds.
+  void RefreshRecording();
+  RosterPage GetRosterPage(uint32_t offset) const;
+  std::map<NodeId, int> CountParticipantsByEdge() const;
+
+  // Call a few times per second. Removes expired edges. Returns false once the call has ended.
+  bool RunMaintenance();
+
+ private:
+  struct Edge {
+    // Of the newest report, on the edge's clock. Absent while the edge is known from an adopted state only.
+    std::optional<Timestamp> report_time;
+    Timestamp expiry_time;
+    std::set<RenditionKey> demanded_renditions;
+    bool has_adopted_audio = false;
+    int participant_count = 0;
+    Epoch settings_version{};
+  };
+
+  bool IsYoung() const;
+  EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
+  bool IsEvicted(const Participant& participant) const;
+  std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
+  void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
+  void AdoptState(const CallState& state);
+  void ScheduleUpdate();
+  void UpdateState();
+  void ReportVideoStart(const Participant& earliest_publisher);
+  RenditionDemand ComputeDemand(const CallState& state) const;
+  void PublishState(CallState state);
+  std::vector<NodeId> ListReportingEdges() const;
+  void EndCall();
+
+  const ControllerContext& context_;
+  RecordingService& recording_service_;
+  CallObserver* const observer_;  // May be null.
+  const CallId call_id_;
+  const Timestamp creation_time_;
+  Roster roster_;
+  std::map<NodeIdentity, Edge> edges_;
+  RenditionSet renditions_;
+  CallState state_;
+  bool has_resumed_participant_ = false;
+  bool has_adopted_state_ = false;
+  // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
+  bool is_adoption_pending_ = false;
+  DataLimiter data_limiter_;
+
+  std::optional<std::string> recording_id_;
+  // Renditions are left alone while kUnknown, because a request without the recording would end its writer.
+  enum class RecordingKnowledge {
+    kUnknown,
+    kPresumed,
+    kRead
+  } recording_knowledge_ = RecordingKnowledge::kUnknown;
+  std::optional<std::string> recording_id_with_video_;
+  WallTime video_start_time_;  // As last reported.
+  bool has_reported_missing_encoder_ = false;
+  Timer recording_timer_;
+  CallbackGuard recording_guard_;
+
+  Timestamp speaker_change_time_;
+  Timestamp publish_time_;
+  Timestamp last_occupied_time_;
+  Timer update_timer_;
+
+  CallSettings settings_;
+  SettingsLoader settings_loader_;
+  SettingsConfirmations confirmations_;
+  CallTimeline timeline_;
+  // The renditions as the timeline last described them.
+  CallState described_state_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,81 @@
+#include "call/controller/call_placer.h"
+
+#include "cluster/membership/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+// Covers a client's handshake and the distribution of its node's load.
+constexpr TimeDelta kPendingDuration = 1s;
+constexpr TimeDelta kLastAssignmentLifetime = 30s;
+// Beyond this, a call is kept together only once its first participant has connected.
+constexpr size_t kMaxLastAssignmentCount = 10'000;
+// Only a few nodes are compared, so that the placers of a large cluster do not all choose one idle node.
+constexpr size_t kNewNodeCandidateCount = 4;
+
+}  // namespace
+
+NodeId CallPlacer::PlaceParticipant(const PlacementRequest& request, ParticipantCounts call_counts) {
+  RemoveExpiredAssignments();
+  const bool is_together = request.strategy == PlacementStrategy::kTogether;
+  const Assignment assignment{
+      context_.scheduler.GetNow(),
+      is_together ? SelectCallNode(request, std::move(call_counts)) : SelectLightlyLoadedNode()};
+  pending_assignments_.push_back(assignment);
+  ++pending_counts_[assignment.node_id];
+  if (is_together && last_assignments_.size() < kMaxLastAssignmentCount)
+    last_assignments_[request.call_id] = assignment;
+  return assignment.node_id;
+}
+
+NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCounts call_counts) const {
+  if (const auto last = last_assignments_.find(request.call_id); last != last_assignments_.end())
+    call_counts.try_emplace(last->second.node_id, 1);
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
+  std::vector<EdgeCandidate> candidates;
+  size_t new_node_count = 0;
+  double total_load = 0;
+  // The first node in this order is the call's controller, and the second is its successor.
+  for (const NodeRecord* node : RankNodesByHash(nodes, request.call_id)) {
+    const NodeId node_id = node->identity.id;
+    const int load = EstimateLoad(node_id);
+    total_load += load;
+    if (const auto count = call_counts.find(node_id); count != call_counts.end()) {
+      candidates.push_back({node_id, load, count->second});
+    } else if (new_node_count++ < kNewNodeCandidateCount) {
+      candidates.push_back({node_id, load});
+    }
+  }
+  return SelectEdgeNode(candidates, total_load / static_cast<double>(nodes.size()), request.connected_node);
+}
+
+NodeId CallPlacer::SelectLightlyLoadedNode() const {
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
+  const auto draw_node = [&] {
+    return nodes[context_.scheduler.GenerateRandom() % nodes.size()].identity.id;
+  };
+  const NodeId first = draw_node();
+  const NodeId second = draw_node();
+  return EstimateLoad(second) < EstimateLoad(first) ? second : first;
+}
+
+int CallPlacer::EstimateLoad(NodeId node_id) const {
+  const auto pending = pending_counts_.find(node_id);
+  return context_.membership.GetLoad(node_id).participant_count +
+         (pending != pending_counts_.end() ? pending->second : 0);
+}
+
+void CallPlacer::RemoveExpiredAssignments() {
+  const Timestamp now = context_.scheduler.GetNow();
+  while (!pending_assignments_.empty() && now - pending_assignments_.front().time >= kPendingDuration) {
+    const auto count = pending_counts_.find(pending_assignments_.front().node_id);
+    if (--count->second == 0) pending_counts_.erase(count);
+    pending_assignments_.pop_front();
+  }
+  if (now < next_sweep_time_) return;
+  next_sweep_time_ = now + kPendingDuration;
+  std::erase_if(last_assignments_,
+                [&](const auto& entry) { return now - entry.second.time >= kLastAssignmentLifetime; });
+}
+
+}  // namespace ronde

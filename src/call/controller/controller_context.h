@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/counters.h"
+#include "base/io/scheduler.h"
+#include "cluster/membership/membership.h"
+#include "cluster/membership/messenger.h"
+
+namespace ronde {
+
+// The services of one incarnation that controllers use. They outlive them.
+struct ControllerContext {
+  Scheduler& scheduler;
+  Messenger& messenger;
+  Membership& membership;
+  Counters& counters;
+};
+
+}  // namespace ronde

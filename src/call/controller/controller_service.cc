@@ -1,0 +1,194 @@
+#include "call/controller/controller_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "call/protocol/controller_link.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaintenanceInterval = 250ms;
+constexpr TimeDelta kNoticeTimeout = 500ms;
+constexpr TimeDelta kNoticeRetryDelay = 100ms;
+constexpr int kMaxNoticeAttempts = 100;
+
+}  // namespace
+
+ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
+                                     MetadataStore& metadata_store, CallObserver* observer)
+    : context_(context),
+      recording_service_(recording_service),
+      observer_(observer),
+      settings_store_(context_, metadata_store),
+      maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
+  Messenger& messenger = context_.messenger;
+  registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
+      [this](const MessageSender& sender, EdgeReport report, const auto& responder) {
+        HandleReport(sender, std::move(report), responder);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CallSettingsNotice>(
+      [this](const MessageSender&, const CallSettingsNotice& notice, const auto& responder) {
+        HandleSettingsNotice(notice, responder);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
+      [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
+        responder(DescribeCall(request));
+      }));
+  registrations_.push_back(
+      messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
+        if (CallController* controller = FindController(claim.call_id))
+          controller->HandleSpeakerClaim(claim.participant_id);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RecordingChangeNotice>(
+      [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
+        if (CallController* controller = FindController(notice.call_id)) controller->RefreshRecording();
+        if (observer_ != nullptr) observer_->HandleRecordingChange(notice.call_id);
+        responder(CheckOwnership(notice.call_id));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
+      [this](const MessageSender&, const RosterRequest& request, const auto& responder) {
+        if (const Status status = CheckOwnership(request.call_id); !status)
+          return responder(status.GetError());
+        const CallController* controller = FindController(request.call_id);
+        responder(controller != nullptr ? controller->GetRosterPage(request.offset) : RosterPage{});
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<PublishDataRequest>(
+      [this](const MessageSender&, const PublishDataRequest& request, const auto& responder) {
+        if (CallController* controller = FindController(request.call_id))
+          return responder(controller->PublishData(request.message));
+        responder(Error{ErrorCode::kUnavailable,
+                        fmt::format("the controller of call_id={} is moving", request.call_id)});
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
+      [this](const MessageSender&, const SetRecordingRequest& request, const auto& responder) {
+        SetRecording(request, responder);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<PlacementRequest>(
+      [this](const MessageSender&, const PlacementRequest& request, const auto& responder) {
+        const CallController* controller = FindController(request.call_id);
+        responder(placer_.PlaceParticipant(request, controller != nullptr
+                                                        ? controller->CountParticipantsByEdge()
+                                                        : CallPlacer::ParticipantCounts{}));
+      }));
+  const auto remove_moved_calls = [this](const NodeRecord&) {
+    std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
+  };
+  registrations_.push_back(
+      context_.membership.AddObserver({.on_node_added = remove_moved_calls,
+                                       .on_node_revoked =
+                                           [this](const NodeIdentity& node) {
+                                             for (auto& [call_id, controller] : controllers_)
+                                               controller.HandleNodeRevoked(node);
+                                           },
+                                       .on_lease_changed =
+                                           [this](bool) {
+                                             for (auto& [call_id, controller] : controllers_)
+                                               controller.HandleLeaseChange();
+                                           },
+                                       .on_node_draining = remove_moved_calls}));
+  maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+}
+
+std::vector<CallId> ControllerService::ListCalls() const {
+  std::vector<CallId> call_ids;
+  call_ids.reserve(controllers_.size());
+  for (const auto& [call_id, controller] : controllers_) call_ids.push_back(call_id);
+  return call_ids;
+}
+
+std::vector<CallSummary> ControllerService::ListActiveCalls(const CallId& start_after,
+                                                            size_t max_count) const {
+  std::vector<CallSummary> summaries;
+  for (auto entry = controllers_.upper_bound(start_after);
+       entry != controllers_.end() && summaries.size() < max_count; ++entry) {
+    if (entry->second.IsActive()) summaries.push_back(entry->second.GetSummary());
+  }
+  return summaries;
+}
+
+void ControllerService::HandleSettingsNotice(
+    const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
+  settings_cache_.AddSettings(notice.call_id, notice.settings);
+  if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
+  if (CallController* controller = FindController(notice.call_id))
+    return controller->HandleSettingsNotice(notice, responder);
+  responder(SettingsOutcome());
+}
+
+Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {
+  if (const Status status = CheckOwnership(request.call_id); !status) return status.GetError();
+  const CallController* controller = FindController(request.call_id);
+  if (controller == nullptr || !controller->IsActive()) return std::optional<CallDescription>();
+  return std::optional(controller->DescribeCall(request));
+}
+
+Status ControllerService::CheckOwnership(const CallId& call_id) const {
+  const NodeIdentity owner = SelectController(context_.membership, call_id);
+  if (owner == context_.membership.GetSelf().identity) return kOk;
+  return Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved to node_id={}",
+                                                    call_id, ToInteger(owner.id))};
+}
+
+CallController* ControllerService::FindController(const CallId& call_id) {
+  const auto entry = controllers_.find(call_id);
+  return entry != controllers_.end() ? &entry->second : nullptr;
+}
+
+void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
+                                     const Messenger::ResponseCallback<EdgeReport>& responder) {
+  if (context_.membership.IsRevoked(edge_node)) {
+    return responder(Error{ErrorCode::kStaleEpoch,
+                           fmt::format("incarnation={} of node_id={} was revoked",
+                                       ToInteger(edge_node.incarnation), ToInteger(edge_node.id))});
+  }
+  CallController* controller = FindController(report.call_id);
+  if (controller == nullptr) {
+    if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
+    controller = &controllers_
+                      .try_emplace(report.call_id, context_, recording_service_, settings_store_, observer_,
+                                   report.call_id)
+                      .first->second;
+    if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
+      controller->ApplySettings(*settings);
+  }
+  controller->HandleReport(edge_node, std::move(report), responder);
+}
+
+void ControllerService::SetRecording(const SetRecordingRequest& request,
+                                     const std::function<void(Status)>& responder) {
+  const auto respond = [responder](const Result<RecordingSummary>& summary) {
+    responder(summary ? Status(kOk) : summary.GetError());
+  };
+  if (request.is_enabled) return recording_service_.StartRecording(request.call_id, respond);
+  recording_service_.FindActiveRecording(
+      request.call_id, guard_.Bind([this, responder, respond](const Result<std::optional<RecordingId>>& id) {
+        if (!id) return responder(id.GetError());
+        if (!*id) return responder(kOk);
+        recording_service_.StopRecording(**id, respond);
+      }));
+}
+
+void ControllerService::SendRecordingNotice(const CallId& call_id, int attempt_index) {
+  context_.messenger.Call(
+      SelectController(context_.membership, call_id).id, RecordingChangeNotice{call_id}, kNoticeTimeout,
+      guard_.Bind([this, call_id, attempt_index](const Status& status) {
+        if (status) return;
+        if (attempt_index + 1 == kMaxNoticeAttempts) {
+          return spdlog::error("recording change did not reach the controller call_id={}: {}", call_id,
+                               status.GetError().message);
+        }
+        context_.scheduler.ScheduleTask(
+            context_.scheduler.GetNow() + kNoticeRetryDelay,
+            guard_.Bind([this, call_id, attempt_index] { SendRecordingNotice(call_id, attempt_index + 1); }));
+      }));
+}
+
+void ControllerService::RunMaintenance() {
+  // Without a lease, silence from the edges says nothing about the call.
+  if (!context_.membership.HasLease()) return;
+  for (auto entry = controllers_.begin(); entry != controllers_.end();) {
+    entry = entry->second.RunMaintenance() ? std::next(entry) : controllers_.erase(entry);
+  }
+}
+
+}  // namespace ronde

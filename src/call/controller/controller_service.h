@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "call/controller/call_controller.h"
+#include "call/controller/call_placer.h"
+
+namespace ronde {
+
+// Runs the controllers of the calls that the rendezvous hash assigns to this incarnation.
+class ControllerService {
+ public:
+  // The arguments must outlive this object. `observer` may be null.
+  ControllerService(const ControllerContext& context, RecordingService& recording_service,
+                    MetadataStore& metadata_store, CallObserver* observer = nullptr);
+
+  // Tells the call's controller, on whichever node, that the call's recording was started or stopped.
+  void AnnounceRecordingChange(const CallId& call_id) { SendRecordingNotice(call_id, 0); }
+
+  std::vector<CallId> ListCalls() const;
+  // Returns the calls that have participants, in order of ID.
+  std::vector<CallSummary> ListActiveCalls(const CallId& start_after, size_t max_count) const;
+  SettingsStore& GetSettingsStore() { return settings_store_; }
+
+ private:
+  Status CheckOwnership(const CallId& call_id) const;
+  CallController* FindController(const CallId& call_id);
+  void HandleReport(NodeIdentity edge_node, EdgeReport report,
+                    const Messenger::ResponseCallback<EdgeReport>& responder);
+  void HandleSettingsNotice(const CallSettingsNotice& notice,
+                            const Messenger::ResponseCallback<CallSettingsNotice>& responder);
+  Result<std::optional<CallDescription>> DescribeCall(const DescribeCallRequest& request);
+  void SendRecordingNotice(const CallId& call_id, int attempt_index);
+  void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
+  void RunMaintenance();
+
+  const ControllerContext context_;
+  RecordingService& recording_service_;
+  CallObserver* const observer_;
+  SettingsStore settings_store_;
+  SettingsCache settings_cache_;
+  std::map<CallId, CallController> controllers_;
+  CallPlacer placer_{context_};
+  Timer maintenance_timer_;
+  std::vector<Registration> registrations_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,121 @@
+#include "call/controller/rendition_set.h"
+
+#include <algorithm>
+
+#include "media/policy/placement.h"
+
+namespace ronde {
+namespace {
+
+// How long a rendition outlives its last subscriber. A longer time saves a restart when the demand
+// returns, and holds a slot meanwhile.
+TimeDelta GetLingerTime(const RenditionKey& key) { return key == kMainComposite ? 1s : 200ms; }
+
+std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const RenditionDemand& demand) {
+  if (key.IsComposite()) return SelectCompositeTiles(demand.layout, demand.sources);
+  const auto source = std::ranges::find(demand.sources, key.source, &VideoSource::id);
+  if (source == demand.sources.end()) return std::nullopt;
+  return CompositeTiles{.tiles = {*source}};
+}
+
+CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDemand& demand) {
+  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value()};
+  for (const VideoSource& tile : content.tiles) {
+    const auto name = demand.names.find(tile.id.participant_id);
+    if (name != demand.names.end()) overlay.names.insert(*name);
+  }
+  return overlay;
+}
+
+}  // namespace
+
+RenditionSet::RenditionSet(const ControllerContext& context, const CallId& call_id,
+                           std::function<void()> on_change)
+    : context_(context),
+      call_id_(call_id),
+      on_change_(on_change),
+      linger_timer_(context.scheduler, std::move(on_change)) {}
+
+void RenditionSet::AddRendition(const RenditionKey& key, std::optional<StreamLocation> location,
+                                bool is_failover) {
+  entries_[key].supervisor =
+      std::make_unique<RenditionSupervisor>(context_, call_id_, key, location, is_failover, on_change_);
+}
+
+void RenditionSet::AdoptRenditions(std::span<const RenditionStatus> statuses) {
+  for (const RenditionStatus& status : statuses) {
+    if (!status.location || entries_.contains(status.key)) continue;
+    AddRendition(status.key, status.location, false);
+    // Its subscribers may have lost their node along with the controller.
+    entries_[status.key].stop_time = context_.scheduler.GetNow() + kResumeGracePeriod / 2;
+  }
+}
+
+void RenditionSet::StopUnneededRenditions(const RenditionDemand& demand) {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    auto& [key, entry] = *iterator;
+    if (demand.keys.contains(key)) {
+      entry.stop_time.reset();
+    } else if (!entry.stop_time) {
+      entry.stop_time = entry.supervisor->IsRefused() ? now : now + GetLingerTime(key);
+    }
+    if ((entry.stop_time && *entry.stop_time <= now) || !SelectContent(key, demand)) {
+      entry.supervisor->StopRendition();
+      iterator = entries_.erase(iterator);
+      continue;
+    }
+    if (entry.stop_time) linger_timer_.StartNoLaterThan(*entry.stop_time);
+    ++iterator;
+  }
+}
+
+void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
+  StopUnneededRenditions(demand);
+  keys_over_cap_.clear();
+  for (const RenditionKey& key : demand.keys) {
+    if (entries_.contains(key) || !SelectContent(key, demand)) continue;
+    if (key == kMainComposite ||
+        entries_.size() - entries_.count(kMainComposite) < kMaxExtraRenditionsPerCall) {
+      AddRendition(key, std::nullopt, demand.is_recovering);
+    } else {
+      keys_over_cap_.push_back(key);
+    }
+  }
+  for (const auto& [key, entry] : entries_) {
+    const CompositeTiles content = *SelectContent(key, demand);
+    const bool is_recorded = key == kMainComposite && demand.recording_id;
+    entry.supervisor->SetSpecification(
+        {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),
+         is_recorded ? demand.recording_id : std::nullopt,
+         is_recorded ? demand.audio_locations : std::vector<StreamLocation>(), demand.preferred_node,
+         demand.audience_size});
+  }
+}
+
+void RenditionSet::HandleNodeRevoked(NodeIdentity node) {
+  for (const auto& [key, entry] : entries_) entry.supervisor->HandleNodeRevoked(node);
+}
+
+void RenditionSet::StopAllRenditions() {
+  for (const auto& [key, entry] : entries_) entry.supervisor->StopRendition();
+  entries_.clear();
+}
+
+std::vector<RenditionStatus> RenditionSet::ListStatuses() const {
+  std::vector<RenditionStatus> statuses;
+  for (const auto& [key, entry] : entries_) {
+    if (const std::optional<RenditionStatus> status = entry.supervisor->GetStatus())
+      statuses.push_back(*status);
+  }
+  for (const RenditionKey& key : keys_over_cap_) statuses.push_back({key});
+  std::ranges::sort(statuses, {}, &RenditionStatus::key);
+  return statuses;
+}
+
+bool RenditionSet::IsRefused(const RenditionKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry != entries_.end() && entry->second.supervisor->IsRefused();
+}
+
+}  // namespace ronde

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "call/controller/rendition_supervisor.h"
+#include "call/protocol/call_state.h"
+
+namespace ronde {
+
+// What a call needs from the encoders.
+struct RenditionDemand {
+  std::set<RenditionKey> keys;
+  std::vector<VideoSource> sources;  // The most recent speaker's first.
+  CompositeLayout layout = CompositeLayout::kGrid;
+  std::map<ParticipantId, std::string> names;  // Of the sources' participants.
+  std::optional<std::string> recording_id;
+  std::vector<StreamLocation> audio_locations;
+  std::optional<NodeId> preferred_node;
+  size_t audience_size = 0;
+  // The call is recovering from the loss of a node, so a rendition that is unknown here probably ran before.
+  bool is_recovering = false;
+};
+
+// The renditions of one call. Starts those in demand, up to the call's cap, and stops the others.
+class RenditionSet {
+ public:
+  // `on_change` asks for a call of `ApplyDemand` from a later task.
+  RenditionSet(const ControllerContext& context, const CallId& call_id, std::function<void()> on_change);
+
+  // Takes over the renditions that an earlier controller ran.
+  void AdoptRenditions(std::span<const RenditionStatus> statuses);
+  void ApplyDemand(const RenditionDemand& demand);
+  void HandleNodeRevoked(NodeIdentity node);
+  void StopAllRenditions();
+
+  // Sorted by key.
+  std::vector<RenditionStatus> ListStatuses() const;
+  bool IsRefused(const RenditionKey& key) const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<RenditionSupervisor> supervisor;
+    // Set while nobody demands the rendition.
+    std::optional<Timestamp> stop_time;
+  };
+
+  void AddRendition(const RenditionKey& key, std::optional<StreamLocation> location, bool is_failover);
+  void StopUnneededRenditions(const RenditionDemand& demand);
+
+  const ControllerContext& context_;
+  const CallId& call_id_;
+  std::function<void()> on_change_;
+  std::map<RenditionKey, Entry> entries_;
+  std::vector<RenditionKey> keys_over_cap_;
+  Timer linger_timer_;
+};
+
+}  // namespace ronde

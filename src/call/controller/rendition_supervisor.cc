@@ -1,0 +1,234 @@
+#include "call/controller/rendition_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "media/policy/placement.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRefreshInterval = 1s;
+// Longer than a metadata transaction.
+constexpr TimeDelta kRequestTimeout = 1200ms;
+// Longer than a successor waits for its inputs, its predecessor and a metadata transaction.
+constexpr TimeDelta kHandoverTimeout = 4s;
+// With the age of the load figures, this bounds the time until a freed slot serves a waiting request.
+constexpr TimeDelta kRefusalRetryInterval = 400ms;
+constexpr TimeDelta kErrorRetryInterval = 50ms;
+// Bounds the requests of one placement when many controllers compete for the last slots.
+constexpr size_t kMaxCandidates = 8;
+
+std::vector<PlacementNode> ListPlacementNodes(const Membership& membership,
+                                              std::span<const VideoSource> sources) {
+  std::vector<PlacementNode> nodes;
+  for (const NodeRecord& node : membership.GetSchedulableNodes()) {
+    nodes.push_back(
+        {node.identity.id, node.encoder_slots, membership.GetLoad(node.identity.id).slots_used,
+         static_cast<int>(std::ranges::count(sources, node.identity, &VideoSource::ingress_node))});
+  }
+  return nodes;
+}
+
+}  // namespace
+
+RenditionSupervisor::RenditionSupervisor(const ControllerContext& context, const CallId& call_id,
+                                         RenditionKey key, std::optional<StreamLocation> location,
+                                         bool is_failover, std::function<void()> on_status_changed)
+    : context_(context),
+      call_id_(call_id),
+      key_(key),
+      on_status_changed_(std::move(on_status_changed)),
+      location_(location),
+      is_failover_(is_failover),
+      timer_(context.scheduler, [this] { Advance(); }) {}
+
+void RenditionSupervisor::SetSpecification(RenditionSpecification specification) {
+  const bool has_changed = !specification_ || specification_->content != specification.content ||
+                           specification_->overlay != specification.overlay ||
+                           specification_->recording_id != specification.recording_id ||
+                           specification_->audio_locations != specification.audio_locations;
+  specification_ = std::move(specification);
+  if (!has_changed) return;
+  has_unsent_changes_ = true;
+  if (!awaited_node_ && !refusal_) timer_.StartNoLaterThan(context_.scheduler.GetNow());
+}
+
+void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
+  if (!specification_ || !location_ || location_->origin != node) return;
+  if (awaited_node_ && awaited_node_ != node.id) return;
+  guard_.CancelCallbacks();
+  awaited_node_.reset();
+  timer_.StartAfter({});
+}
+
+void RenditionSupervisor::StopRendition() {
+  // Requests to one node arrive in order, so this also ends a start that is under way.
+  const std::optional<NodeId> node_id = location_ && !awaited_node_ ? location_->origin.id : awaited_node_;
+  for (const std::optional<NodeId>& host : {node_id, successor_}) {
+    if (host)
+      context_.messenger.Call(*host, StopRenditionRequest{call_id_, key_}, kRequestTimeout,
+                              [](const Status&) {});
+  }
+}
+
+std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
+  if (refusal_) return RenditionStatus{key_, std::nullopt, *refusal_};
+  if (location_) return RenditionStatus{key_, location_};
+  return std::nullopt;
+}
+
+void RenditionSupervisor::Advance() {
+  // Without a lease, another node may control the call by now.
+  if (!context_.membership.HasLease()) return timer_.StartAfter(kErrorRetryInterval);
+  if (!location_ || context_.membership.IsRevoked(location_->origin)) return PlaceRendition();
+  if (context_.membership.IsUnschedulable(location_->origin.id)) RequestHandover();
+  SendRequest(location_->origin.id);
+}
+
+void RenditionSupervisor::RequestHandover() {
+  const Membership& membership = context_.membership;
+  if (!successor_ || membership.FindNode(*successor_) == nullptr) {
+    const std::vector<NodeId> candidates =
+        RankEncoderNodes(ListPlacementNodes(membership, specification_->content.tiles),
+                         specification_->preferred_node, context_.scheduler.GenerateRandom());
+    if (candidates.empty()) return;
+    successor_ = candidates.front();
+  }
+  StartRenditionRequest request = CreateRequest();
+  request.predecessor = location_;
+  context_.messenger.Call(
+      *successor_, request, kHandoverTimeout,
+      handover_guard_.Bind(std::bind_front(&RenditionSupervisor::HandleHandoverResponse, this, *successor_)));
+}
+
+void RenditionSupervisor::HandleHandoverResponse(NodeId node_id,
+                                                 const Result<StartRenditionResponse>& response) {
+  // The successor has enough earlier requests to answer.
+  if (!response && response.GetError().code == ErrorCode::kResourceExhausted) return;
+  if (successor_ == node_id) successor_.reset();
+  if (!response || response->outcome != StartOutcome::kStarted) return;
+  guard_.CancelCallbacks();
+  awaited_node_.reset();
+  SetLocation(response->location);
+  timer_.StartAfter({});
+}
+
+void RenditionSupervisor::PlaceRendition() {
+  // It holds a slot and has the inputs already.
+  if (const auto successor = std::exchange(successor_, std::nullopt);
+      successor && context_.membership.FindNode(*successor) != nullptr)
+    return SendRequest(*successor);
+  if (!context_.membership.IsControlPlaneReachable()) return Refuse(DeliveryReason::kControlPlaneUnavailable);
+  is_failover_ |= location_.has_value();
+  // The delay applies here, so that neither a new controller nor a change of the tiles skips it.
+  const Timestamp now = context_.scheduler.GetNow();
+  if (is_failover_ && !failover_time_)
+    failover_time_ = now + GetFailoverDelay(key_.IsComposite(), specification_->recording_id.has_value(),
+                                            specification_->audience_size);
+  if (failover_time_ > now) return timer_.StartAt(*failover_time_);
+  const AdmissionPriority priority = is_failover_         ? AdmissionPriority::kFailover
+                                     : key_.IsComposite() ? AdmissionPriority::kComposite
+                                                          : AdmissionPriority::kTranscode;
+  const std::vector<PlacementNode> nodes =
+      ListPlacementNodes(context_.membership, specification_->content.tiles);
+  const bool is_admitted = IsAdmitted(priority, nodes);
+  free_slot_time_ = is_admitted ? free_slot_time_.value_or(now) : std::optional<Timestamp>();
+  if (!is_admitted || IsYieldingFreeSlots()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  free_slot_time_.reset();
+  candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
+  candidates_.resize(std::min(candidates_.size(), kMaxCandidates));
+  std::ranges::reverse(candidates_);
+  TryNextCandidate();
+}
+
+// Otherwise a freed slot goes to whichever refused rendition retries first, usually one on the slot's own
+// node.
+bool RenditionSupervisor::IsYieldingFreeSlots() const {
+  return is_failover_ && refusal_ == DeliveryReason::kEncoderBudgetExhausted &&
+         context_.scheduler.GetNow() <
+             *free_slot_time_ + GetFreedSlotDelay(key_.IsComposite(),
+                                                  specification_->recording_id.has_value(),
+                                                  specification_->audience_size);
+}
+
+void RenditionSupervisor::TryNextCandidate() {
+  if (candidates_.empty()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  const NodeId node_id = candidates_.back();
+  candidates_.pop_back();
+  SendRequest(node_id);
+}
+
+void RenditionSupervisor::SendRequest(NodeId node_id) {
+  awaited_node_ = node_id;
+  has_unsent_changes_ = false;
+  context_.messenger.Call(node_id, CreateRequest(), kRequestTimeout,
+                          guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));
+}
+
+StartRenditionRequest RenditionSupervisor::CreateRequest() const {
+  return {.call_id = call_id_,
+          .key = key_,
+          .admission_class = is_failover_         ? AdmissionClass::kFailover
+                             : key_.IsComposite() ? AdmissionClass::kComposite
+                                                  : AdmissionClass::kTranscode,
+          .layout = specification_->content.layout,
+          .tiles = specification_->content.tiles,
+          .overlay = specification_->overlay,
+          .recording_id = specification_->recording_id,
+          .audio_locations = specification_->audio_locations,
+          .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
+}
+
+void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
+  const NodeId node_id = *std::exchange(awaited_node_, std::nullopt);
+  if (!response) {
+    context_.counters.Increment("controller_rendition_request_failures");
+    if (!candidates_.empty()) return TryNextCandidate();
+    return timer_.StartAfter(kErrorRetryInterval);
+  }
+  switch (response->outcome) {
+    case StartOutcome::kStarted:
+      SetLocation(response->location);
+      return timer_.StartAfter(has_unsent_changes_ ? TimeDelta() : kRefreshInterval);
+    case StartOutcome::kOwnedElsewhere: {
+      // The same answer twice means that the nodes' views of the membership differ for a moment.
+      const bool is_new_location = location_ != response->location;
+      SetLocation(response->location);
+      return timer_.StartAfter(is_new_location ? TimeDelta() : kErrorRetryInterval);
+    }
+    case StartOutcome::kNoSlot:
+      if (!location_ || location_->origin.id != node_id) return TryNextCandidate();
+      return PlaceRendition();
+    case StartOutcome::kControlPlaneUnavailable:
+      return Refuse(DeliveryReason::kControlPlaneUnavailable);
+  }
+}
+
+void RenditionSupervisor::SetLocation(const StreamLocation& location) {
+  candidates_.clear();
+  if (location_ == location) return;
+  spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
+               key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
+  location_ = location;
+  successor_.reset();
+  handover_guard_.CancelCallbacks();
+  failover_time_.reset();
+  refusal_.reset();
+  on_status_changed_();
+}
+
+void RenditionSupervisor::Refuse(DeliveryReason reason) {
+  candidates_.clear();
+  location_.reset();
+  // The jitter keeps the waiting requests of a cluster from retrying at once.
+  const TimeDelta interval = is_failover_ ? kRefusalRetryInterval / 4 : kRefusalRetryInterval;
+  timer_.StartAfter(interval / 2 + TimeDelta(context_.scheduler.GenerateRandom() % interval.count()));
+  if (std::exchange(refusal_, reason) == reason) return;
+  context_.counters.Increment("controller_renditions_refused");
+  spdlog::warn("rendition refused call_id={} key={} reason={}", call_id_, key_.ToString(), GetName(reason));
+  on_status_changed_();
+}
+
+}  // namespace ronde

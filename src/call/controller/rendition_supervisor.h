@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/io/timer.h"
+#include "call/controller/controller_context.h"
+#include "media/policy/delivery_decision.h"
+#include "pipeline/encoding/rendition_messages.h"
+
+namespace ronde {
+
+// What a rendition should show, and what its placement takes into account.
+struct RenditionSpecification {
+  CompositeTiles content;
+  CompositeOverlay overlay;
+  std::optional<std::string> recording_id;
+  std::vector<StreamLocation> audio_locations;  // Empty without a recording.
+  std::optional<NodeId> preferred_node;
+  size_t audience_size = 0;
+};
+
+// Keeps one rendition running somewhere in the cluster: admits and places it, refreshes it, moves it when
+// its node is revoked, and retries while it is refused. Destruction leaves the rendition running.
+class RenditionSupervisor {
+ public:
+  // `location` is where an earlier controller saw the rendition run. `on_status_changed` must not destroy
+  // this object.
+  RenditionSupervisor(const ControllerContext& context, const CallId& call_id, RenditionKey key,
+                      std::optional<StreamLocation> location, bool is_failover,
+                      std::function<void()> on_status_changed);
+
+  // Nothing is started before the first call.
+  void SetSpecification(RenditionSpecification specification);
+  void HandleNodeRevoked(NodeIdentity node);
+  // Frees the rendition's slot. Destroy this object afterwards.
+  void StopRendition();
+
+  // Returns nothing while the rendition is starting for the first time.
+  std::optional<RenditionStatus> GetStatus() const;
+  bool IsRefused() const { return refusal_.has_value(); }
+
+ private:
+  void Advance();
+  void PlaceRendition();
+  bool IsYieldingFreeSlots() const;
+  void TryNextCandidate();
+  void SendRequest(NodeId node_id);
+  StartRenditionRequest CreateRequest() const;
+  // Starts or updates a successor while the rendition's node is draining.
+  void RequestHandover();
+  void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
+  void HandleResponse(const Result<StartRenditionResponse>& response);
+  void SetLocation(const StreamLocation& location);
+  void Refuse(DeliveryReason reason);
+
+  const ControllerContext& context_;
+  const CallId& call_id_;
+  const RenditionKey key_;
+  std::function<void()> on_status_changed_;
+  std::optional<RenditionSpecification> specification_;
+  // Kept while a successor starts, so that subscribers keep their subscriptions.
+  std::optional<StreamLocation> location_;
+  std::optional<DeliveryReason> refusal_;
+  bool is_failover_;
+  // The nodes left to try in the current placement, best last.
+  std::vector<NodeId> candidates_;
+  std::optional<NodeId> awaited_node_;
+  std::optional<NodeId> successor_;
+  bool has_unsent_changes_ = false;
+  // When a failover may place the rendition, after those of a higher priority.
+  std::optional<Timestamp> failover_time_;
+  std::optional<Timestamp> free_slot_time_;  // Since when each retry has seen a free slot.
+  Timer timer_;
+  CallbackGuard guard_;
+  CallbackGuard handover_guard_;
+};
+
+}  // namespace ronde

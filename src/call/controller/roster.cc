@@ -1,0 +1,196 @@
+#include "call/controller/roster.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+namespace ronde {
+namespace {
+
+// Longer than any edge keeps reporting a disconnected participant.
+constexpr TimeDelta kTombstoneLifetime = 4 * kResumeGracePeriod;
+
+bool HasScreenShare(const Participant& participant) {
+  return std::ranges::any_of(participant.sources,
+                             [](const VideoSource& source) { return source.id.kind == SourceKind::kScreen; });
+}
+
+}  // namespace
+
+Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants,
+                                        Timestamp now) {
+  std::erase_if(tombstones_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+
+  std::set<ParticipantId> reported_ids;
+  for (const Participant& participant : participants) reported_ids.insert(participant.id);
+  Generations departed;
+  for (auto member = participants_by_edge_.lower_bound({edge_node, ParticipantId{}});
+       member != participants_by_edge_.end() && member->first == edge_node; ++member) {
+    if (!reported_ids.contains(member->second))
+      departed.emplace_back(member->second, entries_.at(member->second).participant.generation);
+  }
+  // An edge that was only unreachable may report the same generation again.
+  for (const auto& [participant_id, generation] : departed)
+    RemoveParticipant(participant_id, generation - 1, now);
+
+  Generations superseded;
+  for (const Participant& participant : participants) {
+    if (!InsertParticipant(participant, now)) superseded.emplace_back(participant.id, participant.generation);
+  }
+  return superseded;
+}
+
+bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
+  const auto tombstone = tombstones_.find(participant.id);
+  if (tombstone != tombstones_.end() && participant.generation <= tombstone->second.generation) return false;
+
+  if (const auto entry = entries_.find(participant.id); entry != entries_.end()) {
+    if (participant.generation < entry->second.participant.generation) return false;
+    if (participant == entry->second.participant) return true;
+    RemoveFromIndexes(entry->second.participant);
+    entry->second.participant = participant;
+    AddToIndexes(participant);
+    return true;
+  }
+  if (const auto holder = participant_ids_by_identity_.find(participant.identity);
+      holder != participant_ids_by_identity_.end()) {
+    // Reports arrive in any order, also that of a session that its client has given up.
+    if (participant.join_time < entries_.at(holder->second).participant.join_time) return false;
+    RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
+  }
+  entries_.emplace(participant.id, Entry{participant});
+  AddToIndexes(participant);
+  participant_ids_by_identity_.emplace(participant.identity, participant.id);
+  return true;
+}
+
+void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now) {
+  const auto entry = entries_.extract(participant_id);
+  RemoveFromIndexes(entry.mapped().participant);
+  participant_ids_by_identity_.erase(entry.mapped().participant.identity);
+  if (last_generation > 0) tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime};
+  if (active_speaker_ == participant_id) active_speaker_.reset();
+}
+
+void Roster::AddToIndexes(const Participant& participant) {
+  participants_by_edge_.emplace(participant.edge_node, participant.id);
+  participants_by_join_order_.emplace(participant.GetJoinOrder());
+  if (!participant.sources.empty()) publisher_ids_.insert(participant.id);
+  if (participant.has_microphone) ++microphone_counts_[participant.edge_node];
+  if (participant.needs_participant_list) ++list_subscriber_count_;
+}
+
+void Roster::RemoveFromIndexes(const Participant& participant) {
+  participants_by_edge_.erase({participant.edge_node, participant.id});
+  participants_by_join_order_.erase(participant.GetJoinOrder());
+  publisher_ids_.erase(participant.id);
+  if (participant.has_microphone && --microphone_counts_.at(participant.edge_node) == 0)
+    microphone_counts_.erase(participant.edge_node);
+  if (participant.needs_participant_list) --list_subscriber_count_;
+}
+
+void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported) {
+  // Edges may offer states of different ages. The order must come from the same state as the active speaker,
+  // who claims the first position only while another participant is the active speaker.
+  const bool is_newest = state.speaker_change_count >= adopted_change_count_;
+  if (is_newest) adopted_change_count_ = state.speaker_change_count;
+  for (auto& [participant_id, entry] : entries_) {
+    if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
+  }
+  for (const Participant* participant : state.ListParticipants()) {
+    if (!entries_.contains(participant->id) && !has_reported(participant->edge_node) &&
+        !participant_ids_by_identity_.contains(participant->identity)) {
+      InsertParticipant(*participant, {});
+    }
+  }
+  uint64_t speaker_rank = kMaxAnnouncedPublishers;
+  for (const Participant& publisher : state.publishers) {
+    const auto entry = entries_.find(publisher.id);
+    if (is_newest && entry != entries_.end() && entry->second.speaker_rank == 0)
+      entry->second.speaker_rank = speaker_rank;
+    if (speaker_rank > 0) --speaker_rank;
+  }
+  if (is_newest && last_speaker_rank_ == kMaxAnnouncedPublishers) active_speaker_ = state.active_speaker;
+}
+
+void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
+
+void Roster::RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const Participant& participant = (entry++)->second.participant;
+    if (predicate(participant)) RemoveParticipant(participant.id, 0, now);
+  }
+}
+
+void Roster::SetActiveSpeaker(ParticipantId participant_id) {
+  const auto entry = entries_.find(participant_id);
+  if (entry == entries_.end()) return;
+  active_speaker_ = participant_id;
+  entry->second.speaker_rank = ++last_speaker_rank_;
+}
+
+const Participant* Roster::FindEarliestParticipant() const {
+  return entries_.empty() ? nullptr : &entries_.at(participants_by_join_order_.begin()->second).participant;
+}
+
+std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
+  std::vector<Participant> page;
+  auto entry = std::next(entries_.begin(), static_cast<ptrdiff_t>(std::min(offset, entries_.size())));
+  for (; entry != entries_.end() && page.size() < max_count; ++entry)
+    page.push_back(entry->second.participant);
+  return page;
+}
+
+std::vector<Participant> Roster::ListParticipantsByIdentity(const std::string& start_after,
+                                                            size_t max_count) const {
+  std::vector<Participant> page;
+  for (auto entry = participant_ids_by_identity_.upper_bound(start_after);
+       entry != participant_ids_by_identity_.end() && page.size() < max_count; ++entry) {
+    page.push_back(entries_.at(entry->second).participant);
+  }
+  return page;
+}
+
+std::vector<Participant> Roster::ListAttendees(std::span<const Participant> publishers) const {
+  std::vector<ParticipantId> listed_ids;
+  for (auto member = participants_by_join_order_.begin();
+       member != participants_by_join_order_.end() && listed_ids.size() < kMaxListedParticipants; ++member) {
+    listed_ids.push_back(member->second);
+  }
+  if (active_speaker_ && entries_.contains(*active_speaker_) &&
+      std::ranges::count(listed_ids, *active_speaker_) == 0)
+    listed_ids.push_back(*active_speaker_);
+  std::vector<Participant> attendees;
+  for (const ParticipantId participant_id : listed_ids) {
+    if (std::ranges::find(publishers, participant_id, &Participant::id) == publishers.end())
+      attendees.emplace_back(entries_.at(participant_id).participant).sources.clear();
+  }
+  return attendees;
+}
+
+void Roster::FillState(CallState& state) const {
+  std::vector<const Entry*> publishers;
+  publishers.reserve(publisher_ids_.size());
+  for (const ParticipantId participant_id : publisher_ids_)
+    publishers.push_back(&entries_.at(participant_id));
+  const auto get_speaker_order = [](const Entry* entry) {
+    return std::tuple(~entry->speaker_rank, entry->participant.join_time, entry->participant.id);
+  };
+  // Screen sharers are always announced, but keep their position in the speaker order.
+  std::ranges::sort(publishers, {}, [&](const Entry* entry) {
+    return std::pair(!HasScreenShare(entry->participant), get_speaker_order(entry));
+  });
+  publishers.resize(std::min(publishers.size(), kMaxAnnouncedPublishers));
+  std::ranges::sort(publishers, {}, get_speaker_order);
+
+  state.active_speaker = active_speaker_;
+  state.speaker_change_count = adopted_change_count_ + last_speaker_rank_ - kMaxAnnouncedPublishers;
+  state.audio_nodes.clear();
+  for (const auto& [edge_node, count] : microphone_counts_) state.audio_nodes.push_back(edge_node);
+  state.publishers.clear();
+  for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
+  state.attendees =
+      list_subscriber_count_ > 0 ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
+}
+
+}  // namespace ronde

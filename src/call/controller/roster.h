@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "call/protocol/call_state.h"
+
+namespace ronde {
+
+// The participants of one call, merged from the reports of its edge nodes. Each participant and each
+// identity appears once, whatever the order in which the reports arrive.
+class Roster {
+ public:
+  using Generations = std::vector<std::pair<ParticipantId, uint32_t>>;
+
+  // Replaces the participants of `edge_node`. Returns those that are superseded, which it must disconnect.
+  Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now);
+  // Adds the participants and the speaker order of an earlier controller, except where newer facts exist.
+  // `has_reported` tells whether an edge node has reported to this roster.
+  void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
+  void RemoveEdge(NodeIdentity edge_node, Timestamp now);
+  void RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now);
+
+  // Does nothing for an unknown participant.
+  void SetActiveSpeaker(ParticipantId participant_id);
+
+  size_t GetParticipantCount() const { return entries_.size(); }
+  // Returns the participant who joined first, or null.
+  const Participant* FindEarliestParticipant() const;
+  // In order of participant ID.
+  std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
+  // In order of identity, starting after `start_after`.
+  std::vector<Participant> ListParticipantsByIdentity(const std::string& start_after, size_t max_count) const;
+  bool HasIdentity(const std::string& identity) const {
+    return participant_ids_by_identity_.contains(identity);
+  }
+  // Sets the active speaker, the publishers, the attendees and the audio nodes.
+  void FillState(CallState& state) const;
+
+ private:
+  struct Entry {
+    Participant participant;
+    // Higher for more recent speakers; zero if the participant has not spoken.
+    uint64_t speaker_rank = 0;
+  };
+  // Rejects reports about a participant who has left that are no newer than the departure.
+  struct Tombstone {
+    uint32_t generation = 0;
+    Timestamp expiry_time;
+  };
+
+  std::vector<Participant> ListAttendees(std::span<const Participant> publishers) const;
+  bool InsertParticipant(const Participant& participant, Timestamp now);
+  void RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now);
+  void AddToIndexes(const Participant& participant);
+  void RemoveFromIndexes(const Participant& participant);
+
+  std::map<ParticipantId, Entry> entries_;
+  // Each edge reports every second, so neither a report nor `FillState` may visit all of `entries_`.
+  std::set<std::pair<NodeIdentity, ParticipantId>> participants_by_edge_;
+  std::set<std::pair<WallTime, ParticipantId>> participants_by_join_order_;
+  std::set<ParticipantId> publisher_ids_;
+  std::map<NodeIdentity, size_t> microphone_counts_;
+  size_t list_subscriber_count_ = 0;
+  std::map<std::string, ParticipantId> participant_ids_by_identity_;
+  std::map<ParticipantId, Tombstone> tombstones_;
+  std::optional<ParticipantId> active_speaker_;
+  uint64_t adopted_change_count_ = 0;
+  // Ranks up to kMaxAnnouncedPublishers are reserved for an adopted order.
+  uint64_t last_speaker_rank_ = kMaxAnnouncedPublishers;
+};
+
+}  // namespace ronde

@@ -1,0 +1,177 @@
+#include "call/controller/roster.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "media/policy/source_test_support.h"
+
+namespace ronde {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr NodeIdentity kFirstEdge{NodeId{0}, Incarnation{1}};
+constexpr NodeIdentity kSecondEdge{NodeId{1}, Incarnation{2}};
+constexpr Timestamp kNow(1h);
+
+Participant CreateParticipant(uint64_t id, NodeIdentity edge_node, uint32_t generation = 1) {
+  return {ParticipantId{id},        generation, edge_node, std::to_string(id), "", WallTime(id * 1s), true,
+          {CreateBrowserCamera(id)}};
+}
+
+std::vector<uint64_t> ListPublisherIds(const Roster& roster) {
+  CallState state;
+  roster.FillState(state);
+  std::vector<uint64_t> ids;
+  ids.reserve(state.publishers.size());
+  for (const Participant& publisher : state.publishers) ids.push_back(ToInteger(publisher.id));
+  return ids;
+}
+
+TEST(RosterTest, ListsEarliestParticipantsPublishersAndActiveSpeakerOnlyOnRequest) {
+  std::vector<Participant> report;
+  for (uint64_t id = 1; id <= 200; ++id) {
+    report.push_back(CreateParticipant(id, kFirstEdge));
+    if (id != 2 && id != 150) report.back().sources.clear();
+  }
+  Roster roster;
+  CallState state;
+  roster.ApplyReport(kFirstEdge, report, kNow);
+  roster.SetActiveSpeaker(ParticipantId{170});
+  roster.FillState(state);
+  EXPECT_FALSE(state.attendees);
+
+  report.back().needs_participant_list = true;
+  roster.ApplyReport(kFirstEdge, report, kNow);
+  roster.FillState(state);
+  std::vector<uint64_t> expected_ids(kMaxListedParticipants);
+  std::iota(expected_ids.begin(), expected_ids.end(), 1);
+  expected_ids.insert(expected_ids.end(), {150, 170});
+  std::vector<uint64_t> actual_ids;
+  for (const Participant* participant : state.ListParticipants())
+    actual_ids.push_back(ToInteger(participant->id));
+  EXPECT_EQ(actual_ids, expected_ids);
+
+  Roster successor;
+  successor.AdoptState(state, [](NodeIdentity) { return false; });
+  EXPECT_EQ(successor.GetParticipantCount(), expected_ids.size());
+}
+
+TEST(RosterTest, ResumedParticipantSupersedesReportOfOldEdge) {
+  Roster roster;
+  const std::vector old_report = {CreateParticipant(1, kFirstEdge)};
+  roster.ApplyReport(kFirstEdge, old_report, kNow);
+  EXPECT_THAT(roster.ApplyReport(kSecondEdge, std::vector{CreateParticipant(1, kSecondEdge, 2)}, kNow),
+              IsEmpty());
+  EXPECT_THAT(roster.ApplyReport(kFirstEdge, old_report, kNow), ElementsAre(Pair(ParticipantId{1}, 1)));
+  roster.RemoveEdge(kFirstEdge, kNow);
+  EXPECT_EQ(roster.GetParticipantCount(), 1);
+
+  roster.ApplyReport(kSecondEdge, {}, kNow);
+  roster.ApplyReport(kFirstEdge, old_report, kNow);
+  EXPECT_EQ(roster.GetParticipantCount(), 0);
+}
+
+TEST(RosterTest, StateFollowsParticipantWhoMovesMutesAndLeaves) {
+  Roster roster;
+  CallState state;
+  Participant moving = CreateParticipant(1, kFirstEdge);
+  moving.needs_participant_list = true;
+  roster.ApplyReport(kFirstEdge, std::vector{moving, CreateParticipant(2, kFirstEdge)}, kNow);
+  moving.edge_node = kSecondEdge;
+  moving.generation = 2;
+  roster.ApplyReport(kSecondEdge, std::vector{moving}, kNow);
+  roster.FillState(state);
+  EXPECT_THAT(state.audio_nodes, ElementsAre(kFirstEdge, kSecondEdge));
+
+  roster.RemoveEdge(kFirstEdge, kNow);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(1));
+  moving.has_microphone = false;
+  moving.sources.clear();
+  roster.ApplyReport(kSecondEdge, std::vector{moving}, kNow);
+  roster.FillState(state);
+  EXPECT_THAT(state.audio_nodes, IsEmpty());
+  EXPECT_THAT(state.publishers, IsEmpty());
+  EXPECT_EQ(state.attendees, std::vector{moving});
+
+  roster.RemoveEdge(kSecondEdge, kNow);
+  roster.FillState(state);
+  EXPECT_FALSE(state.attendees);
+  EXPECT_EQ(roster.FindEarliestParticipant(), nullptr);
+}
+
+TEST(RosterTest, ListsRejoinedIdentityOnce) {
+  Roster roster;
+  const std::vector old_report = {CreateParticipant(1, kFirstEdge)};
+  Participant rejoined = CreateParticipant(2, kSecondEdge);
+  rejoined.identity = old_report.front().identity;
+  roster.ApplyReport(kFirstEdge, old_report, kNow);
+  roster.ApplyReport(kSecondEdge, std::vector{rejoined}, kNow);
+  EXPECT_THAT(roster.ApplyReport(kFirstEdge, old_report, kNow), ElementsAre(Pair(ParticipantId{1}, 1)));
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(2));
+}
+
+TEST(RosterTest, KeepsLaterJoinOfIdentityWhenEarlierOneIsReportedLast) {
+  Roster roster;
+  const Participant abandoned = CreateParticipant(1, kFirstEdge);
+  Participant rejoined = CreateParticipant(2, kSecondEdge);
+  rejoined.identity = abandoned.identity;
+  rejoined.join_time = abandoned.join_time + 1s;
+  roster.ApplyReport(kSecondEdge, std::vector{rejoined}, kNow);
+  EXPECT_THAT(roster.ApplyReport(kFirstEdge, std::vector{abandoned}, kNow),
+              ElementsAre(Pair(ParticipantId{1}, 1)));
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(2));
+}
+
+TEST(RosterTest, SuccessorKeepsSpeakerOrderAndTrustsReportsOverAdoptedState) {
+  Roster predecessor;
+  predecessor.ApplyReport(
+      kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
+  predecessor.ApplyReport(kSecondEdge, std::vector{CreateParticipant(3, kSecondEdge)}, kNow);
+  predecessor.SetActiveSpeaker(ParticipantId{3});
+  predecessor.SetActiveSpeaker(ParticipantId{2});
+  CallState state;
+  predecessor.FillState(state);
+
+  Roster successor;
+  successor.ApplyReport(kFirstEdge, std::vector{CreateParticipant(2, kFirstEdge)}, kNow);
+  successor.AdoptState(state, [](NodeIdentity node) { return node == kFirstEdge; });
+  EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 3));
+}
+
+TEST(RosterTest, AdoptsOrderAndActiveSpeakerFromNewestState) {
+  Roster predecessor;
+  predecessor.ApplyReport(
+      kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
+  std::array<CallState, 2> states;
+  for (const uint64_t speaker_id : {1, 2}) {
+    predecessor.SetActiveSpeaker(ParticipantId{speaker_id});
+    predecessor.FillState(states[speaker_id - 1]);
+  }
+  for (const size_t first_index : {0, 1}) {
+    Roster successor;
+    for (const size_t index : {first_index, 1 - first_index})
+      successor.AdoptState(states[index], [](NodeIdentity) { return false; });
+    EXPECT_THAT(ListPublisherIds(successor), ElementsAre(2, 1));
+  }
+}
+
+TEST(RosterTest, AnnouncesBoundedPublishersIncludingScreenSharer) {
+  std::vector<Participant> participants;
+  for (uint64_t id = 1; id <= 100; ++id) participants.push_back(CreateParticipant(id, kFirstEdge));
+  participants.back().sources.push_back(CreateScreenShare(100));
+  Roster roster;
+  roster.ApplyReport(kFirstEdge, participants, kNow);
+  roster.SetActiveSpeaker(ParticipantId{70});
+  const std::vector<uint64_t> ids = ListPublisherIds(roster);
+  EXPECT_EQ(ids.size(), kMaxAnnouncedPublishers);
+  EXPECT_EQ(ids.front(), 70);
+  EXPECT_EQ(ids.back(), 100);
+  EXPECT_EQ(roster.ListParticipants(95, 100).size(), 5);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "call/controller/settings_store.h"
+#include "call/protocol/call_messages.h"
+
+namespace ronde {
+
+// The settings that this node was told of recently. They apply while the metadata store is unavailable.
+class SettingsCache {
+ public:
+  // Keeps the newer version. Beyond the capacity, it drops the call that was added first.
+  void AddSettings(const CallId& call_id, const CallSettings& settings);
+  const CallSettings* FindSettings(const CallId& call_id) const;
+
+ private:
+  std::map<CallId, CallSettings> settings_by_call_;
+  std::deque<CallId> insertion_order_;
+};
+
+// Reads one call's settings for its controller, and holds the edges' reports back until it has them, so that
+// a removed participant gets nothing of the call. See journal/call_settings.md.
+class SettingsLoader {
+ public:
+  // `on_loaded` runs for each successful read.
+  SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallId call_id,
+                 std::function<void(const CallSettings&)> on_loaded);
+
+  // Runs `task` once the settings are known or overdue. It replaces a waiting task of the same edge.
+  void RunWhenReady(NodeId edge_node, std::function<void()> task);
+  // The settings are known from an edge. The read continues.
+  void MarkReady();
+  bool IsReady() const { return is_ready_; }
+  // Call after a takeover: a write may have been announced to the previous controller only.
+  void ScheduleSecondRead();
+
+ private:
+  void ReadSettings();
+
+  SettingsStore& store_;
+  const CallId call_id_;
+  const std::function<void(const CallSettings&)> on_loaded_;
+  bool is_ready_ = false;
+  bool has_second_read_ = false;
+  std::map<NodeId, std::function<void()>> waiting_tasks_;
+  Timer ready_timer_;
+  Timer retry_timer_;
+  Timer second_read_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,181 @@
+#include "call/controller/settings_store.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/inspection_messages.h"
+#include "cluster/membership/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kSettingsPrefix = "call-settings/";
+constexpr std::string_view kCreatedPrefix = "created-calls/";
+constexpr uint8_t kFormatVersion = 1;
+// Covers the election of an etcd leader.
+constexpr TimeDelta kUpdateTimeout = 2s;
+constexpr TimeDelta kMaxRetryDelay = 50ms;
+// A page is deleted in one transaction of at most 128 writes, two per call: 600 calls per second.
+constexpr int kSweepPageSize = 60;
+constexpr TimeDelta kSweepPageInterval = 100ms;
+constexpr TimeDelta kSweepInterval = 10min;
+// A node that has started, or has risen in a call's rank, lacks its copies until the next sweep.
+constexpr TimeDelta kSweepDelayAfterChange = 2s;
+// The controller and two successors.
+constexpr size_t kCopyCount = 3;
+constexpr TimeDelta kCopyTimeout = 1s;
+
+std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
+std::string GetCreatedKey(std::string_view call_id) { return fmt::format("{}{}", kCreatedPrefix, call_id); }
+
+Result<CallSettings> DecodeEntry(const MetadataEntry& entry) {
+  if (!entry.value.empty() && entry.value.front() == kFormatVersion)
+    return Deserialize<CallSettings>(AsBytes(entry.value).subspan(1));
+  return Error{ErrorCode::kDataCorrupted,
+               fmt::format("metadata key={:?} does not have format version={}", entry.key, kFormatVersion)};
+}
+
+Error MakeUnavailableError(const Error& cause) {
+  return {ErrorCode::kUnavailable, "the metadata store is unavailable: " + cause.message};
+}
+
+}  // namespace
+
+SettingsStore::SettingsStore(const ControllerContext& context, MetadataStore& store)
+    : context_(context),
+      store_(store),
+      sweep_timer_(context.scheduler, [this] { ReadSweepPage(); }),
+      membership_observer_(
+          context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
+                                          [this](const NodeIdentity&) { HandleMembershipChange(); }})) {
+  HandleMembershipChange();
+}
+
+Result<CallSettings> SettingsStore::DecodeSettings(const std::vector<MetadataEntry>& entries) const {
+  if (entries.empty()) return CallSettings();
+  Result<CallSettings> settings = DecodeEntry(entries.front());
+  if (!settings) return settings;
+  if (settings->expiry_time <= context_.scheduler.GetWallTime()) return CallSettings();
+  settings->version = context_.membership.MakeEpoch(entries.front().revision);
+  return settings;
+}
+
+void SettingsStore::ReadSettings(const CallId& call_id, Callback callback) {
+  store_.ExecuteTransaction(
+      {.reads = {{.key = GetSettingsKey(call_id)}}},
+      guard_.Bind([this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        callback(response ? DecodeSettings(response->reads.at(0))
+                          : MakeUnavailableError(response.GetError()));
+      }));
+}
+
+void SettingsStore::UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback) {
+  StartUpdate(
+      {call_id, std::move(mutation), std::move(callback), context_.scheduler.GetNow() + kUpdateTimeout});
+}
+
+void SettingsStore::StartUpdate(const Update& update) {
+  store_.ExecuteTransaction({.reads = {{.key = GetSettingsKey(update.call_id)}}},
+                            guard_.Bind([this, update](const Result<MetadataResponse>& response) {
+                              if (response) return WriteUpdate(update, response->reads.at(0));
+                              RetryUpdate(update, MakeUnavailableError(response.GetError()));
+                            }));
+}
+
+void SettingsStore::WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries) {
+  Result<CallSettings> settings = DecodeSettings(entries);
+  if (!settings) return update.callback(settings.GetError());
+  if (const Status status = update.mutation(*settings); !status) return update.callback(status.GetError());
+  Bytes value{kFormatVersion};
+  AppendSerialized(value, *settings);
+  const std::string key = GetSettingsKey(update.call_id);
+  store_.ExecuteTransaction(
+      {.conditions = {{key, entries.empty() ? 0 : entries.front().revision}},
+       .writes = {{key, std::string(AsText(value))},
+                  {GetCreatedKey(update.call_id),
+                   settings->creation_time ? std::optional<std::string>("") : std::nullopt}}},
+      guard_.Bind([this, update, settings = *settings](const Result<MetadataResponse>& response) mutable {
+        if (!response) return RetryUpdate(update, MakeUnavailableError(response.GetError()));
+        if (!response->conditions_held) {
+          return RetryUpdate(update,
+                             {ErrorCode::kUnavailable,
+                              fmt::format("other requests keep changing call_id={}", update.call_id)});
+        }
+        settings.version = context_.membership.MakeEpoch(response->revision);
+        update.callback(std::move(settings));
+      }));
+}
+
+void SettingsStore::RetryUpdate(const Update& update, const Error& error) {
+  Scheduler& scheduler = context_.scheduler;
+  if (scheduler.GetNow() >= update.deadline) return update.callback(error);
+  scheduler.ScheduleTask(scheduler.GetNow() + TimeDelta(scheduler.GenerateRandom() % kMaxRetryDelay.count()),
+                         guard_.Bind([this, update] { StartUpdate(update); }));
+}
+
+void SettingsStore::ListCreatedCalls(const CallId& start_after, int limit,
+                                     std::function<void(Result<std::vector<CallId>>)> callback) {
+  store_.ExecuteTransaction(
+      {.reads = {{.key = std::string(kCreatedPrefix),
+                  .is_prefix = true,
+                  .start_after = start_after.empty() ? "" : GetCreatedKey(start_after),
+                  .limit = limit}}},
+      guard_.Bind([callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        if (!response) return callback(MakeUnavailableError(response.GetError()));
+        std::vector<CallId> call_ids;
+        for (const MetadataEntry& entry : response->reads.at(0))
+          call_ids.push_back(entry.key.substr(kCreatedPrefix.size()));
+        callback(std::move(call_ids));
+      }));
+}
+
+void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const {
+  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), call_id);
+  for (size_t rank = first_rank; rank < std::min(kCopyCount, nodes.size()); ++rank) {
+    context_.messenger.Call(nodes[rank]->identity.id, CallSettingsNotice{call_id, settings}, kCopyTimeout,
+                            [](const Result<SettingsOutcome>&) {});
+  }
+}
+
+void SettingsStore::HandleMembershipChange() {
+  is_sweep_outdated_ = true;
+  sweep_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSweepDelayAfterChange);
+}
+
+void SettingsStore::ReadSweepPage() {
+  sweep_timer_.StartAfter(kSweepInterval);
+  const Membership& membership = context_.membership;
+  if (SelectNodeByHash(membership.GetLiveNodes(), kSettingsPrefix)->identity != membership.GetSelf().identity)
+    return;
+  if (last_swept_key_.empty()) is_sweep_outdated_ = false;
+  store_.ExecuteTransaction({.reads = {{.key = std::string(kSettingsPrefix),
+                                        .is_prefix = true,
+                                        .start_after = last_swept_key_,
+                                        .limit = kSweepPageSize}}},
+                            guard_.Bind([this](const Result<MetadataResponse>& response) {
+                              response ? SweepPage(response->reads.at(0))
+                                       : sweep_timer_.StartAfter(kSweepDelayAfterChange);
+                            }));
+}
+
+// The next sweep repeats a deletion that fails.
+void SettingsStore::SweepPage(const std::vector<MetadataEntry>& entries) {
+  MetadataTransaction deletion;
+  for (const MetadataEntry& entry : entries) {
+    const Result<CallSettings> settings = DecodeSettings({entry});
+    if (!settings) continue;
+    if (*settings != CallSettings()) {
+      SendCopies(entry.key.substr(kSettingsPrefix.size()), *settings, 0);
+      continue;
+    }
+    deletion.conditions.push_back({entry.key, entry.revision});
+    deletion.writes.push_back({.key = entry.key});
+    deletion.writes.push_back({.key = GetCreatedKey(entry.key.substr(kSettingsPrefix.size()))});
+  }
+  if (!deletion.writes.empty())
+    store_.ExecuteTransaction(std::move(deletion), [](const Result<MetadataResponse>&) {});
+  const bool is_last_page = std::ssize(entries) < kSweepPageSize;
+  last_swept_key_ = is_last_page ? "" : entries.back().key;
+  if (!is_last_page || is_sweep_outdated_) sweep_timer_.StartAfter(kSweepPageInterval);
+}
+
+}  // namespace ronde

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+
+#include "base/io/timer.h"
+#include "call/controller/controller_context.h"
+#include "call/protocol/call_settings.h"
+
+namespace ronde {
+
+// The calls' settings in the metadata store. Only API requests write them, and the node that the rendezvous
+// hash selects sweeps them: it deletes those that have expired, and copies the others to their calls' nodes.
+//
+//   call-settings/<call_id>  format version, CallSettings
+//   created-calls/<call_id>  empty; exists while `creation_time` is set, so a listing skips the ended calls
+class SettingsStore {
+ public:
+  using Callback = std::function<void(Result<CallSettings>)>;
+  // Runs again after each conflict or unknown outcome, so it must be idempotent.
+  using Mutation = std::function<Status(CallSettings&)>;
+
+  SettingsStore(const ControllerContext& context, MetadataStore& store);
+
+  // One attempt. Absent and expired settings are empty.
+  void ReadSettings(const CallId& call_id, Callback callback);
+  // Applies `mutation` by compare-and-swap, and retries for 2 s.
+  void UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback);
+  void ListCreatedCalls(const CallId& start_after, int limit,
+                        std::function<void(Result<std::vector<CallId>>)> callback);
+  // Sends the settings to the call's controller and its successors, which keep them for an outage of the
+  // store.
+  void SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const;
+
+ private:
+  struct Update {
+    CallId call_id;
+    Mutation mutation;
+    Callback callback;
+    Timestamp deadline;
+  };
+
+  Result<CallSettings> DecodeSettings(const std::vector<MetadataEntry>& entries) const;
+  void StartUpdate(const Update& update);
+  void WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries);
+  void RetryUpdate(const Update& update, const Error& error);
+  void ReadSweepPage();
+  void HandleMembershipChange();
+  void SweepPage(const std::vector<MetadataEntry>& entries);
+
+  const ControllerContext& context_;
+  MetadataStore& store_;
+  std::string last_swept_key_;
+  bool is_sweep_outdated_ = false;  // The nodes have changed since the current sweep began.
+  Timer sweep_timer_;
+  Registration membership_observer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

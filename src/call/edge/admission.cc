@@ -1,0 +1,176 @@
+#include "call/edge/admission.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <set>
+
+#include "call/protocol/controller_link.h"
+#include "cluster/membership/rendezvous_hash.h"
+#include "media/policy/edge_placement.h"
+
+namespace ronde {
+namespace {
+
+constexpr uint64_t kMaxParticipantId = (uint64_t{1} << 48) - 1;
+constexpr size_t kStandbyCount = 4;
+constexpr size_t kStandbyCandidateCount = 8;
+// A larger group keeps larger calls together in a failover, and adds more load to one standby.
+constexpr size_t kMaxStandbyGroupSize = 32;
+// Nodes of one class share a failed node's clients evenly.
+constexpr int kParticipantsPerLoadClass = 100;
+constexpr uint8_t kResumeTokenVersion = 3;
+// The same layout, for a client without the grant can_publish.
+constexpr uint8_t kViewerResumeTokenVersion = 0x80 | kResumeTokenVersion;
+// The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
+constexpr TimeDelta kCompositeTimeAllowance = 10s;
+
+Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
+  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
+  if (!claims) return claims.GetError();
+  return CreateAdmission(*claims, scheduler);
+}
+
+Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key, WallTime now) {
+  const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now);
+  if (!payload) return payload.GetError();
+  auto content = Deserialize<std::pair<uint8_t, Admission>>(*payload);
+  if (!content || (content->first != kResumeTokenVersion && content->first != kViewerResumeTokenVersion)) {
+    return Error{ErrorCode::kUnauthenticated,
+                 "resume.token has an unknown format: join again with a join token"};
+  }
+  Admission& admission = content->second;
+  admission.can_publish = content->first == kResumeTokenVersion;
+  if (resume.generation <= admission.participant.generation) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("resume.generation={} must exceed the token's generation={}", resume.generation,
+                             admission.participant.generation)};
+  }
+  admission.participant.generation = resume.generation;
+  return std::move(admission);
+}
+
+std::vector<const NodeRecord*> RankOtherNodes(const Membership& membership, std::string_view key) {
+  std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetSchedulableNodes(), key);
+  std::erase_if(nodes,
+                [&](const NodeRecord* node) { return node->identity == membership.GetSelf().identity; });
+  return nodes;
+}
+
+// Only a few candidates are compared, so that the clients of a large cluster do not all choose one idle node.
+std::span<const NodeRecord*> GetCandidates(std::vector<const NodeRecord*>& nodes) {
+  return std::span(nodes).first(std::min(nodes.size(), kStandbyCandidateCount));
+}
+
+std::vector<const NodeRecord*> MoveOtherZonesFirst(const Membership& membership,
+                                                   const std::vector<const NodeRecord*>& nodes) {
+  std::set<std::string_view> zones = {membership.GetSelf().zone};
+  std::vector<const NodeRecord*> standbys;
+  std::vector<const NodeRecord*> remaining;
+  for (const NodeRecord* node : nodes)
+    (zones.insert(node->zone).second ? standbys : remaining).push_back(node);
+  standbys.insert(standbys.end(), remaining.begin(), remaining.end());
+  return standbys;
+}
+
+// The members of a group compute this at different times, so only an overload changes the order.
+std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, std::string_view group) {
+  std::vector<const NodeRecord*> nodes = RankOtherNodes(membership, group);
+  const std::span candidates = GetCandidates(nodes);
+  const auto get_load = [&](const NodeRecord* node) {
+    return membership.GetLoad(node->identity.id).participant_count;
+  };
+  double mean_load = 0;
+  for (const NodeRecord* node : candidates)
+    mean_load += get_load(node) / static_cast<double>(candidates.size());
+  std::ranges::stable_partition(
+      candidates, [&](const NodeRecord* node) { return !IsEdgeOverloaded(get_load(node), mean_load); });
+  return MoveOtherZonesFirst(membership, nodes);
+}
+
+std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantId participant_id,
+                                        std::string_view group) {
+  std::vector<std::string> standbys;
+  for (const NodeRecord* node : context.placement == PlacementStrategy::kTogether
+                                    ? RankGroupStandbys(context.membership, group)
+                                    : RankStandbys(context.membership, participant_id)) {
+    if (standbys.size() < kStandbyCount) standbys.push_back(GetSignallingUrl(*node));
+  }
+  return standbys;
+}
+
+}  // namespace
+
+Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
+  return Admission{
+      claims.call_id,
+      {.id = ParticipantId{1 + scheduler.GenerateRandom() % kMaxParticipantId},
+       .generation = 1,
+       .identity = claims.identity,
+       .name = claims.name,
+       .join_time = scheduler.GetWallTime(),
+       .composite_layout = claims.layout == "speaker" ? CompositeLayout::kSpeaker : CompositeLayout::kGrid,
+       .encoder_node_hint = claims.encoder_node},
+      {},
+      claims.can_record,
+      claims.can_publish};
+}
+
+// Converts "http" to "ws", and "https" to "wss".
+std::string GetSignallingUrl(const NodeRecord& node) {
+  return boost::replace_first_copy(node.public_url, "http", "ws") + "/v1/signal";
+}
+
+std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id) {
+  std::vector<const NodeRecord*> nodes =
+      RankOtherNodes(membership, fmt::to_string(ToInteger(participant_id)));
+  std::ranges::stable_sort(GetCandidates(nodes), {}, [&](const NodeRecord* node) {
+    return membership.GetLoad(node->identity.id).participant_count / kParticipantsPerLoadClass;
+  });
+  return MoveOtherZonesFirst(membership, nodes);
+}
+
+std::string SelectStandbyGroup(const Membership& membership, const CallId& call_id, size_t member_index) {
+  const NodeIdentity self = membership.GetSelf().identity;
+  const size_t group_index = member_index / kMaxStandbyGroupSize;
+  // The call ID ranks the controller's successor first.
+  if (group_index == 0 && SelectController(membership, call_id) == self) return call_id;
+  return fmt::format("{}/{}/{}", call_id, ToInteger(self.id), group_index);
+}
+
+SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit) {
+  for (auto& [source, position] : positions) {
+    if (source == kCompositeSource) position = {.capture_time = std::min(position.capture_time, limit)};
+  }
+  return positions;
+}
+
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
+  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit) return false;
+  admission.composite_time_limit = capture_time + kCompositeTimeAllowance;
+  return true;
+}
+
+Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context) {
+  Result<Admission> admission =
+      join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
+                  : AdmitNewClient(join.token, token_key, context.scheduler);
+  if (!admission) return admission;
+  if (!admission->can_publish && !join.sources.empty())
+    return Error{ErrorCode::kPermissionDenied,
+                 R"(the join token has "can_publish": false, so sources must be empty)"};
+  admission->participant.edge_node = context.membership.GetSelf().identity;
+  admission->participant.needs_participant_list = join.needs_participant_list;
+  return admission;
+}
+
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
+                            const KeyRing& token_key, const EdgeContext& context) {
+  return {CreateResumeToken(
+              Serialize(std::pair(admission.can_publish ? kResumeTokenVersion : kViewerResumeTokenVersion,
+                                  admission)),
+              context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key.GetCurrentKey()),
+          SelectStandbys(context, admission.participant.id, standby_group)};
+}
+
+}  // namespace ronde

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/auth/tokens.h"
+#include "call/edge/edge_context.h"
+#include "call/protocol/call_state.h"
+#include "call/signalling/client_messages.h"
+#include "call/signalling/node_messages.h"
+
+namespace ronde {
+
+// Who a client is. A resume token carries it from one node to the next.
+struct Admission {
+  CallId call_id;
+  Participant participant;  // Without sources.
+  // No composite frame that the client has received under this token is later.
+  CaptureTime composite_time_limit;
+  bool can_record = false;
+  // The version of a resume token carries it, so that a node which does not know the grant refuses the token.
+  bool can_publish = true;
+
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record)
+};
+
+Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
+
+// Returns the other live nodes in the order of preference, which starts with a lightly loaded one of each
+// other zone.
+std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id);
+
+// Returns a name for the clients that share their standbys, so that they stay together in a failover.
+// `member_index` counts the call's clients on this node.
+std::string SelectStandbyGroup(const Membership& membership, const CallId& call_id, size_t member_index);
+
+std::string GetSignallingUrl(const NodeRecord& node);
+
+// A client's composite position moves the timeline that all viewers and the recording share, so it counts
+// only up to `limit`.
+SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
+// Call for each composite frame that the client is sent. Returns true if the client needs a new token.
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
+
+// Verifies the join token or the resume token of `join`.
+Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context);
+
+// Returns a new resume token, and standby nodes that start with one of each other zone.
+ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
+                            const KeyRing& token_key, const EdgeContext& context);
+
+inline constexpr TimeDelta kResumeTokenLifetime = 2h;
+
+}  // namespace ronde

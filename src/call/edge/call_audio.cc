@@ -1,0 +1,93 @@
+#include "call/edge/call_audio.h"
+
+#include "call/signalling/client_messages.h"
+#include "rtc/rtp/rtp_time.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kClaimInterval = 100ms;
+// A listener with fewer slots gets a mix.
+constexpr size_t kMinSelectedSlots = 2;
+
+uint32_t GetCsrc(const Frame& packet) { return static_cast<uint32_t>(ToInteger(packet.participant_id)); }
+
+}  // namespace
+
+CallAudio::CallAudio(const EdgeContext& context, CallId call_id,
+                     std::function<void(ParticipantId)> claim_speaker)
+    : context_(context),
+      call_id_(std::move(call_id)),
+      claim_speaker_(std::move(claim_speaker)),
+      location_(GetAudioLocation(call_id_, context.membership.GetSelf().identity)),
+      publication_(context.router.Publish(location_.stream_id, location_.epoch, {})),
+      subscriptions_(context.router, std::bind_front(&CallAudio::DistributePacket, this)),
+      local_selector_(kMaxAudioSlots) {
+  for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioSlots; ++slot_count)
+    listener_selectors_.emplace_back(slot_count);
+  ApplyState({});
+}
+
+void CallAudio::ApplyState(const CallState& state) {
+  active_speaker_ = state.active_speaker.value_or(ParticipantId{});
+  std::vector<StreamLocation> locations = state.ListAudioLocations(call_id_);
+  locations.push_back(location_);
+  subscriptions_.SetLocations(locations);
+}
+
+void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (packet->audio_level >= kSilentAudioLevel || !local_selector_.AssignPacket(*packet, now)) return;
+  packet->epoch = location_.epoch;
+  publication_->SendFrame(packet);
+  if (packet->participant_id != active_speaker_ && now >= next_claim_time_ &&
+      speaker_detector_.IsDominant(packet->participant_id, active_speaker_, now)) {
+    next_claim_time_ = now + kClaimInterval;
+    claim_speaker_(packet->participant_id);
+  }
+}
+
+Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnection& connection) {
+  Listener listener{participant_id, connection};
+  const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
+  for (int index = 0; index < std::ssize(tracks) && listener.track_indexes.size() < kMaxAudioSlots; ++index) {
+    if (tracks[index].kind == MediaKind::kAudio && tracks[index].direction == TrackDirection::kSend) {
+      listener.track_indexes.push_back(index);
+    }
+  }
+  if (listener.track_indexes.empty()) return {};
+  if (listener.track_indexes.size() < kMinSelectedSlots) return AddMixListener(listener);
+  listeners_.emplace(next_listener_id_, std::move(listener));
+  return Registration([this, listener_id = next_listener_id_++] { listeners_.erase(listener_id); });
+}
+
+Registration CallAudio::AddMixListener(const Listener& listener) {
+  const int track_index = listener.track_indexes.front();
+  const Codec codec = listener.connection.GetParameters().tracks[track_index].formats.front().codec;
+  AudioMixer& mixer = mixers_.try_emplace(codec, context_.scheduler, context_.counters, codec).first->second;
+  return mixer.AddListener(listener.participant_id, [&connection = listener.connection, track_index,
+                                                     codec](const MixOutput& output) {
+    const int64_t ticks = ConvertToRtpTicks(output.time.time_since_epoch(), GetRtpClockRate(codec));
+    connection.SendFrame(track_index, 0, output.packet, static_cast<uint32_t>(ticks),
+                         GetCsrc(*output.packet));
+  });
+}
+
+void CallAudio::DistributePacket(const FramePointer& packet) {
+  const Timestamp now = context_.scheduler.GetNow();
+  speaker_detector_.AddPacket(packet->participant_id, packet->audio_level, now);
+  std::array<std::optional<AudioAssignment>, kMaxAudioSlots> assignments;
+  for (size_t index = 0; index < listener_selectors_.size(); ++index)
+    assignments[index] = listener_selectors_[index].AssignPacket(*packet, now);
+
+  for (auto& [codec, mixer] : mixers_) mixer.AddPacket(packet);
+  for (const auto& [listener_id, listener] : listeners_) {
+    const std::optional<AudioAssignment>& assignment =
+        assignments[listener.track_indexes.size() - kMinSelectedSlots];
+    if (!assignment || listener.participant_id == packet->participant_id) continue;
+    listener.connection.SendFrame(listener.track_indexes[assignment->slot_index], 0, packet,
+                                  assignment->rtp_timestamp, GetCsrc(*packet));
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "call/edge/edge_context.h"
+#include "call/protocol/call_state.h"
+#include "pipeline/audio/audio_mixer.h"
+#include "pipeline/audio/audio_subscriptions.h"
+#include "pipeline/forwarding/audio_selector.h"
+#include "pipeline/forwarding/speaker_detector.h"
+#include "rtc/rtp/media_connection.h"
+
+namespace ronde {
+
+// The audio of one call on one edge node. Each edge publishes its loudest local speakers as one stream,
+// subscribes to the streams of all edges that have a microphone, and sends the loudest of those to its
+// listeners. No packet passes through the controller.
+class CallAudio {
+ public:
+  // `claim_speaker` runs, repeatedly, while a local participant dominates the active speaker.
+  CallAudio(const EdgeContext& context, CallId call_id, std::function<void(ParticipantId)> claim_speaker);
+
+  void ApplyState(const CallState& state);
+  // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
+  void PublishPacket(const std::shared_ptr<Frame>& packet);
+  // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
+  // With a single slot it gets a mix, in the codec of the slot's first format.
+  Registration AddListener(ParticipantId participant_id, MediaConnection& connection);
+
+ private:
+  struct Listener {
+    ParticipantId participant_id{};
+    MediaConnection& connection;
+    std::vector<int> track_indexes;
+  };
+
+  Registration AddMixListener(const Listener& listener);
+  void DistributePacket(const FramePointer& packet);
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  std::function<void(ParticipantId)> claim_speaker_;
+  const StreamLocation location_;
+  std::unique_ptr<Publication> publication_;
+  AudioSubscriptions subscriptions_;
+  AudioSelector local_selector_;
+  // Element i serves the listeners that have i + 2 slots.
+  std::vector<AudioSelector> listener_selectors_;
+  std::map<Codec, AudioMixer> mixers_;
+  // Keyed in order of registration.
+  std::map<uint64_t, Listener> listeners_;
+  uint64_t next_listener_id_ = 0;
+  SpeakerDetector speaker_detector_;
+  ParticipantId active_speaker_{};
+  Timestamp next_claim_time_;
+};
+
+}  // namespace ronde

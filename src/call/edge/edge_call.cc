@@ -1,0 +1,249 @@
+#include "call/edge/edge_call.h"
+
+#include "call/signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// A change of the participant count alone waits this long per participant of the call, up to the limit, so
+// that the joins of a large call cost a bounded number of messages.
+constexpr TimeDelta kCountDelayPerParticipant = 10ms;
+constexpr TimeDelta kMaxCountDelay = 2s;
+constexpr TimeDelta kDataTimeout = 2s;
+
+}  // namespace
+
+EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
+    : context_(context),
+      call_id_(call_id),
+      controller_link_(
+          call_id, context.scheduler, context.messenger, context.membership,
+          {std::bind_front(&EdgeCall::FillReport, this), std::bind_front(&EdgeCall::HandleStateChange, this),
+           std::bind_front(&EdgeCall::RemoveSuperseded, this),
+           std::bind_front(&EdgeCall::ApplySettings, this)}),
+      audio_(context, call_id,
+             [this](ParticipantId participant_id) {
+               context_.messenger.Send(controller_link_.GetControllerId(),
+                                       SpeakerClaim{call_id_, participant_id});
+             }),
+      call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }),
+      settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
+
+bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is_handover) {
+  LocalParticipant& local = participants_[participant.id];
+  if (local.participant.generation >= participant.generation) return false;
+  if (local.member != nullptr) local.member->HandleSuperseded();
+  local = {.participant = participant, .member = &member, .is_handover_pending = is_handover};
+  if (FindEviction(participant)) settings_timer_.StartAfter({});
+  if (participant.generation > 1)
+    AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
+  controller_link_.ScheduleReport();
+  return true;
+}
+
+void EdgeCall::CommitHandover(const Participant& participant) {
+  if (LocalParticipant* local = FindGeneration(participant.id, participant.generation))
+    local->is_handover_pending = false;
+  controller_link_.ScheduleReport();
+}
+
+EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id, uint32_t generation) {
+  const auto entry = participants_.find(participant_id);
+  return entry != participants_.end() && entry->second.participant.generation == generation ? &entry->second
+                                                                                            : nullptr;
+}
+
+void EdgeCall::UpdateMember(const Participant& participant) {
+  LocalParticipant* local = FindGeneration(participant.id, participant.generation);
+  if (local == nullptr) return;
+  local->participant = participant;
+  controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
+  LocalParticipant* local = FindGeneration(participant.id, participant.generation);
+  if (local == nullptr) return;
+  local->member = nullptr;
+  local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
+  if (!has_left) return;
+  controller_link_.AddDeparture(
+      {local->participant, local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft});
+}
+
+std::optional<DepartureReason> EdgeCall::FindEviction(const Participant& participant) const {
+  return controller_link_.GetSettings().FindEviction(participant, context_.scheduler.GetWallTime());
+}
+
+std::set<SourceKind> EdgeCall::GetMutedKinds(const Participant& participant) const {
+  return controller_link_.GetSettings().GetMutedKinds(participant.identity, context_.scheduler.GetWallTime());
+}
+
+void EdgeCall::ApplySettings() {
+  for (auto entry = participants_.begin(); entry != participants_.end();) {
+    Member* member = entry->second.member;
+    if (const std::optional<DepartureReason> reason = FindEviction(entry->second.participant)) {
+      controller_link_.AddDeparture({std::move(entry->second.participant), *reason});
+      entry = participants_.erase(entry);
+      context_.counters.Increment("edge_evictions");
+      if (member != nullptr) member->HandleEviction(*reason);
+    } else {
+      ++entry;
+      if (member != nullptr) member->HandleSettingsChange();
+    }
+  }
+  const TimeDelta lifetime = controller_link_.GetSettings().expiry_time - context_.scheduler.GetWallTime();
+  if (lifetime > TimeDelta()) settings_timer_.StartAfter(lifetime);
+}
+
+void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participant_id,
+                                std::optional<SourceId> source, std::string detail) {
+  const auto local = participants_.find(participant_id);
+  controller_link_.AddTimelineEvent(
+      {context_.scheduler.GetWallTime(), type, context_.membership.GetSelf().identity.id,
+       local != participants_.end() ? local->second.participant.identity : "", source, std::move(detail)});
+}
+
+DescribeSubscribersRequest::Response EdgeCall::DescribeSubscribers(
+    std::span<const ParticipantId> participant_ids) const {
+  DescribeSubscribersRequest::Response descriptions;
+  for (const ParticipantId participant_id : participant_ids) {
+    const auto local = participants_.find(participant_id);
+    if (local != participants_.end() && local->second.member != nullptr)
+      descriptions[participant_id] = local->second.member->DescribeDelivery();
+  }
+  return descriptions;
+}
+
+std::vector<SlotDescription> EdgeCall::ListLocalSlots() const {
+  std::vector<SlotDescription> slots;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr)
+      std::ranges::move(local.member->DescribeDelivery().slots, std::back_inserter(slots));
+  }
+  return slots;
+}
+
+void EdgeCall::RemoveSuperseded(ParticipantId participant_id, uint32_t generation) {
+  LocalParticipant* local = FindGeneration(participant_id, generation);
+  if (local == nullptr) return;
+  local->is_superseded = true;
+  if (local->member != nullptr) return local->member->HandleSuperseded();
+  RemoveMember(local->participant, true);
+}
+
+void EdgeCall::AddRenditionDemand(const RenditionKey& key) {
+  if (++rendition_demand_counts_[key] == 1) controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveRenditionDemand(const RenditionKey& key) {
+  if (--rendition_demand_counts_[key] > 0) return;
+  rendition_demand_counts_.erase(key);
+  controller_link_.ScheduleReport();
+}
+
+void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)>& callback) {
+  const Status status = data_limiter_.AdmitMessage(message, controller_link_.GetState().participant_count,
+                                                   context_.scheduler.GetNow());
+  if (!status) return callback(status);
+  context_.messenger.Call(controller_link_.GetControllerId(),
+                          PublishDataRequest{call_id_, std::move(message)}, kDataTimeout, callback);
+}
+
+void EdgeCall::DeliverData(const DataMessage& message) {
+  const std::string text = FormatData(message);
+  for (const auto& [participant_id, local] : participants_) {
+    const bool is_recipient =
+        message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
+    if (is_recipient && local.member != nullptr && !local.is_handover_pending &&
+        participant_id != message.sender_id)
+      local.member->SendMessage(text);
+  }
+}
+
+void EdgeCall::FillReport(EdgeReport& report) {
+  std::erase_if(participants_, [&](const auto& entry) {
+    return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
+  });
+  for (const auto& [participant_id, local] : participants_) {
+    report.has_pending_handover |= local.is_handover_pending;
+    if (!local.is_handover_pending) report.participants.push_back(local.participant);
+  }
+  for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
+}
+
+void EdgeCall::HandleStateChange(const CallState& previous_state) {
+  const CallState& state = controller_link_.GetState();
+  audio_.ApplyState(state);
+
+  const bool has_media_changed =
+      state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
+  if (state.publishers != previous_state.publishers || state.attendees != previous_state.attendees)
+    BroadcastParticipantsMessage();
+  if (has_media_changed || previous_state.version == 0 ||
+      state.active_speaker != previous_state.active_speaker ||
+      state.recording_id != previous_state.recording_id) {
+    BroadcastCallMessage();
+  } else {
+    call_message_timer_.StartNoLaterThan(
+        context_.scheduler.GetNow() +
+        std::min(kCountDelayPerParticipant * state.participant_count, kMaxCountDelay));
+  }
+  if (!has_media_changed) return;
+  sources_ = state.ListSources();
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->HandleMediaChange();
+  }
+}
+
+void EdgeCall::BroadcastCallMessage() {
+  call_message_timer_.Stop();
+  std::string message = FormatCall(controller_link_.GetState());
+  if (message == call_message_) return;
+  call_message_ = std::move(message);
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->SendMessage(call_message_);
+  }
+}
+
+void EdgeCall::BroadcastParticipantsMessage() {
+  const CallState& state = controller_link_.GetState();
+  std::string message = state.attendees ? FormatParticipants(state) : "";
+  if (std::exchange(participants_message_, message) == message || message.empty()) return;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr && local.participant.needs_participant_list)
+      local.member->SendMessage(message);
+  }
+}
+
+const std::shared_ptr<const CompositeFrameTiles>& EdgeCall::GetTiles(const FramePointer& composite_frame) {
+  if (composite_frame != last_composite_frame_) {
+    last_composite_frame_ = composite_frame;
+    last_tiles_ = ReadCompositeFrameTiles(*composite_frame);
+  }
+  return last_tiles_;
+}
+
+void EdgeCall::RecordLateTiles(const std::vector<SourceId>& late_tiles) {
+  for (const SourceId& source : late_tiles) {
+    if (std::ranges::count(late_tiles_, source) == 0)
+      AddTimelineEvent(TimelineEventType::kTileLate, {}, source);
+  }
+  for (const SourceId& source : late_tiles_) {
+    if (std::ranges::count(late_tiles, source) == 0)
+      AddTimelineEvent(TimelineEventType::kTileRecovered, {}, source);
+  }
+  late_tiles_ = late_tiles;
+}
+
+size_t EdgeCall::CountMembers() const {
+  return std::ranges::count_if(participants_,
+                               [](const auto& entry) { return entry.second.member != nullptr; });
+}
+
+size_t EdgeCall::CountSenders() const {
+  return std::ranges::count_if(participants_, [](const auto& entry) {
+    return entry.second.member != nullptr && !entry.second.participant.sources.empty();
+  });
+}
+
+}  // namespace ronde

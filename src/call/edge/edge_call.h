@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+
+#include "call/edge/call_audio.h"
+#include "call/edge/edge_context.h"
+#include "call/edge/shown_tiles.h"
+#include "call/protocol/controller_link.h"
+#include "call/protocol/data_message.h"
+#include "call/protocol/inspection_messages.h"
+#include "media/policy/delivery_policy.h"
+
+namespace ronde {
+
+// One call on one edge node: its local participants, and the state that the controller sends.
+class EdgeCall {
+ public:
+  // A connected local participant. Its methods must not add or remove members.
+  class Member {
+   public:
+    virtual ~Member() = default;
+    virtual void HandleMediaChange() = 0;
+    virtual void SendMessage(std::string message) = 0;
+    // A newer connection of the participant or of its identity exists.
+    virtual void HandleSuperseded() = 0;
+    // The participant was removed, or the call was ended. The member is no longer in the call.
+    virtual void HandleEviction(DepartureReason reason) = 0;
+    // The result of `GetMutedKinds` may have changed.
+    virtual void HandleSettingsChange() = 0;
+    virtual SubscriberDescription DescribeDelivery() const = 0;
+  };
+
+  EdgeCall(const EdgeContext& context, const CallId& call_id);
+
+  // Returns false if this node already serves the same or a later generation of the participant.
+  // With `is_handover`, the member receives media, but the controller learns of it only by `CommitHandover`.
+  bool AddMember(const Participant& participant, Member& member, bool is_handover = false);
+  void CommitHandover(const Participant& participant);
+  // Both do nothing if the participant's generation was superseded.
+  void UpdateMember(const Participant& participant);
+  // A participant who has not left stays in the call for `kResumeGracePeriod`.
+  void RemoveMember(const Participant& participant, bool has_left);
+
+  // Both answer from the settings that this node has so far. A member is told of later ones.
+  std::optional<DepartureReason> FindEviction(const Participant& participant) const;
+  std::set<SourceKind> GetMutedKinds(const Participant& participant) const;
+
+  // `participant_id` is the subscriber, or zero.
+  void AddTimelineEvent(TimelineEventType type, ParticipantId participant_id, std::optional<SourceId> source,
+                        std::string detail = {});
+  // Adds the changes to the timeline, once for all local viewers.
+  void RecordLateTiles(const std::vector<SourceId>& late_tiles);
+  DescribeSubscribersRequest::Response DescribeSubscribers(
+      std::span<const ParticipantId> participant_ids) const;
+  std::vector<SlotDescription> ListLocalSlots() const;
+
+  void AddRenditionDemand(const RenditionKey& key);
+  void RemoveRenditionDemand(const RenditionKey& key);
+
+  // `callback` gets the controller's answer, or runs at once if this node refuses the message.
+  void PublishData(DataMessage message, const std::function<void(Status)>& callback);
+  // Sends the message to its local recipients.
+  void DeliverData(const DataMessage& message);
+
+  const CallId& GetCallId() const { return call_id_; }
+  const CallState& GetState() const { return controller_link_.GetState(); }
+  CallMedia GetMedia() const { return {sources_, controller_link_.GetState().renditions}; }
+  // The latest `call` message; empty until the controller has answered.
+  const std::string& GetCallMessage() const { return call_message_; }
+  // Likewise for `participants`.
+  const std::string& GetParticipantsMessage() const { return participants_message_; }
+  CallAudio& GetAudio() { return audio_; }
+  ControllerLink& GetControllerLink() { return controller_link_; }
+  // Parses each frame's stamp once for all local viewers.
+  const std::shared_ptr<const CompositeFrameTiles>& GetTiles(const FramePointer& composite_frame);
+
+  size_t CountMembers() const;
+  size_t CountSenders() const;
+  // True once nothing is left to serve or to report.
+  bool IsIdle() const { return participants_.empty() && controller_link_.IsSynchronized(); }
+
+ private:
+  struct LocalParticipant {
+    Participant participant;
+    Member* member = nullptr;  // Null while disconnected.
+    Timestamp expiry_time;
+    bool is_superseded = false;
+    bool is_handover_pending = false;
+  };
+
+  LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
+  void FillReport(EdgeReport& report);
+  void HandleStateChange(const CallState& previous_state);
+  void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
+  void ApplySettings();
+  void BroadcastCallMessage();
+  void BroadcastParticipantsMessage();
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  std::map<ParticipantId, LocalParticipant> participants_;
+  std::map<RenditionKey, int> rendition_demand_counts_;
+  ControllerLink controller_link_;
+  CallAudio audio_;
+  std::vector<VideoSource> sources_;
+  std::string call_message_;
+  std::string participants_message_;
+  Timer call_message_timer_;
+  Timer settings_timer_;
+  std::vector<SourceId> late_tiles_;
+  DataLimiter data_limiter_;
+  FramePointer last_composite_frame_;
+  std::shared_ptr<const CompositeFrameTiles> last_tiles_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,77 @@
+#include "call/edge/edge_service.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaintenanceInterval = 500ms;
+
+}  // namespace
+
+EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key,
+                         TurnConfig turn)
+    : context_(context),
+      host_{context_, transport, std::move(token_key), std::move(turn),
+            std::bind_front(&EdgeService::GetCall, this)},
+      maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
+      state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
+          [this](const MessageSender&, CallStateUpdate update) {
+            const auto call = calls_.find(update.call_id);
+            if (call != calls_.end()) call->second.GetControllerLink().HandleState(std::move(update.state));
+          })),
+      data_handler_(context.messenger.RegisterHandler<DataDelivery>(
+          [this](const MessageSender&, const DataDelivery& delivery) {
+            const auto call = calls_.find(delivery.call_id);
+            if (call != calls_.end()) call->second.DeliverData(delivery.message);
+          })),
+      description_handler_(context.messenger.RegisterRequestHandler<DescribeSubscribersRequest>(
+          [this](const MessageSender&, const DescribeSubscribersRequest& request, const auto& responder) {
+            const auto call = calls_.find(request.call_id);
+            responder(call != calls_.end() ? call->second.DescribeSubscribers(request.participant_ids)
+                                           : DescribeSubscribersRequest::Response());
+          })),
+      membership_observer_(
+          context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
+                                          [this](const NodeIdentity&) { HandleMembershipChange(); },
+                                          [this](bool has_lease) { HandleLeaseChange(has_lease); },
+                                          [this](const NodeRecord&) { HandleMembershipChange(); }})) {
+  maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+}
+
+void EdgeService::AcceptWebSocket(std::unique_ptr<WebSocket> web_socket) {
+  const uint64_t connection_id = next_connection_id_++;
+  connections_.try_emplace(connection_id, host_, std::move(web_socket),
+                           [this, connection_id] { connections_.erase(connection_id); });
+}
+
+EdgeCall& EdgeService::GetCall(const CallId& call_id) {
+  // An idle call gets no updates, so its settings may refuse someone who is admitted by now.
+  if (const auto call = calls_.find(call_id); call != calls_.end() && call->second.IsIdle())
+    calls_.erase(call);
+  return calls_.try_emplace(call_id, context_, call_id).first->second;
+}
+
+size_t EdgeService::CountParticipants() const {
+  size_t count = 0;
+  for (const auto& [call_id, call] : calls_) count += call.CountMembers();
+  return count;
+}
+
+void EdgeService::HandleMembershipChange() {
+  has_membership_changed_ = true;
+  for (auto& [call_id, call] : calls_) call.GetControllerLink().HandleMembershipChange();
+}
+
+void EdgeService::HandleLeaseChange(bool has_lease) {
+  if (has_lease) return;
+  for (auto& [connection_id, connection] : connections_) connection.AdviseReconnect("node_cut_off");
+}
+
+void EdgeService::RunMaintenance() {
+  std::erase_if(calls_, [](const auto& entry) { return entry.second.IsIdle(); });
+  for (auto& [connection_id, connection] : connections_)
+    connection.RefreshResumeInfo(has_membership_changed_);
+  has_membership_changed_ = false;
+  context_.membership.SetLocalParticipantCount(static_cast<int>(CountParticipants()));
+}
+
+}  // namespace ronde

@@ -1,0 +1,32 @@
+#include "call/edge/stream_prefetcher.h"
+
+namespace ronde {
+namespace {
+
+// For a client that never connects.
+constexpr TimeDelta kMaxDuration = 1500ms;
+// Covers the first bandwidth probe.
+constexpr TimeDelta kConnectedDuration = 300ms;
+// For a client that changes its view again and again.
+constexpr size_t kMaxStreamCount = 32;
+
+}  // namespace
+
+StreamPrefetcher::StreamPrefetcher(Scheduler& scheduler, StreamRouter& router)
+    : scheduler_(scheduler), router_(router), expiry_timer_(scheduler, [this] { subscriptions_.clear(); }) {
+  expiry_timer_.StartAfter(kMaxDuration);
+}
+
+void StreamPrefetcher::AddStream(const StreamLocation& location, TimeDelta max_keyframe_age) {
+  if (!IsActive() || subscriptions_.size() == kMaxStreamCount) return;
+  std::unique_ptr<Subscription>& subscription = subscriptions_[location.stream_id];
+  if (subscription) return;
+  subscription = router_.Subscribe(location, {});
+  if (subscription->GetCachedFrames(max_keyframe_age).empty()) subscription->RequestKeyframe();
+}
+
+void StreamPrefetcher::HandleConnected() {
+  if (IsActive()) expiry_timer_.StartNoLaterThan(scheduler_.GetNow() + kConnectedDuration);
+}
+
+}  // namespace ronde

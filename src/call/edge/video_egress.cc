@@ -1,0 +1,254 @@
+#include "call/edge/video_egress.h"
+
+#include <spdlog/spdlog.h>
+
+#include "call/signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// The estimator's first probes have finished by then.
+constexpr TimeDelta kMeasurementTime = 1s;
+// A fast link has answered the first probe by then.
+constexpr TimeDelta kFirstEstimateTimeout = 150ms;
+// A keyframe of this age is still cached when the handshake ends. The second value is for a small view, whose
+// link may be too slow for a long replay.
+constexpr TimeDelta kMaxPrefetchedKeyframeAge = 900ms;
+constexpr TimeDelta kMaxSmallViewKeyframeAge = 100ms;
+constexpr DataRate kUnlimitedBudget = DataRate::FromKbps(1'000'000);
+// While a view is not served in full, the budget can rise without a new estimate.
+constexpr TimeDelta kUpgradeCheckInterval = 250ms;
+// Keeps arithmetic on a camera's position in range, whatever the wall clock of its node shows. The caller
+// limits a composite's; see `LimitPositions`.
+constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
+constexpr size_t kMaxRememberedPositions = 256;
+// A higher estimate may only reflect what the view has needed, and not the link's capacity.
+constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
+// A phone's new connection plays by then. If the handover fails, this and a keyframe must fit the resume
+// deadline.
+constexpr TimeDelta kHandoverSuspension = 1500ms;
+
+bool HasCodec(const TrackParameters& track, Codec codec) {
+  return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
+}
+
+bool IsDegraded(const DeliveryDecision& decision) {
+  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kLayerFits &&
+         decision.reason != DeliveryReason::kComposite;
+}
+
+}  // namespace
+
+VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
+                         MediaConnection& connection, ClientSender send_to_client)
+    : context_(context),
+      call_(call),
+      viewer_(viewer),
+      client_{connection,
+              std::move(send_to_client),
+              {},
+              [this](const FramePointer& frame) {
+                if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
+                HandleSentTiles(call_.GetTiles(frame));
+              },
+              call.GetCallId()},
+      prefetcher_(context.scheduler, context.router),
+      update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
+  const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
+  for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
+    if (tracks[index].kind != MediaKind::kVideo || tracks[index].direction != TrackDirection::kSend) continue;
+    slots_.emplace_back(context, client_, index);
+    link_.supports_vp8 &= HasCodec(tracks[index], Codec::kVp8);
+    link_.supports_h264 &= HasCodec(tracks[index], Codec::kH264);
+    link_.supports_vp9 &= HasCodec(tracks[index], Codec::kVp9);
+    link_.supports_av1 &= HasCodec(tracks[index], Codec::kAv1);
+  }
+}
+
+VideoEgress::~VideoEgress() {
+  for (const VideoSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
+}
+
+void VideoEgress::ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer) {
+  composite_observer_ = std::move(observer);
+  link_.accepts_substitute = false;
+}
+
+void VideoEgress::SetView(View view) {
+  view_ = std::move(view);
+  UpdateSlots();
+}
+
+void VideoEgress::AdvancePositions(const SourcePositions& positions) {
+  const CaptureTime latest_time(context_.scheduler.GetWallTime().time_since_epoch() + kMaxPositionLead);
+  for (const auto& [source, position] : positions) {
+    if ((source != kCompositeSource && position.capture_time > latest_time) ||
+        client_.positions.size() >= 2 * kMaxRememberedPositions)
+      continue;
+    const auto [entry, is_new] = client_.positions.try_emplace(source, position);
+    if (!is_new && position <= entry->second) continue;
+    entry->second = position;
+    if (source == kCompositeSource)
+      client_.shown_tiles.SetResumePosition(position.capture_time, context_.scheduler.GetNow());
+  }
+  for (VideoSlot& slot : slots_) slot.RefreshPosition();
+}
+
+void VideoEgress::HandleConnected() {
+  connect_time_ = context_.scheduler.GetNow();
+  prefetcher_.HandleConnected();
+  UpdateSlots();
+}
+
+void VideoEgress::SuspendVideoOnSlowLink() {
+  // A view that is not served now may be served during the handover.
+  const bool fits_twice = allocated_rate_ > DataRate() && GetAvailableRate() >= allocated_rate_ * 2;
+  if (fits_twice || GetAvailableRate() >= kMaxSlowLinkRate) return;
+  context_.counters.Increment("edge_handover_suspensions");
+  suspension_end_time_ = context_.scheduler.GetNow() + kHandoverSuspension;
+  for (VideoSlot& slot : slots_) slot.StopStream();
+  UpdateSlots();
+}
+
+void VideoEgress::HandleEstimateChange() {
+  has_estimate_ = true;
+  if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_) UpdateSlots();
+}
+
+void VideoEgress::HandleKeyframeRequest(int track_index) {
+  const auto slot = std::ranges::find(slots_, track_index, &VideoSlot::GetTrackIndex);
+  if (slot != slots_.end()) slot->HandleKeyframeRequest();
+}
+
+DataRate VideoEgress::GetAvailableRate() const {
+  return client_.connection.GetBandwidthEstimate() - kNonVideoRate;
+}
+
+bool VideoEgress::IsAwaitingEstimate() const {
+  return !has_estimate_ && !link_.is_budget_measured && connect_time_ &&
+         context_.scheduler.GetNow() < *connect_time_ + kFirstEstimateTimeout;
+}
+
+void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan) {
+  SubscriberLink fast_link = link_;
+  fast_link.budget = kUnlimitedBudget;
+  const DeliveryPlan full_plan = PlanDelivery(requests, call_.GetMedia(), fast_link, viewer_);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const bool is_transcoded = plan.decisions[index].demanded_rendition.has_value();
+    const std::optional<DeliveryOption>& option = (is_transcoded ? plan : full_plan).decisions[index].option;
+    if (!option || option->source == kCompositeSource) continue;
+    const bool is_small_view = is_transcoded || full_plan.allocated_rate <= link_.budget;
+    prefetcher_.AddStream(option->location,
+                          is_small_view ? kMaxSmallViewKeyframeAge : kMaxPrefetchedKeyframeAge);
+  }
+}
+
+void VideoEgress::UpdateSlots() {
+  const Timestamp now = context_.scheduler.GetNow();
+  const CallMedia media = call_.GetMedia();
+  link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
+  link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
+                             (connect_time_ && now - *connect_time_ >= kMeasurementTime);
+  const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slots_.size());
+  DeliveryPlan plan = PlanDelivery(requests, media, link_, viewer_);
+  if (!connect_time_ && is_prefetch_enabled_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
+  allocated_rate_ = plan.allocated_rate;
+  desired_rate_ = plan.desired_rate;
+  client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(desired_rate_) * 1.01 + kNonVideoRate);
+  if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);
+
+  // Starting on small layers for a moment would cost each of them a keyframe.
+  const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
+  if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
+  const bool is_suspended = now < suspension_end_time_;
+  if (is_suspended) update_timer_.StartNoLaterThan(suspension_end_time_);
+
+  if (client_.positions.size() > kMaxRememberedPositions) {
+    std::erase_if(client_.positions, [&](const auto& entry) {
+      return entry.first != kCompositeSource &&
+             std::ranges::find(media.sources, entry.first, &VideoSource::id) == media.sources.end();
+    });
+  }
+  const auto decisions = AssignSlots(std::move(plan.decisions));
+  bool has_changed = false;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    if (slots_[index].GetDecision() != decisions[index]) {
+      has_changed = true;
+      ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);
+    }
+    slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred || is_suspended);
+  }
+  if (has_changed) SendSlots();
+}
+
+std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(
+    std::vector<DeliveryDecision> decisions) const {
+  std::vector<std::optional<DeliveryDecision>> assignments(slots_.size());
+  std::erase_if(decisions, [&](const DeliveryDecision& decision) {
+    const auto slot = std::ranges::find_if(slots_, [&](const VideoSlot& candidate) {
+      return candidate.GetDecision() && candidate.GetDecision()->request.source == decision.request.source;
+    });
+    if (slot != slots_.end()) assignments[slot - slots_.begin()] = decision;
+    return slot != slots_.end();
+  });
+  for (const DeliveryDecision& decision : decisions) {
+    *std::ranges::find_if(assignments, std::logical_not()) = decision;
+  }
+  return assignments;
+}
+
+void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
+                                       const std::optional<DeliveryDecision>& next) {
+  if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
+  if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
+  if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason)) return;
+  const bool was_degraded =
+      previous && previous->request.source == next->request.source && IsDegraded(*previous);
+  if (IsDegraded(*next) || (was_degraded && next->mode != DeliveryMode::kPending)) {
+    call_.AddTimelineEvent(
+        IsDegraded(*next) ? TimelineEventType::kDowngraded : TimelineEventType::kRestored, viewer_,
+        next->request.source,
+        fmt::format("{} {}, {}p of {}p, budget {} kbps", GetName(next->mode), GetName(next->reason),
+                    next->option ? next->option->height : 0, next->request.height, link_.budget.GetKbps()));
+  }
+  context_.counters.Increment(
+      fmt::format("edge_decisions_{}_{}", GetName(next->mode), GetName(next->reason)));
+  const bool is_denied = next->mode == DeliveryMode::kRefuse || next->mode == DeliveryMode::kDowngrade;
+  spdlog::log(is_denied ? spdlog::level::info : spdlog::level::debug,
+              "delivery decision call_id={} participant_id={} source={} mode={} reason={} budget_kbps={}",
+              call_.GetCallId(), ToInteger(viewer_), next->request.source.ToString(), GetName(next->mode),
+              GetName(next->reason), link_.budget.GetKbps());
+}
+
+SubscriberDescription VideoEgress::DescribeDelivery() const {
+  SubscriberDescription description{client_.connection.GetBandwidthEstimate().GetKbps()};
+  for (const VideoSlot& slot : slots_) {
+    const std::optional<DeliveryDecision>& decision = slot.GetDecision();
+    if (!decision) continue;
+    const DeliveryOption option = decision->option.value_or(DeliveryOption());
+    description.slots.push_back(
+        {decision->request.source, decision->request.height, decision->mode, decision->reason,
+         decision->option ? std::optional(option.location.origin.id) : std::nullopt, option.source,
+         option.layer_index, option.rendition, option.height, option.frame_rate, option.rate.GetKbps()});
+  }
+  return description;
+}
+
+void VideoEgress::SendSlots() {
+  if (composite_observer_) return composite_observer_(slots_.front().GetDecision());
+  std::vector<SlotAssignment> assignments;
+  for (const VideoSlot& slot : slots_) {
+    if (slot.GetDecision()) assignments.push_back({slot.GetMid(), &*slot.GetDecision()});
+  }
+  client_.send_message(FormatSlots(assignments));
+}
+
+void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles) {
+  client_.shown_tiles.AddFrame(tiles, context_.scheduler.GetNow());
+  if (tiles->late_sources == late_tiles_) return;
+  late_tiles_ = tiles->late_sources;
+  call_.RecordLateTiles(late_tiles_);
+  client_.send_message(FormatLateTiles(late_tiles_));
+}
+
+}  // namespace ronde

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "call/edge/edge_call.h"
+#include "call/edge/stream_prefetcher.h"
+#include "call/edge/video_slot.h"
+#include "media/policy/delivery_policy.h"
+#include "media/policy/video_budget.h"
+
+namespace ronde {
+
+// One 32 kbps speaker with packet headers, and RTCP.
+inline constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
+
+// The video that one client receives: applies the view and the delivery policy to its receive slots.
+class VideoEgress {
+ public:
+  VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer, MediaConnection& connection,
+              ClientSender send_to_client);
+  ~VideoEgress();
+
+  // For a client without the signalling protocol: `observer` gets each new decision of the first slot, and no
+  // camera replaces a refused composite.
+  void ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer);
+  // `observer` gets the capture time of each composite frame before the client does.
+  void ObserveCompositeTime(std::function<void(CaptureTime)> observer) {
+    composite_time_observer_ = std::move(observer);
+  }
+  // For a client that still receives on another connection, and so has seen the frames of the cache.
+  void DisablePrefetch() { is_prefetch_enabled_ = false; }
+  void SetView(View view);
+  // Only frames after `positions` are sent from now on.
+  void AdvancePositions(const SourcePositions& positions);
+  void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
+  void HandleConnected();
+  void HandleEstimateChange();
+  // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
+  void SuspendVideoOnSlowLink();
+  void HandleKeyframeRequest(int track_index);
+  // Call when the call's sources or renditions have changed.
+  void UpdateSlots();
+  SubscriberDescription DescribeDelivery() const;
+
+ private:
+  DataRate GetAvailableRate() const;
+  void PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan);
+  bool IsAwaitingEstimate() const;
+  // Returns each slot's new decision. A source keeps its slot.
+  std::vector<std::optional<DeliveryDecision>> AssignSlots(std::vector<DeliveryDecision> decisions) const;
+  void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
+                            const std::optional<DeliveryDecision>& next);
+  void SendSlots();
+  void HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles);
+
+  const EdgeContext& context_;
+  EdgeCall& call_;
+  const ParticipantId viewer_;
+  VideoSlot::Client client_;
+  std::deque<VideoSlot> slots_;
+  StreamPrefetcher prefetcher_;
+  bool is_prefetch_enabled_ = true;
+  View view_;
+  SubscriberLink link_;
+  VideoBudget budget_;
+  DataRate allocated_rate_;
+  DataRate desired_rate_;
+  std::optional<Timestamp> connect_time_;
+  bool has_estimate_ = false;
+  std::vector<SourceId> late_tiles_;
+  std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
+  std::function<void(CaptureTime)> composite_time_observer_;
+  Timestamp suspension_end_time_ = Timestamp::min();
+  Timer update_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,179 @@
+#include "call/edge/video_ingress.h"
+
+#include <algorithm>
+
+#include "call/signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+// A shorter delay saves uplink and CPU; a longer one saves the signalling round trip when a view returns.
+constexpr TimeDelta kPauseDelay = 1500ms;
+// Longer than the wait for a rate-limited keyframe after a loss.
+constexpr TimeDelta kLayerTimeout = 1300ms;
+// For a layer's first packet, from the first frame of any layer. A new viewer has no picture until then.
+constexpr TimeDelta kLayerStartTimeout = 300ms;
+constexpr TimeDelta kLayerCheckInterval = 250ms;
+// A sender starts with a keyframe, so an earlier request would only use up the rate limit.
+constexpr TimeDelta kInitialKeyframeWait = 150ms;
+// A screen's first keyframe follows those of the camera, and a second one would stall it for as long again.
+constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
+
+}  // namespace
+
+VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection,
+                           int track_index, ClientSender send_to_client,
+                           std::function<void()> on_source_changed)
+    : context_(context),
+      source_(std::move(source)),
+      connection_(connection),
+      track_index_(track_index),
+      has_spatial_layers_(connection.GetParameters().tracks[track_index].spatial_layer_count > 1),
+      send_to_client_(std::move(send_to_client)),
+      on_source_changed_(std::move(on_source_changed)),
+      layers_(source_.layers.size()),
+      keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
+      layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    // H.264 packets do not identify their temporal layer, so none can be dropped.
+    if (source_.codec == Codec::kH264) source_.layers[index].format.temporal_layer_count = 1;
+    const StreamLocation location = source_.GetLayerLocation(index);
+    layers_[index].publication =
+        context.router.Publish(location.stream_id, location.epoch,
+                               {.on_keyframe_request = [this, index] { RequestKeyframe(index); },
+                                .on_demand_changed =
+                                    [this, index](bool has_subscribers) {
+                                      layers_[index].demand_end_time = context_.scheduler.GetNow();
+                                      if (has_subscribers && !layers_[index].is_active) UpdateLayerStates();
+                                    }});
+  }
+}
+
+void VideoIngress::HandleConnected() {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (Layer& layer : layers_) layer.activity_time = layer.demand_end_time = now;
+  first_request_time_ =
+      now + (source_.id.kind == SourceKind::kScreen ? kInitialScreenKeyframeWait : kInitialKeyframeWait);
+  // A sender that has started already sends no keyframe unrequested, and may lack the uplink for a layer.
+  if (started_layers_ != 0) {
+    first_request_time_ = now;
+    for (int index = 1; index < std::ssize(layers_); ++index) {
+      if ((started_layers_ >> index & 1) == 0) SetLayerAvailable(index, false);
+    }
+  }
+  keyframe_timer_.StartAt(*first_request_time_);
+  layer_timer_.StartPeriodic(kLayerCheckInterval);
+}
+
+void VideoIngress::HandleUnpublishedFrame(int layer_index, const Frame& frame) {
+  if (!has_spatial_layers_ || frame.spatial_layer >= layer_index) started_layers_ |= 1 << layer_index;
+}
+
+void VideoIngress::ScheduleFirstKeyframeRequest(TimeDelta delay) {
+  first_request_time_ = context_.scheduler.GetNow() + delay;
+  keyframe_timer_.StartAt(*first_request_time_);
+}
+
+void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
+                               TimeDelta initial_delay) {
+  if (layer_index >= std::ssize(layers_)) return;
+  Layer& layer = layers_[layer_index];
+  if (!first_frame_time_) {
+    first_frame_time_ = context_.scheduler.GetNow();
+    if (source_.id.kind == SourceKind::kScreen) first_request_time_ = first_frame_time_;
+  }
+  started_layers_ |= 1 << layer_index | frame->incoming_keyframe_layers;
+  // A lower spatial layer substitutes for one that the sender does not deliver.
+  if (!has_spatial_layers_ || frame->spatial_layer >= layer_index) {
+    layer.activity_time = context_.scheduler.GetNow();
+    SetLayerAvailable(layer_index, true);
+  }
+  if (layer.meter && layer.meter->UpdateFormat(*frame, source_.layers[layer_index].format))
+    on_source_changed_();
+  if (frame->is_keyframe) {
+    layers_[GetEncodingIndex(layer_index)].limiter.ClearRequest();
+    requested_keyframe_layers_ &= ~(1 << layer_index);
+    if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
+  }
+  frame->requested_keyframe_layers = requested_keyframe_layers_;
+  if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);
+  // A frame that waited for the repair of an earlier one still shows how fast the path is.
+  frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
+  layer.publication->SendFrame(frame);
+}
+
+void VideoIngress::RequestKeyframe(int layer_index) {
+  if (layer_index >= std::ssize(layers_) || !HasSubscribers(GetEncodingIndex(layer_index))) return;
+  layers_[GetEncodingIndex(layer_index)].limiter.AddRequest();
+  if (first_request_time_)
+    keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
+}
+
+bool VideoIngress::HasSubscribers(int encoding_index) const {
+  const auto has_subscribers = [](const Layer& layer) { return layer.publication->HasSubscribers(); };
+  return has_spatial_layers_ ? std::ranges::any_of(layers_, has_subscribers)
+                             : has_subscribers(layers_[encoding_index]);
+}
+
+void VideoIngress::MeasureFormats() {
+  for (Layer& layer : layers_) layer.meter.emplace();
+}
+
+void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height) {
+  VideoFormat& format = source_.layers[layer_index].format;
+  if (format.width == width && format.height == height) return;
+  format.width = width;
+  format.height = height;
+  on_source_changed_();
+}
+
+void VideoIngress::SendDueKeyframeRequests() {
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    KeyframeRequestLimiter& limiter = layers_[index].limiter;
+    if (!HasSubscribers(index)) limiter.ClearRequest();
+    if (limiter.PollDueRequest(context_.scheduler.GetNow()) &&
+        connection_.RequestKeyframe(track_index_, index)) {
+      if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
+      context_.counters.Increment("edge_keyframe_requests_sent");
+    }
+    if (const std::optional<Timestamp> deadline = limiter.GetNextDeadline())
+      keyframe_timer_.StartNoLaterThan(*deadline);
+  }
+}
+
+void VideoIngress::UpdateLayerStates() {
+  const Timestamp now = context_.scheduler.GetNow();
+  bool has_changed = false;
+  bool is_needed_by_upper_layer = false;
+  for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
+    Layer& layer = layers_[index];
+    const bool has_missed_start = (started_layers_ >> index & 1) == 0 && first_frame_time_ &&
+                                  now - *first_frame_time_ > kLayerStartTimeout;
+    // The smallest layer is the fallback, and a static screen sends nothing for seconds.
+    if (index > 0 && source_.id.kind == SourceKind::kCamera && layer.is_active &&
+        (has_missed_start || now - layer.activity_time > kLayerTimeout)) {
+      SetLayerAvailable(index, false);
+    }
+    // An unavailable layer has no subscribers. It stays active so that its return is noticed.
+    const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < kPauseDelay ||
+                           !source_.layers[index].is_available || is_needed_by_upper_layer;
+    is_needed_by_upper_layer = is_active && has_spatial_layers_;
+    if (is_active == layer.is_active) continue;
+    layer.is_active = is_active;
+    layer.activity_time = now;
+    has_changed = true;
+  }
+  if (!has_changed) return;
+  std::vector<bool> active_layers;
+  active_layers.reserve(layers_.size());
+  for (const Layer& layer : layers_) active_layers.push_back(layer.is_active);
+  send_to_client_(FormatLayers(source_.id.kind, active_layers));
+}
+
+void VideoIngress::SetLayerAvailable(int layer_index, bool is_available) {
+  if (std::exchange(source_.layers[layer_index].is_available, is_available) == is_available) return;
+  layers_[layer_index].demand_end_time = context_.scheduler.GetNow();
+  on_source_changed_();
+}
+
+}  // namespace ronde

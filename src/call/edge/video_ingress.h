@@ -1,0 +1,75 @@
+#pragma once
+
+#include <vector>
+
+#include "base/io/timer.h"
+#include "call/edge/edge_context.h"
+#include "media/model/transit_window.h"
+#include "pipeline/forwarding/format_meter.h"
+#include "pipeline/relay/keyframe_request_limiter.h"
+#include "rtc/rtp/media_connection.h"
+
+namespace ronde {
+
+// Publishes the simulcast or spatial layers of one camera or screen share. It asks the sender for keyframes
+// at a limited rate, pauses the layers that nobody watches, and notices layers that the sender does not
+// deliver.
+class VideoIngress {
+ public:
+  // `on_source_changed` runs when `GetSource` has changed.
+  VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection, int track_index,
+               ClientSender send_to_client, std::function<void()> on_source_changed);
+
+  void HandleConnected();
+  // For the frames that precede `HandleConnected` in a handover, which are not published.
+  void HandleUnpublishedFrame(int layer_index, const Frame& frame);
+  // Call after `HandleConnected` for a sender that does not start with a keyframe.
+  void ScheduleFirstKeyframeRequest(TimeDelta delay);
+  void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
+                   TimeDelta initial_delay = {});
+  void RequestKeyframe(int layer_index);
+
+  // Replaces the declared formats by measured ones from now on.
+  void MeasureFormats();
+  // For a sender that declares no picture size.
+  void SetLayerSize(int layer_index, uint16_t width, uint16_t height);
+
+  const VideoSource& GetSource() const { return source_; }
+
+ private:
+  struct Layer {
+    std::unique_ptr<Publication> publication;
+    KeyframeRequestLimiter limiter;
+    TransitWindow transit_window;
+    std::optional<FormatMeter> meter;
+    bool is_active = true;
+    // When the layer last delivered a frame or was resumed.
+    Timestamp activity_time;
+    Timestamp demand_end_time;
+  };
+
+  // Returns the index of the RTP stream that carries a layer. The layer with that index has the stream's
+  // limiter.
+  int GetEncodingIndex(int layer_index) const { return has_spatial_layers_ ? 0 : layer_index; }
+  bool HasSubscribers(int encoding_index) const;
+  void SendDueKeyframeRequests();
+  void UpdateLayerStates();
+  void SetLayerAvailable(int layer_index, bool is_available);
+
+  const EdgeContext& context_;
+  VideoSource source_;
+  MediaConnection& connection_;
+  const int track_index_;
+  const bool has_spatial_layers_;
+  ClientSender send_to_client_;
+  std::function<void()> on_source_changed_;
+  std::vector<Layer> layers_;
+  uint8_t requested_keyframe_layers_ = 0;
+  uint8_t started_layers_ = 0;
+  std::optional<Timestamp> first_frame_time_;
+  std::optional<Timestamp> first_request_time_;
+  Timer keyframe_timer_;
+  Timer layer_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,297 @@
+// The path from a sender's VideoIngress, through the relay, to the VideoSlots of viewers on other nodes.
+
+#include <gmock/gmock.h>
+
+#include "call/edge/stream_prefetcher.h"
+#include "call/edge/video_ingress.h"
+#include "call/edge/video_slot.h"
+#include "media/policy/delivery_policy.h"
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kFrameInterval = 33'333us;
+constexpr unsigned kAllLayers = 0b111;
+
+// Records what a node sends to one client.
+class RecordingConnection : public MediaConnection {
+ public:
+  struct SentFrame {
+    FramePointer frame;
+    uint32_t rtp_timestamp = 0;
+  };
+
+  const RtpParameters& GetParameters() const override { return parameters; }
+  bool IsConnected() const override { return true; }
+  bool SendFrame(int, int, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t>) override {
+    sent_frames.push_back({frame, rtp_timestamp});
+    return true;
+  }
+  bool RequestKeyframe(int, int layer_index) override {
+    ++keyframe_request_count;
+    requested_layers |= 1 << layer_index;
+    return true;
+  }
+  DataRate GetBandwidthEstimate() const override { return estimate; }
+  void SetDesiredRate(DataRate) override {}
+
+  RtpParameters parameters{.tracks = {{.mid = "0"}}};
+  DataRate estimate;
+  std::vector<SentFrame> sent_frames;
+  int keyframe_request_count = 0;
+  unsigned requested_layers = 0;
+};
+
+struct Viewer {
+  Viewer(const EdgeContext& context, uint16_t height) : slot(context, client, 0), requested_height(height) {}
+  int GetHeight() const {
+    return connection.sent_frames.empty() ? 0 : connection.sent_frames.back().frame->height;
+  }
+
+  RecordingConnection connection;
+  VideoSlot::Client client{connection, [](const std::string&) {}};
+  VideoSlot slot;
+  uint16_t requested_height;
+};
+
+class VideoPathTest : public testing::Test {
+ protected:
+  // The sender is on node 0, and its layers have 180, 360 and 720 lines.
+  void StartSender(SourceKind kind, size_t node_count = 2) {
+    cluster_.emplace(world_, node_count);
+    for (size_t index = 0; index < node_count; ++index) {
+      simulation::FakeNode& node = cluster_->GetNode(index);
+      StreamRouter& router =
+          routers_.emplace_back(node.host, *node.messenger, *node.membership, node.counters);
+      contexts_.push_back({node.host, *node.messenger, *node.membership, router, node.counters});
+    }
+    VideoSource source{
+        {ParticipantId{1}, kind}, Codec::kVp8, routers_[0].Publish({}, {}, {})->GetLocation().origin, 1};
+    for (const uint16_t height : {180, 360, 720})
+      source.layers.push_back({{height, height, 30, 1, DataRate::FromKbps(height)}});
+    ingress_.emplace(
+        contexts_[0], source, sender_, 0,
+        [this](std::string message) { layer_messages_.push_back(std::move(message)); },
+        [this] {
+          ++source_change_count_;
+          for (Viewer& viewer : viewers_) ApplyPolicy(viewer);
+        });
+    ingress_->HandleConnected();
+  }
+
+  Viewer& AddViewer(uint16_t height, size_t node_index = 1, DataRate estimate = {}) {
+    viewers_.emplace_back(contexts_[node_index], height).connection.estimate = estimate;
+    ApplyPolicy(viewers_.back());
+    return viewers_.back();
+  }
+
+  void ApplyPolicy(Viewer& viewer) {
+    const VideoSource& source = ingress_->GetSource();
+    const std::array requests = {SubscriptionRequest{source.id, viewer.requested_height, 30, true}};
+    const SubscriberLink link{DataRate::FromKbps(10'000)};
+    viewer.slot.ApplyDecision(PlanDelivery(requests, {{&source, 1}}, link, ParticipantId{2}).decisions[0],
+                              link.budget, false);
+  }
+
+  // A layer starts and resumes with a keyframe. The largest layer lags by `top_layer_lag_`.
+  void SendPictures(int count, unsigned layer_mask = kAllLayers, TimeDelta interval = kFrameInterval) {
+    for (; count > 0; --count) {
+      world_.RunFor(interval);
+      const unsigned keyframe_layers =
+          std::exchange(sender_.requested_layers, 0) | ~std::exchange(sent_layers_, layer_mask);
+      for (int index = 0; index < kMaxSimulcastLayers; ++index) {
+        if ((layer_mask >> index & 1) == 0) continue;
+        const CaptureTime capture_time(world_.GetNow().time_since_epoch() -
+                                       (index == 2 ? top_layer_lag_ : 0ms));
+        const auto frame = std::make_shared<Frame>(Frame{.epoch = Epoch{1},
+                                                         .position = {1, capture_time},
+                                                         .is_keyframe = (keyframe_layers >> index & 1) != 0,
+                                                         .height = static_cast<uint16_t>(180 << index)});
+        frame->payload.resize(1000);
+        chains_[index].LinkFrame(*frame, false);
+        ingress_->HandleFrame(index, frame, world_.GetNow());
+      }
+    }
+    world_.RunFor(0ms);
+  }
+
+  // Timestamps must follow the capture times exactly, and each frame must be decodable.
+  static void ExpectContinuousStream(const Viewer& viewer) {
+    const RecordingConnection::SentFrame& first = viewer.connection.sent_frames.at(0);
+    const RecordingConnection::SentFrame* previous = nullptr;
+    DecodabilityTracker decoder;
+    for (const RecordingConnection::SentFrame& sent : viewer.connection.sent_frames) {
+      const TimeDelta elapsed_time = sent.frame->position.capture_time - first.frame->position.capture_time;
+      ASSERT_NEAR(sent.rtp_timestamp - first.rtp_timestamp, 90'000 * ToSeconds(elapsed_time), 1);
+      ASSERT_TRUE(!previous || static_cast<int32_t>(sent.rtp_timestamp - previous->rtp_timestamp) > 0);
+      ASSERT_TRUE(sent.frame->is_keyframe || sent.frame->height == previous->frame->height);
+      ASSERT_TRUE(decoder.IsDecodable(*sent.frame));
+      decoder.AcceptFrame(*sent.frame);
+      previous = &sent;
+    }
+  }
+
+  simulation::SimulatedWorld world_;
+  std::optional<simulation::FakeCluster> cluster_;
+  std::deque<StreamRouter> routers_;
+  std::deque<EdgeContext> contexts_;
+  RecordingConnection sender_;
+  std::optional<VideoIngress> ingress_;
+  std::deque<Viewer> viewers_;
+  std::array<ReferenceChain, kMaxSimulcastLayers> chains_;
+  unsigned sent_layers_ = 0;
+  TimeDelta top_layer_lag_{};
+  std::vector<std::string> layer_messages_;
+  int source_change_count_ = 0;
+};
+
+TEST_F(VideoPathTest, KeepsTimestampsExactAcross100LayerSwitches) {
+  StartSender(SourceKind::kCamera);
+  Viewer& viewer = AddViewer(180);
+  for (int index = 0; index < 200; ++index) {
+    top_layer_lag_ = index < 100 ? 0ms : 3 * kFrameInterval;
+    viewer.requested_height = index % 2 == 0 ? 180 : 720;
+    ApplyPolicy(viewer);
+    SendPictures(45);
+    ASSERT_EQ(viewer.GetHeight(), viewer.requested_height) << "index=" << index;
+  }
+  ExpectContinuousStream(viewer);
+}
+
+TEST_F(VideoPathTest, FallsBackToHighestActiveLayerAndReturns) {
+  StartSender(SourceKind::kCamera);
+  const Viewer& viewer = AddViewer(720);
+  SendPictures(60, 0b101);
+  EXPECT_EQ(viewer.GetHeight(), 720);
+  SendPictures(60, 0b001);
+  EXPECT_EQ(viewer.GetHeight(), 180);
+  SendPictures(240, 0b001);
+  SendPictures(15, 0b101);
+  EXPECT_EQ(viewer.GetHeight(), 720);
+  ExpectContinuousStream(viewer);
+}
+
+TEST_F(VideoPathTest, DoesNotWaitForLayerThatNeverStarts) {
+  StartSender(SourceKind::kCamera);
+  const Viewer& viewer = AddViewer(720);
+  SendPictures(21, 0b011);
+  EXPECT_EQ(viewer.GetHeight(), 360);
+}
+
+TEST_F(VideoPathTest, KeepsStaticScreenAndRepeatsLostKeyframeRequest) {
+  StartSender(SourceKind::kScreen);
+  const Viewer& first_viewer = AddViewer(720);
+  SendPictures(3, kAllLayers, 1s);
+  ASSERT_EQ(first_viewer.GetHeight(), 720);
+  sender_.keyframe_request_count = 0;
+  SendPictures(5, kAllLayers, 4s);
+  EXPECT_EQ(sender_.keyframe_request_count, 0);
+
+  const Viewer& second_viewer = AddViewer(720);
+  ASSERT_TRUE(world_.RunUntil([&] { return std::exchange(sender_.requested_layers, 0) != 0; }, 1s));
+  SendPictures(2, kAllLayers, 1s);
+  EXPECT_EQ(second_viewer.GetHeight(), 720);
+  EXPECT_EQ(source_change_count_, 0);
+  ExpectContinuousStream(first_viewer);
+}
+
+class KeyframeRateTest : public VideoPathTest, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(ViewerNodeCounts, KeyframeRateTest, testing::Values(1, 20));
+
+TEST_P(KeyframeRateTest, LimitsRequestsToOnePerSecond) {
+  StartSender(SourceKind::kCamera, GetParam() + 1);
+  std::vector<std::unique_ptr<Subscription>> subscriptions;
+  subscriptions.reserve(routers_.size());
+  for (StreamRouter& router : routers_)
+    subscriptions.push_back(
+        router.Subscribe(ingress_->GetSource().GetLayerLocation(2), {[](const auto&) {}}));
+  for (int index = 0; index < 30 * 30; ++index) {
+    for (const auto& subscription : subscriptions) subscription->RequestKeyframe();
+    SendPictures(1);
+  }
+  EXPECT_NEAR(sender_.keyframe_request_count, 30, 2);
+}
+
+TEST_F(VideoPathTest, SharesOneKeyframeLimitAndKeepsLowerLayersActiveForSpatialLayers) {
+  sender_.parameters.tracks[0].spatial_layer_count = 3;
+  StartSender(SourceKind::kScreen);
+  AddViewer(360);
+  world_.RunFor(3s);
+  EXPECT_EQ(sender_.requested_layers, 0b001);
+  EXPECT_THAT(layer_messages_, testing::ElementsAre(testing::HasSubstr("[true,true,false]")));
+}
+
+TEST_F(VideoPathTest, StartsLateViewerFromCachedFramesWithCompressedTimestamps) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(4);
+  const int request_count = sender_.keyframe_request_count;
+  const auto& frames = AddViewer(360, 1, DataRate::FromKbps(2000)).connection.sent_frames;
+  const size_t replay_count = frames.size();
+  ASSERT_EQ(replay_count, 3);
+  EXPECT_TRUE(frames[0].frame->is_keyframe);
+  EXPECT_EQ(frames.back().rtp_timestamp - frames[0].rtp_timestamp, 90 * (replay_count - 1));
+  SendPictures(10);
+  ASSERT_GE(frames.size(), replay_count + 10);
+  EXPECT_NEAR(frames[replay_count].rtp_timestamp - frames[replay_count - 1].rtp_timestamp, 3000, 1);
+  EXPECT_EQ(sender_.keyframe_request_count, request_count);
+}
+
+TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrHaveTooManyFrames) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(4);
+  const Viewer& slow_viewer = AddViewer(360, 1, DataRate::FromKbps(1));
+  EXPECT_EQ(slow_viewer.GetHeight(), 0);
+  SendPictures(1);
+  const Viewer& late_viewer = AddViewer(360, 1, DataRate::FromKbps(20'000));
+  EXPECT_EQ(late_viewer.GetHeight(), 0);
+  SendPictures(35);
+  EXPECT_EQ(slow_viewer.GetHeight(), 360);
+  EXPECT_EQ(late_viewer.GetHeight(), 360);
+}
+
+TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {
+  StartSender(SourceKind::kCamera);
+  const Viewer& first_viewer = AddViewer(360);
+  SendPictures(4);
+  const FramePosition position = first_viewer.connection.sent_frames.at(1).frame->position;
+  Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+  viewer.connection.estimate = DataRate::FromKbps(20'000);
+  viewer.client.positions[ingress_->GetSource().id] = position;
+  ApplyPolicy(viewer);
+  SendPictures(35);
+  EXPECT_TRUE(viewer.connection.sent_frames.at(0).frame->is_keyframe);
+  EXPECT_GT(viewer.connection.sent_frames[0].frame->position, position);
+}
+
+TEST_F(VideoPathTest, DoesNotReplayFramesThatPreviousConnectionMayHaveDelivered) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(4);
+  Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+  viewer.connection.estimate = DataRate::FromKbps(20'000);
+  viewer.client.min_replay_time = contexts_[1].scheduler.GetNow();
+  ApplyPolicy(viewer);
+  EXPECT_EQ(viewer.GetHeight(), 0);
+  SendPictures(35);
+  EXPECT_EQ(viewer.GetHeight(), 360);
+}
+
+TEST_F(VideoPathTest, PrefetchesKeyframeToViewersNodeAndThenUnsubscribes) {
+  StartSender(SourceKind::kCamera);
+  SendPictures(90);
+  StreamPrefetcher prefetcher(contexts_[1].scheduler, routers_[1]);
+  prefetcher.AddStream(ingress_->GetSource().GetLayerLocation(1), 1s);
+  SendPictures(3);
+  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,true,false]"));
+  EXPECT_EQ(AddViewer(360, 1, DataRate::FromKbps(2000)).GetHeight(), 360);
+  viewers_.clear();
+  SendPictures(120);
+  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,false,false]"));
+}
+
+}  // namespace
+}  // namespace ronde

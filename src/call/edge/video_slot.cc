@@ -1,0 +1,118 @@
+#include "call/edge/video_slot.h"
+
+#include "call/signalling/node_messages.h"
+#include "pipeline/encoding/rendition_messages.h"
+
+namespace ronde {
+namespace {
+
+// Keyframes cost every subscriber of a stream, so the spacing of one receiver's requests doubles while
+// they persist. A receiver repeats a request that is ignored.
+constexpr TimeDelta kMinKeyframeRequestSpacing = 250ms;
+constexpr TimeDelta kMaxKeyframeRequestSpacing = 2s;
+// The queueing delay that replayed frames may cause on the client's link. A longer one serves more viewers
+// from the cache, and overflows more queues.
+constexpr TimeDelta kMaxReplayDuration = 200ms;
+
+}  // namespace
+
+VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index)
+    : context_(context),
+      client_(client),
+      track_index_(track_index),
+      start_timer_(context.scheduler, [this] { ApplyTarget(); }) {}
+
+void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
+                              bool is_start_deferred) {
+  const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
+  position_ = nullptr;
+  const bool is_overflowing = switcher_ && previous->option->rate > budget &&
+                              (!decision || !decision->option ||
+                               decision->option->location.stream_id != previous->option->location.stream_id);
+  if (is_overflowing) drain_end_time_ = context_.scheduler.GetNow() + client_.connection.DrainPath();
+  if (!decision || !decision->option || !client_.connection.IsConnected() ||
+      (is_start_deferred && !switcher_))
+    return switcher_.reset();
+
+  const DeliveryOption& option = *decision->option;
+  if (!switcher_ || source_ != option.source) {
+    source_ = option.source;
+    switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
+                      [this](const FramePointer& frame) { SendFrame(frame); });
+    switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
+                                   reinterpret_cast<const std::byte*>(&clock_ + 1)});
+    if (source_ == kCompositeSource)
+      switcher_->SetKeyframeFilter(std::bind_front(&VideoSlot::AdmitCompositeKeyframe, this));
+    RefreshPosition();
+  } else if (is_overflowing) {
+    // Continuing the old stream until the new one has a keyframe would overflow the link.
+    switcher_->Stop();
+  }
+  ApplyTarget();
+}
+
+void VideoSlot::ApplyTarget() {
+  if (!switcher_) return;
+  const DeliveryOption& option = *decision_->option;
+  if (source_ == kCompositeSource) {
+    const Timestamp start_time =
+        std::max(drain_end_time_, client_.shown_tiles.GetEarliestStartTime(option.rendition->rung));
+    if (context_.scheduler.GetNow() < start_time) return start_timer_.StartAt(start_time);
+  }
+  const Timestamp now = context_.scheduler.GetNow();
+  const DataRate estimate = client_.connection.GetBandwidthEstimate();
+  const Timestamp replay_start_time = std::max(client_.replay_end_time, now);
+  const size_t replay_size = switcher_->SetTarget(
+      {option.location, option.layer_index, option.max_temporal_layer},
+      std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0),
+      client_.GetMaxReplayAge(now));
+  if (replay_size == 0) return;
+  client_.replay_end_time =
+      replay_start_time + estimate.GetTransmissionTime(static_cast<int64_t>(replay_size));
+  context_.counters.Increment("edge_keyframe_replays");
+}
+
+void VideoSlot::RefreshPosition() {
+  const auto position = client_.positions.find(source_);
+  if (switcher_ && position != client_.positions.end()) switcher_->AdvancePosition(position->second);
+}
+
+void VideoSlot::HandleKeyframeRequest() {
+  const TimeDelta elapsed_time = context_.scheduler.GetNow() - last_keyframe_request_time_;
+  if (!switcher_ || elapsed_time < keyframe_request_spacing_) return;
+  keyframe_request_spacing_ = elapsed_time > 2 * kMaxKeyframeRequestSpacing
+                                  ? kMinKeyframeRequestSpacing
+                                  : std::min(2 * keyframe_request_spacing_, kMaxKeyframeRequestSpacing);
+  last_keyframe_request_time_ += elapsed_time;
+  switcher_->RequestKeyframe();
+}
+
+// A tile that is on time catches up by the next keyframe. A frozen one does not, so its encoder must hide it.
+bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
+  const Result<FrameStamp> stamp = ReadFrameStamp(frame.codec, frame.payload);
+  if (!stamp || !stamp->rendition) return true;
+  const TileStamps older_tiles = client_.shown_tiles.FindOlderTiles(*stamp, context_.scheduler.GetNow());
+  for (const TileStamp& tile : older_tiles) {
+    if (tile.is_late)
+      context_.messenger.Send(stamp->writer.id, HideFrozenTileMessage{client_.call_id, *stamp->rendition,
+                                                                      tile.source, tile.capture_time});
+  }
+  if (!older_tiles.empty()) context_.counters.Increment("edge_keyframes_with_older_tiles");
+  return older_tiles.empty();
+}
+
+void VideoSlot::SendFrame(const FramePointer& frame) {
+  if (source_ == kCompositeSource) client_.on_composite_frame(frame);
+  const FramePosition playback_position{frame->position.generation,
+                                        frame->position.capture_time + switcher_->GetReplayShift()};
+  const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, context_.scheduler.GetNow());
+  if (tick.has_new_offset)
+    client_.send_message(FormatSlotTiming(GetMid(), source_, playback_position, tick.rtp_timestamp));
+  if (position_ == nullptr) position_ = &client_.positions[source_];
+  // Both are cache misses, which overlap in this order.
+  __builtin_prefetch(position_);
+  connection_.SendFrame(track_index_, 0, frame, tick.rtp_timestamp);
+  *position_ = frame->position;
+}
+
+}  // namespace ronde

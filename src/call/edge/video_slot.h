@@ -1,0 +1,76 @@
+#pragma once
+
+#include "call/edge/edge_context.h"
+#include "call/edge/shown_tiles.h"
+#include "call/signalling/client_messages.h"
+#include "media/policy/delivery_decision.h"
+#include "pipeline/forwarding/slot_clock.h"
+#include "pipeline/forwarding/stream_switcher.h"
+#include "rtc/rtp/media_connection.h"
+
+namespace ronde {
+
+// One video receive slot of a client: sends it the frames that the current decision selects.
+class VideoSlot {
+ public:
+  // What the slots of one client share.
+  struct Client {
+    MediaConnection& connection;
+    ClientSender send_message;
+    // The last frame that the client was sent from each source, on any slot or earlier connection. Erasing
+    // an entry must be followed by `ApplyDecision` on each slot.
+    SourcePositions positions;
+    std::function<void(const FramePointer&)> on_composite_frame;
+    CallId call_id;
+    ShownTiles shown_tiles;
+    // When the link will have carried the replayed frames.
+    Timestamp replay_end_time;
+    // Keyframes that arrived before this are not replayed. A client's positions miss the frames whose
+    // `slot_timing` was lost with the previous connection, so that connection must have ended first.
+    std::optional<Timestamp> min_replay_time;
+
+    TimeDelta GetMaxReplayAge(Timestamp now) const {
+      return min_replay_time ? now - *min_replay_time : TimeDelta::max();
+    }
+  };
+
+  VideoSlot(const EdgeContext& context, Client& client, int track_index);
+
+  // No value frees the slot. Frames flow once the connection is up and this is called again.
+  void ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
+                     bool is_start_deferred);
+  // Takes `Client::positions` into account after the client has reported later ones.
+  void RefreshPosition();
+  void HandleKeyframeRequest();
+  // Until the next `ApplyDecision` that does not defer the start.
+  void StopStream() { switcher_.reset(); }
+
+  const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
+  int GetTrackIndex() const { return track_index_; }
+  const std::string& GetMid() const { return client_.connection.GetParameters().tracks[track_index_].mid; }
+
+ private:
+  void ApplyTarget();
+  bool AdmitCompositeKeyframe(const Frame& frame);
+  void SendFrame(const FramePointer& frame);
+
+  std::optional<DeliveryDecision> decision_;
+  // Each frame reads the members from here to `clock_`.
+  const EdgeContext& context_;
+  Client& client_;
+  MediaConnection& connection_ = client_.connection;
+  const int track_index_;
+  // The entry of `source_` in `Client::positions`, or null if it has not been looked up since
+  // `ApplyDecision`.
+  FramePosition* position_ = nullptr;
+  // The source that `switcher_` delivers.
+  SourceId source_;
+  std::optional<StreamSwitcher> switcher_;
+  SlotClock clock_;
+  Timestamp last_keyframe_request_time_;
+  TimeDelta keyframe_request_spacing_{};
+  Timestamp drain_end_time_;
+  Timer start_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(call_protocol DEPENDS ronde_membership ronde_policy)

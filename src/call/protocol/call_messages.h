@@ -1,0 +1,116 @@
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "call/protocol/call_settings.h"
+#include "call/protocol/call_timeline.h"
+#include "cluster/membership/message.h"
+
+namespace ronde {
+
+struct EdgeReportResponse {
+  // Set if the edge's state is not the current one.
+  std::optional<CallState> state;
+  // Participants of the report that have resumed elsewhere, or whose identity has joined again.
+  std::vector<std::pair<ParticipantId, uint32_t>> superseded_generations;
+  // Set if the edge's settings are older.
+  std::optional<CallSettings> settings;
+
+  RONDE_SERIALIZE(state, superseded_generations, settings)
+};
+
+// A connection that has ended and will not resume.
+struct Departure {
+  Participant participant;
+  DepartureReason reason = DepartureReason::kLeft;
+
+  RONDE_SERIALIZE(participant, reason)
+};
+
+// Everything that one edge node knows about a call. Sent on each change and each second.
+struct EdgeReport {
+  static constexpr MessageType kType{"call.edge_report", Lane::kControl};
+  using Response = EdgeReportResponse;
+
+  CallId call_id;
+  // On the sender's monotonic clock. It orders the reports of one incarnation.
+  Timestamp send_time;
+  std::vector<Participant> participants;
+  std::set<RenditionKey> demanded_renditions;
+  // The version of the edge's state, once the addressed controller has acknowledged a report.
+  uint64_t state_version = 0;
+  // The edge's state until then.
+  std::optional<CallState> previous_state;
+  Epoch settings_version{};
+  // Sent with `previous_state`.
+  std::optional<CallSettings> previous_settings;
+  // Both are repeated until a controller has acknowledged them.
+  std::vector<Departure> departures;
+  std::vector<TimelineEvent> events;
+  // A client is connected whose handover is not committed. It needs the call's state, and is not listed.
+  bool has_pending_handover = false;
+
+  RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
+                  settings_version, previous_settings, departures, events, has_pending_handover)
+};
+
+struct CallStateUpdate {
+  static constexpr MessageType kType{"call.state_update", Lane::kControl};
+
+  CallId call_id;
+  CallState state;
+
+  RONDE_SERIALIZE(call_id, state)
+};
+
+// An edge found that one of its participants dominates the active speaker.
+struct SpeakerClaim {
+  static constexpr MessageType kType{"call.speaker_claim", Lane::kControl};
+
+  CallId call_id;
+  ParticipantId participant_id{};
+
+  RONDE_SERIALIZE(call_id, participant_id)
+};
+
+// The call's recording was started or stopped: the controller reads it from the metadata store.
+struct RecordingChangeNotice {
+  static constexpr MessageType kType{"call.recording_change", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
+};
+
+// A participant with the grant starts or stops the call's recording.
+struct SetRecordingRequest {
+  static constexpr MessageType kType{"call.set_recording", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  bool is_enabled = false;
+
+  RONDE_SERIALIZE(call_id, is_enabled)
+};
+
+struct RosterPage {
+  uint32_t participant_count = 0;
+  std::vector<Participant> participants;
+
+  RONDE_SERIALIZE(participant_count, participants)
+};
+
+struct RosterRequest {
+  static constexpr MessageType kType{"call.roster", Lane::kControl};
+  static constexpr size_t kPageSize = 100;
+  using Response = RosterPage;
+
+  CallId call_id;
+  uint32_t offset = 0;
+
+  RONDE_SERIALIZE(call_id, offset)
+};
+
+}  // namespace ronde

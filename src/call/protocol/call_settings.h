@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "call/protocol/call_state.h"
+
+namespace ronde {
+
+// Why a participant is no longer in a call. Values are sent between nodes: append only.
+enum class DepartureReason : uint8_t { kLeft, kReplaced, kRemoved, kCallEnded, kTimeout };
+
+std::string_view GetName(DepartureReason reason);
+// Returns the error for a participant who is refused with kRemoved or kCallEnded.
+Error MakeEvictionError(DepartureReason reason);
+
+// What the server API has decided about one call. It is one key in the metadata store, which the controller
+// reads and passes on to the edges. Every participant is checked against it, so no token needs revoking.
+struct CallSettings {
+  // The epoch of the key's revision, so the higher one is the newer. Zero for a call without the key.
+  Epoch version{};
+  // Nothing below applies from this time on, and the key is deleted.
+  WallTime expiry_time;
+  // Set from `POST /v1/calls` until the end.
+  std::optional<WallTime> creation_time;
+  bool has_ended = false;
+  // Of the last end. Sessions from before it stay refused when the call is created again.
+  std::optional<WallTime> end_time;
+  std::set<std::string> removed_identities;
+  std::map<std::string, std::set<SourceKind>> muted_kinds_by_identity;
+
+  std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
+  std::set<SourceKind> GetMutedKinds(const std::string& identity, WallTime now) const;
+
+  bool operator==(const CallSettings&) const = default;
+  RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
+                  muted_kinds_by_identity)
+};
+
+}  // namespace ronde

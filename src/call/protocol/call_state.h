@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "media/model/rendition.h"
+#include "media/policy/delivery_decision.h"
+
+namespace ronde {
+
+// How long a participant whose connection or node was lost stays in the call, so that it can resume.
+inline constexpr TimeDelta kResumeGracePeriod = 5s;
+
+// Bounds `CallState::publishers`, and so the size of the state, whatever the size of the call.
+inline constexpr size_t kMaxAnnouncedPublishers = 32;
+// Likewise for `CallState::attendees`, apart from the active speaker.
+inline constexpr size_t kMaxListedParticipants = 100;
+
+struct Participant {
+  ParticipantId id{};
+  uint32_t generation = 0;
+  NodeIdentity edge_node;
+  std::string identity;
+  std::string name;
+  // Of the first join. It orders participants for display only.
+  WallTime join_time;
+  bool has_microphone = false;
+  std::vector<VideoSource> sources;
+  CompositeLayout composite_layout = CompositeLayout::kGrid;
+  std::optional<NodeId> encoder_node_hint;
+  // Its client asked for `participants` messages.
+  bool needs_participant_list = false;
+
+  std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
+  bool operator==(const Participant&) const = default;
+  RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
+                  composite_layout, encoder_node_hint, needs_participant_list)
+};
+
+// What the controller tells the nodes that serve a call's participants. They hand it to the next
+// controller, which continues from it.
+struct CallState {
+  NodeIdentity controller;
+  // Increases with each change, also across the controllers that one incarnation runs for the call.
+  uint64_t version = 0;
+
+  uint32_t participant_count = 0;
+  std::optional<ParticipantId> active_speaker;
+  // Participants with video: the most recent speakers, then the others in order of joining.
+  std::vector<Participant> publishers;
+  // The nodes that serve a participant with an enabled microphone.
+  std::vector<NodeIdentity> audio_nodes;
+  std::vector<RenditionStatus> renditions;
+  std::optional<std::string> recording_id;
+  // Continues across controllers, so that a successor can tell which of two speaker orders is newer.
+  uint64_t speaker_change_count = 0;
+  // The earliest participants and the active speaker, except `publishers`, in order of joining and without
+  // sources. Absent while no participant needs the list.
+  std::optional<std::vector<Participant>> attendees;
+  // An edge applies the state only together with these settings or newer ones.
+  Epoch settings_version{};
+
+  // Returns the publishers and the attendees, in order of joining.
+  std::vector<const Participant*> ListParticipants() const;
+  // Returns the publishers' sources, in order.
+  std::vector<VideoSource> ListSources() const;
+  std::vector<StreamLocation> ListAudioLocations(const CallId& call_id) const;
+
+  bool operator==(const CallState&) const = default;
+  RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
+                  recording_id, speaker_change_count, attendees, settings_version)
+};
+
+// Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.
+StreamLocation GetAudioLocation(const CallId& call_id, NodeIdentity node);
+
+}  // namespace ronde

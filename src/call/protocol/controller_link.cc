@@ -1,0 +1,124 @@
+#include "call/protocol/controller_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRefreshInterval = 1s;
+constexpr TimeDelta kReportTimeout = 500ms;
+// Two views of the membership differ for milliseconds, during which a controller refuses reports.
+constexpr TimeDelta kRetryDelay = 30ms;
+// Bounds the reporting cost of a large call, whose every report lists all its local participants.
+constexpr TimeDelta kSpacingPerParticipant = 200us;
+// While no controller answers. A departure beyond it is noticed by timeout.
+constexpr size_t kMaxDepartureCount = 1000;
+constexpr size_t kTimelineCapacityPerType = 20;
+
+}  // namespace
+
+NodeIdentity SelectController(const Membership& membership, const CallId& call_id) {
+  return SelectNodeByHash(membership.GetSchedulableNodes(), call_id)->identity;
+}
+
+ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger,
+                               Membership& membership, Callbacks callbacks)
+    : call_id_(std::move(call_id)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      membership_(membership),
+      callbacks_(std::move(callbacks)),
+      controller_(SelectController(membership, call_id_)),
+      timeline_(kTimelineCapacityPerType),
+      unreported_events_(kTimelineCapacityPerType),
+      report_timer_(scheduler, [this] { SendReport(); }) {}
+
+void ControllerLink::ScheduleReport() {
+  has_changes_ = true;
+  if (!is_in_flight_) report_timer_.StartNoLaterThan(earliest_report_time_);
+}
+
+void ControllerLink::HandleMembershipChange() {
+  const NodeIdentity controller = SelectController(membership_, call_id_);
+  if (controller == controller_) return;
+  controller_ = controller;
+  guard_.CancelCallbacks();
+  is_in_flight_ = false;
+  is_attached_ = false;
+  earliest_report_time_ = scheduler_.GetNow();
+  ScheduleReport();
+}
+
+void ControllerLink::HandleState(CallState state) {
+  if (state.controller != controller_) return;
+  if (state.controller == state_.controller && state.version <= state_.version) return;
+  if (state.settings_version > settings_.version) {
+    // The response to a report has the settings. An edge without participants stays idle.
+    if (has_participants_) ScheduleReport();
+    return;
+  }
+  std::swap(state, state_);
+  callbacks_.on_state_changed(state);
+}
+
+void ControllerLink::AddDeparture(Departure departure) {
+  if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
+  ScheduleReport();
+}
+
+void ControllerLink::AddTimelineEvent(const TimelineEvent& event) {
+  spdlog::info("{} call_id={} identity={:?} source={} {}", GetName(event.type), call_id_, event.identity,
+               event.source ? event.source->ToString() : "-", event.detail);
+  timeline_.AddEvent(event);
+  unreported_events_.AddEvent(event);
+}
+
+void ControllerLink::SendReport() {
+  const Timestamp now = scheduler_.GetNow();
+  EdgeReport report{call_id_, now};
+  callbacks_.fill_report(report);
+  has_participants_ = !report.participants.empty() || report.has_pending_handover;
+  if (is_attached_) {
+    report.state_version = state_.version;
+  } else if (state_.version > 0) {
+    report.previous_state = state_;
+    report.previous_settings = settings_;
+  }
+  report.settings_version = settings_.version;
+  report.departures = departures_;
+  reported_departure_count_ = departures_.size();
+  report.events = (is_attached_ ? unreported_events_ : timeline_).ListEvents();
+  unreported_events_ = CallTimeline(kTimelineCapacityPerType);
+  has_changes_ = false;
+  is_in_flight_ = true;
+  earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));
+  messenger_.Call(
+      controller_.id, report, kReportTimeout,
+      guard_.Bind([this](Result<EdgeReportResponse> response) { HandleResponse(std::move(response)); }));
+}
+
+void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
+  is_in_flight_ = false;
+  is_attached_ = response.IsOk();
+  if (!response) {
+    earliest_report_time_ = scheduler_.GetNow() + kRetryDelay;
+    return ScheduleReport();
+  }
+  report_timer_.StartAfter(kRefreshInterval);
+  if (has_changes_) ScheduleReport();
+  departures_.erase(departures_.begin(),
+                    departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
+  if (response->settings && response->settings->version > settings_.version) {
+    settings_ = *std::move(response->settings);
+    callbacks_.on_settings_changed();
+    ScheduleReport();  // Confirms the version.
+  }
+  if (response->state) HandleState(*std::move(response->state));
+  for (const auto& [participant_id, generation] : response->superseded_generations) {
+    callbacks_.on_superseded(participant_id, generation);
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+
+#include "base/io/timer.h"
+#include "call/protocol/call_messages.h"
+#include "cluster/membership/messenger.h"
+
+namespace ronde {
+
+// Returns the node that controls `call_id` in this node's view of the cluster.
+NodeIdentity SelectController(const Membership& membership, const CallId& call_id);
+
+// An edge node's connection to the controller of one call, whichever node that is. The state stays valid
+// while no controller is reachable.
+class ControllerLink {
+ public:
+  struct Callbacks {
+    // Sets the participants and the demanded renditions.
+    std::function<void(EdgeReport& report)> fill_report;
+    std::function<void(const CallState& previous_state)> on_state_changed;
+    std::function<void(ParticipantId participant_id, uint32_t generation)> on_superseded;
+    // Runs before `on_state_changed` for a state that depends on the settings.
+    std::function<void()> on_settings_changed = [] {};
+  };
+
+  ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
+                 Callbacks callbacks);
+
+  // Coalesces changes into the next report.
+  void ScheduleReport();
+  // True if the controller has acknowledged every change.
+  bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
+  void HandleMembershipChange();
+  void HandleState(CallState state);
+  void AddDeparture(Departure departure);
+  // The event goes with the next report, and causes none.
+  void AddTimelineEvent(const TimelineEvent& event);
+
+  const CallState& GetState() const { return state_; }
+  // Empty until the controller has answered.
+  const CallSettings& GetSettings() const { return settings_; }
+  NodeId GetControllerId() const { return controller_.id; }
+
+ private:
+  void SendReport();
+  void HandleResponse(Result<EdgeReportResponse> response);
+
+  const CallId call_id_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  Membership& membership_;
+  Callbacks callbacks_;
+  NodeIdentity controller_;
+  CallState state_;
+  CallSettings settings_;
+  std::vector<Departure> departures_;
+  size_t reported_departure_count_ = 0;
+  // A new controller gets all of `timeline_`, so the timeline outlives its predecessor.
+  CallTimeline timeline_;
+  CallTimeline unreported_events_;
+  bool has_changes_ = false;
+  bool has_participants_ = false;  // As last reported.
+  bool is_in_flight_ = false;
+  // The controller has acknowledged a report, and so has the previous controller's state.
+  bool is_attached_ = false;
+  Timestamp earliest_report_time_;
+  Timer report_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

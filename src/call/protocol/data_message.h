@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.h"
+#include "base/serializable.h"
+#include "base/units.h"
+#include "cluster/membership/message.h"
+
+namespace ronde {
+
+// An application's message from one participant to the others.
+struct DataMessage {
+  static constexpr size_t kMaxPayloadSize = 4096;
+  static constexpr size_t kMaxTopicSize = 64;
+  static constexpr size_t kMaxRecipientCount = 16;
+
+  ParticipantId sender_id{};
+  std::string sender_identity;
+  std::string sender_name;
+  std::string topic;
+  std::string payload;
+  // Identities. Empty for all other participants.
+  std::vector<std::string> recipients;
+
+  RONDE_SERIALIZE(sender_id, sender_identity, sender_name, topic, payload, recipients)
+};
+
+// From the sender's edge to the controller, which puts the call's messages in one order.
+struct PublishDataRequest {
+  static constexpr MessageType kType{"call.publish_data", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  DataMessage message;
+
+  RONDE_SERIALIZE(call_id, message)
+};
+
+// From the controller to each edge of the call.
+struct DataDelivery {
+  static constexpr MessageType kType{"call.data_delivery", Lane::kControl};
+
+  CallId call_id;
+  DataMessage message;
+
+  RONDE_SERIALIZE(call_id, message)
+};
+
+// Bounds the bytes that the data messages of one call cost all its recipients together.
+class DataLimiter {
+ public:
+  // Fails with kResourceExhausted. A refused message uses none of the budget.
+  Status AdmitMessage(const DataMessage& message, size_t participant_count, Timestamp now);
+
+ private:
+  // When the admitted messages conform to the sustained rate.
+  Timestamp conforming_time_;
+};
+
+}  // namespace ronde

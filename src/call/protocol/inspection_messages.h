@@ -1,0 +1,111 @@
+#pragma once
+
+// What the node that answers an API request asks of controllers and edges.
+
+#include "call/protocol/call_settings.h"
+#include "call/protocol/call_timeline.h"
+#include "cluster/membership/message.h"
+
+namespace ronde {
+
+struct CallSummary {
+  CallId call_id;
+  NodeId controller_node{};
+  uint32_t participant_count = 0;
+  uint32_t edge_count = 0;
+  uint32_t rendition_count = 0;
+  uint32_t refused_rendition_count = 0;
+  std::optional<std::string> recording_id;
+  // Of the composite that the recording needs. Absent while it is refused or starting.
+  std::optional<NodeId> composite_node;
+
+  RONDE_SERIALIZE(call_id, controller_node, participant_count, edge_count, rendition_count,
+                  refused_rendition_count, recording_id, composite_node)
+};
+
+struct CallDescription {
+  CallSummary summary;
+  std::optional<ParticipantId> active_speaker;
+  std::vector<Participant> publishers;
+  std::vector<RenditionStatus> renditions;
+  // One page, in order of identity.
+  std::vector<Participant> participants;
+  bool has_more_participants = false;
+  std::vector<TimelineEvent> timeline;
+  CallSettings settings;
+
+  RONDE_SERIALIZE(summary, active_speaker, publishers, renditions, participants, has_more_participants,
+                  timeline, settings)
+};
+
+struct DescribeCallRequest {
+  static constexpr MessageType kType{"call.describe", Lane::kBulk};
+  using Response = std::optional<CallDescription>;  // Absent if the call is not active.
+
+  CallId call_id;
+  std::string start_after;  // An identity.
+  uint32_t participant_limit = 0;
+  bool needs_timeline = false;
+
+  RONDE_SERIALIZE(call_id, start_after, participant_limit, needs_timeline)
+};
+
+struct SettingsOutcome {
+  // Whether the notice's identity was in the call, or anyone if it has none.
+  bool was_connected = false;
+  // Edges with participants of the call that have not confirmed the settings.
+  std::vector<NodeId> unreachable_nodes;
+
+  RONDE_SERIALIZE(was_connected, unreachable_nodes)
+};
+
+// Tells a node of settings that are durable. Only the call's controller answers without an error.
+struct CallSettingsNotice {
+  static constexpr MessageType kType{"call.settings_notice", Lane::kControl};
+  using Response = SettingsOutcome;
+
+  CallId call_id;
+  CallSettings settings;
+  std::string identity;
+
+  RONDE_SERIALIZE(call_id, settings, identity)
+};
+
+// The decision for one video slot.
+struct SlotDescription {
+  SourceId source;
+  uint16_t requested_height = 0;
+  DeliveryMode mode = DeliveryMode::kPause;
+  DeliveryReason reason = DeliveryReason::kBandwidthLimited;
+  // The following describe what is sent, if `origin_node` is set.
+  std::optional<NodeId> origin_node;
+  SourceId sent_source;
+  std::optional<int> layer_index;
+  std::optional<RenditionKey> rendition;
+  uint16_t height = 0;
+  double frame_rate = 0;
+  int64_t rate_kbps = 0;
+
+  RONDE_SERIALIZE(source, requested_height, mode, reason, origin_node, sent_source, layer_index, rendition,
+                  height, frame_rate, rate_kbps)
+};
+
+struct SubscriberDescription {
+  int64_t downlink_estimate_kbps = 0;
+  std::vector<SlotDescription> slots;
+
+  RONDE_SERIALIZE(downlink_estimate_kbps, slots)
+};
+
+struct DescribeSubscribersRequest {
+  static constexpr MessageType kType{"call.describe_subscribers", Lane::kBulk};
+  // Without those who are not connected to the edge.
+  using Response = std::map<ParticipantId, SubscriberDescription>;
+
+  CallId call_id;
+  std::vector<ParticipantId> participant_ids;
+
+  RONDE_SERIALIZE(call_id, participant_ids)
+};
+
+}  // namespace ronde

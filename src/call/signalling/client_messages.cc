@@ -1,0 +1,168 @@
+#include "call/signalling/client_messages.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+
+#include "base/auth/tokens.h"
+#include "call/signalling/json_reader.h"
+
+namespace ronde {
+namespace {
+
+constexpr int64_t kMaxDimension = 8192;
+constexpr int64_t kMaxFrameRate = 120;
+constexpr int64_t kMaxBitrateKbps = 50'000;
+constexpr int64_t kMaxGeneration = INT32_MAX;
+constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
+constexpr size_t kMaxPositions = 256;
+
+SourceId ReadSourceId(const JsonReader& reader) {
+  const std::optional<SourceId> source = SourceId::Parse(reader.ReadString("source"));
+  if (!source)
+    reader.RejectField("source", R"("composite", "<participant_id>:camera" or "<participant_id>:screen")");
+  return source.value_or(SourceId{});
+}
+
+SourceKind ReadSourceKind(const JsonReader& reader) {
+  const SourceKind kind = ParseSourceKind(reader.ReadString("kind")).value_or(SourceKind::kComposite);
+  if (kind == SourceKind::kComposite) reader.RejectField("kind", R"("microphone", "camera" or "screen")");
+  return kind;
+}
+
+View ReadView(const JsonReader& reader) {
+  constexpr std::array<std::string_view, 5> kLayoutNames = {"grid", "speaker", "main", "composite", "manual"};
+  const auto name = std::ranges::find(kLayoutNames, reader.ReadString("layout"));
+  if (name == kLayoutNames.end()) {
+    reader.RejectField("layout", fmt::format("one of {}", fmt::join(kLayoutNames, ", ")));
+    return {};
+  }
+  View view{static_cast<ViewLayout>(name - kLayoutNames.begin())};
+  for (const JsonReader& subscription : reader.ReadObjects("subscriptions", kMaxVideoSlots)) {
+    view.subscriptions.push_back(
+        {ReadSourceId(subscription),
+         static_cast<uint16_t>(subscription.ReadInteger("height", 1, kMaxDimension)),
+         static_cast<uint8_t>(subscription.ReadInteger("frame_rate", 1, kMaxFrameRate, 30)),
+         view.subscriptions.empty()});
+  }
+  return view;
+}
+
+SourceDeclaration ReadSourceDeclaration(const JsonReader& reader) {
+  SourceDeclaration source{ReadSourceKind(reader), reader.ReadString("mid"),
+                           reader.ReadBoolean("enabled", true)};
+  if (source.kind == SourceKind::kMicrophone) return source;
+  source.is_measured = reader.ReadBoolean("measure", false);
+  for (const JsonReader& layer : reader.ReadObjects("layers", kMaxSimulcastLayers)) {
+    source.rids.push_back(layer.ReadString("rid", ""));
+    source.formats.push_back(
+        {static_cast<uint16_t>(layer.ReadInteger("width", 1, kMaxDimension)),
+         static_cast<uint16_t>(layer.ReadInteger("height", 1, kMaxDimension)),
+         static_cast<uint8_t>(layer.ReadInteger("frame_rate", 1, kMaxFrameRate)),
+         static_cast<uint8_t>(layer.ReadInteger("temporal_layers", 1, kMaxTemporalLayers, 1)),
+         DataRate::FromKbps(layer.ReadInteger("bitrate_kbps", 1, kMaxBitrateKbps))});
+  }
+  if (source.formats.empty() || !std::ranges::is_sorted(source.formats, {}, &VideoFormat::height)) {
+    reader.RejectField("layers", "1 to 3 layers, smallest first");
+  }
+  return source;
+}
+
+SourcePositions ReadPositions(const JsonReader& reader) {
+  SourcePositions positions;
+  for (const JsonReader& entry : reader.ReadObjects("positions", kMaxPositions)) {
+    const SourceId source = ReadSourceId(entry);
+    positions[source] = {
+        static_cast<uint32_t>(
+            entry.ReadInteger("generation", 0, source == kCompositeSource ? 0 : kMaxGeneration)),
+        CaptureTime(TimeDelta(entry.ReadInteger("capture_time_us", -kMaxExactInteger, kMaxExactInteger)))};
+  }
+  return positions;
+}
+
+JoinMessage ReadJoin(const JsonReader& reader) {
+  if (reader.ReadInteger("version", 0, INT32_MAX) != kSignallingVersion) {
+    reader.RejectField("version", fmt::to_string(kSignallingVersion));
+  }
+  JoinMessage join;
+  if (reader.HasField("resume")) {
+    const JsonReader resume = reader.ReadObject("resume");
+    join.resume = {resume.ReadString("token"),
+                   static_cast<uint32_t>(resume.ReadInteger("generation", 2, kMaxGeneration)),
+                   ReadPositions(resume), resume.ReadBoolean("handover", false)};
+  } else {
+    join.token = reader.ReadString("token");
+  }
+  join.sdp = reader.ReadString("sdp");
+  join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
+  join.needs_participant_list = reader.ReadBoolean("list_participants", false);
+  join.allows_redirect = reader.ReadBoolean("allow_redirect", false);
+  for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
+    SourceDeclaration source = ReadSourceDeclaration(entry);
+    for (const SourceDeclaration& earlier : join.sources) {
+      if (earlier.kind == source.kind) entry.RejectField("kind", "unique");
+      if (earlier.mid == source.mid) entry.RejectField("mid", "unique");
+    }
+    join.sources.push_back(std::move(source));
+  }
+  if (reader.HasField("view")) join.view = ReadView(reader.ReadObject("view"));
+  return join;
+}
+
+std::string ReadLimitedString(const JsonReader& reader, std::string_view key, size_t max_size,
+                              std::optional<std::string_view> default_value = {}) {
+  std::string text = reader.ReadString(key, default_value);
+  if (text.size() > max_size)
+    reader.RejectField(key, fmt::format("at most {} bytes, not {}", max_size, text.size()));
+  return text;
+}
+
+DataMessage ReadData(const JsonReader& reader) {
+  DataMessage data{.topic = ReadLimitedString(reader, "topic", DataMessage::kMaxTopicSize, ""),
+                   .payload = ReadLimitedString(reader, "payload", DataMessage::kMaxPayloadSize)};
+  for (const JsonReader& recipient : reader.ReadObjects("recipients", DataMessage::kMaxRecipientCount))
+    data.recipients.push_back(ReadLimitedString(recipient, "identity", kMaxNameSize));
+  // Otherwise a private message whose list is empty by mistake would reach everybody.
+  if (reader.HasField("recipients") && data.recipients.empty())
+    reader.RejectField("recipients", "absent or not empty");
+  return data;
+}
+
+ClientMessage ReadMessage(const JsonReader& reader) {
+  const std::string type = reader.ReadString("type");
+  if (type == "join") return ReadJoin(reader);
+  if (type == "view") return ViewMessage{ReadView(reader.ReadObject("view"))};
+  if (type == "source") return SourceMessage{ReadSourceKind(reader), reader.ReadBoolean("enabled")};
+  if (type == "positions") return PositionsMessage{ReadPositions(reader)};
+  const auto request_id = static_cast<uint32_t>(reader.ReadInteger("request_id", 0, UINT32_MAX, 0));
+  if (type == "roster")
+    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), request_id};
+  if (type == "data") return PublishDataMessage{ReadData(reader), request_id};
+  if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), request_id};
+  if (type == "commit") return CommitMessage{};
+  if (type == "leave") return LeaveMessage{};
+  if (type != "ping")
+    reader.RejectField("type",
+                       "one of join, view, source, positions, roster, data, recording, commit, ping, leave");
+  return PingMessage{};
+}
+
+}  // namespace
+
+Result<ClientMessage> ParseClientMessage(std::string_view text) {
+  if (text.size() > kMaxSignallingMessageSize) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("message has {} bytes, more than the limit of {}",
+                                                          text.size(), kMaxSignallingMessageSize)};
+  }
+  boost::json::error_code parse_error;
+  const boost::json::value value = boost::json::parse(text, parse_error);
+  if (parse_error)
+    return Error{ErrorCode::kInvalidArgument, "message is not valid JSON: " + parse_error.message()};
+  std::optional<Error> error;
+  ClientMessage message = ReadMessage(JsonReader(value, "message", error));
+  if (error) return *error;
+  return message;
+}
+
+}  // namespace ronde

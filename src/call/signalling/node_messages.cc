@@ -1,0 +1,178 @@
+#include "call/signalling/node_messages.h"
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+std::string FormatMessage(std::string_view type, json::object fields) {
+  fields["type"] = type;
+  return json::serialize(fields);
+}
+
+template <typename Range, typename Function>
+json::array ConvertToArray(const Range& range, Function convert) {
+  json::array array;
+  for (const auto& element : range) array.emplace_back(convert(element));
+  return array;
+}
+
+json::object ConvertIceServer(const IceServer& server) {
+  return {{"urls", json::array(server.urls.begin(), server.urls.end())},
+          {"username", server.username},
+          {"credential", server.credential}};
+}
+
+json::object ConvertResumeInfo(const ResumeInfo& resume) {
+  return {{"resume_token", resume.token},
+          {"standbys", json::array(resume.standbys.begin(), resume.standbys.end())}};
+}
+
+json::object ConvertParticipant(const Participant& participant) {
+  return {{"participant_id", ToInteger(participant.id)},
+          {"identity", participant.identity},
+          {"name", participant.name}};
+}
+
+json::object ConvertListedParticipant(const Participant* participant) {
+  json::array kinds =
+      ConvertToArray(participant->sources, [](const VideoSource& source) { return GetName(source.id.kind); });
+  if (participant->has_microphone) kinds.emplace_back(GetName(SourceKind::kMicrophone));
+  json::object fields = ConvertParticipant(*participant);
+  fields["sources"] = std::move(kinds);
+  return fields;
+}
+
+json::object ConvertError(const Error& error) {
+  return {{"code", GetName(error.code)}, {"message", error.message}};
+}
+
+json::object ConvertSlot(const SlotAssignment& slot) {
+  const DeliveryDecision& decision = *slot.decision;
+  json::object fields = {{"mid", slot.mid},
+                         {"source", decision.request.source.ToString()},
+                         {"is_main", decision.request.is_main},
+                         {"requested_height", decision.request.height},
+                         {"mode", GetName(decision.mode)},
+                         {"reason", GetName(decision.reason)},
+                         {"height", decision.option ? decision.option->height : 0},
+                         {"frame_rate", decision.option ? decision.option->frame_rate : 0}};
+  if (decision.option && decision.option->source != decision.request.source) {
+    fields["substitute"] = decision.option->source.ToString();
+  }
+  return fields;
+}
+
+}  // namespace
+
+std::string FormatJoined(const Participant& participant, bool can_record, std::string_view sdp,
+                         const ResumeInfo& resume, std::span<const IceServer> ice_servers) {
+  json::object fields = ConvertResumeInfo(resume);
+  for (const auto& [key, value] : ConvertParticipant(participant)) fields[key] = value;
+  fields["node_id"] = ToInteger(participant.edge_node.id);
+  fields["can_record"] = can_record;
+  fields["sdp"] = sdp;
+  fields["ice_servers"] = ConvertToArray(ice_servers, ConvertIceServer);
+  return FormatMessage("joined", std::move(fields));
+}
+
+std::string FormatResumeToken(const ResumeInfo& resume) {
+  return FormatMessage("resume_token", ConvertResumeInfo(resume));
+}
+
+std::string FormatCall(const CallState& state) {
+  json::array sources;
+  for (const Participant& publisher : state.publishers) {
+    for (const VideoSource& source : publisher.sources) {
+      sources.push_back(
+          {{"source", source.id.ToString()}, {"identity", publisher.identity}, {"name", publisher.name}});
+    }
+  }
+  json::value active_speaker;
+  if (state.active_speaker) active_speaker = ToInteger(*state.active_speaker);
+  return FormatMessage("call", {{"participant_count", state.participant_count},
+                                {"active_speaker", active_speaker},
+                                {"recording", state.recording_id.has_value()},
+                                {"sources", std::move(sources)}});
+}
+
+std::string FormatParticipants(const CallState& state) {
+  return FormatMessage(
+      "participants", {{"participants", ConvertToArray(state.ListParticipants(), ConvertListedParticipant)}});
+}
+
+std::string FormatData(const DataMessage& message) {
+  const Participant sender{
+      .id = message.sender_id, .identity = message.sender_identity, .name = message.sender_name};
+  return FormatMessage(
+      "data",
+      {{"sender", ConvertParticipant(sender)}, {"topic", message.topic}, {"payload", message.payload}});
+}
+
+std::string FormatResponse(uint32_t request_id, const Status& status) {
+  json::object fields = status ? json::object() : ConvertError(status.GetError());
+  fields["request_id"] = request_id;
+  return FormatMessage(status ? "done" : "error", std::move(fields));
+}
+
+std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page) {
+  return FormatMessage("roster", {{"request_id", request_id},
+                                  {"offset", offset},
+                                  {"participant_count", page.participant_count},
+                                  {"participants", ConvertToArray(page.participants, ConvertParticipant)}});
+}
+
+std::string FormatSlots(std::span<const SlotAssignment> slots) {
+  return FormatMessage("slots", {{"slots", ConvertToArray(slots, ConvertSlot)}});
+}
+
+std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
+                             uint32_t rtp_timestamp) {
+  return FormatMessage("slot_timing",
+                       {{"mid", mid},
+                        {"source", source.ToString()},
+                        {"generation", position.generation},
+                        {"rtp_timestamp", rtp_timestamp},
+                        {"capture_time_us", position.capture_time.time_since_epoch().count()}});
+}
+
+std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers) {
+  return FormatMessage("layers",
+                       {{"kind", GetName(kind)},
+                        {"active", ConvertToArray(active_layers, [](bool is_active) { return is_active; })}});
+}
+
+std::string FormatLateTiles(std::span<const SourceId> sources) {
+  return FormatMessage("late_tiles",
+                       {{"sources", ConvertToArray(sources, std::mem_fn(&SourceId::ToString))}});
+}
+
+std::string FormatRedirect(std::string_view url) { return FormatMessage("redirect", {{"url", url}}); }
+
+std::string FormatReconnect(std::string_view reason) {
+  return FormatMessage("reconnect", {{"reason", reason}});
+}
+
+std::string FormatHandover(std::string_view url) {
+  return FormatMessage("reconnect", {{"reason", "node_draining"}, {"handover_url", url}});
+}
+
+std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }
+
+std::string FormatEviction(DepartureReason reason) {
+  json::object fields = ConvertError(MakeEvictionError(reason));
+  fields["reason"] = GetName(reason);
+  return FormatMessage("error", std::move(fields));
+}
+
+std::string FormatMuted(const std::set<SourceKind>& kinds) {
+  return FormatMessage("muted",
+                       {{"kinds", ConvertToArray(kinds, [](SourceKind kind) { return GetName(kind); })}});
+}
+
+std::string FormatPong() { return FormatMessage("pong", {}); }
+
+}  // namespace ronde

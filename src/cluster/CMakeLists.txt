@@ -1,1 +1,0 @@
-ronde_add_module(cluster DEPENDS ronde_peer TEST_DEPENDS ronde_cluster_testing)

@@ -1,0 +1,1 @@
+ronde_add_module(membership DEPENDS ronde_cluster_transport TEST_DEPENDS ronde_fake_cluster)

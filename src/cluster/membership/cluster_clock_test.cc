@@ -1,0 +1,44 @@
+#include "cluster/membership/cluster_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/membership/membership_test_support.h"
+
+namespace ronde {
+namespace {
+
+// Monitor 4 keeps the true time in each test.
+TimeDelta MeasureClockError(MembershipTestCluster& cluster, size_t node_index) {
+  return std::chrono::abs(cluster.nodes[node_index].agent->GetClusterClock().GetWallTime() -
+                          cluster.monitors[4].host.GetWallTime());
+}
+
+TEST(ClusterClockTest, IgnoresNodeClocksAndTwoWrongMonitors) {
+  MembershipTestCluster cluster(3);
+  cluster.nodes[0].host.StepWallClock(24h);
+  cluster.nodes[1].host.StepWallClock(-3h);
+  cluster.monitors[0].host.StepWallClock(1h);
+  cluster.monitors[1].host.StepWallClock(2h);
+  cluster.CrashProcess(cluster.nodes[1]);
+  cluster.StartNode(1);
+  cluster.RunFor(1s);
+  for (size_t index = 0; index < 3; ++index) EXPECT_LT(MeasureClockError(cluster, index), 5ms);
+}
+
+TEST(ClusterClockTest, ContinuesWithoutMonitors) {
+  MembershipTestCluster cluster(3);
+  cluster.SetControlPlaneRunning(false);
+  cluster.nodes[0].host.StepWallClock(24h);
+  cluster.RunFor(10s);
+  EXPECT_LT(MeasureClockError(cluster, 0), 5ms);
+}
+
+TEST(ClusterClockTest, FollowsMajorityOfMonitors) {
+  MembershipTestCluster cluster(3);
+  for (size_t index = 2; index < 5; ++index) cluster.monitors[index].host.StepWallClock(-1h);
+  cluster.RunFor(200ms);
+  EXPECT_LT(MeasureClockError(cluster, 0), 5ms);
+}
+
+}  // namespace
+}  // namespace ronde

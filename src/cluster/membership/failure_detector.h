@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "cluster/membership/membership_protocol.h"
+
+namespace ronde {
+
+// One monitor's decisions: which heartbeats it grants, and which nodes it votes against. A vote is bound to
+// a revision of the monitor's key, and the suspect is granted nothing until that key has been rewritten.
+class FailureDetector {
+ public:
+  // The node counts as heard until `silence_start_time`.
+  void AddNode(const NodeIdentity& node, Timestamp silence_start_time);
+  void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
+
+  // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
+  bool HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat, Revision key_revision,
+                       Timestamp now);
+
+  // Returns the sorted suspects, or none during an outage and its grace period. Call it several times per
+  // heartbeat interval: a long pause between two calls counts as an outage.
+  std::vector<NodeIdentity> CastVotes(Revision key_revision, Timestamp now);
+
+  // Whether a suspect has been heard again, and waits for a rewrite of the key.
+  bool HasVoteToWithdraw(Revision key_revision) const;
+  bool IsInGracePeriod(Timestamp now) const { return now < grace_end_time_; }
+
+ private:
+  struct NodeState {
+    Timestamp silence_start_time;
+    Timestamp heartbeat_time = Timestamp::min();
+    Timestamp attested_renewal_time = Timestamp::min();
+    Revision vote_revision = 0;
+    bool is_suspect = false;
+  };
+
+  // The latest time such that `field` is at or after it for half the nodes.
+  Timestamp ComputeMedianTime(Timestamp NodeState::* field) const;
+
+  std::map<NodeIdentity, NodeState> nodes_;
+  Timestamp median_heartbeat_time_ = Timestamp::min();
+  Timestamp grace_end_time_;
+};
+
+}  // namespace ronde

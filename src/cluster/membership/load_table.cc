@@ -1,0 +1,34 @@
+#include "cluster/membership/load_table.h"
+
+#include <cstdlib>
+
+namespace ronde {
+
+void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
+  uint64_t& version = versions_[node_id];
+  if (const auto entry = loads_by_version_.find(version); entry != loads_by_version_.end()) {
+    const NodeLoad& published = entry->second.second;
+    const int64_t difference = int64_t{load.participant_count} - published.participant_count;
+    if (load.slots_used == published.slots_used && std::abs(difference) <= published.participant_count / 8)
+      return;
+    loads_by_version_.erase(entry);
+  }
+  version = ++last_version_;
+  loads_by_version_[version] = {node_id, load};
+}
+
+void LoadTable::RemoveNode(NodeId node_id) {
+  if (const auto entry = versions_.extract(node_id)) loads_by_version_.erase(entry.mapped());
+}
+
+LoadChanges LoadTable::GetChanges(const LoadCursor& cursor) const {
+  LoadChanges changes{cursor, {table_id_, cursor.table_id == table_id_ ? cursor.version : 0}};
+  for (auto entry = loads_by_version_.upper_bound(changes.next_cursor.version);
+       entry != loads_by_version_.end() && changes.loads.size() < kMaxChangeCount; ++entry) {
+    changes.next_cursor.version = entry->first;
+    changes.loads.push_back(entry->second);
+  }
+  return changes;
+}
+
+}  // namespace ronde

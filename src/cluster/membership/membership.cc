@@ -1,0 +1,91 @@
+#include "cluster/membership/membership.h"
+
+#include "cluster/membership/membership_keys.h"
+
+namespace ronde {
+
+const NodeRecord* Membership::FindNode(NodeId node_id) const { return FindNodeById(GetLiveNodes(), node_id); }
+
+const std::vector<NodeRecord>& Membership::GetSchedulableNodes() const {
+  return schedulable_nodes_.empty() ? GetLiveNodes() : schedulable_nodes_;
+}
+
+bool Membership::IsUnschedulable(NodeId node_id) const {
+  const NodeRecord* node = schedulable_nodes_.empty() ? nullptr : FindNode(node_id);
+  return node != nullptr && node->IsDraining();
+}
+
+void Membership::UpdateSchedulableNodes() {
+  schedulable_nodes_.clear();
+  if (std::ranges::any_of(GetLiveNodes(), &NodeRecord::IsDraining))
+    std::ranges::remove_copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_),
+                                &NodeRecord::IsDraining);
+}
+
+bool Membership::IsLive(const NodeIdentity& node) const {
+  const NodeRecord* record = FindNode(node.id);
+  return record != nullptr && record->identity == node;
+}
+
+Epoch Membership::MakeEpoch(Revision revision) const {
+  return Epoch{CombineGenerationAndRevision(GetGeneration(GetSelf().identity.incarnation), revision)};
+}
+
+Registration Membership::AddObserver(MembershipObserver observer) {
+  const uint64_t observer_id = next_observer_id_++;
+  observers_->emplace(observer_id, std::move(observer));
+  return Registration([weak_observers = std::weak_ptr(observers_), observer_id] {
+    if (const auto observers = weak_observers.lock()) observers->erase(observer_id);
+  });
+}
+
+template <typename Callback, typename Argument>
+void Membership::NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument) {
+  // An observer that a callback adds has seen the change already.
+  const uint64_t end_id = next_observer_id_;
+  for (auto entry = observers_->begin(); entry != observers_->end() && entry->first < end_id;) {
+    const uint64_t observer_id = entry->first;
+    if (const Callback function = entry->second.*callback) function(argument);
+    entry = observers_->upper_bound(observer_id);
+  }
+}
+
+void Membership::NotifyNodeAdded(const NodeRecord& node) {
+  UpdateSchedulableNodes();
+  NotifyObservers(&MembershipObserver::on_node_added, node);
+}
+
+void Membership::NotifyNodeRevoked(const NodeIdentity& node) {
+  UpdateSchedulableNodes();
+  NotifyObservers(&MembershipObserver::on_node_revoked, node);
+}
+
+void Membership::NotifyLeaseChanged(bool has_lease) {
+  NotifyObservers(&MembershipObserver::on_lease_changed, has_lease);
+}
+
+void Membership::NotifyNodeDraining(const NodeRecord& node) {
+  UpdateSchedulableNodes();
+  NotifyObservers(&MembershipObserver::on_node_draining, node);
+}
+
+MetadataTransaction MakeDrainTransaction(const NodeIdentity& node, DrainState state) {
+  MetadataTransaction transaction{.conditions = {MakeRegisteredCondition(node)},
+                                  .writes = {MakeDrainWrite({node, state})}};
+  if (state == DrainState::kDraining) transaction.conditions.push_back({GetDrainKey(node.id), 0});
+  return transaction;
+}
+
+MetadataCondition MakeRegisteredCondition(const NodeIdentity& node) {
+  return {GetNodeKey(node.id), GetRevision(node.incarnation), MetadataCondition::Comparison::kEqual};
+}
+
+MetadataCondition MakeRevokedCondition(const NodeIdentity& node) {
+  return {GetNodeKey(node.id), GetRevision(node.incarnation), MetadataCondition::Comparison::kNotEqual};
+}
+
+MetadataTransaction CreateRevocation(const NodeIdentity& node) {
+  return {.conditions = {MakeRegisteredCondition(node)}, .writes = {{GetNodeKey(node.id)}}};
+}
+
+}  // namespace ronde

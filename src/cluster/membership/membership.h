@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/io/metadata_store.h"
+#include "base/lifetime.h"
+#include "base/units.h"
+#include "cluster/membership/node_record.h"
+
+namespace ronde {
+
+// Any callback may be null. A callback may add and remove observers, but not destroy the Membership.
+struct MembershipObserver {
+  // Called after the view has changed. A restart is a revocation followed by an addition.
+  std::function<void(const NodeRecord&)> on_node_added;
+  std::function<void(const NodeIdentity&)> on_node_revoked;
+  std::function<void(bool has_lease)> on_lease_changed;
+  std::function<void(const NodeRecord&)> on_node_draining;
+};
+
+// One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
+// has just registered is neither live nor revoked. Revocation is final. See docs/develop/membership.md.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  virtual const NodeRecord& GetSelf() const = 0;
+  // Sorted by node ID, the local node included. References are valid until the next change of the view.
+  virtual const std::vector<NodeRecord>& GetLiveNodes() const = 0;
+  // The nodes that take new work: those that are not draining, or all if every node is.
+  const std::vector<NodeRecord>& GetSchedulableNodes() const;
+  // True if the node is draining, and another one can take its work.
+  bool IsUnschedulable(NodeId node_id) const;
+  // Returns null if the node has no live incarnation.
+  const NodeRecord* FindNode(NodeId node_id) const;
+  bool IsLive(const NodeIdentity& node) const;
+  virtual bool IsRevoked(const NodeIdentity& node) const = 0;
+
+  // Whether this node may write renditions now. It reads the clock, so it is right after a pause too:
+  // check it before each write. A lost lease can return.
+  virtual bool HasLease() const = 0;
+  // The time until which `HasLease` holds, unless the lease is given up.
+  virtual Timestamp GetLeaseExpiryTime() const = 0;
+  // Whether a majority of the monitors answers. A node can hold its lease without them.
+  virtual bool IsControlPlaneReachable() const = 0;
+
+  // The epoch of an ownership key that was written at `revision`, under the cluster generation.
+  Epoch MakeEpoch(Revision revision) const;
+
+  // The setters change one field each, since different components own them.
+  virtual void SetLocalSlotsUsed(int slots_used) = 0;
+  virtual void SetLocalParticipantCount(int participant_count) = 0;
+  // Exact for the local node and zero for an unknown one. For others it is about 200 ms old, and the
+  // participant count is within an eighth.
+  virtual NodeLoad GetLoad(NodeId node_id) const = 0;
+
+  // The registration may outlive this object.
+  Registration AddObserver(MembershipObserver observer);
+
+ protected:
+  void NotifyNodeAdded(const NodeRecord& node);
+  void NotifyNodeRevoked(const NodeIdentity& node);
+  void NotifyLeaseChanged(bool has_lease);
+  void NotifyNodeDraining(const NodeRecord& node);
+
+ private:
+  using ObserverMap = std::map<uint64_t, MembershipObserver>;
+
+  void UpdateSchedulableNodes();
+  template <typename Callback, typename Argument>
+  void NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument);
+
+  const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
+  uint64_t next_observer_id_ = 0;
+  // Empty if no node is draining, or all are.
+  std::vector<NodeRecord> schedulable_nodes_;
+};
+
+// Transaction conditions that hold if and only if the incarnation is still registered, or was revoked.
+MetadataCondition MakeRegisteredCondition(const NodeIdentity& node);
+MetadataCondition MakeRevokedCondition(const NodeIdentity& node);
+// Revokes an incarnation that is known to have stopped writing.
+MetadataTransaction CreateRevocation(const NodeIdentity& node);
+// Marks a registered incarnation as draining or decommissioning. A drain does not replace an earlier mark.
+MetadataTransaction MakeDrainTransaction(const NodeIdentity& node, DrainState state);
+
+}  // namespace ronde

@@ -1,0 +1,92 @@
+#include "cluster/membership/membership_keys.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+
+#include "base/serialization.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
+constexpr std::string_view kDrainPrefix = "/ronde/membership/drains/";
+constexpr uint8_t kDrainRecordVersion = 1;
+constexpr int kRevisionBitCount = 40;
+constexpr uint8_t kNodeRecordVersion = 2;
+
+std::optional<uint32_t> ParseDecimal(std::string_view text) {
+  uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace
+
+uint64_t CombineGenerationAndRevision(uint32_t generation, Revision revision) {
+  return (uint64_t{generation} << kRevisionBitCount) + static_cast<uint64_t>(revision);
+}
+
+uint32_t GetGeneration(Incarnation incarnation) {
+  return static_cast<uint32_t>(ToInteger(incarnation) >> kRevisionBitCount);
+}
+
+Revision GetRevision(Incarnation incarnation) {
+  return static_cast<Revision>(ToInteger(incarnation) % (uint64_t{1} << kRevisionBitCount));
+}
+
+Result<uint32_t> ParseGeneration(std::string_view text) {
+  const std::optional<uint32_t> generation = ParseDecimal(boost::trim_copy(std::string(text)));
+  if (generation && *generation <= kMaxGeneration) return *generation;
+  return Error{ErrorCode::kDataCorrupted,
+               fmt::format("key={} has value={:?}; expected an integer from 0 to {}", kGenerationKey, text,
+                           kMaxGeneration)};
+}
+
+std::string GetNodeKey(NodeId node_id) { return fmt::format("{}{}", kNodePrefix, ToInteger(node_id)); }
+
+std::optional<NodeId> ParseNodeKey(std::string_view key) {
+  if (!key.starts_with(kNodePrefix)) return std::nullopt;
+  const std::optional<uint32_t> id = ParseDecimal(key.substr(kNodePrefix.size()));
+  return id ? std::optional(NodeId{*id}) : std::nullopt;
+}
+
+std::string GetMonitorKey(const SocketAddress& address) {
+  return std::string(kMonitorPrefix) + address.ToString();
+}
+
+std::string GetDrainKey(NodeId node_id) { return fmt::format("{}{}", kDrainPrefix, ToInteger(node_id)); }
+
+std::optional<DrainRecord> DecodeDrainRecord(const MetadataEntry& entry) {
+  if (!entry.key.starts_with(kDrainPrefix)) return std::nullopt;
+  const auto content = Deserialize<std::pair<uint8_t, DrainRecord>>(AsBytes(entry.value));
+  return content && content->first == kDrainRecordVersion ? std::optional(content->second) : std::nullopt;
+}
+
+MetadataWrite MakeDrainWrite(const DrainRecord& record) {
+  return {GetDrainKey(record.node.id),
+          std::string(AsText(Serialize(std::pair(kDrainRecordVersion, record))))};
+}
+
+std::string EncodeNodeRecord(NodeRecord node, uint32_t generation) {
+  node.identity.incarnation = Incarnation{CombineGenerationAndRevision(generation, 0)};
+  Bytes encoded{kNodeRecordVersion};
+  AppendSerialized(encoded, node);
+  return std::string(AsText(encoded));
+}
+
+Result<NodeRecord> DecodeNodeRecord(const MetadataEntry& entry) {
+  ByteReader reader(AsBytes(entry.value));
+  const auto version = reader.ReadInteger<uint8_t>();
+  Result<NodeRecord> node = Deserialize<NodeRecord>(reader.GetRemaining());
+  if (version != kNodeRecordVersion || !node || ParseNodeKey(entry.key) != node->identity.id) {
+    return Error{ErrorCode::kDataCorrupted, fmt::format("key={:?} does not hold a node record of version={}",
+                                                        entry.key, kNodeRecordVersion)};
+  }
+  node->identity.incarnation =
+      Incarnation{CombineGenerationAndRevision(GetGeneration(node->identity.incarnation), entry.revision)};
+  return node;
+}
+
+}  // namespace ronde

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/io/metadata_store.h"
+#include "base/units.h"
+#include "cluster/membership/load_table.h"
+#include "cluster/membership/message.h"
+
+// Messages and timing of the failure detector. docs/develop/membership.md specifies the protocol.
+
+namespace ronde {
+
+inline constexpr TimeDelta kHeartbeatInterval = 100ms;
+// Counted from when the heartbeat or probe was sent. A node that stalls for longer than this, less one
+// heartbeat interval, stops writing until its next renewal.
+inline constexpr TimeDelta kLeaseDuration = 500ms;
+// A monitor votes against a node after this much silence. A lower value shortens each failover, and
+// revokes more nodes that have only stalled.
+inline constexpr TimeDelta kSilenceTimeout = 600ms;
+// A node has lost the monitors when its last renewal is this old, that is, after one missed reply.
+inline constexpr TimeDelta kMonitorLossTimeout = 2 * kHeartbeatInterval;
+// A vote needs half the nodes to have renewed this long after the monitor last heard the suspect.
+inline constexpr TimeDelta kRenewalLead = 400ms;
+// Subtracted by a node from an interval that another process measures too. Covers clock rate error.
+inline constexpr TimeDelta kClockMargin = 25ms;
+// No vote is cast for this long after an outage, and a new node has this much longer for its first
+// heartbeat. It delays the failovers that follow an outage.
+inline constexpr TimeDelta kGracePeriod = 750ms;
+
+static_assert(kLeaseDuration + kClockMargin <= kSilenceTimeout);
+
+struct Heartbeat {
+  static constexpr MessageType kType{"membership.heartbeat", Lane::kUnreliable};
+
+  Timestamp send_time;
+  // False if the monitor's replies do not arrive. Such a heartbeat counts as silence.
+  bool is_receiving_replies = false;
+  // A lower bound, on the monitor's clock, of the node's last renewal.
+  std::optional<Timestamp> renewal_time;
+  // False while a peer may hold its lease by an OutageReport of this node.
+  bool is_attesting = false;
+  NodeLoad load;
+  // Present for the one monitor that supplies the other nodes' loads.
+  std::optional<LoadCursor> load_cursor;
+  RONDE_SERIALIZE(send_time, is_receiving_replies, renewal_time, is_attesting, load, load_cursor)
+};
+
+enum class HeartbeatOutcome : uint8_t {
+  kGranted,
+  kWithheld,  // The heartbeat counted as silence, the node is not listed yet, or a vote is outstanding.
+  kRevoked,
+};
+
+struct HeartbeatReply {
+  static constexpr MessageType kType{"membership.heartbeat_reply", Lane::kUnreliable};
+
+  NodeIdentity node;
+  Timestamp heartbeat_send_time;
+  Timestamp monitor_time;
+  HeartbeatOutcome outcome = HeartbeatOutcome::kWithheld;
+  std::optional<LoadChanges> load_changes;
+  WallTime monitor_wall_time;
+  RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes, monitor_wall_time)
+};
+
+// A node that reaches only a minority of the monitors sends its other heartbeats through one of those.
+struct ForwardedHeartbeat {
+  static constexpr MessageType kType{"membership.forwarded_heartbeat", Lane::kUnreliable};
+
+  SocketAddress monitor_address;
+  // Both are set by the monitor that forwards the heartbeat.
+  NodeIdentity node;
+  SocketAddress node_address;
+  Heartbeat heartbeat;
+  RONDE_SERIALIZE(monitor_address, node, node_address, heartbeat)
+};
+
+// Returns on the path of the ForwardedHeartbeat.
+struct ForwardedHeartbeatReply {
+  static constexpr MessageType kType{"membership.forwarded_heartbeat_reply", Lane::kUnreliable};
+
+  SocketAddress monitor_address;
+  SocketAddress node_address;
+  HeartbeatReply reply;
+  RONDE_SERIALIZE(monitor_address, node_address, reply)
+};
+
+// From a node that has lost the monitors to its peer sample.
+struct OutageProbe {
+  static constexpr MessageType kType{"membership.outage_probe", Lane::kUnreliable};
+
+  Timestamp send_time;
+  RONDE_SERIALIZE(send_time)
+};
+
+// The answer of a peer that has lost the monitors too. Other peers do not answer.
+struct OutageReport {
+  static constexpr MessageType kType{"membership.outage_report", Lane::kUnreliable};
+
+  NodeIdentity node;
+  Timestamp probe_send_time;
+  Timestamp renewal_time;  // On the peer's clock. It identifies the outage.
+  TimeDelta renewal_age{};
+  RONDE_SERIALIZE(node, probe_send_time, renewal_time, renewal_age)
+};
+
+// Between monitors. The sender grants the suspects nothing while its key has `key_revision`.
+struct RevocationVotes {
+  static constexpr MessageType kType{"membership.revocation_votes", Lane::kControl};
+
+  Revision key_revision = 0;
+  std::vector<NodeIdentity> suspects;  // Sorted.
+  Timestamp send_time;
+  // The latest `send_time` that the sender has from the receiver. The votes expire relative to it.
+  std::optional<Timestamp> receiver_time;
+  RONDE_SERIALIZE(key_revision, suspects, send_time, receiver_time)
+};
+
+}  // namespace ronde

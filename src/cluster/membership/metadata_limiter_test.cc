@@ -1,0 +1,74 @@
+#include "cluster/membership/metadata_limiter.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/simulated_io/simulated_world.h"
+
+namespace ronde {
+namespace {
+
+using testing::ElementsAre;
+
+class MetadataLimiterTest : public testing::Test {
+ protected:
+  void Write(MetadataStore& store, const std::string& key) {
+    store.ExecuteTransaction({.writes = {{key, "value of " + key}}}, [this, key](const auto& response) {
+      outcomes_.push_back(response ? key : std::string(GetName(response.GetError().code)));
+    });
+  }
+  void Read(const std::string& key) {
+    limiter_.GetBackgroundStore().ExecuteTransaction({.reads = {{key}}}, [this](const auto& response) {
+      const std::vector<MetadataEntry>& entries = response->reads.at(0);
+      outcomes_.push_back(entries.empty() ? "absent" : entries.front().value);
+    });
+  }
+  uint64_t CountTransactions() { return world_.GetMetadataService().GetTransactionCount(); }
+
+  simulation::SimulatedWorld world_;
+  simulation::SimulatedHost& host_ = world_.AddHost();
+  Counters counters_;
+  size_t node_count_ = MetadataLimiter::kClusterWindow;
+  MetadataLimiter limiter_{host_, host_.GetMetadataStore(), counters_, [this] { return node_count_; }};
+  std::vector<std::string> outcomes_;
+};
+
+TEST_F(MetadataLimiterTest, NodeOfSmallClusterDoesNotWait) {
+  node_count_ = 5;
+  for (int count = 0; count < 200; ++count) Write(limiter_.GetBackgroundStore(), "a");
+  world_.RunFor(2ms);
+  EXPECT_EQ(outcomes_.size(), 200);
+}
+
+TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {
+  Write(limiter_.GetBackgroundStore(), "a");
+  Write(limiter_.GetBackgroundStore(), "b");
+  Write(limiter_.GetUrgentStore(), "c");
+  for (const char* key : {"a", "b", "c"}) Read(key);
+  world_.RunFor(1s);
+  EXPECT_THAT(outcomes_, ElementsAre("a", "c", "value of a", "absent", "value of c", "b"));
+  EXPECT_EQ(CountTransactions(), 4);
+}
+
+TEST_F(MetadataLimiterTest, MergesSixteenDistinctReads) {
+  Write(limiter_.GetUrgentStore(), "19");
+  for (int count = 0; count < 200; ++count) Read(std::to_string(count % 20));
+  world_.RunFor(1s);
+  EXPECT_EQ(std::ranges::count(outcomes_, "absent"), 190);
+  EXPECT_EQ(std::ranges::count(outcomes_, "value of 19"), 10);
+  EXPECT_EQ(CountTransactions(), 3);
+}
+
+TEST_F(MetadataLimiterTest, TimeoutFreesWindowAndExpiredTransactionIsNeverSent) {
+  world_.GetMetadataService().SetAvailable(false);
+  for (const char* key : {"a", "b"}) Write(limiter_.GetUrgentStore(), key);
+  world_.RunFor(700ms);
+  EXPECT_THAT(outcomes_, ElementsAre("unavailable"));
+  world_.GetMetadataService().SetAvailable(true);
+  Write(limiter_.GetUrgentStore(), "c");
+  world_.RunFor(1s);
+  EXPECT_THAT(outcomes_, ElementsAre("unavailable", "timeout", "c"));
+  EXPECT_EQ(CountTransactions(), 1);
+}
+
+}  // namespace
+}  // namespace ronde

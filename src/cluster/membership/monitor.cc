@@ -1,0 +1,248 @@
+#include "cluster/membership/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/membership_keys.h"
+
+namespace ronde {
+namespace {
+
+// Adds half of itself to the mean detection time.
+constexpr TimeDelta kDetectorInterval = 25ms;
+// Shorter than the store's timeout, since a request to a failed etcd leader is not answered.
+constexpr TimeDelta kWriteRetryInterval = 200ms;
+// A monitor grants no new lease before its first write, and may be the one that completes the majority.
+constexpr TimeDelta kFirstWriteRetryInterval = 50ms;
+// Counted on the receiver's clock from a time before the votes were sent, so no revocation is sent with the
+// votes of a process that ended this long ago. It must exceed the monitors' round trip by a heartbeat
+// interval.
+constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
+// A node that renewed at most this long before the monitor's start cannot have a majority of votes against it
+// until the earlier process's votes have expired.
+constexpr TimeDelta kMaxRenewalAgeAtStart = kSilenceTimeout - kVoteLifetime - kClockMargin;
+// With the voters' conditions, this stays below the store's limit of 128.
+constexpr size_t kMaxRevocationBatchSize = 100;
+// The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
+constexpr size_t kMaxForwardedBytesPerSecond = 25'000'000;
+constexpr std::string_view kMonitorRecordVersion = "1";
+
+// A `receiver_time` in the future refers to the clock of an earlier boot.
+bool AreVotesCurrent(const RevocationVotes& votes, Timestamp now) {
+  return votes.receiver_time && *votes.receiver_time > now - kVoteLifetime && *votes.receiver_time <= now;
+}
+
+}  // namespace
+
+Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, MetadataStore& metadata_store,
+                 Counters& counters)
+    : config_(std::move(config)),
+      key_(GetMonitorKey(config_.address)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      metadata_store_(metadata_store),
+      counters_(counters),
+      start_time_(scheduler.GetNow()),
+      load_table_(scheduler.GenerateRandom()),
+      directory_(metadata_store, {.on_node_added = [this](const NodeRecord& node) { AddNode(node.identity); },
+                                  .on_node_revoked =
+                                      [this](const NodeIdentity& node) {
+                                        detector_.RemoveNode(node);
+                                        load_table_.RemoveNode(node.id);
+                                        revocation_retry_times_.erase(node);
+                                      },
+                                  .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      heartbeat_handler_(
+          messenger.RegisterHandler<Heartbeat>(std::bind_front(&Monitor::HandleHeartbeat, this))),
+      forwarded_heartbeat_handler_(messenger.RegisterHandler<ForwardedHeartbeat>(
+          std::bind_front(&Monitor::HandleForwardedHeartbeat, this))),
+      forwarded_reply_handler_(messenger.RegisterHandler<ForwardedHeartbeatReply>(
+          [this](const MessageSender& sender, const ForwardedHeartbeatReply& forwarded) {
+            if (sender.address == forwarded.monitor_address && IsMonitorAddress(sender.address))
+              messenger_.Send(forwarded.node_address, forwarded);
+          })),
+      votes_handler_(
+          messenger.RegisterHandler<RevocationVotes>(std::bind_front(&Monitor::HandleVotes, this))),
+      detector_timer_(scheduler, [this] { RunDetector(); }) {
+  RONDE_CHECK(std::ranges::count(config_.monitor_addresses, config_.address) == 1);
+  messenger.LimitForwarding(kMaxForwardedBytesPerSecond);
+  WriteKey();
+  detector_timer_.StartPeriodic(kDetectorInterval);
+}
+
+Revision Monitor::GetKeyRevision() const { return directory_.GetMonitorKeyRevision(key_); }
+
+bool Monitor::IsRegistered() const {
+  return registration_revision_ && GetKeyRevision() >= *registration_revision_;
+}
+
+bool Monitor::IsMonitorAddress(const SocketAddress& address) const {
+  return std::ranges::count(config_.monitor_addresses, address) > 0;
+}
+
+// A new node has longer for its first heartbeat. For the nodes that this process finds at its start, the
+// detector's own grace period does the same, and the two must not add up.
+void Monitor::AddNode(const NodeIdentity& node) {
+  detector_.AddNode(node, scheduler_.GetNow() + (IsRegistered() ? kGracePeriod : 0us));
+}
+
+void Monitor::HandleDirectoryUpdate() {
+  // Revisions of different generations are not comparable.
+  if (std::exchange(generation_, directory_.GetClusterGeneration()) == directory_.GetClusterGeneration())
+    return;
+  registration_revision_.reset();
+  guard_.CancelCallbacks();
+  WriteKey();
+}
+
+void Monitor::HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat) {
+  messenger_.Send(sender.address, CreateReply(sender, heartbeat));
+}
+
+void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded) {
+  if (IsMonitorAddress(sender.address)) {
+    return messenger_.Send(sender.address,
+                           ForwardedHeartbeatReply{config_.address, forwarded.node_address,
+                                                   CreateReply(forwarded.node, forwarded.heartbeat)});
+  }
+  if (!IsMonitorAddress(forwarded.monitor_address)) return;
+  forwarded.node = sender;
+  forwarded.node_address = sender.address;
+  counters_.Increment("monitor_forwarded_heartbeats");
+  messenger_.Send(forwarded.monitor_address, forwarded);
+}
+
+HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
+  HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
+  reply.monitor_wall_time = scheduler_.GetWallTime();
+  if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(node.id, heartbeat.load);
+  if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
+  return reply;
+}
+
+HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat) {
+  if (!IsRegistered()) {
+    if (!CanGrantBeforeRegistration(node, heartbeat)) return HeartbeatOutcome::kWithheld;
+    // A later vote must count the silence from this grant.
+    detector_.HandleHeartbeat(node, {.is_receiving_replies = true}, GetKeyRevision(), scheduler_.GetNow());
+    return HeartbeatOutcome::kGranted;
+  }
+  if (detector_.HandleHeartbeat(node, heartbeat, GetKeyRevision(), scheduler_.GetNow())) {
+    return HeartbeatOutcome::kGranted;
+  }
+  return directory_.IsRevoked(node) ? HeartbeatOutcome::kRevoked : HeartbeatOutcome::kWithheld;
+}
+
+bool Monitor::CanGrantBeforeRegistration(const NodeIdentity& node, const Heartbeat& heartbeat) const {
+  if (has_run_detector_ || !heartbeat.renewal_time || directory_.IsRevoked(node)) return false;
+  // A time in the future refers to the clock of an earlier boot.
+  return *heartbeat.renewal_time >= start_time_ - kMaxRenewalAgeAtStart &&
+         *heartbeat.renewal_time <= scheduler_.GetNow();
+}
+
+void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
+  if (!IsMonitorAddress(sender.address)) {
+    return counters_.Increment("monitor_votes_from_unknown_addresses");
+  }
+  const Timestamp now = scheduler_.GetNow();
+  const ReceivedVotes previous = std::exchange(received_votes_[sender.address], {std::move(votes), now});
+  // The sender could not count the votes that it has received, since their `receiver_time` was too old.
+  if (previous.arrival_time < now - kVoteLifetime / 2 && !published_votes_.suspects.empty()) {
+    SendVotes(sender.address);
+  }
+  RevokeSuspects();
+}
+
+void Monitor::RunDetector() {
+  const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
+  if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
+  if (!IsRegistered()) return;
+  has_run_detector_ = true;
+  PublishVotes();
+  RevokeSuspects();
+}
+
+void Monitor::WriteKey() {
+  next_key_write_time_ =
+      scheduler_.GetNow() + (registration_revision_ ? kWriteRetryInterval : kFirstWriteRetryInterval);
+  counters_.Increment("monitor_key_writes");
+  metadata_store_.ExecuteTransaction({.writes = {{key_, std::string(kMonitorRecordVersion)}}},
+                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       if (!registration_revision_)
+                                         registration_revision_ = response->revision;
+                                     }));
+}
+
+void Monitor::PublishVotes() {
+  const Timestamp now = scheduler_.GetNow();
+  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now)};
+  const bool is_repeat_due = !votes.suspects.empty() && now >= next_publication_time_;
+  if (votes.suspects == published_votes_.suspects && !is_repeat_due) return;
+  published_votes_ = std::move(votes);
+  next_publication_time_ = now + kHeartbeatInterval;
+  for (const SocketAddress& address : config_.monitor_addresses) SendVotes(address);
+}
+
+void Monitor::SendVotes(const SocketAddress& address) {
+  RevocationVotes votes = published_votes_;
+  votes.send_time = scheduler_.GetNow();
+  if (address == config_.address) {
+    votes.receiver_time = votes.send_time;
+  } else if (const auto received = received_votes_.find(address); received != received_votes_.end()) {
+    votes.receiver_time = received->second.votes.send_time;
+  }
+  messenger_.Send(address, votes);
+}
+
+void Monitor::RevokeSuspects() {
+  const Timestamp now = scheduler_.GetNow();
+  std::map<std::vector<SocketAddress>, std::vector<NodeIdentity>> nodes_by_voters;
+  for (const NodeIdentity& node : published_votes_.suspects) {
+    if (!directory_.IsLive(node) || revocation_retry_times_[node] > now) continue;
+    std::vector<SocketAddress> voters;
+    for (const auto& [address, received] : received_votes_) {
+      if (!AreVotesCurrent(received.votes, now)) continue;
+      if (std::ranges::binary_search(received.votes.suspects, node)) voters.push_back(address);
+    }
+    const size_t majority_count = config_.monitor_addresses.size() / 2 + 1;
+    if (voters.size() < majority_count) continue;
+    voters.resize(majority_count);
+    nodes_by_voters[voters].push_back(node);
+    revocation_retry_times_[node] = now + kWriteRetryInterval;
+  }
+  for (const auto& [voters, nodes] : nodes_by_voters) {
+    for (size_t offset = 0; offset < nodes.size(); offset += kMaxRevocationBatchSize) {
+      RevokeNodes(voters,
+                  std::span(nodes).subspan(offset, std::min(kMaxRevocationBatchSize, nodes.size() - offset)));
+    }
+  }
+}
+
+void Monitor::RevokeNodes(const std::vector<SocketAddress>& voters, std::span<const NodeIdentity> nodes) {
+  MetadataTransaction transaction;
+  // However late the transaction is applied, no voter has granted one of the nodes since its vote.
+  for (const SocketAddress& voter : voters) {
+    transaction.conditions.push_back({GetMonitorKey(voter), received_votes_.at(voter).votes.key_revision});
+  }
+  for (const NodeIdentity& node : nodes) {
+    transaction.conditions.push_back(MakeRegisteredCondition(node));
+    transaction.writes.push_back({GetNodeKey(node.id)});
+  }
+  metadata_store_.ExecuteTransaction(std::move(transaction),
+                                     guard_.Bind([this, nodes = std::vector(nodes.begin(), nodes.end())](
+                                                     const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       for (const NodeIdentity& node : nodes) {
+                                         if (response->conditions_held) {
+                                           counters_.Increment("monitor_revocations");
+                                           spdlog::warn("revoked node_id={} incarnation={} for silence",
+                                                        ToInteger(node.id), ToInteger(node.incarnation));
+                                         } else {
+                                           // Another monitor may have revoked only a part of the batch.
+                                           revocation_retry_times_.erase(node);
+                                         }
+                                       }
+                                     }));
+}
+
+}  // namespace ronde

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <vector>
+
+#include "base/io/timer.h"
+#include "cluster/membership/failure_detector.h"
+#include "cluster/membership/messenger.h"
+#include "cluster/membership/node_directory.h"
+
+namespace ronde {
+
+// The process on a control host. It answers heartbeats, distributes the nodes' loads, and together with a
+// majority of the monitors revokes silent nodes. See docs/develop/membership.md.
+class Monitor {
+ public:
+  struct Config {
+    SocketAddress address;                         // Of the messenger's socket.
+    std::vector<SocketAddress> monitor_addresses;  // Of all monitors, `address` included.
+  };
+
+  Monitor(Config config, Scheduler& scheduler, Messenger& messenger, MetadataStore& metadata_store,
+          Counters& counters);
+
+ private:
+  struct ReceivedVotes {
+    RevocationVotes votes;
+    Timestamp arrival_time = Timestamp::min();
+  };
+
+  // Whether the view is past this process's first write of its key, which voids an earlier process's votes.
+  bool IsRegistered() const;
+  Revision GetKeyRevision() const;
+  bool IsMonitorAddress(const SocketAddress& address) const;
+  void AddNode(const NodeIdentity& node);
+  void HandleDirectoryUpdate();
+  void HandleHeartbeat(const MessageSender& sender, const Heartbeat& heartbeat);
+  void HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHeartbeat forwarded);
+  HeartbeatReply CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat);
+  HeartbeatOutcome DecideOutcome(const NodeIdentity& node, const Heartbeat& heartbeat);
+  // Whether this process has cast no vote, and no vote of an earlier process can revoke `node`.
+  bool CanGrantBeforeRegistration(const NodeIdentity& node, const Heartbeat& heartbeat) const;
+  void HandleVotes(const MessageSender& sender, RevocationVotes votes);
+  void RunDetector();
+  void WriteKey();
+  void PublishVotes();
+  void SendVotes(const SocketAddress& address);
+  void RevokeSuspects();
+  void RevokeNodes(const std::vector<SocketAddress>& voters, std::span<const NodeIdentity> nodes);
+
+  const Config config_;
+  const std::string key_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  MetadataStore& metadata_store_;
+  Counters& counters_;
+  const Timestamp start_time_;
+  bool has_run_detector_ = false;
+  FailureDetector detector_;
+  LoadTable load_table_;
+  NodeDirectory directory_;
+  uint32_t generation_ = 0;
+  std::optional<Revision> registration_revision_;
+  Timestamp next_key_write_time_;
+  RevocationVotes published_votes_;
+  Timestamp next_publication_time_;
+  // By monitor, this one included.
+  std::map<SocketAddress, ReceivedVotes> received_votes_;
+  std::map<NodeIdentity, Timestamp> revocation_retry_times_;
+  Registration heartbeat_handler_;
+  Registration forwarded_heartbeat_handler_;
+  Registration forwarded_reply_handler_;
+  Registration votes_handler_;
+  Timer detector_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

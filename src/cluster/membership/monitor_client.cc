@@ -1,0 +1,126 @@
+#include "cluster/membership/monitor_client.h"
+
+namespace ronde {
+namespace {
+
+// Added to kSilenceTimeout for a node whose heartbeats arrive while the replies do not.
+constexpr TimeDelta kReplyTimeout = 350ms;
+// Exceeded after one missed reply, which leaves three forwarded heartbeats before the lease ends.
+constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
+
+}  // namespace
+
+MonitorClient::MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,
+                             ClusterClock& scheduler, Messenger& messenger, Callbacks callbacks)
+    : self_(self),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      callbacks_(std::move(callbacks)),
+      reply_handler_(messenger.RegisterHandler<HeartbeatReply>(
+          [this](const MessageSender& sender, const HeartbeatReply& reply) {
+            HandleReply(sender.address, reply, true);
+          })),
+      forwarded_reply_handler_(messenger.RegisterHandler<ForwardedHeartbeatReply>(
+          [this](const MessageSender&, const ForwardedHeartbeatReply& forwarded) {
+            HandleReply(forwarded.monitor_address, forwarded.reply, false);
+          })),
+      heartbeat_timer_(scheduler, [this] { SendHeartbeats(); }) {
+  RONDE_CHECK(!monitor_addresses.empty());
+  for (const SocketAddress& address : monitor_addresses) monitors_.push_back({address});
+  load_monitor_index_ = ToInteger(self.id) % monitors_.size();
+  for (const MonitorState& monitor : monitors_) SendHeartbeat(monitor);
+  heartbeat_timer_.StartPeriodic(kHeartbeatInterval);
+}
+
+void MonitorClient::StopHeartbeats() {
+  heartbeat_timer_.Stop();
+  reply_handler_ = {};
+  forwarded_reply_handler_ = {};
+}
+
+NodeLoad MonitorClient::GetLoad(NodeId node_id) const {
+  if (node_id == self_.id) return local_load_;
+  const auto load = remote_loads_.find(node_id);
+  return load != remote_loads_.end() ? load->second : NodeLoad{};
+}
+
+bool MonitorClient::IsReplying(const MonitorState& monitor) const {
+  return monitor.reply_time > scheduler_.GetNow() - kReplyTimeout;
+}
+
+bool MonitorClient::IsReplyingDirectly(const MonitorState& monitor) const {
+  return monitor.direct_reply_time > scheduler_.GetNow() - kDirectReplyTimeout;
+}
+
+// The forwarders take turns, since one of them may be cut from the other monitors too.
+void MonitorClient::SelectForwarder() {
+  const size_t previous_index = std::exchange(forwarder_index_, std::nullopt).value_or(load_monitor_index_);
+  const size_t direct_count =
+      std::ranges::count_if(monitors_, std::bind_front(&MonitorClient::IsReplyingDirectly, this));
+  if (2 * direct_count > monitors_.size()) return;
+  for (size_t offset = 1; offset <= monitors_.size() && !forwarder_index_; ++offset) {
+    const size_t index = (previous_index + offset) % monitors_.size();
+    if (IsReplyingDirectly(monitors_[index])) forwarder_index_ = index;
+  }
+}
+
+void MonitorClient::SendHeartbeats() {
+  SelectForwarder();
+  // A whole cycle returns to the same monitor.
+  for (size_t step = 0; step < monitors_.size(); ++step) {
+    const MonitorState& monitor = monitors_[load_monitor_index_];
+    const Timestamp min_time = scheduler_.GetNow() - kReplyTimeout;
+    if (monitor.granted_send_time > min_time && monitor.direct_reply_time > min_time) break;
+    load_monitor_index_ = (load_monitor_index_ + 1) % monitors_.size();
+  }
+  for (const MonitorState& monitor : monitors_) SendHeartbeat(monitor);
+}
+
+void MonitorClient::SendHeartbeat(const MonitorState& monitor) {
+  const Timestamp now = scheduler_.GetNow();
+  Heartbeat heartbeat{.send_time = now, .is_receiving_replies = IsReplying(monitor), .load = local_load_};
+  if (renewal_time_ && heartbeat.is_receiving_replies) {
+    heartbeat.renewal_time = *renewal_time_ + monitor.min_clock_offset;
+    heartbeat.is_attesting = now >= attestation_start_time_;
+  }
+  if (forwarder_index_ && !IsReplyingDirectly(monitor)) {
+    messenger_.Send(monitors_[*forwarder_index_].address,
+                    ForwardedHeartbeat{.monitor_address = monitor.address, .heartbeat = heartbeat});
+  }
+  if (&monitor == &monitors_[load_monitor_index_]) heartbeat.load_cursor = load_cursor_;
+  messenger_.Send(monitor.address, heartbeat);
+}
+
+void MonitorClient::HandleReply(const SocketAddress& monitor_address, const HeartbeatReply& reply,
+                                bool is_direct) {
+  const auto monitor = std::ranges::find(monitors_, monitor_address, &MonitorState::address);
+  if (monitor == monitors_.end() || reply.node != self_) return;
+  if (reply.outcome == HeartbeatOutcome::kRevoked) return callbacks_.on_revoked();
+
+  scheduler_.AddSample(monitor_address, reply.heartbeat_send_time, reply.monitor_wall_time);
+  const bool was_replying = IsReplying(*monitor);
+  monitor->reply_time = scheduler_.GetNow();
+  if (is_direct) monitor->direct_reply_time = monitor->reply_time;
+  monitor->min_clock_offset = reply.monitor_time - monitor->reply_time;
+  if (reply.load_changes && reply.load_changes->requested_cursor == load_cursor_) {
+    load_cursor_ = reply.load_changes->next_cursor;
+    for (const auto& [node_id, load] : reply.load_changes->loads) remote_loads_[node_id] = load;
+  }
+  // The last heartbeat counted as silence, so do not wait for the next one.
+  if (!was_replying) SendHeartbeat(*monitor);
+  if (reply.outcome == HeartbeatOutcome::kGranted && monitor->granted_send_time < reply.heartbeat_send_time) {
+    monitor->granted_send_time = reply.heartbeat_send_time;
+    UpdateRenewalTime();
+  }
+}
+
+void MonitorClient::UpdateRenewalTime() {
+  std::vector<std::optional<Timestamp>> send_times;
+  send_times.reserve(monitors_.size());
+  for (const MonitorState& monitor : monitors_) send_times.push_back(monitor.granted_send_time);
+  std::ranges::sort(send_times, std::greater());
+  const std::optional<Timestamp> renewal_time = send_times[send_times.size() / 2];
+  if (std::exchange(renewal_time_, renewal_time) != renewal_time) callbacks_.on_renewed();
+}
+
+}  // namespace ronde

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/io/timer.h"
+#include "cluster/membership/cluster_clock.h"
+#include "cluster/membership/membership_protocol.h"
+#include "cluster/membership/messenger.h"
+
+namespace ronde {
+
+// Sends one incarnation's heartbeats, and collects the monitors' grants and the other nodes' loads.
+class MonitorClient {
+ public:
+  // Neither may destroy the client.
+  struct Callbacks {
+    std::function<void()> on_renewed;
+    std::function<void()> on_revoked;
+  };
+
+  MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,
+                ClusterClock& scheduler, Messenger& messenger, Callbacks callbacks);
+
+  // The latest time such that a majority of the monitors granted a heartbeat that was sent then or later.
+  std::optional<Timestamp> GetRenewalTime() const { return renewal_time_; }
+  // Heartbeats attest no renewal before `end_time`.
+  void SuspendAttestation(Timestamp end_time) { attestation_start_time_ = end_time; }
+  void StopHeartbeats();
+
+  NodeLoad& GetLocalLoad() { return local_load_; }
+  NodeLoad GetLoad(NodeId node_id) const;
+
+ private:
+  struct MonitorState {
+    SocketAddress address;
+    Timestamp reply_time = Timestamp::min();
+    Timestamp direct_reply_time = Timestamp::min();
+    TimeDelta min_clock_offset{};  // A lower bound of the monitor's clock minus the local one.
+    std::optional<Timestamp> granted_send_time;
+  };
+
+  bool IsReplying(const MonitorState& monitor) const;
+  bool IsReplyingDirectly(const MonitorState& monitor) const;
+  void SelectForwarder();
+  void SendHeartbeats();
+  void SendHeartbeat(const MonitorState& monitor);
+  void HandleReply(const SocketAddress& monitor_address, const HeartbeatReply& reply, bool is_direct);
+  void UpdateRenewalTime();
+
+  const NodeIdentity self_;
+  ClusterClock& scheduler_;
+  Messenger& messenger_;
+  const Callbacks callbacks_;
+  std::vector<MonitorState> monitors_;
+  std::optional<Timestamp> renewal_time_;
+  Timestamp attestation_start_time_;
+  NodeLoad local_load_;
+  size_t load_monitor_index_;
+  // Present while only a minority of the monitors replies directly.
+  std::optional<size_t> forwarder_index_;
+  LoadCursor load_cursor_;
+  std::unordered_map<NodeId, NodeLoad> remote_loads_;
+  Registration reply_handler_;
+  Registration forwarded_reply_handler_;
+  Timer heartbeat_timer_;
+};
+
+}  // namespace ronde

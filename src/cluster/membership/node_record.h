@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <string>
+
+#include "base/identifiers.h"
+#include "base/io/socket_address.h"
+
+namespace ronde {
+
+// Stored values: append only. The state of an incarnation only increases. See docs/operate/maintenance.md.
+enum class DrainState : uint8_t { kNone, kDraining, kDecommissioning, kDecommissioned };
+
+// What a node registers. It is constant for one incarnation, except for `drain_state`.
+struct NodeRecord {
+  NodeIdentity identity;
+  std::string zone;
+  SocketAddress peer_address;
+  std::string public_url;
+  int encoder_slots = 0;
+  DrainState drain_state = DrainState::kNone;  // From a key of its own, so it is not serialized.
+
+  bool IsDraining() const { return drain_state != DrainState::kNone; }
+  bool operator==(const NodeRecord&) const = default;
+  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
+};
+
+inline NodeId GetNodeId(const NodeRecord& node) { return node.identity.id; }
+
+// `nodes` is sorted by node ID. Returns null if `node_id` is absent.
+inline const NodeRecord* FindNodeById(std::span<const NodeRecord> nodes, NodeId node_id) {
+  const auto node = std::ranges::lower_bound(nodes, node_id, {}, GetNodeId);
+  return node != nodes.end() && node->identity.id == node_id ? &*node : nullptr;
+}
+
+struct NodeLoad {
+  int slots_used = 0;
+  int participant_count = 0;
+
+  bool operator==(const NodeLoad&) const = default;
+  RONDE_SERIALIZE(slots_used, participant_count)
+};
+
+}  // namespace ronde

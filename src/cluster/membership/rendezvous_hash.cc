@@ -1,0 +1,45 @@
+#include "cluster/membership/rendezvous_hash.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace ronde {
+namespace {
+
+uint64_t ComputeWeight(const NodeRecord& node, uint64_t key_hash) {
+  std::array<uint8_t, 12> input{};
+  StoreBigEndian(input.data(), key_hash);
+  StoreBigEndian(&input[8], ToInteger(node.identity.id));
+  return ComputeHash(input);
+}
+
+}  // namespace
+
+const NodeRecord* SelectNodeByHash(std::span<const NodeRecord> nodes, std::string_view key) {
+  const uint64_t key_hash = ComputeHash(AsBytes(key));
+  const NodeRecord* selected = nullptr;
+  uint64_t highest_weight = 0;
+  for (const NodeRecord& node : nodes) {
+    const uint64_t weight = ComputeWeight(node, key_hash);
+    if (selected == nullptr || weight >= highest_weight) {
+      selected = &node;
+      highest_weight = weight;
+    }
+  }
+  return selected;
+}
+
+std::vector<const NodeRecord*> RankNodesByHash(std::span<const NodeRecord> nodes, std::string_view key) {
+  const uint64_t key_hash = ComputeHash(AsBytes(key));
+  std::vector<std::pair<uint64_t, const NodeRecord*>> weighted_nodes;
+  weighted_nodes.reserve(nodes.size());
+  for (const NodeRecord& node : nodes) weighted_nodes.emplace_back(ComputeWeight(node, key_hash), &node);
+  std::ranges::sort(weighted_nodes, std::greater());
+  std::vector<const NodeRecord*> ranked_nodes;
+  ranked_nodes.reserve(nodes.size());
+  for (const auto& [weight, node] : weighted_nodes) ranked_nodes.push_back(node);
+  return ranked_nodes;
+}
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(cluster_transport DEPENDS ronde_crypto ronde_io TEST_DEPENDS ronde_simulated_io)

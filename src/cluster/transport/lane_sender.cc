@@ -1,0 +1,112 @@
+#include "cluster/transport/lane_sender.h"
+
+#include <algorithm>
+#include <array>
+
+namespace ronde {
+namespace {
+
+// Leaves 15 ms for the round trip. On a slower path each burst is followed by one small, needless probe.
+constexpr TimeDelta kMinProbeInterval = kMaxAckDelay + 15ms;
+constexpr TimeDelta kMaxProbeInterval = 140ms;
+constexpr uint64_t kProbeSize = 1200;
+// Further requests are dropped; the receiver repeats them.
+constexpr size_t kMaxPendingRangeCount = 8 * kMaxMissingRangeCount;
+
+}  // namespace
+
+LaneSender::LaneSender(Lane lane, PeerCounters& counters)
+    : lane_(lane), limits_(GetLaneLimits(lane)), counters_(counters) {}
+
+bool LaneSender::EnqueueMessage(std::shared_ptr<const Bytes> message) {
+  if (end_offset_ - GetFirstRetainedOffset() + message->size() > limits_.queue_size) return false;
+  end_offset_ = messages_.emplace_back(QueuedMessage{end_offset_, std::move(message)}).GetEndOffset();
+  return true;
+}
+
+void LaneSender::HandleAck(const AckRecord& ack) {
+  acked_offset_ = std::clamp(ack.next_offset, acked_offset_, sent_offset_);
+  while (!IsEmpty() && messages_.front().GetEndOffset() <= acked_offset_) messages_.pop_front();
+  if (missing_ranges_.size() < kMaxPendingRangeCount) {
+    missing_ranges_.insert(missing_ranges_.end(), ack.missing_ranges.begin(), ack.missing_ranges.end());
+  }
+}
+
+void LaneSender::Rewind() {
+  acked_offset_ = sent_offset_ = GetFirstRetainedOffset();
+  missing_ranges_.clear();
+}
+
+void LaneSender::ExpireMessages(Timestamp now) {
+  for (auto message = messages_.rbegin();
+       message != messages_.rend() && message->expiry_time == Timestamp::max(); ++message) {
+    message->expiry_time = now + limits_.lifetime;
+  }
+  while (!IsEmpty() && messages_.front().expiry_time <= now) {
+    messages_.pop_front();
+    ++counters_.expired_messages;
+  }
+  acked_offset_ = std::max(acked_offset_, GetFirstRetainedOffset());
+  sent_offset_ = std::max(sent_offset_, acked_offset_);
+}
+
+void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale) {
+  const bool has_new_data = sent_offset_ < GetSendLimit();
+  if (!has_new_data && acked_offset_ < sent_offset_ && probe_time_ <= now) {
+    missing_ranges_.push_back({sent_offset_ - std::min(sent_offset_, kProbeSize), sent_offset_});
+    const int growth = retry_scale > 1 ? 4 : 2;
+    probe_interval_ = std::min(growth * probe_interval_, kMaxProbeInterval * retry_scale);
+    probe_time_ = now + probe_interval_;
+  }
+
+  std::ranges::sort(missing_ranges_, {}, &OffsetRange::begin);
+  uint64_t written_offset = acked_offset_;
+  for (const OffsetRange& missing : missing_ranges_) {
+    const OffsetRange range{std::max(missing.begin, written_offset), std::min(missing.end, sent_offset_)};
+    if (range.begin >= range.end) continue;
+    WriteRange(range, writer);
+    counters_.retransmitted_bytes += range.end - range.begin;
+    written_offset = range.end;
+  }
+  missing_ranges_.clear();
+
+  if (has_new_data) {
+    WriteRange({sent_offset_, GetSendLimit()}, writer);
+    sent_offset_ = GetSendLimit();
+    probe_interval_ = kMinProbeInterval;
+    probe_time_ = now + probe_interval_;
+  }
+}
+
+Timestamp LaneSender::GetNextDeadline() const {
+  if (!missing_ranges_.empty() || sent_offset_ < GetSendLimit()) return Timestamp::min();
+  return IsEmpty() ? Timestamp::max() : probe_time_;
+}
+
+void LaneSender::WriteRange(OffsetRange range, RecordWriter& writer) const {
+  while (range.begin < range.end) {
+    const MutableByteView output =
+        writer.WriteData(lane_, GetFirstRetainedOffset(), range.begin, range.end - range.begin);
+    CopyStream(range.begin, output);
+    range.begin += output.size();
+  }
+}
+
+void LaneSender::CopyStream(uint64_t offset, MutableByteView output) const {
+  auto message = std::prev(std::ranges::upper_bound(messages_, offset, {}, &QueuedMessage::offset));
+  size_t skip_size = offset - message->offset;
+  for (; !output.empty(); ++message) {
+    std::array<uint8_t, kMessagePrefixSize> prefix{};
+    StoreBigEndian(prefix.data(), static_cast<uint32_t>(message->bytes->size()));
+    for (ByteView part : {ByteView(prefix), ByteView(*message->bytes)}) {
+      const size_t skipped_size = std::min(skip_size, part.size());
+      skip_size -= skipped_size;
+      part = part.subspan(skipped_size, std::min(part.size() - skipped_size, output.size()));
+      // g++ 12 compiles std::ranges::copy between spans to a loop over single bytes.
+      std::copy_n(part.data(), part.size(), output.data());
+      output = output.subspan(part.size());
+    }
+  }
+}
+
+}  // namespace ronde

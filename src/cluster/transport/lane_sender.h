@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "cluster/transport/peer_counters.h"
+#include "cluster/transport/records.h"
+
+namespace ronde {
+
+// The sending half of one reliable lane to one peer. It retransmits the ranges that the receiver reports
+// as missing. When nothing follows a lost packet, a probe repeats the end of the stream to reveal the gap.
+class LaneSender {
+ public:
+  LaneSender(Lane lane, PeerCounters& counters);
+
+  // Returns false if the queue is full.
+  bool EnqueueMessage(std::shared_ptr<const Bytes> message);
+  void HandleAck(const AckRecord& ack);
+  // Sends the retained messages again, to a peer that has restarted.
+  void Rewind();
+
+  // Starts the lifetime of new messages and drops those whose lifetime has ended.
+  void ExpireMessages(Timestamp now);
+  // `retry_scale` multiplies the longest interval between probes.
+  void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale = 1);
+
+  bool IsEmpty() const { return messages_.empty(); }
+  // When `WriteRecords` has output. Timestamp::min() means now, and Timestamp::max() never.
+  Timestamp GetNextDeadline() const;
+
+ private:
+  struct QueuedMessage {
+    uint64_t offset = 0;
+    std::shared_ptr<const Bytes> bytes;
+    Timestamp expiry_time = Timestamp::max();
+
+    uint64_t GetEndOffset() const { return offset + kMessagePrefixSize + bytes->size(); }
+  };
+
+  uint64_t GetFirstRetainedOffset() const { return IsEmpty() ? end_offset_ : messages_.front().offset; }
+  uint64_t GetSendLimit() const { return std::min(end_offset_, acked_offset_ + limits_.window_size); }
+  void WriteRange(OffsetRange range, RecordWriter& writer) const;
+  void CopyStream(uint64_t offset, MutableByteView output) const;
+
+  const Lane lane_;
+  const LaneLimits& limits_;
+  PeerCounters& counters_;
+  std::deque<QueuedMessage> messages_;
+  // GetFirstRetainedOffset() <= acked_offset_ <= sent_offset_ <= end_offset_.
+  uint64_t acked_offset_ = 0;
+  uint64_t sent_offset_ = 0;
+  uint64_t end_offset_ = 0;
+  std::vector<OffsetRange> missing_ranges_;
+  Timestamp probe_time_;
+  TimeDelta probe_interval_{};
+};
+
+}  // namespace ronde

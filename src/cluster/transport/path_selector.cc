@@ -1,0 +1,46 @@
+#include "cluster/transport/path_selector.h"
+
+namespace ronde {
+namespace {
+
+// Below the lifetime of a frame, so that a detour saves most frames. A false alarm costs four small probes.
+constexpr TimeDelta kStallTimeout = 100ms;
+constexpr TimeDelta kProbeInterval = 100ms;
+// Gives the peer the time to probe the direct path too. Otherwise each side would follow the other back to
+// the detour forever.
+constexpr TimeDelta kDirectHoldTime = 500ms;
+
+}  // namespace
+
+bool PathSelector::IsStalled(Timestamp now) const {
+  return wait_start_time_ && now - *wait_start_time_ >= kStallTimeout;
+}
+
+PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, int retry_scale, Timestamp now) {
+  if (is_awaiting_ack && !wait_start_time_) wait_start_time_ = now;
+  const bool is_stalled = is_awaiting_ack && IsStalled(now);
+  if (!IsStalled(now)) search_round_ = 0;
+  if ((!is_stalled && !detour_) || now < next_probe_time_) return {};
+  next_probe_time_ = now + kProbeInterval * retry_scale;
+  // The third round is the first with the monitors, and must start within the resume deadline.
+  if (retry_scale > 1 && search_round_ == 1) ++search_round_;
+  return {true, is_stalled ? std::optional(search_round_++) : std::nullopt};
+}
+
+void PathSelector::HandleDirectReply(Timestamp now) {
+  detour_.reset();
+  direct_reply_time_ = now;
+  HandleProgress();
+}
+
+void PathSelector::HandleDetourReply(const SocketAddress& detour, Timestamp now) {
+  if (!IsStalled(now)) return;
+  detour_ = detour;
+  HandleProgress();
+}
+
+void PathSelector::HandleDetourPacket(const SocketAddress& detour, Timestamp now) {
+  if (direct_reply_time_ < now - kDirectHoldTime) detour_ = detour;
+}
+
+}  // namespace ronde

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "base/io/socket_address.h"
+#include "base/units.h"
+
+namespace ronde {
+
+// Decides whether the packets to one peer go directly or through a third process, the detour, and when the
+// paths are probed. A path is selected only after a round trip on it. See docs/develop/peer-transport.md.
+class PathSelector {
+ public:
+  struct Probes {
+    bool is_direct_due = false;
+    std::optional<int> search_round;  // Present if detours are to be probed too. Counts from zero.
+  };
+
+  // No value means the direct path.
+  const std::optional<SocketAddress>& GetDetour() const { return detour_; }
+
+  // Call before each transmission. `is_awaiting_ack` tells whether reliable data is outstanding.
+  // `retry_scale` multiplies the time until the next probes.
+  Probes PollProbes(bool is_awaiting_ack, int retry_scale, Timestamp now);
+  // When the next round of a running search is due.
+  Timestamp GetNextRoundTime() const {
+    return search_round_ > 0 && wait_start_time_ ? next_probe_time_ : Timestamp::max();
+  }
+  void HandleProgress() { wait_start_time_.reset(); }
+  void HandleDirectReply(Timestamp now);
+  void HandleDetourReply(const SocketAddress& detour, Timestamp now);
+  // The peer has selected `detour`, so it may not be receiving this side's acknowledgements.
+  void HandleDetourPacket(const SocketAddress& detour, Timestamp now);
+
+ private:
+  bool IsStalled(Timestamp now) const;
+
+  std::optional<SocketAddress> detour_;
+  std::optional<Timestamp> wait_start_time_;
+  Timestamp next_probe_time_;
+  Timestamp direct_reply_time_ = Timestamp::min();
+  int search_round_ = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,204 @@
+#include "cluster/transport/peer_link.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMinHandshakeInterval = 10ms;
+constexpr TimeDelta kMaxHandshakeInterval = 80ms;
+// An unreliable message waits only for the handshake.
+constexpr TimeDelta kUnreliableLifetime = 200ms;
+constexpr size_t kMaxUnreliableQueueLength = 256;
+constexpr size_t kMaxWaitingProbes = 8;
+constexpr size_t kMaxPacketsPerMessage =
+    std::min(DatagramSocket::kMaxSegmentCount, DatagramSocket::kMaxMessageSize / PeerLink::kMaxPacketSize);
+// Fits a routing record of another link.
+constexpr size_t kMaxDetourPacketSize =
+    PeerLink::kMaxPacketSize - PeerSession::kMaxOverhead - kRoutingRecordHeaderSize;
+static_assert(kMaxUnreliableMessageSize + 3 + PeerSession::kMaxOverhead <= kMaxDetourPacketSize);
+
+std::array<LaneReceiver, kReliableLaneCount> CreateReceivers() {
+  return {LaneReceiver(Lane::kRealtime), LaneReceiver(Lane::kControl), LaneReceiver(Lane::kBulk)};
+}
+
+}  // namespace
+
+PeerLink::PeerLink(PeerContext& context, const SocketAddress& address)
+    : context_(context),
+      address_(address),
+      session_(context.cluster_key),
+      senders_{LaneSender(Lane::kRealtime, context.counters), LaneSender(Lane::kControl, context.counters),
+               LaneSender(Lane::kBulk, context.counters)},
+      receivers_(CreateReceivers()),
+      handshake_interval_(kMinHandshakeInterval),
+      flush_timer_(context.scheduler, [this] { Flush(); }) {}
+
+bool PeerLink::EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message) {
+  last_activity_time_ = context_.scheduler.GetNow();
+  flush_timer_.StartNoLaterThan(last_activity_time_);
+  if (lane != Lane::kUnreliable)
+    return senders_[static_cast<size_t>(lane)].EnqueueMessage(std::move(message));
+  if (unreliable_messages_.size() >= kMaxUnreliableQueueLength) return false;
+  unreliable_messages_.push_back({std::move(message), last_activity_time_ + kUnreliableLifetime});
+  return true;
+}
+
+void PeerLink::SendRoutingRecord(const RoutingRecord& record) {
+  last_activity_time_ = context_.scheduler.GetNow();
+  // Another link may be flushing the shared payload buffer.
+  Bytes payload;
+  const size_t payload_size = kMaxPacketSize - session_.GetOverhead();
+  if (kRoutingRecordHeaderSize + record.packet.size() > payload_size) return;
+  if (session_.IsEstablished()) {
+    RecordWriter(payload, payload_size).WriteRouting(record);
+  } else if (record.packet.empty() && waiting_probes_.size() < kMaxWaitingProbes) {
+    waiting_probes_.push_back(record);
+  }
+  SendPayloads(payload, payload_size);
+}
+
+bool PeerLink::HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>& output,
+                            std::optional<RoutingRecord>& routing_record) {
+  const PeerSession::OpenedPacket opened = session_.OpenPacket(packet);
+  if (opened.outcome != PeerSession::Outcome::kAuthentic) {
+    ++(opened.outcome == PeerSession::Outcome::kReplayed ? context_.counters.replayed_packets
+                                                         : context_.counters.invalid_packets);
+    return false;
+  }
+  last_activity_time_ = context_.scheduler.GetNow();
+  if (opened.is_remote_new) {
+    receivers_ = CreateReceivers();
+    for (LaneSender& sender : senders_) sender.Rewind();
+    for (const RoutingRecord& probe : std::exchange(waiting_probes_, {})) SendRoutingRecord(probe);
+  }
+  if (!HandleRecords(opened.payload, output, routing_record)) ++context_.counters.invalid_packets;
+  ScheduleFlush();
+  return true;
+}
+
+bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
+                             std::optional<RoutingRecord>& routing_record) {
+  ByteReader reader(payload);
+  while (true) {
+    const auto record = ReadRecord(reader);
+    if (const auto* data = std::get_if<DataRecord>(&record)) {
+      LaneReceiver& receiver = receivers_[static_cast<size_t>(data->lane)];
+      if (!receiver.HandleData(*data, last_activity_time_, output)) return false;
+    } else if (const auto* ack = std::get_if<AckRecord>(&record)) {
+      HandleAck(*ack);
+    } else if (const auto* routing = std::get_if<RoutingRecord>(&record)) {
+      routing_record = *routing;
+    } else if (const auto* unreliable = std::get_if<UnreliableRecord>(&record)) {
+      output.push_back({Lane::kUnreliable, unreliable->message});
+    } else {
+      return !std::get<EndOfPacket>(record).is_malformed;
+    }
+  }
+}
+
+// A repeated report of a gap does not show that the peer receives anything.
+void PeerLink::HandleAck(const AckRecord& ack) {
+  const auto lane_index = static_cast<size_t>(ack.lane);
+  senders_[lane_index].HandleAck(ack);
+  if (std::exchange(last_ack_offsets_[lane_index], ack.next_offset) != ack.next_offset ||
+      ack.missing_ranges.empty())
+    path_.HandleProgress();
+}
+
+void PeerLink::SendProbes(Timestamp now) {
+  const PathSelector::Probes probes =
+      path_.PollProbes(!std::ranges::all_of(senders_, &LaneSender::IsEmpty), context_.retry_scale, now);
+  if (!context_.select_detours) return;
+  if (probes.is_direct_due)
+    SendRoutingRecord({RoutingRecord::Operation::kProbe, RoutingRecord::Hop::kDirect});
+  if (!probes.search_round) return;
+  for (const SocketAddress& detour : context_.select_detours(address_, *probes.search_round)) {
+    context_.send_routing_record(detour,
+                                 {RoutingRecord::Operation::kProbe, RoutingRecord::Hop::kToDetour, address_});
+  }
+}
+
+void PeerLink::SendThroughDetour(ByteView payloads, size_t payload_size) {
+  std::array<uint8_t, kMaxDetourPacketSize> buffer{};
+  do {
+    const ByteView payload = payloads.first(std::min(payloads.size(), payload_size));
+    payloads = payloads.subspan(payload.size());
+    const MutableByteView packet = MutableByteView(buffer).first(payload.size() + session_.GetOverhead());
+    session_.SealPacket(payload, packet);
+    context_.send_routing_record(*path_.GetDetour(), {RoutingRecord::Operation::kPacket,
+                                                      RoutingRecord::Hop::kToDetour, address_, packet});
+    ++context_.counters.detoured_packets;
+  } while (!payloads.empty());
+}
+
+void PeerLink::Flush() {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (LaneSender& sender : senders_) sender.ExpireMessages(now);
+  context_.counters.expired_messages += std::erase_if(
+      unreliable_messages_, [&](const UnreliableMessage& message) { return message.expiry_time <= now; });
+
+  SendProbes(now);
+  const bool has_detour = path_.GetDetour().has_value();
+  const size_t payload_size = (has_detour ? kMaxDetourPacketSize : kMaxPacketSize) - session_.GetOverhead();
+  RecordWriter writer(context_.payload_buffer, payload_size);
+  bool needs_handshake = session_.IsReplyRequested();
+  if (session_.IsEstablished()) {
+    for (const UnreliableMessage& message : unreliable_messages_) writer.WriteUnreliable(*message.bytes);
+    unreliable_messages_.clear();
+    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer, context_.retry_scale);
+    for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer);
+  } else if (needs_handshake || handshake_time_ <= now) {
+    needs_handshake = true;
+    handshake_time_ = now + handshake_interval_;
+    handshake_interval_ = std::min(2 * handshake_interval_, kMaxHandshakeInterval);
+  }
+  if (needs_handshake || !writer.IsEmpty()) {
+    has_detour ? SendThroughDetour(context_.payload_buffer, payload_size)
+               : SendPayloads(context_.payload_buffer, payload_size);
+  }
+  session_.ClearReplyRequest();
+  ScheduleFlush();
+}
+
+void PeerLink::SendPayloads(ByteView payloads, size_t payload_size) {
+  const size_t overhead = session_.GetOverhead();
+  const size_t ip_overhead = address_.IsIpv4() ? 28 : 48;
+  do {
+    const size_t packet_count =
+        std::clamp<size_t>((payloads.size() + payload_size - 1) / payload_size, 1, kMaxPacketsPerMessage);
+    const size_t message_size =
+        std::min(payloads.size(), packet_count * payload_size) + packet_count * overhead;
+    MutableByteView output =
+        context_.socket.QueueMessage(address_, message_size, std::min(message_size, kMaxPacketSize));
+    while (!output.empty()) {
+      const size_t packet_size = std::min(output.size(), kMaxPacketSize);
+      session_.SealPacket(payloads.first(packet_size - overhead), output.first(packet_size));
+      payloads = payloads.subspan(packet_size - overhead);
+      output = output.subspan(packet_size);
+    }
+    context_.counters.packets_sent += packet_count;
+    context_.counters.bytes_sent += message_size + packet_count * ip_overhead;
+  } while (!payloads.empty());
+}
+
+void PeerLink::ScheduleFlush() {
+  const bool has_unreliable = !unreliable_messages_.empty();
+  Timestamp deadline = Timestamp::max();
+  if (session_.IsReplyRequested() || (session_.IsEstablished() && has_unreliable)) {
+    deadline = Timestamp::min();
+  } else if (session_.IsEstablished()) {
+    for (const LaneSender& sender : senders_) deadline = std::min(deadline, sender.GetNextDeadline());
+    for (const LaneReceiver& receiver : receivers_) deadline = std::min(deadline, receiver.GetNextDeadline());
+  } else if (has_unreliable || !std::ranges::all_of(senders_, &LaneSender::IsEmpty)) {
+    deadline = handshake_time_;
+  }
+  // Unscaled retransmissions are frequent enough to carry the search.
+  if (context_.retry_scale > 1 && !std::ranges::all_of(senders_, &LaneSender::IsEmpty))
+    deadline = std::min(deadline, path_.GetNextRoundTime());
+  if (deadline != Timestamp::max()) {
+    flush_timer_.StartNoLaterThan(std::max(deadline, context_.scheduler.GetNow()));
+  }
+}
+
+}  // namespace ronde

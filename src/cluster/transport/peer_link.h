@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+
+#include "base/io/datagram_socket.h"
+#include "base/io/timer.h"
+#include "cluster/transport/lane_receiver.h"
+#include "cluster/transport/lane_sender.h"
+#include "cluster/transport/path_selector.h"
+#include "cluster/transport/peer_session.h"
+
+namespace ronde {
+
+// What the links of one transport share.
+struct PeerContext {
+  Scheduler& scheduler;
+  DatagramSocket& socket;
+  const KeyRing cluster_key;
+  PeerCounters counters;
+  Bytes payload_buffer;
+  // Sends `record` on the link to `neighbor`.
+  std::function<void(const SocketAddress& neighbor, const RoutingRecord& record)> send_routing_record;
+  // Returns the processes to probe in one round of a search for a detour to `peer`. May be null.
+  using DetourSelector =
+      std::function<std::vector<SocketAddress>(const SocketAddress& peer, int search_round)>;
+  DetourSelector select_detours;
+  // Multiplies the intervals of repeated probes. It grows with the number of links, so that a slow process is
+  // not flooded by its peers, and does not flood them; see journal/retry_storm.md.
+  int retry_scale = 1;
+};
+
+// The session and the lanes to one remote address. It sends from a task that runs after the current batch
+// of input, so all messages of one event loop iteration share datagrams and one GSO message.
+class PeerLink {
+ public:
+  static constexpr size_t kMaxPacketSize = 1400;
+
+  PeerLink(PeerContext& context, const SocketAddress& address);
+
+  // Returns false if the lane's queue is full.
+  bool EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message);
+  // Sends at once and directly. Without a session it starts the handshake: a probe waits, a packet is lost.
+  void SendRoutingRecord(const RoutingRecord& record);
+  // Appends the completed messages to `output`, and sets `routing_record` if the packet has one. Returns
+  // false if the packet is not authentic.
+  bool HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>& output,
+                    std::optional<RoutingRecord>& routing_record);
+
+  PathSelector& GetPath() { return path_; }
+  Timestamp GetLastActivityTime() const { return last_activity_time_; }
+
+ private:
+  struct UnreliableMessage {
+    std::shared_ptr<const Bytes> bytes;
+    Timestamp expiry_time;
+  };
+
+  bool HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
+                     std::optional<RoutingRecord>& routing_record);
+  void HandleAck(const AckRecord& ack);
+  void Flush();
+  void SendProbes(Timestamp now);
+  void SendThroughDetour(ByteView payloads, size_t payload_size);
+  void SendPayloads(ByteView payloads, size_t payload_size);
+  void ScheduleFlush();
+
+  PeerContext& context_;
+  const SocketAddress address_;
+  PeerSession session_;
+  std::array<LaneSender, kReliableLaneCount> senders_;
+  std::array<LaneReceiver, kReliableLaneCount> receivers_;
+  std::array<uint64_t, kReliableLaneCount> last_ack_offsets_{};
+  PathSelector path_;
+  std::vector<RoutingRecord> waiting_probes_;
+  std::vector<UnreliableMessage> unreliable_messages_;
+  Timestamp handshake_time_ = Timestamp::min();
+  TimeDelta handshake_interval_;
+  Timestamp last_activity_time_;
+  Timer flush_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "base/lifetime.h"
+#include "base/result.h"
+#include "cluster/transport/peer_link.h"
+
+namespace ronde {
+
+// Authenticated, encrypted messages between the processes of a cluster, on one UDP socket. The state for
+// a remote address is created by the first message in either direction and removed when it is idle.
+class PeerTransport {
+ public:
+  // `message` is valid during the call. The receiver may send, and may destroy the transport.
+  using Receiver = std::function<void(const SocketAddress& source, Lane lane, ByteView message)>;
+
+  static constexpr size_t kMaxPeerCount = 8192;
+  // Longer than every lane's lifetime, so that a message cannot be delivered to two successive links.
+  static constexpr TimeDelta kIdleTimeout = 60s;
+
+  PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key, Counters& counters,
+                Receiver receiver);
+  ~PeerTransport();
+
+  // Fails with kInvalidArgument if the message is too large, and with kUnavailable if a queue is full. A
+  // message to the socket's own address bypasses the network.
+  std::optional<ErrorCode> SendMessage(const SocketAddress& destination, Lane lane,
+                                       std::shared_ptr<const Bytes> message);
+
+  // Without a selector, this process searches for no detours, but follows and serves those of others.
+  void SetDetourSelector(PeerContext::DetourSelector selector) {
+    context_.select_detours = std::move(selector);
+  }
+
+  // Limits the packets that this process passes on as a detour. The excess is dropped.
+  void LimitForwarding(size_t max_bytes_per_second) {
+    max_forwarded_bytes_per_second_ = max_bytes_per_second;
+  }
+
+  size_t GetPeerCount() const { return links_.size(); }
+
+ private:
+  bool EnqueueMessage(const SocketAddress& destination, Lane lane, std::shared_ptr<const Bytes> message);
+  // Creates the link if there is none. Returns null at the limit of peers.
+  PeerLink* FindLink(const SocketAddress& address);
+  void SendRoutingRecord(const SocketAddress& neighbor, const RoutingRecord& record);
+  void HandlePacket(const SocketAddress& source, MutableByteView packet,
+                    const std::optional<SocketAddress>& detour = {});
+  void HandleRoutingRecord(const SocketAddress& neighbor, RoutingRecord record);
+  bool AdmitForwardedPacket(size_t size);
+  void DeliverMessages(SocketAddress source, std::vector<ReceivedMessage>& queue);
+  void RemoveIdleLinks();
+  void UpdateRetryScale();
+
+  PeerContext context_;
+  const SocketAddress local_address_;
+  // Shared with a running delivery, which detects the transport's destruction by the reference count.
+  const std::shared_ptr<const Receiver> receiver_;
+  std::unordered_map<SocketAddress, std::unique_ptr<PeerLink>, SocketAddressHash> links_;
+  std::vector<ReceivedMessage> received_messages_;
+  std::vector<ReceivedMessage> local_messages_;
+  size_t local_queue_size_ = 0;
+  std::optional<size_t> max_forwarded_bytes_per_second_;
+  // When the packets forwarded so far conform to that rate.
+  Timestamp forwarding_conforming_time_;
+  Timer local_delivery_timer_;
+  Timer idle_timer_;
+};
+
+}  // namespace ronde

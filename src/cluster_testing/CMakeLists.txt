@@ -1,1 +1,0 @@
-ronde_add_module(cluster_testing DEPENDS ronde_cluster ronde_simulation)

@@ -1,1 +1,0 @@
-ronde_add_module(congestion DEPENDS ronde_base TEST_DEPENDS ronde_policy)

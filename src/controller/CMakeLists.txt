@@ -1,1 +1,0 @@
-ronde_add_module(controller DEPENDS ronde_call ronde_recording TEST_DEPENDS ronde_cluster_testing)

@@ -1,1 +1,0 @@
-ronde_add_module(demo DEPENDS ronde_loadgen ronde_video opus spdlog::spdlog)

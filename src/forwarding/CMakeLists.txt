@@ -1,1 +1,0 @@
-ronde_add_module(forwarding DEPENDS ronde_relay ronde_media ronde_io TEST_DEPENDS ronde_cluster_testing)

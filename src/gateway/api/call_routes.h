@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/io/task.h"
+#include "call/controller/settings_store.h"
+#include "call/protocol/inspection_messages.h"
+#include "gateway/api/settings_request.h"
+#include "recording/service/recording_service.h"
+
+namespace ronde {
+
+// The routes about one call. They work on any node, which asks the call's controller and edges.
+class CallRoutes {
+ public:
+  // The arguments must outlive this object, and this object the router's use.
+  CallRoutes(const ControllerContext& context, SettingsStore& settings_store,
+             RecordingService& recording_service);
+
+  void AddRoutes(HttpRouter& router);
+
+ private:
+  using Response = Task<Result<boost::json::object>>;
+
+  // Retries while the controller moves.
+  template <typename Request>
+  Task<Result<typename Request::Response>> CallController(Request request);
+  // Fails with kNotFound if the call has neither participants nor settings.
+  Task<Result<CallDescription>> DescribeCall(DescribeCallRequest request);
+  Task<Result<CallDescription>> DescribePage(ApiRequest request, bool needs_timeline);
+  Task<Status> StopActiveRecording(CallId call_id);
+
+  Response GetCall(ApiRequest request);
+  Response ListParticipants(ApiRequest request);
+  Response ExplainCall(ApiRequest request);
+  Response ChangeSettings(SettingsAction action, ApiRequest api_request);
+
+  const ControllerContext context_;
+  SettingsStore& settings_store_;
+  RecordingService& recording_service_;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde

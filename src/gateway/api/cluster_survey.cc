@@ -1,0 +1,115 @@
+#include "gateway/api/cluster_survey.h"
+
+#include <cmath>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kNodeTimeout = 500ms;
+constexpr TimeDelta kGroupTimeout = kNodeTimeout + 250ms;
+// Up to this many nodes are asked directly.
+constexpr size_t kMaxDirectCount = 32;
+
+size_t SelectGroupSize(size_t node_count) {
+  return node_count <= kMaxDirectCount ? 1 : static_cast<size_t>(std::ceil(std::sqrt(node_count)));
+}
+
+// The hash spreads calls evenly, so a node's share of a page is binomial. This is five standard deviations
+// above the mean, and saves asking every node for a whole page.
+uint32_t EstimateCallsPerNode(size_t limit, size_t node_count) {
+  const double mean = static_cast<double>(limit) / static_cast<double>(node_count);
+  return static_cast<uint32_t>(std::min(static_cast<double>(limit), mean + 5 * std::sqrt(mean) + 4));
+}
+
+void MergeSurvey(Survey& total, Survey part) {
+  std::ranges::move(part.nodes, std::back_inserter(total.nodes));
+  std::ranges::move(part.calls, std::back_inserter(total.calls));
+  std::ranges::copy(part.unreachable_nodes, std::back_inserter(total.unreachable_nodes));
+  if (part.last_call_id && (!total.last_call_id || *part.last_call_id < *total.last_call_id))
+    total.last_call_id = std::move(part.last_call_id);
+}
+
+void SortSurvey(Survey& survey) {
+  std::ranges::sort(survey.nodes, {}, &NodeStatus::node_id);
+  std::ranges::sort(survey.unreachable_nodes);
+  if (survey.last_call_id)
+    std::erase_if(survey.calls, [&](const CallSummary& call) { return call.call_id > *survey.last_call_id; });
+  std::ranges::sort(survey.calls, {}, &CallSummary::call_id);
+  // A call that is moving can have two controllers.
+  survey.calls.erase(std::ranges::unique(survey.calls, {}, &CallSummary::call_id).begin(),
+                     survey.calls.end());
+}
+
+}  // namespace
+
+void LimitCalls(Survey& survey, size_t limit) {
+  if (survey.calls.size() <= limit) return;
+  survey.calls.resize(limit);
+  survey.last_call_id = survey.calls.back().call_id;
+}
+
+ClusterSurvey::ClusterSurvey(const ControllerContext& context, Sources sources)
+    : context_(context),
+      sources_(std::move(sources)),
+      request_handler_(context.messenger.RegisterRequestHandler<SurveyRequest>(
+          [this](const MessageSender&, const SurveyRequest& request, const auto& responder) {
+            if (request.node_ids.size() == 1) return responder(SurveyLocalNode(request));
+            Collect(request, 1, responder);
+          })) {}
+
+void ClusterSurvey::CollectNodes(std::vector<NodeId> node_ids, Callback callback) {
+  const size_t group_size = SelectGroupSize(node_ids.size());
+  Collect({std::move(node_ids)}, group_size, std::move(callback));
+}
+
+void ClusterSurvey::CollectCalls(const CallId& start_after, size_t limit, Callback callback) {
+  const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
+  SurveyRequest request{{}, start_after, EstimateCallsPerNode(limit, nodes.size())};
+  std::ranges::transform(nodes, std::back_inserter(request.node_ids), GetNodeId);
+  Collect(request, SelectGroupSize(nodes.size()), [limit, callback = std::move(callback)](Survey survey) {
+    LimitCalls(survey, limit);
+    callback(std::move(survey));
+  });
+}
+
+void ClusterSurvey::Collect(const SurveyRequest& request, size_t group_size, Callback callback) {
+  struct Collection {
+    Survey survey;
+    size_t pending_count = 0;
+    Callback callback;
+  };
+  const std::span<const NodeId> node_ids = request.node_ids;
+  if (node_ids.empty()) return callback({});
+  const auto collection = std::make_shared<Collection>(
+      Collection{{}, (node_ids.size() + group_size - 1) / group_size, std::move(callback)});
+  for (size_t offset = 0; offset < node_ids.size(); offset += group_size) {
+    const auto group = node_ids.subspan(offset, std::min(group_size, node_ids.size() - offset));
+    CollectGroup({{group.begin(), group.end()}, request.start_after, request.calls_per_node},
+                 [collection](Survey part) {
+                   MergeSurvey(collection->survey, std::move(part));
+                   if (--collection->pending_count > 0) return;
+                   SortSurvey(collection->survey);
+                   collection->callback(std::move(collection->survey));
+                 });
+  }
+}
+
+// The group's first node asks the others. If it fails, this node asks them itself.
+void ClusterSurvey::CollectGroup(const SurveyRequest& request, const Callback& callback) {
+  const bool is_single = request.node_ids.size() == 1;
+  context_.messenger.Call(request.node_ids.front(), request, is_single ? kNodeTimeout : kGroupTimeout,
+                          guard_.Bind([this, request, is_single, callback](Result<Survey> survey) {
+                            if (survey) return callback(*std::move(survey));
+                            if (is_single) return callback({.unreachable_nodes = request.node_ids});
+                            Collect(request, 1, callback);
+                          }));
+}
+
+Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
+  if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
+  Survey survey{.calls = sources_.list_calls(request.start_after, request.calls_per_node + 1)};
+  LimitCalls(survey, request.calls_per_node);
+  return survey;
+}
+
+}  // namespace ronde

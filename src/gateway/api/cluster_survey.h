@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+
+#include "call/controller/controller_context.h"
+#include "call/protocol/inspection_messages.h"
+
+namespace ronde {
+
+// What one node is doing. The counts of calls are of those that it controls.
+struct NodeStatus {
+  NodeId node_id{};
+  bool has_lease = false;
+  uint32_t slots_used = 0;
+  uint32_t participant_count = 0;
+  uint32_t call_count = 0;
+  uint32_t recorded_call_count = 0;
+  uint32_t refused_rendition_count = 0;
+  uint32_t recording_writer_count = 0;
+  uint32_t pending_webhook_count = 0;
+  uint32_t degraded_recording_count = 0;
+
+  RONDE_SERIALIZE(node_id, has_lease, slots_used, participant_count, call_count, recorded_call_count,
+                  refused_rendition_count, recording_writer_count, pending_webhook_count,
+                  degraded_recording_count)
+};
+
+struct Survey {
+  std::vector<NodeStatus> nodes;
+  // In order of ID, and complete up to `last_call_id`.
+  std::vector<CallSummary> calls;
+  // Absent if no call follows `calls`.
+  std::optional<CallId> last_call_id;
+  std::vector<NodeId> unreachable_nodes;
+
+  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes)
+};
+
+struct SurveyRequest {
+  static constexpr MessageType kType{"api.survey", Lane::kBulk};
+  using Response = Survey;
+
+  std::vector<NodeId> node_ids;
+  CallId start_after;
+  uint32_t calls_per_node = 0;  // Zero asks for `Survey::nodes` instead of calls.
+
+  RONDE_SERIALIZE(node_ids, start_after, calls_per_node)
+};
+
+// Collects from many nodes through a tree of two levels, so that no node sends more than about twice the
+// square root of their number of requests. A node that does not answer within 500 ms is reported.
+class ClusterSurvey {
+ public:
+  using Callback = std::function<void(Survey)>;
+  struct Sources {
+    std::function<NodeStatus()> get_node_status;
+    std::function<std::vector<CallSummary>(const CallId& start_after, size_t max_count)> list_calls;
+  };
+
+  ClusterSurvey(const ControllerContext& context, Sources sources);
+
+  void CollectNodes(std::vector<NodeId> node_ids, Callback callback);
+  // Returns up to `limit` calls of all live nodes. With very uneven IDs, it may return fewer although more
+  // follow.
+  void CollectCalls(const CallId& start_after, size_t limit, Callback callback);
+
+ private:
+  void Collect(const SurveyRequest& request, size_t group_size, Callback callback);
+  void CollectGroup(const SurveyRequest& request, const Callback& callback);
+  Survey SurveyLocalNode(const SurveyRequest& request) const;
+
+  const ControllerContext context_;
+  const Sources sources_;
+  Registration request_handler_;
+  CallbackGuard guard_;
+};
+
+// Keeps the first `limit` calls of a survey.
+void LimitCalls(Survey& survey, size_t limit);
+
+}  // namespace ronde

@@ -1,0 +1,143 @@
+#include "gateway/api/http_router.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/url/parse.hpp>
+#include <optional>
+
+#include "base/auth/cluster_keys.h"
+
+namespace ronde {
+namespace {
+
+int GetHttpStatus(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+      return 400;
+    case ErrorCode::kUnauthenticated:
+      return 401;
+    case ErrorCode::kPermissionDenied:
+      return 403;
+    case ErrorCode::kNotFound:
+      return 404;
+    case ErrorCode::kConflict:
+    case ErrorCode::kStaleEpoch:
+      return 409;
+    case ErrorCode::kResourceExhausted:
+      return 429;
+    case ErrorCode::kUnavailable:
+      return 503;
+    case ErrorCode::kTimeout:
+      return 504;
+    case ErrorCode::kDataCorrupted:
+    case ErrorCode::kInternal:
+      break;
+  }
+  return 500;
+}
+
+// Returns the path parameters if `segments` match `pattern`.
+std::optional<std::map<std::string, std::string>> MatchPath(const std::vector<std::string>& pattern,
+                                                            const std::vector<std::string>& segments) {
+  if (pattern.size() != segments.size()) return std::nullopt;
+  std::map<std::string, std::string> parameters;
+  for (size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index].starts_with('{')) {
+      parameters[pattern[index].substr(1, pattern[index].size() - 2)] = segments[index];
+    } else if (pattern[index] != segments[index]) {
+      return std::nullopt;
+    }
+  }
+  return parameters;
+}
+
+// The scheme is case-insensitive (RFC 9110, section 11.1).
+std::string ReadBearerCredential(std::string_view authorization) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const size_t offset = authorization.find_first_not_of(' ', kScheme.size());
+  if (!boost::istarts_with(authorization, kScheme) || offset == std::string_view::npos) return {};
+  return std::string(authorization.substr(offset));
+}
+
+}  // namespace
+
+Result<boost::json::object> ApiRequest::ParseJsonBody() const {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  boost::json::error_code error;
+  boost::json::value value = boost::json::parse(
+      std::string_view(body).substr(body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0), error);
+  if (value.is_object()) return std::move(value.get_object());
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("the request body must be a JSON object{}", error ? ": " + error.message() : "")};
+}
+
+HttpResponse MakeJsonResponse(const boost::json::value& value, int status) {
+  return {.status = status, .body = boost::json::serialize(value) + "\n"};
+}
+
+HttpResponse MakeErrorResponse(const Error& error) {
+  const boost::json::object description = {{"code", GetName(error.code)}, {"message", error.message}};
+  return MakeJsonResponse(boost::json::object{{"error", description}}, GetHttpStatus(error.code));
+}
+
+void HttpRouter::AddRoute(std::string method, std::string_view path_pattern, Handler handler, Access access) {
+  Route& route = routes_.emplace_back(Route{std::move(method), {}, std::move(handler), access});
+  for (size_t start = 1; start < path_pattern.size(); start += route.segments.back().size() + 1) {
+    route.segments.emplace_back(path_pattern.substr(start, path_pattern.find('/', start) - start));
+  }
+}
+
+std::vector<std::string> HttpRouter::ListRoutes() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(routes_.size());
+  for (const Route& route : routes_)
+    descriptions.push_back(fmt::format("{} /{}", route.method, fmt::join(route.segments, "/")));
+  return descriptions;
+}
+
+void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) const {
+  const auto url = boost::urls::parse_origin_form(request.target);
+  if (!url) {
+    return responder(
+        MakeErrorResponse({ErrorCode::kInvalidArgument,
+                           fmt::format("target {:?} is not a percent-encoded path", request.target)}));
+  }
+  std::vector<std::string> segments(url->segments().begin(), url->segments().end());
+  std::erase(segments, "");
+
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : routes_) {
+    auto path_parameters = MatchPath(route.segments, segments);
+    if (!path_parameters) continue;
+    if (route.method != request.method) {
+      allowed_methods.emplace_back(route.method);
+      continue;
+    }
+    std::string credential = ReadBearerCredential(request.authorization);
+    const auto is_equal = [&](std::string_view key) { return AreSecretsEqual(credential, key); };
+    if (route.access == Access::kApiKey && (credential.empty() || !api_key_.VerifyWithAnyKey(is_equal))) {
+      return responder(MakeErrorResponse(
+          {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with the api_key"}));
+    }
+    ApiRequest api_request{.path_parameters = std::move(*path_parameters),
+                           .body = std::move(request.body),
+                           .bearer_credential = std::move(credential)};
+    for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
+    return route.handler(api_request, std::move(responder));
+  }
+
+  const std::string_view path = url->encoded_path();
+  if (allowed_methods.empty()) {
+    return responder(MakeErrorResponse({ErrorCode::kNotFound, fmt::format("no route for path {}", path)}));
+  }
+  HttpResponse response = MakeErrorResponse(
+      {ErrorCode::kInvalidArgument,
+       fmt::format("path {} accepts {}, not {}", path, fmt::join(allowed_methods, " or "), request.method)});
+  response.status = 405;
+  responder(std::move(response));
+}
+
+}  // namespace ronde

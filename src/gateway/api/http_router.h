@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <boost/json/value.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/crypto/key_ring.h"
+#include "base/io/http.h"
+#include "base/result.h"
+
+namespace ronde {
+
+// A request that matched a route. Parameters are percent-decoded.
+struct ApiRequest {
+  std::map<std::string, std::string> path_parameters;
+  std::map<std::string, std::string> query_parameters;
+  std::string body;
+  std::string bearer_credential;  // Empty without the header "Authorization: Bearer".
+
+  // Fails with kInvalidArgument unless the body is a JSON object.
+  Result<boost::json::object> ParseJsonBody() const;
+};
+
+HttpResponse MakeJsonResponse(const boost::json::value& value, int status = 200);
+
+// Returns {"error": {"code", "message"}} with the HTTP status of the error's code.
+HttpResponse MakeErrorResponse(const Error& error);
+
+// Dispatches requests by method and path. It answers 400, 401, 404 and 405 itself.
+class HttpRouter {
+ public:
+  enum class Access { kApiKey, kPublic };
+  using Handler = std::function<void(const ApiRequest& request, HttpResponder responder)>;
+
+  explicit HttpRouter(KeyRing api_key) : api_key_(std::move(api_key)) {}
+
+  // A segment "{name}" of `path_pattern` matches any nonempty segment: "/v1/recordings/{id}/stop".
+  void AddRoute(std::string method, std::string_view path_pattern, Handler handler,
+                Access access = Access::kApiKey);
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) const;
+  // Returns "METHOD path_pattern" for each route.
+  std::vector<std::string> ListRoutes() const;
+
+ private:
+  struct Route {
+    std::string method;
+    std::vector<std::string> segments;
+    Handler handler;
+    Access access;
+  };
+
+  KeyRing api_key_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,170 @@
+#include "gateway/api/recording_routes.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/array.hpp>
+
+#include "gateway/api/integer_parameter.h"
+#include "gateway/api/json_conversion.h"
+#include "gateway/api/page_query.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+std::string_view GetName(RecordingState state) {
+  switch (state) {
+    case RecordingState::kRecording:
+      return "recording";
+    case RecordingState::kStopping:
+      return "stopping";
+    case RecordingState::kStopped:
+      break;
+  }
+  return "stopped";
+}
+
+std::string_view GetName(GapReason reason) {
+  switch (reason) {
+    case GapReason::kWriterFailed:
+      return "writer_failed";
+    case GapReason::kRecovering:
+      return "recovering";
+    case GapReason::kNoVideo:
+      return "no_video";
+    case GapReason::kNoEncoder:
+      return "no_encoder";
+    case GapReason::kNotSaved:
+      return "not_saved";
+    case GapReason::kNoReadableCopy:
+      break;
+  }
+  return "no_readable_copy";
+}
+
+json::object ToJson(std::monostate) { return {}; }
+
+json::object ToJson(const RecordingSummary& summary) {
+  return {{"recording_id", summary.id},
+          {"call_id", summary.call_id},
+          {"state", GetName(summary.state)},
+          {"started_at_us", ToMicroseconds(summary.start_time)},
+          {"stopped_at_us", ToNullable(summary.stop_time)},
+          {"writer_node", ToNullable(summary.writer_node)},
+          {"replicas", ToIdArray(summary.replicas)}};
+}
+
+json::object ToJson(const RecordingPage& page) {
+  json::array recordings;
+  for (const RecordingSummary& summary : page.recordings) recordings.emplace_back(ToJson(summary));
+  return {{"recordings", std::move(recordings)}, {"next_start_after", ToNullable(page.next_start_after)}};
+}
+
+json::object ToJson(const RecordingTimeline& timeline) {
+  json::array segments;
+  for (const TimelineSegment& segment : timeline.segments) {
+    segments.emplace_back(json::object{{"index", segment.index},
+                                       {"epoch", ToInteger(segment.epoch)},
+                                       {"start_us", ToMicroseconds(segment.start_time)},
+                                       {"end_us", ToMicroseconds(segment.end_time)},
+                                       {"time_offset_us", segment.time_offset.count()},
+                                       {"frame_count", segment.frame_count},
+                                       {"checksum", fmt::format("{:016x}", segment.checksum)},
+                                       {"replicas", ToIdArray(segment.replicas)}});
+  }
+  json::array gaps;
+  for (const TimelineGap& gap : timeline.gaps) {
+    gaps.emplace_back(json::object{{"start_us", ToMicroseconds(gap.start_time)},
+                                   {"end_us", ToMicroseconds(gap.end_time)},
+                                   {"reason", GetName(gap.reason)}});
+  }
+  json::object object = ToJson(timeline.summary);
+  object["segments"] = std::move(segments);
+  object["gaps"] = std::move(gaps);
+  return object;
+}
+
+json::object ToJson(const VerificationReport& report) {
+  json::array copy_counts;
+  uint64_t intact_copy_count = 0;
+  for (const auto& [index, copy_count] : report.intact_copy_counts) {
+    copy_counts.emplace_back(json::object{{"index", index}, {"intact_copies", copy_count}});
+    intact_copy_count += copy_count;
+  }
+  return {{"recording_id", report.recording_id},
+          {"is_intact",
+           report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
+          {"segment_count", report.intact_copy_counts.size()},
+          {"intact_copies", intact_copy_count},
+          {"corrupt_copies", report.corrupt_copy_count},
+          {"missing_copies", report.missing_copy_count},
+          {"unreachable_copies", report.unreachable_copy_count},
+          {"copy_counts", std::move(copy_counts)}};
+}
+
+auto RespondWithJson(HttpResponder responder) {
+  return [responder = std::move(responder)](const auto& result) {
+    responder(result ? MakeJsonResponse(ToJson(*result)) : MakeErrorResponse(result.GetError()));
+  };
+}
+
+Result<CallId> ParseStartRequest(const ApiRequest& request) {
+  const Result<json::object> body = request.ParseJsonBody();
+  if (!body) return body.GetError();
+  const json::value* call_id = body->if_contains("call_id");
+  if (call_id == nullptr || !call_id->is_string()) {
+    return Error{ErrorCode::kInvalidArgument, "the request body needs the string field \"call_id\""};
+  }
+  return CallId(call_id->get_string());
+}
+
+Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {
+  const Result<PageQuery> page = ParsePageQuery(request, "call_id");
+  if (!page) return page.GetError();
+  RecordingQuery query{.limit = page->limit};
+  if (!page->start_after.empty()) query.start_after = page->start_after;
+  const auto call_id = request.query_parameters.find("call_id");
+  if (call_id != request.query_parameters.end() && !call_id->second.empty()) query.call_id = call_id->second;
+  return query;
+}
+
+}  // namespace
+
+void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
+  router.AddRoute("POST", "/v1/recordings", [&service](const ApiRequest& request, HttpResponder responder) {
+    const Result<CallId> call_id = ParseStartRequest(request);
+    if (!call_id) return responder(MakeErrorResponse(call_id.GetError()));
+    service.StartRecording(*call_id, RespondWithJson(std::move(responder)));
+  });
+  router.AddRoute("GET", "/v1/recordings", [&service](const ApiRequest& request, HttpResponder responder) {
+    const Result<RecordingQuery> query = ParseListRequest(request);
+    if (!query) return responder(MakeErrorResponse(query.GetError()));
+    service.ListRecordings(*query, RespondWithJson(std::move(responder)));
+  });
+
+  const auto add_recording_route = [&](const char* method, std::string_view path_pattern, auto operation) {
+    router.AddRoute(
+        method, path_pattern, [&service, operation](const ApiRequest& request, HttpResponder responder) {
+          (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
+        });
+  };
+  add_recording_route("GET", "/v1/recordings/{id}", &RecordingService::GetRecording);
+  add_recording_route("DELETE", "/v1/recordings/{id}", &RecordingService::DeleteRecording);
+  add_recording_route("POST", "/v1/recordings/{id}/stop", &RecordingService::StopRecording);
+  add_recording_route("POST", "/v1/recordings/{id}/verify", &RecordingService::VerifyRecording);
+
+  router.AddRoute(
+      "GET", "/v1/recordings/{id}/segments/{index}",
+      [&service](const ApiRequest& request, HttpResponder responder) {
+        const Result<uint64_t> index = ParseInteger<uint64_t>("index", request.path_parameters.at("index"));
+        if (!index) return responder(MakeErrorResponse(index.GetError()));
+        service.ReadSegment(request.path_parameters.at("id"), *index,
+                            [responder = std::move(responder)](const Result<Bytes>& video) {
+                              responder(video ? HttpResponse{200, "video/h264", std::string(AsText(*video))}
+                                              : MakeErrorResponse(video.GetError()));
+                            });
+      });
+}
+
+}  // namespace ronde

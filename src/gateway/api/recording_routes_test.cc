@@ -1,0 +1,92 @@
+#include "gateway/api/recording_routes.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+
+#include "gateway/api/playback_routes.h"
+#include "recording/playback/playlist.h"
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+class RecordingRoutesTest : public testing::Test {
+ protected:
+  RecordingRoutesTest() {
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+      simulation::FakeNode& node = cluster.GetNode(index);
+      services.emplace_back(RecordingEnvironment{node.host, node.host.GetMetadataStore(), node.host.GetDisk(),
+                                                 *node.messenger, *node.membership, node.counters},
+                            [](const CallId&) {});
+    }
+    AddRecordingRoutes(router, services[0]);
+    AddPlaybackRoutes(router, services[0], cluster.GetNode(0).host.GetWorkerPool());
+  }
+
+  HttpResponse SendRequest(std::string method, const std::string& suffix, std::string body = "") {
+    std::optional<HttpResponse> actual_response;
+    router.HandleRequest({std::move(method), "/v1/recordings" + suffix, "Bearer key", std::move(body)},
+                         [&](HttpResponse response) { actual_response = std::move(response); });
+    RONDE_CHECK(world.RunUntil([&] { return actual_response.has_value(); }, 60s));
+    return *actual_response;
+  }
+  boost::json::value RequestJson(std::string method, const std::string& suffix, std::string body = "") {
+    const HttpResponse response = SendRequest(std::move(method), suffix, std::move(body));
+    EXPECT_EQ(response.status, 200) << response.body;
+    return boost::json::parse(response.body);
+  }
+
+  simulation::SimulatedWorld world;
+  simulation::FakeCluster cluster{world, 3};
+  std::deque<RecordingService> services;
+  HttpRouter router{"key"};
+};
+
+TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
+  const std::string id(RequestJson("POST", "", R"({"call_id": "standup"})").at("recording_id").as_string());
+  const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
+  const CaptureTime now(cluster.GetNode(1).host.GetWallTime().time_since_epoch());
+  sink->WriteFrame(std::make_shared<Frame>(
+      Frame{.position = {0, now}, .sequence = 1, .is_keyframe = true, .payload = {'a', 'b'}}));
+  world.RunFor(30ms);
+  EXPECT_EQ(SendRequest("DELETE", "/" + id).status, 409);
+  EXPECT_EQ(RequestJson("POST", "/" + id + "/stop").at("state"), "stopped");
+
+  EXPECT_EQ(RequestJson("GET", "?call_id=standup").at_pointer("/recordings/0/recording_id"), id.c_str());
+  EXPECT_EQ(RequestJson("GET", "/" + id).at_pointer("/segments/0/epoch"), 7);
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/0").body, "ab");
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/segments/1").status, 404);
+  const std::string playlist = SendRequest("GET", "/" + id + "/hls/live.m3u8").body;
+  EXPECT_THAT(playlist, testing::EndsWith("/media.m4s\n#EXT-X-ENDLIST\n"));
+  for (const std::string& uri : ListPlaylistUris(playlist))
+    EXPECT_EQ(SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).content_type, "video/mp4");
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/hls/segments/0/0/0/0/media.m4s").status, 400);
+  EXPECT_EQ(RequestJson("POST", "/" + id + "/verify").at("intact_copies"), 3);
+
+  EXPECT_EQ(SendRequest("DELETE", "/" + id).status, 200);
+  EXPECT_EQ(SendRequest("GET", "/" + id).status, 404);
+  EXPECT_THAT(RequestJson("GET", "").at("recordings").as_array(), testing::IsEmpty());
+}
+
+TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
+  for (const char* body : {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})"}) {
+    EXPECT_EQ(SendRequest("POST", "", body).status, 400) << body;
+  }
+  for (const char* suffix :
+       {"?limit=0", "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
+        "/standup/hls/live.m3u8", "/a-0000000000000000/hls/segments/0/-1/0/1/media.m4s",
+        "/a-0000000000000000/hls/gaps/1000/0/0/18001/media.m4s",
+        "/a-0000000000000000/hls/gaps/4000001/0/0/1/media.m4s"}) {
+    EXPECT_EQ(SendRequest("GET", suffix).status, 400) << suffix;
+  }
+}
+
+TEST_F(RecordingRoutesTest, RefusesStartDuringMetadataOutage) {
+  world.GetMetadataService().SetAvailable(false);
+  EXPECT_EQ(SendRequest("POST", "", R"({"call_id": "standup"})").status, 503);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(sip_gateway DEPENDS ronde_edge ronde_sip)

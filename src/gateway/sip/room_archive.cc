@@ -1,0 +1,144 @@
+#include "gateway/sip/room_archive.h"
+
+#include <fmt/format.h>
+
+#include "base/crypto/aes_gcm.h"
+#include "base/crypto/hmac.h"
+#include "base/crypto/secure_random.h"
+
+namespace ronde {
+namespace {
+
+// A value is the version, a nonce, the encrypted RoomRecord and the tag. The key is the associated data.
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kHeaderSize = 1 + AesGcm::kNonceSize;
+// Between a node's transactions. A longer interval saves writes, and leaves a new room unarchived for longer.
+constexpr TimeDelta kBatchInterval = 100ms;
+// A deletion takes two of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
+constexpr size_t kMaxBatchRoomCount = 60;
+constexpr size_t kMaxBatchSize = 256 << 10;
+// Reached only by calls that start and end while the metadata store is down.
+constexpr size_t kMaxPendingWrites = 20'000;
+
+std::string GetArchiveKey(const NodeIdentity& owner, ParticipantId participant_id) {
+  return fmt::format("{}{}", GetArchivePrefix(owner), ToInteger(participant_id));
+}
+
+AesGcm CreateCipher(std::string_view token_key) {
+  const auto key = ComputeHmacSha256(AsBytes(token_key), AsBytes(std::string_view("room archive")));
+  return AesGcm(ByteView(key).first(AesGcm::kKeySize));
+}
+
+AesGcm::Nonce ReadNonce(ByteView value) {
+  AesGcm::Nonce nonce;
+  std::ranges::copy(value.subspan(1, nonce.size()), nonce.begin());
+  return nonce;
+}
+
+}  // namespace
+
+std::string GetArchiveOwnerKey(const NodeIdentity& owner) {
+  return fmt::format("{}{}/{}", kArchiveOwnerPrefix, ToInteger(owner.id), ToInteger(owner.incarnation));
+}
+
+std::string GetArchivePrefix(const NodeIdentity& owner) {
+  return fmt::format("/ronde/room-records/v1/{}/{}/", ToInteger(owner.id), ToInteger(owner.incarnation));
+}
+
+std::string GetRoomClaimKey(ParticipantId participant_id) {
+  return fmt::format("/ronde/rooms/v1/{}", ToInteger(participant_id));
+}
+
+RoomArchive::RoomArchive(const RoomContext& context, KeyRing token_key)
+    : context_(context),
+      self_(context.membership.GetSelf().identity),
+      token_key_(std::move(token_key)),
+      batch_timer_(context.scheduler, [this] { SendBatch(); }) {}
+
+void RoomArchive::StoreRecord(const RoomRecord& record) {
+  QueueWrite(record.GetId(), CreateRecordWrite(record).value);
+}
+
+void RoomArchive::DeleteRecord(ParticipantId participant_id) { QueueWrite(participant_id, std::nullopt); }
+
+std::vector<MetadataWrite> RoomArchive::CreateMoveWrites(const RoomRecord& record,
+                                                         const NodeIdentity& previous_owner) const {
+  return {{GetArchiveKey(previous_owner, record.GetId())}, CreateRecordWrite(record), CreateOwnerWrite()};
+}
+
+MetadataWrite RoomArchive::CreateRecordWrite(const RoomRecord& record) const {
+  const std::string key = GetArchiveKey(self_, record.GetId());
+  Bytes value = GenerateSecureBytes(kHeaderSize);
+  value.front() = kFormatVersion;
+  AppendBytes(value, Serialize(record));
+  value.resize(value.size() + AesGcm::kTagSize);
+  CreateCipher(token_key_.GetCurrentKey())
+      .EncryptInPlace(ReadNonce(value), AsBytes(key), MutableByteView(value).subspan(kHeaderSize));
+  return {key, std::string(AsText(value))};
+}
+
+MetadataWrite RoomArchive::CreateOwnerWrite() const {
+  return {GetArchiveOwnerKey(self_), std::string(AsText(Serialize(self_)))};
+}
+
+Result<RoomRecord> RoomArchive::DecryptRecord(const MetadataEntry& entry) const {
+  Bytes value;
+  const auto decrypt = [&](std::string_view key) {
+    value.assign(entry.value.begin(), entry.value.end());
+    return value.size() >= kHeaderSize && value.front() == kFormatVersion &&
+           CreateCipher(key).DecryptInPlace(ReadNonce(value), AsBytes(entry.key),
+                                            MutableByteView(value).subspan(kHeaderSize));
+  };
+  if (!token_key_.VerifyWithAnyKey(decrypt)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("key={} was not written with version={} and this cluster's token key", entry.key,
+                             kFormatVersion)};
+  }
+  return Deserialize<RoomRecord>(ByteView(value).first(value.size() - AesGcm::kTagSize).subspan(kHeaderSize));
+}
+
+void RoomArchive::QueueWrite(ParticipantId participant_id, std::optional<std::string> value) {
+  if (pending_writes_.size() >= kMaxPendingWrites && !pending_writes_.contains(participant_id))
+    return context_.counters.Increment("sip_archive_dropped_writes");
+  pending_writes_[participant_id] = {std::move(value), ++last_sequence_number_};
+  if (!is_batch_in_flight_ && !batch_timer_.IsRunning()) batch_timer_.StartAfter({});
+}
+
+void RoomArchive::SendBatch() {
+  if (pending_writes_.empty()) return;
+  const std::string owner_key = GetArchiveOwnerKey(self_);
+  MetadataTransaction transaction{
+      .conditions = {MakeRegisteredCondition(self_), {owner_key, owner_key_revision_}},
+      .writes = {CreateOwnerWrite()},
+      .reads = {{owner_key}}};
+  std::map<ParticipantId, uint64_t> sent_writes;
+  size_t batch_size = 0;
+  for (const auto& [participant_id, write] : pending_writes_) {
+    if (sent_writes.size() == kMaxBatchRoomCount || batch_size >= kMaxBatchSize) break;
+    sent_writes[participant_id] = write.sequence_number;
+    transaction.writes.push_back({GetArchiveKey(self_, participant_id), write.value});
+    if (write.value) batch_size += write.value->size();
+    if (!write.value) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
+  }
+  is_batch_in_flight_ = true;
+  context_.counters.Increment("sip_archive_transactions");
+  context_.metadata_store.ExecuteTransaction(
+      std::move(transaction),
+      guard_.Bind([this, sent_writes = std::move(sent_writes)](const Result<MetadataResponse>& response) {
+        is_batch_in_flight_ = false;
+        batch_timer_.StartAfter(kBatchInterval);
+        if (!response) return;
+        const std::vector<MetadataEntry>& stored = response->reads.front();
+        const Revision revision = stored.empty() ? 0 : stored.front().revision;
+        // A claim has rewritten the owner key.
+        if (std::exchange(owner_key_revision_, revision) != revision && !response->conditions_held)
+          batch_timer_.StartAfter({});
+        if (!response->conditions_held) return;
+        for (const auto& [participant_id, sequence_number] : sent_writes) {
+          if (pending_writes_.at(participant_id).sequence_number == sequence_number)
+            pending_writes_.erase(participant_id);
+        }
+      }));
+}
+
+}  // namespace ronde

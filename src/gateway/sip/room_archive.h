@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "base/crypto/key_ring.h"
+#include "gateway/sip/room_context.h"
+#include "gateway/sip/room_record.h"
+
+namespace ronde {
+
+// One key per incarnation that has archived a record. Its value is the NodeIdentity.
+inline constexpr std::string_view kArchiveOwnerPrefix = "/ronde/room-owners/v1/";
+
+std::string GetArchiveOwnerKey(const NodeIdentity& owner);
+// The prefix of the records that `owner` has archived.
+std::string GetArchivePrefix(const NodeIdentity& owner);
+// The key that names the owner of a room after a takeover. Its first owner has no claim.
+std::string GetRoomClaimKey(ParticipantId participant_id);
+
+// Keeps an encrypted copy of each local room's record in the metadata store, for the case that the owner and
+// both standbys fail together. A room has one archived record, under the prefix of its current owner. Writes
+// are batched, retried in the background, and never delay an answer.
+class RoomArchive {
+ public:
+  RoomArchive(const RoomContext& context, KeyRing token_key);
+
+  void StoreRecord(const RoomRecord& record);
+  // Deletes the room's claim too.
+  void DeleteRecord(ParticipantId participant_id);
+
+  // The writes that move `record` from `previous_owner` to this incarnation, for the transaction of a claim.
+  std::vector<MetadataWrite> CreateMoveWrites(const RoomRecord& record,
+                                              const NodeIdentity& previous_owner) const;
+  // Fails for another token key or format version.
+  Result<RoomRecord> DecryptRecord(const MetadataEntry& entry) const;
+  // After a change, each record must be stored again, so that it outlives the earlier key.
+  uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }
+
+ private:
+  struct PendingWrite {
+    std::optional<std::string> value;
+    uint64_t sequence_number = 0;
+  };
+
+  MetadataWrite CreateRecordWrite(const RoomRecord& record) const;
+  MetadataWrite CreateOwnerWrite() const;
+  void QueueWrite(ParticipantId participant_id, std::optional<std::string> value);
+  void SendBatch();
+
+  const RoomContext& context_;
+  const NodeIdentity self_;
+  const KeyRing token_key_;
+  std::map<ParticipantId, PendingWrite> pending_writes_;
+  uint64_t last_sequence_number_ = 0;
+  // Each batch rewrites the owner key on the condition of this revision, so one that is applied late fails.
+  Revision owner_key_revision_ = 0;
+  bool is_batch_in_flight_ = false;
+  Timer batch_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/sip/room_context.h"
+#include "rtc/sip/sip_media_connection.h"
+
+namespace ronde {
+
+// The main loop's handle of a room's SipMediaConnection and sockets, which live in an RtpLoop. Its methods
+// return true once the request is queued.
+class RoomConnection final {
+ public:
+  using SrtpIndexes = std::map<MediaKind, std::map<uint32_t, uint64_t>>;
+
+  // As in SipMediaConnection.
+  struct Callbacks {
+    std::function<void(const ReceivedFrame& frame)> on_frame;
+    std::function<void()> on_keyframe_needed;
+    std::function<void()> on_keyframe_requested;
+    std::function<void()> on_estimate_changed;
+    // A video frame could not be sent. The later ones are dropped too, until a keyframe.
+    std::function<void()> on_frame_dropped;
+  };
+
+  struct Progress {
+    Timestamp last_receive_time;
+    SrtpIndexes srtp_indexes;
+  };
+
+  // Nothing is sent without the node's lease: a standby may be sending already, and a room cannot tell two
+  // streams apart by epoch.
+  RoomConnection(const RoomContext& context, RtpChannel::Options options, Callbacks callbacks);
+  ~RoomConnection();
+
+  // Returns the RTP port of `kind`, and binds it and the RTCP port after it on first use.
+  Result<uint16_t> BindPorts(MediaKind kind);
+  // Call `BindPorts` first for each stream. `IsRestart` tells whether the RTP sessions will start anew.
+  void Negotiate(const SipDescription& local, const SipDescription& remote);
+  bool IsRestart(const SipDescription& remote) const { return HasOtherEncoding(remote_, remote); }
+  void ContinueSrtpStreams(const SrtpIndexes& indexes);
+  // Returns the state as of the previous call at the latest.
+  const Progress& PollProgress();
+  Timestamp GetLastReceiveTime() const { return progress_.last_receive_time; }
+
+  // As in SipMediaConnection. The parameters have no SSRCs.
+  const RtpParameters& GetParameters() const { return parameters_; }
+  bool SendFrame(int track_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t> csrc);
+  bool RequestKeyframe();
+  void DiscardVideoHistory();
+  const SipPathRates& GetPathRates() const { return path_rates_; }
+  std::optional<DataRate> GetSignalledRate() const;
+  void SetDesiredRate(DataRate rate);
+
+ private:
+  struct Link;
+
+  const RoomContext& context_;
+  RtpLoop& loop_;
+  const Callbacks callbacks_;
+  // Tasks refer to it by pointer: the last task to the loop closes it, and its reply frees it.
+  std::shared_ptr<Link> link_;
+  PerMediaKind<uint16_t> rtp_ports_{};
+  SipDescription remote_;
+  RtpParameters parameters_;
+  // Replies from an earlier RTP session are ignored.
+  uint32_t session_number_ = 0;
+  SipPathRates path_rates_;
+  std::optional<DataRate> desired_rate_;
+  Progress progress_;
+};
+
+}  // namespace ronde

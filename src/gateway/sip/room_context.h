@@ -1,0 +1,24 @@
+#pragma once
+
+#include "call/edge/edge_service.h"
+#include "gateway/sip/room_network.h"
+#include "gateway/sip/shared_lease.h"
+#include "rtc/sip/sip_endpoint.h"
+
+namespace ronde {
+
+class RoomArchive;
+
+// What the rooms of one incarnation share. Everything in it outlives them.
+struct RoomContext : EdgeContext {
+  EdgeService& edge;
+  MetadataStore& metadata_store;
+  const RoomNetwork& network;
+  SipEndpoint& endpoint;
+  RoomArchive& archive;
+  SharedLease& lease;
+  // Returns the loop for a new room's packets.
+  std::function<RtpLoop&()> select_rtp_loop;
+};
+
+}  // namespace ronde

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/io/rtp_loop.h"
+#include "base/io/rtp_port_range.h"
+#include "rtc/sip/sip_transport.h"
+
+namespace ronde {
+
+// What a node needs from its machine to serve SIP. RTP is announced at the IP address of `listeners.address`.
+struct RoomNetwork {
+  SipTransport::Listeners listeners;
+  RtpPortRange rtp_ports;
+  // For the main loop. Fails if the port is in use.
+  std::function<Result<std::unique_ptr<DatagramSocket>>(uint16_t port)> bind_rtp_port;
+  // If there are any, these handle RTP instead of the main loop, and bind the IP address of `rtp_address`.
+  std::vector<RtpLoop*> rtp_loops;
+  SocketAddress rtp_address;
+};
+
+}  // namespace ronde

@@ -1,0 +1,87 @@
+#include "gateway/sip/room_replicator.h"
+
+#include <cereal/types/tuple.hpp>
+
+#include "gateway/sip/room_archive.h"
+
+namespace ronde {
+namespace {
+
+constexpr size_t kStandbyCount = 2;
+// A shorter timeout answers a call sooner when a standby has just failed, and replaces more healthy ones.
+constexpr TimeDelta kStoreTimeout = 500ms;
+// Failures after which the search waits for the next `ReplicateRecord`, and starts again.
+constexpr size_t kMaxFailedStandbys = 8;
+
+// A successor can do without the changes of the other fields.
+Bytes SerializeDurableState(const RoomRecord& record) {
+  return Serialize(std::tuple(record.remote_sdp, record.dialog.remote_target, record.dialog.next_hop,
+                              record.session_timer.interval));
+}
+
+}  // namespace
+
+RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
+                               std::function<void()> on_stored)
+    : context_(context), record_(record), on_stored_(std::move(on_stored)) {
+  if (record.term > 0) archived_state_ = SerializeDurableState(record);  // The claim has archived it.
+}
+
+void RoomReplicator::ArchiveRecord() {
+  Bytes state = SerializeDurableState(record_);
+  if (state == archived_state_ && archived_key_version_ == context_.archive.GetKeyVersion()) return;
+  archived_key_version_ = context_.archive.GetKeyVersion();
+  archived_state_ = std::move(state);
+  context_.archive.StoreRecord(record_);
+}
+
+void RoomReplicator::ReplicateRecord() {
+  std::erase_if(record_.standbys, [this](const NodeIdentity& node) {
+    return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id) ||
+           node == context_.membership.GetSelf().identity;
+  });
+  if (record_.standbys.size() < kStandbyCount) failed_standbys_.clear();
+  AddStandbys();
+  for (const NodeIdentity& standby : record_.standbys) SendRecord(standby);
+}
+
+bool RoomReplicator::IsReplicated() const {
+  const size_t copy_count = std::ranges::count_if(
+      record_.standbys, [this](const NodeIdentity& node) { return confirmed_standbys_.contains(node); });
+  return copy_count >= kStandbyCount || copy_count + 1 >= context_.membership.GetSchedulableNodes().size();
+}
+
+void RoomReplicator::ReleaseRecord() {
+  guard_.CancelCallbacks();
+  for (const NodeIdentity& standby : record_.standbys)
+    context_.messenger.Send(standby.id, RoomEnded{record_.GetId()});
+  if (archived_state_) context_.archive.DeleteRecord(record_.GetId());
+}
+
+std::vector<NodeIdentity> RoomReplicator::AddStandbys() {
+  std::vector<NodeIdentity> added;
+  if (record_.standbys.size() >= kStandbyCount || failed_standbys_.size() >= kMaxFailedStandbys) return added;
+  for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
+    if (failed_standbys_.contains(node->identity) || std::ranges::count(record_.standbys, node->identity) > 0)
+      continue;
+    record_.standbys.push_back(added.emplace_back(node->identity));
+    if (record_.standbys.size() == kStandbyCount) break;
+  }
+  return added;
+}
+
+void RoomReplicator::SendRecord(const NodeIdentity& standby) {
+  context_.messenger.Call(standby.id, StoreRoomRequest{record_}, kStoreTimeout,
+                          guard_.Bind([this, standby](const Status& status) {
+                            if (status) {
+                              confirmed_standbys_.insert(standby);
+                              return on_stored_();
+                            }
+                            confirmed_standbys_.erase(standby);
+                            if (std::erase(record_.standbys, standby) == 0) return;
+                            failed_standbys_.insert(standby);
+                            for (const NodeIdentity& replacement : AddStandbys()) SendRecord(replacement);
+                          }));
+}
+
+}  // namespace ronde

@@ -1,0 +1,119 @@
+#include "gateway/sip/room_service.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+#include "gateway/sip/room_responses.h"
+#include "rtc/sip/sip_credentials.h"
+
+namespace ronde {
+
+RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
+                         KeyRing token_key)
+    : token_key_(std::move(token_key)),
+      context_{
+          edge.GetContext(), edge,     metadata_store, network,
+          endpoint_,         archive_, lease_,         std::bind_front(&RoomService::SelectRtpLoop, this)},
+      main_rtp_loop_(context_.scheduler, context_.counters, network),
+      lease_(context_.scheduler, context_.membership),
+      endpoint_(context_.scheduler, network.listeners, context_.counters,
+                std::bind_front(&RoomService::HandleRequest, this)),
+      archive_(context_, token_key_),
+      standby_(context_,
+               [this](RoomRecord record) {
+                 if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver();
+               }),
+      recovery_(context_, archive_) {}
+
+void RoomService::RequestKeyframes() {
+  for (auto& [key, session] : sessions_) session.RequestCameraKeyframe();
+}
+
+void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) {
+  const auto session = sessions_.find({request.call_id, request.from.tag});
+  const bool has_session = session != sessions_.end();
+  if (has_session && request.method == "CANCEL") return session->second.HandleCancel(request, peer);
+  if (has_session && request.to.tag == session->second.GetLocalTag())
+    return session->second.HandleRequest(request, peer);
+  if (request.method == "ACK") return;
+  if (const std::optional<SipMessage> response = HandleRequestOutsideDialog(request, peer, has_session))
+    endpoint_.SendStatelessResponse(*response, peer);
+}
+
+std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessage& request,
+                                                                  const SipPeer& peer, bool has_session) {
+  // The same for each retransmission of the request.
+  const std::string tag = fmt::format("{:x}", ComputeHash(AsBytes(request.call_id)));
+  if (const Status status = request_limiter_.AdmitRequest(request, peer.address, context_.scheduler.GetNow());
+      !status) {
+    context_.counters.Increment("sip_rate_limited_requests");
+    return CreateRefusal(request, status.GetError(), tag);
+  }
+  if (!request.to.tag.empty() || request.method == "CANCEL") {
+    // A 481 would make the room end a call that a standby is taking over.
+    const std::string& user = request.request_uri.user;
+    const bool is_for_predecessor =
+        user.starts_with(kContactUserPrefix) &&
+        user != FormatContactUser(context_.membership.GetSelf().identity.incarnation);
+    return is_for_predecessor ? CreateRefusal(request, 500, "the call is moving to another node", tag)
+                              : CreateRefusal(request, 481, "no such dialog", tag);
+  }
+  if (request.method != "INVITE" && request.method != "OPTIONS")
+    return CreateRefusal(request, 405, "the method is not supported", tag);
+  if (!context_.membership.HasLease())
+    return CreateRefusal(request, 503, "this node is cut off from the cluster: try another node", tag);
+  if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
+    return CreateRefusal(request, 503, "this node is draining: try another node", tag);
+  if (request.method == "OPTIONS") {
+    SipMessage response = CreateSipResponse(request, 200, tag);
+    AddCapabilityHeaders(response);
+    return response;
+  }
+  if (has_session) return CreateRefusal(request, 482, "a call with this Call-ID and From tag exists", tag);
+  return AdmitInvite(request, peer, tag);
+}
+
+std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, const SipPeer& peer,
+                                                   std::string_view refusal_tag) {
+  Scheduler& scheduler = context_.scheduler;
+  Result<JoinClaims> claims = AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
+  if (!claims) {
+    SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
+    if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());
+    if (response.status == 401)
+      response.AddHeader(
+          "WWW-Authenticate",
+          CreateDigestChallenge(invite, peer.address, token_key_.GetCurrentKey(), scheduler.GetWallTime()));
+    context_.counters.Increment(response.status == 401 ? "sip_challenges" : "sip_authentication_failures");
+    return response;
+  }
+  if (!invite.contact) return CreateRefusal(invite, 400, "an INVITE needs a Contact", refusal_tag);
+  if (std::optional<SipMessage> refusal = CheckSessionRequest(invite, refusal_tag)) return refusal;
+
+  claims->name = invite.display_name;
+  RoomRecord record{.admission = CreateAdmission(*claims, scheduler),
+                    .dialog = SipDialog::CreateForCallee(invite, peer, GenerateSipToken(scheduler)),
+                    .remote_sdp = invite.body,
+                    .origin = {static_cast<uint32_t>(scheduler.GenerateRandom() >> 33), 0,
+                               context_.network.listeners.address},
+                    .peer_addresses = invite.via_addresses};
+  // A PIN proves no identity, so its holder must not replace another participant.
+  if (claims->identity.empty())
+    record.admission.participant.identity = fmt::format("sip-{}", ToInteger(record.GetId()));
+  CreateSession(std::move(record))->AcceptInvite(invite, peer);
+  return std::nullopt;
+}
+
+RtpLoop& RoomService::SelectRtpLoop() {
+  const std::vector<RtpLoop*>& loops = context_.network.rtp_loops;
+  return loops.empty() ? main_rtp_loop_ : *loops[next_rtp_loop_index_++ % loops.size()];
+}
+
+RoomSession* RoomService::CreateSession(RoomRecord&& record) {
+  const SessionKey key(record.dialog.call_id, record.dialog.remote.tag);
+  const auto [entry, is_new] = sessions_.try_emplace(key, context_, std::move(record),
+                                                     [this, key] { sessions_.erase(SessionKey(key)); });
+  return is_new ? &entry->second : nullptr;
+}
+
+}  // namespace ronde

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "gateway/sip/inline_rtp_loop.h"
+#include "gateway/sip/room_recovery.h"
+#include "gateway/sip/room_session.h"
+#include "gateway/sip/room_standby.h"
+#include "rtc/sip/sip_request_limiter.h"
+
+namespace ronde {
+
+// Serves the SIP rooms of one incarnation: admits their calls, and stands by for those of other nodes.
+class RoomService {
+ public:
+  // The references must outlive this object.
+  RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
+              KeyRing token_key);
+
+  // Call just before the node leaves. The re-INVITE overtakes the encoding, so the standby gets the
+  // keyframes.
+  void RequestKeyframes();
+
+  size_t GetSessionCount() const { return sessions_.size(); }
+  size_t GetStandbyRecordCount() const { return standby_.GetRecordCount(); }
+
+ private:
+  // Call-ID and the room's tag.
+  using SessionKey = std::pair<std::string, std::string>;
+
+  void HandleRequest(const SipMessage& request, const SipPeer& peer);
+  // Both return the response if there is no session to send it.
+  std::optional<SipMessage> HandleRequestOutsideDialog(const SipMessage& request, const SipPeer& peer,
+                                                       bool has_session);
+  std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
+                                        std::string_view refusal_tag);
+  RtpLoop& SelectRtpLoop();
+  // Returns null if the dialog has a session already.
+  RoomSession* CreateSession(RoomRecord&& record);
+
+  const KeyRing token_key_;
+  const RoomContext context_;
+  InlineRtpLoop main_rtp_loop_;
+  size_t next_rtp_loop_index_ = 0;
+  SipRequestLimiter request_limiter_;
+  SharedLease lease_;
+  SipEndpoint endpoint_;
+  RoomArchive archive_;
+  std::map<SessionKey, RoomSession> sessions_;
+  RoomStandby standby_;
+  RoomRecovery recovery_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,166 @@
+#include "gateway/sip/room_standby.h"
+
+#include <fmt/format.h>
+
+#include "gateway/sip/room_archive.h"
+#include "media/model/composite_time.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kClaimRetryDelay = 100ms;
+// A conflict fails a whole batch, so the first standby gets this long to claim alone.
+constexpr TimeDelta kSecondStandbyDelay = 250ms;
+// A claim takes four of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
+constexpr size_t kMaxBatchClaimCount = 30;
+constexpr size_t kMaxBatchSize = 256 << 10;
+// An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
+constexpr TimeDelta kRecordLifetime = 60s;
+
+struct Claim {
+  NodeIdentity owner;
+  uint32_t term = 0;
+
+  RONDE_SERIALIZE(owner, term)
+};
+
+}  // namespace
+
+RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over)
+    : context_(context),
+      take_over_(std::move(take_over)),
+      claim_timer_(context.scheduler, [this] { ClaimOrphanedRooms(); }),
+      expiry_timer_(context.scheduler,
+                    [this] {
+                      std::erase_if(replicas_, [now = context_.scheduler.GetNow()](const auto& entry) {
+                        return !entry.second.is_claiming && now - entry.second.receive_time > kRecordLifetime;
+                      });
+                    }),
+      store_handler_(context.messenger.RegisterRequestHandler<StoreRoomRequest>(
+          [this](const MessageSender& sender, StoreRoomRequest request, const auto& responder) {
+            responder(StoreRecord(sender, std::move(request.record)));
+          })),
+      restore_handler_(context.messenger.RegisterHandler<RestoreRoomMessage>(
+          [this](const MessageSender&, RestoreRoomMessage message) { RestoreRecord(std::move(message)); })),
+      end_handler_(context.messenger.RegisterHandler<RoomEnded>(
+          [this](const MessageSender& sender, RoomEnded message) {
+            if (!context_.membership.IsRevoked(sender)) replicas_.erase(message.participant_id);
+          })),
+      membership_observer_(context.membership.AddObserver(
+          {.on_node_revoked = [this](const NodeIdentity&) { ClaimOrphanedRooms(); }})) {
+  expiry_timer_.StartPeriodic(kRecordLifetime / 4);
+}
+
+Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
+  const auto previous = replicas_.find(record.GetId());
+  if (context_.membership.IsRevoked(owner) ||
+      (previous != replicas_.end() && record.term < previous->second.record.term)) {
+    return Error{ErrorCode::kStaleEpoch, fmt::format("node_id={} with term={} no longer owns the room",
+                                                     ToInteger(owner.id), record.term)};
+  }
+  const Timestamp now = context_.scheduler.GetNow();
+  Replica& replica = replicas_[record.GetId()];
+  replica = {std::move(record), owner, now, now, replica.is_claiming};
+  return kOk;
+}
+
+// A copy that the owner sent is newer than the archived one.
+void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
+  const Timestamp now = context_.scheduler.GetNow();
+  const ParticipantId participant_id = message.record.GetId();
+  Replica restored{std::move(message.record), message.owner, now, now};
+  const auto [entry, is_new] = replicas_.try_emplace(participant_id, restored);
+  if (!is_new && !entry->second.is_claiming && entry->second.record.term < restored.record.term)
+    entry->second = std::move(restored);
+  if (is_new) context_.counters.Increment("sip_restored_records");
+  claim_timer_.StartNoLaterThan(now);
+}
+
+bool RoomStandby::IsClaimDue(Replica& replica) {
+  if (replica.is_claiming || !context_.membership.IsRevoked(replica.owner)) return false;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!replica.orphan_time) replica.orphan_time = now;
+  const auto first_standby = std::ranges::find_if(replica.record.standbys, [this](const NodeIdentity& node) {
+    return !context_.membership.IsRevoked(node);
+  });
+  if (first_standby == replica.record.standbys.end() ||
+      *first_standby == context_.membership.GetSelf().identity ||
+      now >= *replica.orphan_time + kSecondStandbyDelay)
+    return true;
+  claim_timer_.StartNoLaterThan(*replica.orphan_time + kSecondStandbyDelay);
+  return false;
+}
+
+void RoomStandby::ClaimOrphanedRooms() {
+  const NodeIdentity self = context_.membership.GetSelf().identity;
+  ClaimBatch batch;
+  for (auto& [participant_id, replica] : replicas_) {
+    if (!IsClaimDue(replica)) continue;
+    replica.is_claiming = true;
+    RoomRecord claimed_record = replica.record;
+    const Claim claim{self, ++claimed_record.term};
+    batch.revisions[participant_id] = replica.record.claim_revision;
+    batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(Serialize(claim)));
+    for (MetadataWrite& write : context_.archive.CreateMoveWrites(claimed_record, replica.owner)) {
+      batch.size += write.value ? write.value->size() : 0;
+      batch.writes[write.key] = std::move(write.value);
+    }
+    if (batch.revisions.size() == kMaxBatchClaimCount || batch.size >= kMaxBatchSize)
+      SendClaims(std::exchange(batch, {}));
+    // The timeline has advanced at most this far while the owner had its lease.
+    const Timestamp now = context_.scheduler.GetNow();
+    if (std::optional<CaptureTime>& time = replica.record.composite_time)
+      time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
+    replica.composite_update_time = now;
+  }
+  if (!batch.revisions.empty()) SendClaims(std::move(batch));
+}
+
+void RoomStandby::SendClaims(ClaimBatch batch) {
+  MetadataTransaction transaction{
+      .conditions = {MakeRegisteredCondition(context_.membership.GetSelf().identity)}};
+  for (const auto& [participant_id, revision] : batch.revisions) {
+    transaction.conditions.push_back({GetRoomClaimKey(participant_id), revision});
+    transaction.reads.push_back({GetRoomClaimKey(participant_id)});
+  }
+  for (auto& [key, value] : batch.writes) transaction.writes.push_back({key, std::move(value)});
+  context_.metadata_store.ExecuteTransaction(
+      std::move(transaction),
+      guard_.Bind([this, revisions = std::move(batch.revisions)](const Result<MetadataResponse>& response) {
+        size_t index = 0;
+        for (const auto& [participant_id, revision] : revisions)
+          HandleClaimResult(participant_id, revision, response ? &response->reads.at(index++) : nullptr);
+      }));
+}
+
+// The stored claim decides, and not the transaction's outcome: an attempt that timed out may have been
+// applied.
+void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expected_revision,
+                                    const std::vector<MetadataEntry>* response) {
+  const auto entry = replicas_.find(participant_id);
+  if (entry == replicas_.end()) return;
+  Replica& replica = entry->second;
+  replica.is_claiming = false;
+  claim_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kClaimRetryDelay);
+  if (!response) {
+    if (context_.scheduler.GetNow() - replica.receive_time > kRecordLifetime) replicas_.erase(entry);
+    return;
+  }
+  const std::vector<MetadataEntry>& stored = *response;
+  // Another claim of the batch has failed, or this incarnation is revoked and about to end.
+  if ((stored.empty() ? 0 : stored.front().revision) == expected_revision) return;
+  const Result<Claim> claim = Deserialize<Claim>(stored.empty() ? ByteView() : AsBytes(stored.front().value));
+  if (!claim) {  // The call has ended.
+    replicas_.erase(entry);
+    return;
+  }
+  if (claim->term < replica.record.term) return;
+  replica.owner = claim->owner;
+  replica.orphan_time.reset();
+  replica.record.term = claim->term;
+  replica.record.claim_revision = stored.front().revision;
+  if (claim->owner == context_.membership.GetSelf().identity)
+    take_over_(std::move(replicas_.extract(entry).mapped().record));
+}
+
+}  // namespace ronde

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/sip/room_context.h"
+#include "gateway/sip/room_record.h"
+
+namespace ronde {
+
+// Holds the records of other nodes' rooms. When an owner is revoked, each of its standbys in turn tries a
+// compare-and-swap of the room's claim, for many rooms at once. The winner takes over. The others keep their
+// copy and treat the winner as the owner, so the room survives the winner's failure too.
+class RoomStandby {
+ public:
+  RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over);
+
+  size_t GetRecordCount() const { return replicas_.size(); }
+
+ private:
+  struct Replica {
+    RoomRecord record;
+    NodeIdentity owner;
+    Timestamp receive_time;
+    // The local time to which `record.composite_time` corresponds.
+    Timestamp composite_update_time;
+    bool is_claiming = false;
+    std::optional<Timestamp> orphan_time;  // When `owner` was found revoked.
+  };
+  struct ClaimBatch {
+    std::map<ParticipantId, Revision> revisions;  // Expected of the claims.
+    std::map<std::string, std::optional<std::string>> writes;
+    size_t size = 0;
+  };
+
+  Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
+  void RestoreRecord(RestoreRoomMessage message);
+  bool IsClaimDue(Replica& replica);
+  void ClaimOrphanedRooms();
+  void SendClaims(ClaimBatch batch);
+  // `response` is the claim's key after the transaction, or null if that failed.
+  void HandleClaimResult(ParticipantId participant_id, Revision expected_revision,
+                         const std::vector<MetadataEntry>* response);
+
+  const RoomContext& context_;
+  const std::function<void(RoomRecord)> take_over_;
+  std::map<ParticipantId, Replica> replicas_;
+  Timer claim_timer_;
+  Timer expiry_timer_;
+  Registration store_handler_;
+  Registration restore_handler_;
+  Registration end_handler_;
+  Registration membership_observer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,189 @@
+#include "gateway/webhook/call_event_log.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "gateway/api/json_conversion.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+// A replaced connection may be that of a participant who has resumed on an edge that has yet to report.
+constexpr TimeDelta kReplacementDelay = 3s;
+constexpr size_t kMaxDepartedCount = 1000;
+constexpr size_t kMaxRecordingCount = 32;
+
+std::string FormatEventId(uint64_t number, std::string_view suffix) {
+  return fmt::format("{:016x}-{}", number, suffix);
+}
+
+}  // namespace
+
+CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& scheduler, Counters& counters,
+                           std::function<size_t()> get_capacity)
+    : call_id_(std::move(call_id)),
+      state_(std::move(state)),
+      scheduler_(scheduler),
+      counters_(counters),
+      get_capacity_(std::move(get_capacity)) {
+  ++state_.version.first;
+  RestartTimeouts();
+}
+
+void CallEventLog::RestartTimeouts() {
+  empty_time_ = scheduler_.GetNow();
+  for (const auto& [participant_id, member] : state_.members)
+    expiries_[participant_id] = {scheduler_.GetNow() + kParticipantTimeout};
+}
+
+void CallEventLog::ApplyReport(std::span<const Participant> participants,
+                               std::span<const Departure> departures) {
+  for (const Participant& participant : participants) AddParticipant(participant);
+  for (const auto& [participant, reason] : departures) {
+    // A stay can be shorter than the time to the next report that a controller answers.
+    if (reason == DepartureReason::kLeft) AddParticipant(participant);
+    const auto member = state_.members.find(participant.id);
+    const bool is_eviction = reason == DepartureReason::kRemoved || reason == DepartureReason::kCallEnded;
+    if (member == state_.members.end() ||
+        (member->second.generation > participant.generation && !is_eviction))
+      continue;
+    if (reason == DepartureReason::kReplaced) {
+      expiries_[participant.id] = {scheduler_.GetNow() + kReplacementDelay, reason};
+    } else {
+      RemoveParticipant(participant.id, reason);
+    }
+  }
+}
+
+void CallEventLog::AddParticipant(const Participant& participant) {
+  auto member = state_.members.find(participant.id);
+  if (member == state_.members.end()) {
+    const bool is_stale = std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
+      return entry.first == participant.id && entry.second >= participant.generation;
+    });
+    if (is_stale) return;
+    const json::object fields = {{"is_resumed", participant.generation > 1}};
+    if (state_.session_id == 0) {
+      state_.session_id = scheduler_.GenerateRandom() | 1;
+      AddEvent(FormatEventId(state_.session_id, "started"), "call.started", fields);
+    }
+    member = state_.members
+                 .emplace(participant.id, CallEventState::Member{scheduler_.GenerateRandom(), 0,
+                                                                 participant.identity, participant.name})
+                 .first;
+    AddParticipantEvent("joined", participant.id, fields);
+  }
+  if (participant.generation < member->second.generation) return;
+  if (std::exchange(member->second.generation, participant.generation) != participant.generation)
+    ++state_.version.second;
+  expiries_[participant.id] = {scheduler_.GetNow() + kParticipantTimeout};
+}
+
+void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReason reason) {
+  AddParticipantEvent("left", participant_id, {{"reason", GetName(reason)}});
+  auto& departed = state_.departed_generations;
+  // After a timeout, the same connection may be reported again.
+  if (reason != DepartureReason::kTimeout)
+    departed.emplace_back(participant_id, state_.members.at(participant_id).generation);
+  if (departed.size() > kMaxDepartedCount) departed.erase(departed.begin());
+  state_.members.erase(participant_id);
+  expiries_.erase(participant_id);
+  empty_time_ = scheduler_.GetNow();
+  if (state_.members.empty() && reason == DepartureReason::kCallEnded) EndSession(GetName(reason));
+}
+
+void CallEventLog::ReportRecovery() {
+  if (state_.session_id != 0)
+    AddEvent(FormatEventId(scheduler_.GenerateRandom(), "recovered"), "call.recovered", {});
+}
+
+void CallEventLog::ExpireParticipants() {
+  const Timestamp now = scheduler_.GetNow();
+  for (auto entry = expiries_.begin(); entry != expiries_.end();) {
+    const auto [participant_id, expiry] = *entry++;
+    if (expiry.time <= now) RemoveParticipant(participant_id, expiry.reason);
+  }
+  if (state_.session_id != 0 && state_.members.empty() && now - empty_time_ >= kEmptyCallTimeout)
+    EndSession("empty");
+}
+
+void CallEventLog::EndSession(std::string_view reason) {
+  AddEvent(FormatEventId(state_.session_id, "ended"), "call.ended", {{"reason", reason}});
+  state_.session_id = 0;
+}
+
+void CallEventLog::ApplyRecordings(std::set<std::string> recent_ids,
+                                   const std::optional<std::string>& active_id) {
+  auto& recordings = state_.has_stopped_by_recording;
+  if (active_id) recent_ids.insert(*active_id);
+  // These were forgotten, not missed.
+  if (recordings.size() >= kMaxRecordingCount)
+    std::erase_if(recent_ids,
+                  [&](const std::string& id) { return id < recordings.begin()->first && id != active_id; });
+  for (const auto& [id, has_stopped] : recordings) recent_ids.insert(id);
+  for (const std::string& id : recent_ids) {
+    const auto [entry, is_new] = recordings.try_emplace(id, false);
+    if (is_new) AddEvent(id + "-started", "recording.started", {{"recording_id", id}});
+    if (id != active_id && !std::exchange(entry->second, true))
+      AddEvent(id + "-stopped", "recording.stopped", {{"recording_id", id}});
+  }
+  while (recordings.size() > kMaxRecordingCount && recordings.begin()->second)
+    recordings.erase(recordings.begin());
+}
+
+void CallEventLog::AddParticipantEvent(std::string_view action, ParticipantId participant_id,
+                                       json::object fields) {
+  const CallEventState::Member& member = state_.members.at(participant_id);
+  fields["participant_id"] = ToInteger(participant_id);
+  fields["identity"] = member.identity;
+  fields["name"] = member.name;
+  AddEvent(FormatEventId(member.join_event_id, action), fmt::format("participant.{}", action),
+           std::move(fields));
+}
+
+void CallEventLog::AddEvent(const std::string& id, std::string_view type, json::object fields) {
+  ++state_.version.second;
+  ReportLostEvents();
+  if (state_.pending_events.size() < get_capacity_()) return AppendEvent(id, type, std::move(fields));
+  ++state_.lost_count;
+  counters_.Increment("webhook_events_lost");
+}
+
+void CallEventLog::AppendEvent(const std::string& id, std::string_view type, json::object fields) {
+  const WallTime now = scheduler_.GetWallTime();
+  json::object event = {{"id", id}, {"type", type}, {"time_us", ToMicroseconds(now)}, {"call_id", call_id_}};
+  event.insert(fields.begin(), fields.end());
+  state_.pending_events.push_back({state_.next_sequence++, now, json::serialize(event)});
+}
+
+void CallEventLog::AcknowledgeEvents(uint64_t end_sequence) {
+  ++state_.version.second;
+  std::erase_if(state_.pending_events,
+                [&](const WebhookEvent& event) { return event.sequence < end_sequence; });
+  ReportLostEvents();
+}
+
+void CallEventLog::ReportLostEvents() {
+  if (state_.lost_count == 0 || state_.pending_events.size() >= get_capacity_()) return;
+  AppendEvent(FormatEventId(scheduler_.GenerateRandom(), "lost"), "events.lost",
+              {{"lost_count", std::exchange(state_.lost_count, 0)}});
+}
+
+void CallEventLog::DiscardEvents() {
+  counters_.GetCounter("webhook_events_lost") += state_.pending_events.size();
+  state_.lost_count += state_.pending_events.size();
+  state_.pending_events.clear();
+  ++state_.version.second;
+  // Otherwise a receiver that is gone for good would keep every call in memory.
+  if (!IsFinished()) ReportLostEvents();
+}
+
+bool CallEventLog::IsFinished() const {
+  return state_.session_id == 0 && state_.pending_events.empty() &&
+         std::ranges::all_of(state_.has_stopped_by_recording, [](const auto& entry) { return entry.second; });
+}
+
+}  // namespace ronde

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/io/scheduler.h"
+#include "call/protocol/call_messages.h"
+
+namespace ronde {
+
+// A participant whom no edge reports for this long has left. It outlasts every failover.
+inline constexpr TimeDelta kParticipantTimeout = 20s;
+// A call ends this long after its last participant has left, so that reloading a page does not end it.
+inline constexpr TimeDelta kEmptyCallTimeout = 5s;
+
+struct WebhookEvent {
+  uint64_t sequence = 0;
+  WallTime time;
+  std::string text;  // A JSON object.
+
+  RONDE_SERIALIZE(sequence, time, text)
+};
+
+// What the receiver has been told about one call, or will be. This is the state that is replicated.
+struct CallEventState {
+  struct Member {
+    uint64_t join_event_id = 0;
+    uint32_t generation = 0;
+    std::string identity;
+    std::string name;
+
+    RONDE_SERIALIZE(join_event_id, generation, identity, name)
+  };
+
+  // The number of takeovers, and of changes. The higher pair is the newer state.
+  std::pair<uint64_t, uint64_t> version;
+  NodeIdentity owner;
+  uint64_t session_id = 0;  // Nonzero from `call.started` to `call.ended`.
+  std::map<ParticipantId, Member> members;
+  // The last generation of those who left most recently. Reports about it are stale.
+  std::vector<std::pair<ParticipantId, uint32_t>> departed_generations;
+  std::map<std::string, bool> has_stopped_by_recording;
+  std::vector<WebhookEvent> pending_events;
+  uint64_t next_sequence = 0;
+  uint64_t lost_count = 0;  // Since the last `events.lost`.
+
+  RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
+                  pending_events, next_sequence, lost_count)
+};
+
+// Turns the edges' reports about one call into events. A successor continues from the state, and derives the
+// same ID for the end of anything that was announced.
+class CallEventLog {
+ public:
+  // Starts a new term. `get_capacity` returns the most events that may be pending.
+  CallEventLog(CallId call_id, CallEventState state, Scheduler& scheduler, Counters& counters,
+               std::function<size_t()> get_capacity);
+
+  void ApplyReport(std::span<const Participant> participants, std::span<const Departure> departures);
+  // `recent_ids` must have been read before `active_id`.
+  void ApplyRecordings(std::set<std::string> recent_ids, const std::optional<std::string>& active_id);
+  // Call if the previous owner failed, since it may have had events that it had not yet copied.
+  void ReportRecovery();
+  // Call about once a second.
+  void ExpireParticipants();
+  // Call while the edges' silence says nothing, because this node is cut off.
+  void RestartTimeouts();
+  // Removes the events before `end_sequence`.
+  void AcknowledgeEvents(uint64_t end_sequence);
+  // Counts every pending event as lost.
+  void DiscardEvents();
+
+  const CallEventState& GetState() const { return state_; }
+  // True if there is nothing to deliver and nothing whose end must be announced.
+  bool IsFinished() const;
+
+ private:
+  struct Expiry {
+    Timestamp time;
+    DepartureReason reason = DepartureReason::kTimeout;
+  };
+
+  void AddParticipant(const Participant& participant);
+  void RemoveParticipant(ParticipantId participant_id, DepartureReason reason);
+  void EndSession(std::string_view reason);
+  void AddParticipantEvent(std::string_view action, ParticipantId participant_id, boost::json::object fields);
+  void AddEvent(const std::string& id, std::string_view type, boost::json::object fields);
+  void AppendEvent(const std::string& id, std::string_view type, boost::json::object fields);
+  void ReportLostEvents();
+
+  const CallId call_id_;
+  CallEventState state_;
+  Scheduler& scheduler_;
+  Counters& counters_;
+  const std::function<size_t()> get_capacity_;
+  std::map<ParticipantId, Expiry> expiries_;
+  Timestamp empty_time_;
+};
+
+}  // namespace ronde

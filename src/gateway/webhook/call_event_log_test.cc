@@ -1,0 +1,58 @@
+#include "gateway/webhook/call_event_log.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+
+#include "testing/simulated_io/simulated_world.h"
+
+namespace ronde {
+namespace {
+
+using ::testing::ElementsAre;
+
+class CallEventLogTest : public testing::Test {
+ protected:
+  static Participant CreateParticipant(uint64_t id, uint32_t generation = 1) {
+    return {.id = ParticipantId{id}, .generation = generation, .identity = std::to_string(id)};
+  }
+  std::vector<std::string> ListPendingTypes() const {
+    std::vector<std::string> types;
+    for (const WebhookEvent& event : log_.GetState().pending_events)
+      types.emplace_back(boost::json::parse(event.text).at("type").as_string());
+    return types;
+  }
+
+  simulation::SimulatedWorld world_;
+  Counters counters_;
+  CallEventLog log_{"call", {}, world_.AddHost(), counters_, [] { return 3; }};
+};
+
+TEST_F(CallEventLogTest, FullQueueReportsHowManyEventsItLost) {
+  for (uint64_t id = 1; id <= 6; ++id) log_.ApplyReport({{CreateParticipant(id)}}, {});
+  EXPECT_THAT(ListPendingTypes(), ElementsAre("call.started", "participant.joined", "participant.joined"));
+  log_.AcknowledgeEvents(2);
+  log_.ApplyReport({{CreateParticipant(7)}}, {});
+  ASSERT_THAT(ListPendingTypes(), ElementsAre("participant.joined", "events.lost", "participant.joined"));
+  EXPECT_EQ(boost::json::parse(log_.GetState().pending_events[1].text).at("lost_count"), 4);
+  EXPECT_EQ(counters_.GetCounter("webhook_events_lost"), 4);
+}
+
+TEST_F(CallEventLogTest, ReplacedConnectionIsNoLeaveIfParticipantResumes) {
+  log_.ApplyReport({{CreateParticipant(1)}}, {{{CreateParticipant(1), DepartureReason::kReplaced}}});
+  world_.RunFor(1s);
+  log_.ApplyReport({{CreateParticipant(1, 2)}}, {});
+  world_.RunFor(10s);
+  log_.ExpireParticipants();
+  EXPECT_THAT(ListPendingTypes(), ElementsAre("call.started", "participant.joined"));
+}
+
+TEST_F(CallEventLogTest, StaleReportDoesNotJoinParticipantWhoHasLeft) {
+  log_.ApplyReport({}, {{{CreateParticipant(1, 2), DepartureReason::kLeft}}});
+  log_.AcknowledgeEvents(3);
+  log_.ApplyReport({{CreateParticipant(1)}}, {{{CreateParticipant(1, 2), DepartureReason::kLeft}}});
+  EXPECT_THAT(ListPendingTypes(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,207 @@
+#include "gateway/webhook/event_owner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/membership/messenger.h"
+#include "cluster/membership/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+constexpr size_t kBackupCount = 2;
+// More than the backups, because nodes that were just added outrank those that hold the copies.
+constexpr size_t kFetchCount = 6;
+constexpr TimeDelta kPeerTimeout = 2s;
+// Each change copies the whole state, so this bounds the traffic of a large call to a few MB per second.
+constexpr TimeDelta kStoreSpacingPerEntry = 50us;
+constexpr TimeDelta kExpiryInterval = 1s;
+// Finds a recording that started and stopped while no owner could look.
+constexpr TimeDelta kRecordingLookback = 1min;
+
+constexpr size_t kMaxEventsPerCall = 20'000;
+// Beyond the first, each call of the node is limited to the second.
+constexpr size_t kMaxEventsPerNode = 100'000;
+constexpr size_t kMinEventsPerCall = 10;
+constexpr TimeDelta kMaxEventAge = 24h;
+constexpr TimeDelta kMinRetryDelay = 1s;
+constexpr TimeDelta kMaxRetryDelay = 1min;
+
+}  // namespace
+
+EventOwner::EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy)
+    : context_(context), call_id_(std::move(call_id)), fetched_state_(std::move(local_copy)) {
+  HandleMembershipChange();
+}
+
+EventOwner::Peer& EventOwner::GetPeer(const NodeRecord& node) {
+  return peers_.try_emplace(node.identity.id, Peer{node.identity.incarnation}).first->second;
+}
+
+void EventOwner::HandleMembershipChange() {
+  const Membership& membership = context_.membership;
+  std::erase_if(
+      peers_, [&](const auto& entry) { return !membership.IsLive({entry.first, entry.second.incarnation}); });
+  for (auto& [node_id, peer] : peers_) peer.is_backup = false;
+  const std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetSchedulableNodes(), call_id_);
+  for (size_t rank = 1; rank < nodes.size() && rank <= kFetchCount; ++rank)
+    GetPeer(*nodes[rank]).is_backup = rank <= kBackupCount;
+}
+
+void EventOwner::AddCopyHolder(NodeId node_id) {
+  if (const NodeRecord* node = context_.membership.FindNode(node_id)) GetPeer(*node).may_hold_copy = true;
+}
+
+void EventOwner::HandleReport(const EdgeReport& report) {
+  if (log_) return log_->ApplyReport(report.participants, report.departures);
+  for (const Participant& participant : report.participants) {
+    Participant& known = early_participants_[participant.id];
+    if (known.generation <= participant.generation) known = participant;
+  }
+  // Those beyond the limit leave by timeout.
+  for (const Departure& departure : report.departures) {
+    if (early_departures_.size() < kMaxEventsPerCall) early_departures_.push_back(departure);
+  }
+}
+
+bool EventOwner::Advance() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!context_.membership.HasLease()) {
+    next_expiry_time_ = Timestamp::min();
+    return true;
+  }
+  if (!log_) FetchCopies();
+  if (!log_) return true;
+  // After a pause or a partition, the edges need time to report again.
+  if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts();
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kExpiryInterval;
+    log_->ExpireParticipants();
+  }
+  ReadRecordings();
+  const bool is_finished = log_->IsFinished() && !is_reading_recordings_;
+  ReplicateState(is_finished);
+  DeliverEvents();
+  return !is_finished ||
+         std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.may_hold_copy; });
+}
+
+bool EventOwner::IsDue(const Peer& peer) const {
+  return !peer.is_awaited && context_.scheduler.GetNow() >= peer.next_request_time;
+}
+
+// A later tick repeats a request that fails.
+template <typename Request, typename Callback>
+void EventOwner::CallPeer(NodeId node_id, const Request& request, Callback on_success) {
+  Peer& peer = peers_.at(node_id);
+  peer.is_awaited = true;
+  context_.messenger.Call(node_id, request, kPeerTimeout,
+                          guard_.Bind([this, node_id, incarnation = peer.incarnation,
+                                       on_success](Result<typename Request::Response> response) {
+                            const auto entry = peers_.find(node_id);
+                            if (entry == peers_.end() || entry->second.incarnation != incarnation) return;
+                            entry->second.is_awaited = false;
+                            if (response) on_success(entry->second, *std::move(response));
+                          }));
+}
+
+void EventOwner::FetchCopies() {
+  for (const auto& [node_id, peer] : peers_) {
+    if (peer.is_fetched || !IsDue(peer)) continue;
+    CallPeer(node_id, FetchEventsRequest{call_id_},
+             [this](Peer& source, std::optional<CallEventState> state) {
+               source.is_fetched = true;
+               source.may_hold_copy = state.has_value();
+               if (state && (!fetched_state_ || fetched_state_->version < state->version))
+                 fetched_state_ = std::move(state);
+             });
+  }
+  if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;
+  CallEventState state = std::exchange(fetched_state_, {}).value_or(CallEventState());
+  const NodeIdentity previous_owner = std::exchange(state.owner, context_.membership.GetSelf().identity);
+  log_.emplace(call_id_, std::move(state), context_.scheduler, context_.counters, [this] {
+    return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
+  });
+  if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
+  std::vector<Participant> participants;
+  for (auto& [participant_id, participant] : std::exchange(early_participants_, {}))
+    participants.push_back(std::move(participant));
+  std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
+  log_->ApplyReport(participants, std::exchange(early_departures_, {}));
+}
+
+void EventOwner::ReadRecordings() {
+  if (is_reading_recordings_ || !std::exchange(needs_recording_read_, false)) return;
+  is_reading_recordings_ = true;
+  const auto finish_read = [this](bool is_ok) {
+    is_reading_recordings_ = false;
+    needs_recording_read_ |= !is_ok;
+  };
+  const RecordingId first_id =
+      CreateRecordingId(call_id_, context_.scheduler.GetWallTime() - kRecordingLookback, 0);
+  context_.recording_service.ListRecordings(
+      {call_id_, first_id, 1000}, guard_.Bind([this, finish_read](const Result<RecordingPage>& page) {
+        if (!page) return finish_read(false);
+        std::set<RecordingId> recent_ids;
+        for (const RecordingSummary& summary : page->recordings) recent_ids.insert(summary.id);
+        context_.recording_service.FindActiveRecording(
+            call_id_,
+            guard_.Bind([this, finish_read, recent_ids](const Result<std::optional<RecordingId>>& active_id) {
+              if (active_id) log_->ApplyRecordings(recent_ids, *active_id);
+              finish_read(active_id.IsOk());
+            }));
+      }));
+}
+
+void EventOwner::ReplicateState(bool is_finished) {
+  const CallEventState& state = log_->GetState();
+  // A former backup keeps its copy until the current ones have one.
+  const bool is_replicated = std::ranges::all_of(
+      peers_, [](const auto& entry) { return !entry.second.is_backup || entry.second.version; });
+  for (auto& [node_id, peer] : peers_) {
+    if (!IsDue(peer)) continue;
+    if (peer.is_backup && !is_finished && peer.version != state.version) {
+      peer.may_hold_copy = true;
+      peer.next_request_time =
+          context_.scheduler.GetNow() +
+          kStoreSpacingPerEntry * (std::ssize(state.members) + 4 * std::ssize(state.pending_events));
+      CallPeer(node_id, StoreEventsRequest{call_id_, state},
+               [version = state.version, end_sequence = state.next_sequence](Peer& backup, std::monostate) {
+                 backup.version = version;
+                 backup.end_sequence = end_sequence;
+               });
+    } else if (peer.may_hold_copy && (is_finished || (!peer.is_backup && is_replicated))) {
+      peer.version.reset();
+      peer.end_sequence = 0;
+      CallPeer(node_id, StoreEventsRequest{call_id_},
+               [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
+    }
+  }
+}
+
+void EventOwner::DeliverEvents() {
+  const std::vector<WebhookEvent>& events = log_->GetState().pending_events;
+  if (events.empty() || is_delivering_) return;
+  if (context_.scheduler.GetWallTime() - events.front().time >= kMaxEventAge) {
+    spdlog::error("discarding {} webhook events of call_id={} after 24 hours", events.size(), call_id_);
+    return log_->DiscardEvents();
+  }
+  if (context_.scheduler.GetNow() < next_delivery_time_ || !context_.sender.HasCapacity()) return;
+  uint64_t end_sequence = events.front().sequence + std::min(events.size(), WebhookSender::kMaxBatchSize);
+  for (const auto& [node_id, peer] : peers_) {
+    if (peer.is_backup) end_sequence = std::min(end_sequence, peer.end_sequence);
+  }
+  if (end_sequence <= events.front().sequence) return;
+  is_delivering_ = true;
+  context_.sender.SendEvents(
+      std::span(events).first(end_sequence - events.front().sequence),
+      guard_.Bind([this, end_sequence](const Status& status) {
+        is_delivering_ = false;
+        retry_delay_ = status ? TimeDelta() : std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+        if (status) return log_->AcknowledgeEvents(end_sequence);
+        // The jitter keeps the calls from retrying together.
+        const auto jitter = TimeDelta(context_.scheduler.GenerateRandom() % (retry_delay_ / 2).count());
+        next_delivery_time_ = context_.scheduler.GetNow() + retry_delay_ - jitter;
+      }));
+}
+
+}  // namespace ronde

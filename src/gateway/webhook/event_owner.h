@@ -1,0 +1,78 @@
+#pragma once
+
+#include "call/controller/controller_context.h"
+#include "gateway/webhook/webhook_messages.h"
+#include "gateway/webhook/webhook_sender.h"
+#include "recording/service/recording_service.h"
+
+namespace ronde {
+
+// What the event owners of one node share. It outlives them.
+struct WebhookContext : ControllerContext {
+  RecordingService& recording_service;
+  WebhookSender sender;
+  size_t pending_event_count = 0;  // Of all calls, as of the last tick.
+};
+
+// The events of one call, on the node of its controller:
+//
+//   1. It fetches the newest copy from the next nodes in the rendezvous order. All of them must answer.
+//   2. It copies each change to the next two. An event is committed once both have it.
+//   3. It sends committed events, one request at a time, until the receiver acknowledges them.
+//   4. It deletes the copies when nothing is left.
+class EventOwner {
+ public:
+  // `local_copy` is this node's.
+  EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy);
+
+  void HandleReport(const EdgeReport& report);
+  void HandleRecordingChange() { needs_recording_read_ = true; }
+  void AddCopyHolder(NodeId node_id);
+  void HandleMembershipChange();
+  // Starts whatever is due. Returns false once this object may be destroyed.
+  bool Advance();
+
+  size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
+  std::optional<CallEventState> GetState() const { return log_ ? log_->GetState() : fetched_state_; }
+
+ private:
+  struct Peer {
+    Incarnation incarnation{};
+    bool is_backup = false;
+    bool is_fetched = false;
+    bool may_hold_copy = false;
+    bool is_awaited = false;
+    Timestamp next_request_time;
+    // Of the state that it has acknowledged.
+    std::optional<std::pair<uint64_t, uint64_t>> version;
+    uint64_t end_sequence = 0;
+  };
+
+  Peer& GetPeer(const NodeRecord& node);
+  template <typename Request, typename Callback>
+  void CallPeer(NodeId node_id, const Request& request, Callback on_success);
+  bool IsDue(const Peer& peer) const;
+  void FetchCopies();
+  void ReadRecordings();
+  void ReplicateState(bool is_finished);
+  void DeliverEvents();
+
+  WebhookContext& context_;
+  const CallId call_id_;
+  std::map<NodeId, Peer> peers_;
+  std::optional<CallEventState> fetched_state_;
+  // The reports that arrived during the fetch.
+  std::map<ParticipantId, Participant> early_participants_;
+  std::vector<Departure> early_departures_;
+  std::optional<CallEventLog> log_;
+  Timestamp next_expiry_time_;
+
+  bool needs_recording_read_ = true;
+  bool is_reading_recordings_ = false;
+  bool is_delivering_ = false;
+  Timestamp next_delivery_time_;
+  TimeDelta retry_delay_{};
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

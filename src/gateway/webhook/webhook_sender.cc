@@ -1,0 +1,45 @@
+#include "gateway/webhook/webhook_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/crypto/hmac.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kWarningInterval = 10s;
+
+}  // namespace
+
+std::string CreateWebhookSignature(std::string_view secret, WallTime now, std::string_view body) {
+  const int64_t seconds = now.time_since_epoch() / 1s;
+  const auto digest = ComputeHmacSha256(AsBytes(secret), AsBytes(fmt::format("{}.{}", seconds, body)));
+  return fmt::format("t={},v1={:02x}", seconds, fmt::join(digest, ""));
+}
+
+void WebhookSender::SendEvents(std::span<const WebhookEvent> events,
+                               std::function<void(const Status&)> callback) {
+  std::string body = fmt::format(R"({{"events":[{}]}})",
+                                 fmt::join(events | std::views::transform(&WebhookEvent::text), ","));
+  std::string signature = CreateWebhookSignature(secret_, scheduler_.GetWallTime(), body);
+  ++request_count_;
+  transport_.PostJson(
+      std::move(body), std::move(signature),
+      guard_.Bind([this, event_count = events.size(), callback = std::move(callback)](const Status& status) {
+        --request_count_;
+        if (status) {
+          counters_.GetCounter("webhook_events_delivered") += event_count;
+        } else {
+          counters_.Increment("webhook_failed_requests");
+        }
+        if (!status && scheduler_.GetNow() >= next_warning_time_) {
+          next_warning_time_ = scheduler_.GetNow() + kWarningInterval;
+          spdlog::warn("a webhook request failed and is retried: {}", status.GetError().message);
+        }
+        callback(status);
+      }));
+}
+
+}  // namespace ronde

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+
+#include "base/io/webhook_transport.h"
+#include "base/lifetime.h"
+#include "gateway/webhook/call_event_log.h"
+
+namespace ronde {
+
+// Returns the header "Ronde-Signature": "t=<Unix seconds>,v1=<hexadecimal HMAC-SHA256 of "<t>.<body>">".
+std::string CreateWebhookSignature(std::string_view secret, WallTime now, std::string_view body);
+
+// Signs and posts batches of events, a limited number at a time.
+class WebhookSender {
+ public:
+  static constexpr size_t kMaxBatchSize = 100;
+
+  WebhookSender(Scheduler& scheduler, Counters& counters, WebhookTransport& transport, std::string secret)
+      : scheduler_(scheduler), counters_(counters), transport_(transport), secret_(std::move(secret)) {}
+
+  bool HasCapacity() const { return request_count_ < WebhookTransport::kMaxConcurrentRequests; }
+  void SendEvents(std::span<const WebhookEvent> events, std::function<void(const Status&)> callback);
+
+ private:
+  Scheduler& scheduler_;
+  Counters& counters_;
+  WebhookTransport& transport_;
+  const std::string secret_;
+  int request_count_ = 0;
+  Timestamp next_warning_time_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

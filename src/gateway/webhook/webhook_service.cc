@@ -1,0 +1,128 @@
+#include "gateway/webhook/webhook_service.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/controller_link.h"
+
+namespace ronde {
+namespace {
+
+// An event takes about three ticks to reach the receiver. A shorter one batches less.
+constexpr TimeDelta kTickInterval = 50ms;
+// Lets the owner delete a copy that it does not know of.
+constexpr TimeDelta kNoticeInterval = 1min;
+constexpr TimeDelta kNoticeTimeout = 500ms;
+
+}  // namespace
+
+WebhookService::WebhookService(const ControllerContext& context, RecordingService& recording_service,
+                               WebhookTransport& transport, std::string secret)
+    : context_{context,
+               recording_service,
+               {context.scheduler, context.counters, transport, std::move(secret)}},
+      tick_timer_(context.scheduler, [this] { RunTick(); }) {
+  Messenger& messenger = context_.messenger;
+  registrations_.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
+      [this](const MessageSender& sender, const FetchEventsRequest& request, const auto& responder) {
+        if (const Status status = CheckOwner(request.call_id, sender); !status)
+          return responder(status.GetError());
+        const auto copy = copies_.find(request.call_id);
+        responder(copy != copies_.end() ? std::optional(copy->second.state) : std::nullopt);
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
+      [this](const MessageSender& sender, StoreEventsRequest request, const auto& responder) {
+        responder(StoreCopy(sender, std::move(request)));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<EventCopyNotice>(
+      [this](const MessageSender& sender, const EventCopyNotice& notice, const auto& responder) {
+        const NodeIdentity& self = context_.membership.GetSelf().identity;
+        EventOwner* owner = GetOwner(notice.call_id);
+        if (owner != nullptr && sender.id != self.id) owner->AddCopyHolder(sender.id);
+        responder(CheckOwner(notice.call_id, self));
+      }));
+  const auto handle_change = [this](const auto&) { HandleMembershipChange(); };
+  registrations_.push_back(
+      context_.membership.AddObserver({handle_change, handle_change, nullptr, handle_change}));
+  tick_timer_.StartPeriodic(kTickInterval);
+}
+
+void WebhookService::HandleReport(const EdgeReport& report) {
+  if (report.participants.empty() && report.departures.empty()) return;
+  if (EventOwner* owner = GetOwner(report.call_id)) owner->HandleReport(report);
+}
+
+void WebhookService::HandleRecordingChange(const CallId& call_id) {
+  if (EventOwner* owner = GetOwner(call_id)) owner->HandleRecordingChange();
+}
+
+Status WebhookService::CheckOwner(const CallId& call_id, const NodeIdentity& node) const {
+  if (SelectController(context_.membership, call_id) == node) return kOk;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("node_id={} does not own the events of call_id={}", ToInteger(node.id), call_id)};
+}
+
+EventOwner* WebhookService::GetOwner(const CallId& call_id) {
+  if (const auto owner = owners_.find(call_id); owner != owners_.end()) return &owner->second;
+  if (!CheckOwner(call_id, context_.membership.GetSelf().identity)) return nullptr;
+  auto copy = copies_.extract(call_id);
+  return &owners_
+              .try_emplace(call_id, context_, call_id,
+                           copy ? std::optional(std::move(copy.mapped().state)) : std::nullopt)
+              .first->second;
+}
+
+Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest request) {
+  if (Status status = CheckOwner(request.call_id, sender); !status) return status;
+  if (request.state) {
+    copies_[request.call_id] = {*std::move(request.state), sender,
+                                context_.scheduler.GetNow() + kNoticeInterval};
+  } else {
+    copies_.erase(request.call_id);
+  }
+  return kOk;
+}
+
+void WebhookService::HandleMembershipChange() {
+  const NodeIdentity& self = context_.membership.GetSelf().identity;
+  for (auto entry = owners_.begin(); entry != owners_.end();) {
+    if (CheckOwner(entry->first, self)) {
+      (entry++)->second.HandleMembershipChange();
+      continue;
+    }
+    if (std::optional<CallEventState> state = entry->second.GetState())
+      copies_[entry->first] = {*std::move(state), self};
+    entry = owners_.erase(entry);
+  }
+  for (auto& [call_id, copy] : copies_) {
+    const NodeIdentity owner = SelectController(context_.membership, call_id);
+    if (std::exchange(copy.owner, owner) != owner) copy.notice_time = context_.scheduler.GetNow();
+  }
+}
+
+void WebhookService::SendCopyNotice(const CallId& call_id, Copy& copy) {
+  copy.notice_time = context_.scheduler.GetNow() + kNoticeInterval;
+  context_.messenger.Call(copy.owner.id, EventCopyNotice{call_id}, kNoticeTimeout,
+                          guard_.Bind([this, call_id](const Status& status) {
+                            const auto entry = copies_.find(call_id);
+                            if (!status && entry != copies_.end())
+                              entry->second.notice_time = context_.scheduler.GetNow();
+                          }));
+}
+
+void WebhookService::RunTick() {
+  for (auto& [call_id, copy] : copies_) {
+    if (copy.notice_time <= context_.scheduler.GetNow()) SendCopyNotice(call_id, copy);
+  }
+  size_t pending_event_count = 0;
+  auto entry = owners_.upper_bound(last_served_call_id_);
+  for (size_t remaining_count = owners_.size(); remaining_count > 0; --remaining_count) {
+    if (entry == owners_.end()) entry = owners_.begin();
+    if (context_.sender.HasCapacity()) last_served_call_id_ = entry->first;
+    const bool is_needed = entry->second.Advance();
+    pending_event_count += entry->second.CountPendingEvents();
+    entry = is_needed ? std::next(entry) : owners_.erase(entry);
+  }
+  context_.pending_event_count = pending_event_count;
+}
+
+}  // namespace ronde

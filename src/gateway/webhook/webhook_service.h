@@ -1,0 +1,45 @@
+#pragma once
+
+#include "call/controller/call_controller.h"
+#include "gateway/webhook/event_owner.h"
+
+namespace ronde {
+
+// One node's part in webhooks: it owns the events of the calls that it controls, and holds copies for others.
+class WebhookService : public CallObserver {
+ public:
+  // The references must outlive this object.
+  WebhookService(const ControllerContext& context, RecordingService& recording_service,
+                 WebhookTransport& transport, std::string secret);
+
+  void HandleReport(const EdgeReport& report) override;
+  void HandleRecordingChange(const CallId& call_id) override;
+
+  size_t GetPendingEventCount() const { return context_.pending_event_count; }
+
+ private:
+  struct Copy {
+    CallEventState state;
+    NodeIdentity owner;
+    Timestamp notice_time;
+  };
+
+  Status CheckOwner(const CallId& call_id, const NodeIdentity& node) const;
+  // Returns null if another node owns the call.
+  EventOwner* GetOwner(const CallId& call_id);
+  Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
+  void HandleMembershipChange();
+  void SendCopyNotice(const CallId& call_id, Copy& copy);
+  void RunTick();
+
+  WebhookContext context_;
+  std::map<CallId, EventOwner> owners_;
+  std::map<CallId, Copy> copies_;
+  // Where the last tick ran out of requests, so that every call gets its turn.
+  CallId last_served_call_id_;
+  Timer tick_timer_;
+  std::vector<Registration> registrations_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,1 +1,0 @@
-ronde_add_module(history DEPENDS ronde_workload)

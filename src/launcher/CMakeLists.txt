@@ -1,1 +1,0 @@
-ronde_add_module(launcher DEPENDS ronde_platform Boost::url)

@@ -1,2 +1,0 @@
-ronde_add_module(loadgen DEPENDS ronde_audio ronde_auth ronde_bitstream ronde_history ronde_sip ronde_webrtc
-                                 Boost::json TEST_DEPENDS ronde_simulation)

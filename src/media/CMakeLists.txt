@@ -1,1 +1,0 @@
-ronde_add_module(media DEPENDS ronde_base)

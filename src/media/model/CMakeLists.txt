@@ -1,0 +1,1 @@
+ronde_add_module(media_model DEPENDS ronde_base)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+
+#include "media/model/frame.h"
+
+namespace ronde {
+
+// Fills in `sequence` and `references` for the consecutive frames of one stream.
+class ReferenceChain {
+ public:
+  // `frame.is_keyframe` and `frame.temporal_layer` must be set. A layer sync frame depends on the base
+  // temporal layer only (RFC 7741, section 4.2); any other frame may depend on all layers up to its own.
+  void LinkFrame(Frame& frame, bool is_layer_sync);
+
+ private:
+  uint32_t last_sequence_ = 0;
+  std::array<uint32_t, kMaxTemporalLayers> newest_sequences_{};
+};
+
+// Models the decoder of one consumer of one stream.
+class DecodabilityTracker {
+ public:
+  bool IsDecodable(const Frame& frame) const;
+  // Records that the consumer received `frame`, which must be decodable.
+  void AcceptFrame(const Frame& frame);
+
+ private:
+  Epoch epoch_{};
+  uint32_t last_sequence_ = 0;
+  std::array<uint32_t, kMaxTemporalLayers> newest_sequences_{};
+};
+
+// Returns true if `frame` depends on the base temporal layer only.
+bool IsLayerSync(const Frame& frame);
+
+}  // namespace ronde

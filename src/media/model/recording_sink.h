@@ -1,0 +1,20 @@
+#pragma once
+
+#include "media/model/frame.h"
+
+namespace ronde {
+
+// Where the encoder of a composite writes one epoch of a recording. Destroying the sink finishes it: the
+// buffered frames are saved in the background.
+class RecordingSink {
+ public:
+  virtual ~RecordingSink() = default;
+
+  // Takes every H.264 frame of the composite in order, with consecutive `Frame::sequence` numbers. Never
+  // blocks. A segment ends at a keyframe, so the encoder should emit one about every 2 s.
+  virtual void WriteFrame(const FramePointer& frame) = 0;
+  // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
+  virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
+};
+
+}  // namespace ronde

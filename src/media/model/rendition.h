@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "media/model/source.h"
+
+namespace ronde {
+
+// The fixed ladder of encoded formats, smallest first.
+enum class Rung : uint8_t { k90p, k180p, k360p, k720p };
+inline constexpr std::array<Rung, 4> kRungs = {Rung::k90p, Rung::k180p, Rung::k360p, Rung::k720p};
+
+// Whether renditions show real pixels. The names are indexed by the enumerators.
+enum class EncoderKind : uint8_t { kSoftware, kSynthetic };
+inline constexpr std::array<std::string_view, 2> kEncoderKindNames = {"software", "synthetic"};
+
+enum class CompositeLayout : uint8_t { kGrid, kSpeaker };
+inline constexpr size_t kMaxCompositeTiles = 9;
+
+// What a composite shows besides its tiles.
+struct CompositeOverlay {
+  // The label of each tile's participant.
+  std::map<ParticipantId, std::string> names;
+  bool is_recording = false;
+
+  bool operator==(const CompositeOverlay&) const = default;
+  RONDE_SERIALIZE(names, is_recording)
+};
+
+// Identifies a shared encode within a call: the call's composite, or a transcode of one source.
+struct RenditionKey {
+  SourceId source;
+  Codec codec = Codec::kH264;
+  Rung rung = Rung::k720p;
+
+  bool IsComposite() const { return source.kind == SourceKind::kComposite; }
+  VideoFormat GetFormat() const;
+  StreamId GetStreamId(const CallId& call_id) const;
+  // For example "composite/h264/720p".
+  std::string ToString() const;
+
+  auto operator<=>(const RenditionKey&) const = default;
+  RONDE_SERIALIZE(source, codec, rung)
+};
+
+// The rendition that a call's rooms and its recording share.
+inline constexpr RenditionKey kMainComposite{kCompositeSource, Codec::kH264, Rung::k720p};
+
+}  // namespace ronde

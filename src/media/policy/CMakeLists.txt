@@ -1,0 +1,1 @@
+ronde_add_module(policy DEPENDS ronde_media_model)

@@ -1,0 +1,188 @@
+#include "media/policy/delivery_policy.h"
+
+#include <algorithm>
+
+#include "media/policy/delivery_options.h"
+
+namespace ronde {
+namespace {
+
+// A decision with the options that it may use, cheapest first.
+struct Candidate {
+  DeliveryDecision decision;
+  std::vector<DeliveryOption> options;
+  DataRate desired_rate;
+};
+
+class DeliveryPlanner {
+ public:
+  DeliveryPlanner(const CallMedia& media, const SubscriberLink& link, ParticipantId viewer)
+      : media_(media), link_(link), viewer_(viewer) {}
+
+  // `budget` is what the cheapest options of the earlier requests leave.
+  Candidate SelectMode(const SubscriptionRequest& request, DataRate budget, bool is_first) const {
+    if (request.source == kCompositeSource) return SelectComposite(request, budget);
+
+    const auto source = std::ranges::find(media_.sources, request.source, &VideoSource::id);
+    RONDE_CHECK(source != media_.sources.end());
+    Candidate forward = SelectForward(request, *source);
+    if (HasFittingOption(forward, budget)) return forward;
+    if (!link_.supports_h264 && !link_.supports_vp8) return forward;
+
+    const bool is_supported = SupportsCodec(source->codec);
+    Candidate transcode{{request, DeliveryMode::kTranscode,
+                         is_supported ? DeliveryReason::kNoLayerFits : DeliveryReason::kCodecUnsupported},
+                        ListRenditionOptions(request, link_.supports_h264 ? Codec::kH264 : Codec::kVp8)};
+    transcode.desired_rate = std::max(forward.desired_rate, transcode.options.back().rate);
+
+    // Until the link is measured, a slot is spent only on a small main view of a much larger source.
+    const bool is_oversized = request.is_main && source->layers.front().format.height > 2 * request.height;
+    if (!link_.is_budget_measured && is_supported && !is_oversized) {
+      return {
+          {request, DeliveryMode::kPending, DeliveryReason::kEstimatingBandwidth}, {}, forward.desired_rate};
+    }
+    return SelectRendition(std::move(transcode), budget, is_first || !is_supported);
+  }
+
+ private:
+  static bool HasFittingOption(const Candidate& candidate, DataRate budget) {
+    return !candidate.options.empty() && candidate.options.front().rate <= budget;
+  }
+
+  bool SupportsCodec(Codec codec) const {
+    if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? link_.supports_vp9 : link_.supports_av1;
+    return codec == Codec::kH264 ? link_.supports_h264 : link_.supports_vp8;
+  }
+
+  const RenditionStatus* FindRendition(const RenditionKey& key) const {
+    const auto status = std::ranges::find(media_.renditions, key, &RenditionStatus::key);
+    return status == media_.renditions.end() ? nullptr : &*status;
+  }
+
+  Candidate SelectForward(const SubscriptionRequest& request, const VideoSource& source) const {
+    if (!SupportsCodec(source.codec))
+      return {{request, DeliveryMode::kPause, DeliveryReason::kCodecUnsupported}};
+    Candidate candidate{{request, DeliveryMode::kForward, DeliveryReason::kLayerFits},
+                        ListForwardOptions(source, request)};
+    if (!candidate.options.empty()) candidate.desired_rate = candidate.options.back().rate;
+    return candidate;
+  }
+
+  Candidate SelectComposite(const SubscriptionRequest& request, DataRate budget) const {
+    if (!link_.supports_h264) return {{request, DeliveryMode::kPause, DeliveryReason::kCodecUnsupported}};
+    Candidate composite{{request, DeliveryMode::kTranscode, DeliveryReason::kComposite},
+                        ListRenditionOptions(request, Codec::kH264)};
+    const DeliveryOption requested_option = composite.options.back();
+    composite.desired_rate = requested_option.rate;
+    if (!link_.is_budget_measured && requested_option.rate > budget) {
+      return {{request,
+               DeliveryMode::kPending,
+               DeliveryReason::kEstimatingBandwidth,
+               {},
+               requested_option.rendition},
+              {},
+              requested_option.rate};
+    }
+    composite = SelectRendition(std::move(composite), budget, true);
+
+    const VideoSource* main_source = FindMainSource(media_.sources, viewer_);
+    if (composite.decision.mode == DeliveryMode::kRefuse && main_source != nullptr &&
+        link_.accepts_substitute) {
+      Candidate substitute = SelectForward(request, *main_source);
+      if (HasFittingOption(substitute, budget)) {
+        composite.decision.mode = DeliveryMode::kDowngrade;
+        composite.options = std::move(substitute.options);
+      }
+    }
+    return composite;
+  }
+
+  // Reduces `candidate.options` to those of the best running rendition that fits, and demands the best
+  // rendition that fits if `may_start` is true.
+  Candidate SelectRendition(Candidate candidate, DataRate budget, bool may_start) const {
+    DeliveryDecision& decision = candidate.decision;
+    std::erase_if(candidate.options, [&](const DeliveryOption& option) { return option.rate > budget; });
+    const RenditionStatus* running = nullptr;
+    for (const DeliveryOption& option : candidate.options) {
+      const RenditionStatus* status = FindRendition(*option.rendition);
+      if (status != nullptr && status->location) running = status;
+    }
+    if (may_start && !candidate.options.empty())
+      decision.demanded_rendition = candidate.options.back().rendition;
+
+    std::erase_if(candidate.options, [&](const DeliveryOption& option) {
+      return running == nullptr || option.rendition != running->key;
+    });
+    for (DeliveryOption& option : candidate.options) option.location = *running->location;
+
+    const RenditionStatus* demanded =
+        decision.demanded_rendition ? FindRendition(*decision.demanded_rendition) : nullptr;
+    if (demanded != nullptr && !demanded->location) {
+      decision.mode = running != nullptr ? DeliveryMode::kDowngrade : DeliveryMode::kRefuse;
+      decision.reason = demanded->refusal;
+    } else if (running == nullptr && decision.demanded_rendition) {
+      decision.mode = DeliveryMode::kPending;
+      decision.reason = DeliveryReason::kRenditionStarting;
+    } else if (running == nullptr) {
+      decision.mode = DeliveryMode::kPause;
+      if (decision.reason != DeliveryReason::kCodecUnsupported)
+        decision.reason = DeliveryReason::kBandwidthLimited;
+    }
+    return candidate;
+  }
+
+  const CallMedia& media_;
+  const SubscriberLink& link_;
+  ParticipantId viewer_;
+};
+
+// Moves each candidate up by one option per pass, in order of priority, until nothing more fits.
+// Returns the index of each candidate's option.
+std::vector<size_t> DistributeBudget(std::span<const Candidate> candidates, DataRate budget) {
+  std::vector<size_t> option_indexes(candidates.size());
+  for (bool has_upgraded = true; has_upgraded;) {
+    has_upgraded = false;
+    for (size_t index = 0; index < candidates.size(); ++index) {
+      const std::vector<DeliveryOption>& options = candidates[index].options;
+      size_t& option_index = option_indexes[index];
+      if (option_index + 1 >= options.size()) continue;
+      const DataRate cost = options[option_index + 1].rate - options[option_index].rate;
+      if (cost > budget) continue;
+      budget -= cost;
+      ++option_index;
+      has_upgraded = true;
+    }
+  }
+  return option_indexes;
+}
+
+}  // namespace
+
+DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const CallMedia& media,
+                          const SubscriberLink& link, ParticipantId viewer) {
+  const DeliveryPlanner planner(media, link, viewer);
+  std::vector<Candidate> candidates;
+  DataRate budget = link.budget;
+  for (const SubscriptionRequest& request : requests) {
+    const Candidate& candidate =
+        candidates.emplace_back(planner.SelectMode(request, budget, candidates.empty()));
+    if (!candidate.options.empty()) budget -= candidate.options.front().rate;
+  }
+
+  const std::vector<size_t> option_indexes = DistributeBudget(candidates, budget);
+  DeliveryPlan plan;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const Candidate& candidate = candidates[index];
+    DeliveryDecision& decision = plan.decisions.emplace_back(candidate.decision);
+    plan.desired_rate += candidate.desired_rate;
+    if (candidate.options.empty()) continue;
+    decision.option = candidate.options[option_indexes[index]];
+    plan.allocated_rate += decision.option->rate;
+    if (decision.mode == DeliveryMode::kForward && decision.option != candidate.options.back()) {
+      decision.reason = DeliveryReason::kBandwidthLimited;
+    }
+  }
+  return plan;
+}
+
+}  // namespace ronde

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "media/policy/delivery_decision.h"
+
+namespace ronde {
+
+struct SubscriberLink {
+  // The IP rate that is available for video.
+  DataRate budget;
+  // False while the first probes are running, when `budget` is only a lower bound.
+  bool is_budget_measured = true;
+  bool supports_vp8 = true;
+  bool supports_h264 = true;
+  bool supports_vp9 = true;
+  bool supports_av1 = true;
+  // Whether a forwarded camera may replace a refused composite.
+  bool accepts_substitute = true;
+};
+
+// The video that a call offers.
+struct CallMedia {
+  std::span<const VideoSource> sources;  // The most recent speaker's first.
+  std::span<const RenditionStatus> renditions;
+};
+
+struct DeliveryPlan {
+  std::vector<DeliveryDecision> decisions;  // One per request, in the same order.
+  DataRate allocated_rate;
+  // The budget that would serve every request in full.
+  DataRate desired_rate;
+};
+
+// Decides between forwarding and transcoding for one subscriber. For each request, in order of priority:
+//   1. Forward a layer of the sender, with fewer temporal layers or a smaller picture if necessary.
+//   2. Attach to a running rendition.
+//   3. Ask for a new rendition: for the composite, for a source whose codec the subscriber lacks, or for the
+//      first request if nothing else can carry it.
+//   4. If that was refused, send a forwarded substitute or audio only.
+// Every request gets its cheapest option before any gets a better one.
+DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const CallMedia& media,
+                          const SubscriberLink& link, ParticipantId viewer);
+
+}  // namespace ronde

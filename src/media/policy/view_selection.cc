@@ -1,0 +1,107 @@
+#include "media/policy/view_selection.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+constexpr size_t kMaxGridCameras = 9;
+constexpr size_t kMaxThumbnails = 5;
+constexpr uint8_t kFullFrameRate = 30;
+
+bool IsScreenShare(const VideoSource& source) { return source.id.kind == SourceKind::kScreen; }
+
+// Returns the first `max_count` cameras other than `excluded` and the viewer's own.
+std::vector<const VideoSource*> ListCameras(std::span<const VideoSource> sources, ParticipantId viewer,
+                                            const VideoSource* excluded, size_t max_count) {
+  std::vector<const VideoSource*> cameras;
+  for (const VideoSource& source : sources) {
+    if (cameras.size() < max_count && source.id.kind == SourceKind::kCamera &&
+        source.id.participant_id != viewer && &source != excluded) {
+      cameras.push_back(&source);
+    }
+  }
+  return cameras;
+}
+
+std::vector<SubscriptionRequest> SelectGrid(std::span<const VideoSource> sources, ParticipantId viewer,
+                                            size_t slot_count) {
+  const auto cameras = ListCameras(sources, viewer, nullptr, std::min(kMaxGridCameras, slot_count));
+  const uint16_t height = cameras.size() == 1 ? 720 : cameras.size() <= 4 ? 360 : 180;
+  std::vector<SubscriptionRequest> requests;
+  requests.reserve(cameras.size());
+  for (const VideoSource* camera : cameras) requests.push_back({camera->id, height, kFullFrameRate});
+  return requests;
+}
+
+std::vector<SubscriptionRequest> SelectSpeakerView(std::span<const VideoSource> sources, ParticipantId viewer,
+                                                   const VideoSource& main_source) {
+  const uint16_t main_height = main_source.id.kind == SourceKind::kScreen ? 1080 : 720;
+  std::vector<SubscriptionRequest> requests = {{main_source.id, main_height, kFullFrameRate, true}};
+  for (const VideoSource* camera : ListCameras(sources, viewer, &main_source, kMaxThumbnails)) {
+    requests.push_back({camera->id, 180, kFullFrameRate});
+  }
+  return requests;
+}
+
+std::vector<SubscriptionRequest> SelectExistingSources(std::span<const SubscriptionRequest> subscriptions,
+                                                       std::span<const VideoSource> sources) {
+  std::vector<SubscriptionRequest> requests;
+  for (const SubscriptionRequest& request : subscriptions) {
+    const bool exists = request.source == kCompositeSource ||
+                        std::ranges::find(sources, request.source, &VideoSource::id) != sources.end();
+    if (exists &&
+        std::ranges::find(requests, request.source, &SubscriptionRequest::source) == requests.end()) {
+      requests.push_back(request);
+    }
+  }
+  return requests;
+}
+
+}  // namespace
+
+const VideoSource* FindMainSource(std::span<const VideoSource> sources, ParticipantId viewer) {
+  for (const SourceKind kind : {SourceKind::kScreen, SourceKind::kCamera}) {
+    for (const VideoSource& source : sources) {
+      if (source.id.kind == kind && source.id.participant_id != viewer) return &source;
+    }
+  }
+  return nullptr;
+}
+
+std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span<const VideoSource> sources,
+                                                     ParticipantId viewer, size_t slot_count) {
+  std::vector<SubscriptionRequest> requests;
+  const VideoSource* main_source = FindMainSource(sources, viewer);
+  if (view.layout == ViewLayout::kComposite) {
+    const VideoFormat format = kMainComposite.GetFormat();
+    requests = {{kCompositeSource, format.height, format.frame_rate, true}};
+  } else if (view.layout == ViewLayout::kManual) {
+    requests = SelectExistingSources(view.subscriptions, sources);
+  } else if (main_source == nullptr) {
+    return {};
+  } else if (view.layout == ViewLayout::kMain) {
+    requests = {{main_source->id, 180, 15, true}};
+  } else if (view.layout == ViewLayout::kSpeaker || std::ranges::any_of(sources, IsScreenShare)) {
+    requests = SelectSpeakerView(sources, viewer, *main_source);
+  } else {
+    requests = SelectGrid(sources, viewer, slot_count);
+  }
+  requests.resize(std::min(requests.size(), slot_count));
+  return requests;
+}
+
+CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources) {
+  const VideoSource* main_source = FindMainSource(sources, ParticipantId{});
+  if (main_source == nullptr) return {layout, {}};
+  CompositeTiles result{main_source->id.kind == SourceKind::kScreen ? CompositeLayout::kSpeaker : layout};
+  const bool has_main_tile = result.layout == CompositeLayout::kSpeaker;
+  auto cameras = has_main_tile ? ListCameras(sources, ParticipantId{}, main_source, kMaxThumbnails)
+                               : ListCameras(sources, ParticipantId{}, nullptr, kMaxCompositeTiles);
+  std::ranges::sort(cameras, {}, &VideoSource::id);
+  if (has_main_tile) result.tiles.push_back(*main_source);
+  for (const VideoSource* camera : cameras) result.tiles.push_back(*camera);
+  return result;
+}
+
+}  // namespace ronde

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "media/model/rendition.h"
+#include "media/model/source.h"
+
+namespace ronde {
+
+struct SubscriptionRequest {
+  SourceId source;
+  uint16_t height = 0;
+  uint8_t frame_rate = 0;
+  bool is_main = false;
+
+  bool operator==(const SubscriptionRequest&) const = default;
+};
+
+enum class ViewLayout : uint8_t { kGrid, kSpeaker, kMain, kComposite, kManual };
+
+struct View {
+  ViewLayout layout = ViewLayout::kGrid;
+  std::vector<SubscriptionRequest> subscriptions;  // For `kManual`, in order of priority.
+};
+
+// In all functions, `sources` lists the call's video sources with the most recent speaker's first.
+
+// Returns another participant's screen share, else the first other camera, else null.
+const VideoSource* FindMainSource(std::span<const VideoSource> sources, ParticipantId viewer);
+
+// Returns at most `slot_count` subscriptions of `viewer`, in order of priority.
+std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span<const VideoSource> sources,
+                                                     ParticipantId viewer, size_t slot_count);
+
+struct CompositeTiles {
+  CompositeLayout layout = CompositeLayout::kGrid;
+  std::vector<VideoSource> tiles;
+
+  bool operator==(const CompositeTiles&) const = default;
+};
+
+// A screen share forces the speaker layout, whose first tile is the main view. Other tiles are sorted by
+// source, so that they do not move when the speaker changes.
+CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources);
+
+}  // namespace ronde

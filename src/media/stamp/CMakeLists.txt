@@ -1,0 +1,1 @@
+ronde_add_module(stamp DEPENDS ronde_media_model)

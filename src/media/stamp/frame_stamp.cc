@@ -1,0 +1,18 @@
+#include "media/stamp/frame_stamp.h"
+
+#include <fmt/format.h>
+
+#include "media/stamp/h264_bitstream.h"
+#include "media/stamp/stamp_block.h"
+#include "media/stamp/vp8_bitstream.h"
+
+namespace ronde {
+
+Result<FrameStamp> ReadFrameStamp(Codec codec, ByteView payload) {
+  const std::optional<size_t> block_offset =
+      codec == Codec::kH264 ? FindH264StampBlock(payload) : FindVp8StampBlock(payload);
+  if (block_offset) return DecodeStampBlock(payload, *block_offset);
+  return Error{ErrorCode::kNotFound, fmt::format("frame of payload_size={} has no stamp", payload.size())};
+}
+
+}  // namespace ronde

@@ -1,0 +1,74 @@
+#include <dav1d/dav1d.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "media/video_codec/image_decoder.h"
+
+namespace ronde {
+namespace {
+
+class Av1Decoder : public ImageDecoder {
+ public:
+  Av1Decoder() {
+    Dav1dSettings settings;
+    dav1d_default_settings(&settings);
+    settings.n_threads = 1;
+    settings.max_frame_delay = 1;
+    // The payload may lack the stream's upper spatial layers, so the last picture in it is the result.
+    settings.all_layers = 1;
+    settings.frame_size_limit = kMaxDecodedPixelCount;
+    settings.logger.callback = nullptr;
+    RONDE_CHECK(dav1d_open(&context_, &settings) == 0);
+  }
+  ~Av1Decoder() override {
+    dav1d_picture_unref(&picture_);
+    dav1d_close(&context_);
+  }
+
+  Result<std::optional<ImageView>> DecodeFrame(ByteView payload) override {
+    dav1d_picture_unref(&picture_);
+    if (const int status = payload.empty() ? DAV1D_ERR(EINVAL) : DecodeTemporalUnit(payload); status != 0) {
+      return Error{ErrorCode::kDataCorrupted,
+                   fmt::format("dav1d rejected payload_size={} with errno={}", payload.size(), -status)};
+    }
+    if (picture_.data[0] == nullptr) return std::optional<ImageView>();
+    if (picture_.p.layout != DAV1D_PIXEL_LAYOUT_I420 || picture_.p.bpc != 8) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("AV1 pixel_layout={} bit_depth={} is not 8-bit 4:2:0",
+                               static_cast<int>(picture_.p.layout), picture_.p.bpc)};
+    }
+    ImageView view{picture_.p.w, picture_.p.h};
+    for (const int plane : {0, 1, 2}) {
+      view.planes[plane] = static_cast<uint8_t*>(picture_.data[plane]);
+      view.strides[plane] = static_cast<int>(picture_.stride[std::min(plane, 1)]);
+    }
+    return std::optional(view);
+  }
+
+ private:
+  // Keeps the last picture in `picture_`. Returns zero or a negative errno.
+  int DecodeTemporalUnit(ByteView payload) {
+    Dav1dData data{};
+    std::memcpy(dav1d_data_create(&data, payload.size()), payload.data(), payload.size());
+    int status = dav1d_send_data(context_, &data);
+    dav1d_data_unref(&data);
+    while (status == 0) {
+      Dav1dPicture picture{};
+      status = dav1d_get_picture(context_, &picture);
+      if (status == 0) std::swap(picture, picture_);
+      dav1d_picture_unref(&picture);
+    }
+    return status == DAV1D_ERR(EAGAIN) ? 0 : status;
+  }
+
+  Dav1dContext* context_ = nullptr;
+  Dav1dPicture picture_{};
+};
+
+}  // namespace
+
+std::unique_ptr<ImageDecoder> CreateAv1Decoder() { return std::make_unique<Av1Decoder>(); }
+
+}  // namespace ronde

@@ -1,0 +1,88 @@
+#include "media/video_codec/canvas.h"
+
+#include <algorithm>
+
+#include "media/video_codec/label.h"
+
+namespace ronde {
+namespace {
+
+// Smaller text is illegible.
+constexpr int kMinLabelHeight = 10;
+
+int ComputeLabelHeight(int canvas_height) {
+  return std::max(kMinLabelHeight, RoundDownToEven(canvas_height / 30));
+}
+
+}  // namespace
+
+Rectangle FitRectangle(const Rectangle& cell, int width, int height) {
+  const auto fit = [](int size, int cell_size) {
+    return std::clamp(RoundDownToEven(size + 1), 2, cell_size);
+  };
+  const int fitted_width = fit(cell.height * width / height, cell.width);
+  const int fitted_height = fit(cell.width * height / width, cell.height);
+  return {cell.x + RoundDownToEven((cell.width - fitted_width) / 2),
+          cell.y + RoundDownToEven((cell.height - fitted_height) / 2), fitted_width, fitted_height};
+}
+
+Canvas::Canvas(int width, int height) : image_(width, height) { FillImage(image_.GetView(), kBlack); }
+
+const ImageView& Canvas::DrawScene(const Scene& scene) {
+  const ImageView& view = image_.GetView();
+  const bool has_same_cells = std::ranges::equal(scene.tiles, tiles_, {}, &SceneTile::cell,
+                                                 [](const DrawnTile& drawn) { return drawn.content.cell; });
+  if (!has_same_cells || (recording_indicator_ && !scene.is_recording)) {
+    FillImage(view, kBlack);
+    tiles_.assign(scene.tiles.size(), {});
+    recording_indicator_.reset();
+  }
+  for (size_t index = 0; index < tiles_.size(); ++index) {
+    if (scene.tiles[index] != tiles_[index].content) DrawTile(scene.tiles[index], tiles_[index]);
+  }
+  if (scene.is_recording) {
+    if (!recording_indicator_) {
+      recording_indicator_ =
+          RenderLabel("\u25cf REC", ComputeLabelHeight(view.height), view.width, kRecordingIndicatorColor);
+    }
+    DrawLabel(*recording_indicator_, view.width - recording_indicator_->GetView().width, 0);
+  }
+  return view;
+}
+
+void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
+  const ImageView& view = image_.GetView();
+  const Rectangle& cell = tile.cell;
+  const ImageView* source = tile.image ? &tile.image->GetView() : nullptr;
+  const Rectangle area = source != nullptr ? FitRectangle(cell, source->width, source->height) : cell;
+  // Labels are anchored to the cell, so they may cover its margins too.
+  if (area != drawn.area || tile.name != drawn.content.name || tile.is_frozen != drawn.content.is_frozen) {
+    FillImage(view.Crop(cell), kBlack);
+  }
+  if (source != nullptr) {
+    scaler_.DrawScaled(*source, view.Crop(area));
+  } else {
+    FillImage(view.Crop(area), kEmptyTileColor);
+  }
+  if (tile.name != drawn.content.name) drawn.name_label.reset();
+  drawn.content = tile;
+  drawn.area = area;
+
+  const int label_height = std::min(ComputeLabelHeight(view.height), cell.height);
+  if (!tile.name.empty() && cell.height >= 3 * label_height) {
+    if (!drawn.name_label) drawn.name_label = RenderLabel(tile.name, label_height, cell.width, kNameColor);
+    DrawLabel(*drawn.name_label, cell.x, cell.y + cell.height - label_height);
+  }
+  if (tile.is_frozen) {
+    if (!drawn.frozen_badge)
+      drawn.frozen_badge = RenderLabel("FROZEN", label_height, cell.width, kFrozenBadgeColor);
+    DrawLabel(*drawn.frozen_badge, cell.x, cell.y);
+  }
+}
+
+void Canvas::DrawLabel(const Image& label, int x, int y) {
+  const ImageView& source = label.GetView();
+  ScaleImage(source, image_.GetView().Crop({x, y, source.width, source.height}));
+}
+
+}  // namespace ronde

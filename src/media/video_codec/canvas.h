@@ -1,0 +1,42 @@
+#pragma once
+
+#include "media/video_codec/image_scaler.h"
+#include "media/video_codec/scene.h"
+
+namespace ronde {
+
+inline constexpr Color kEmptyTileColor{48, 132, 126};
+inline constexpr Color kNameColor{32, 128, 128};
+inline constexpr Color kFrozenBadgeColor{118, 70, 176};
+inline constexpr Color kRecordingIndicatorColor{80, 102, 206};
+
+// Returns the largest centred area of `cell` with the aspect ratio of `width` x `height`.
+Rectangle FitRectangle(const Rectangle& cell, int width, int height);
+
+// Draws consecutive scenes into one image, and touches only the tiles that changed.
+class Canvas {
+ public:
+  Canvas(int width, int height);
+
+  // The view is valid until the next call.
+  const ImageView& DrawScene(const Scene& scene);
+
+ private:
+  struct DrawnTile {
+    SceneTile content;
+    // Of the content's image within the cell. Empty before the first draw.
+    Rectangle area;
+    ImagePointer name_label;
+    ImagePointer frozen_badge;
+  };
+
+  void DrawTile(const SceneTile& tile, DrawnTile& drawn);
+  void DrawLabel(const Image& label, int x, int y);
+
+  Image image_;
+  ImageScaler scaler_;
+  std::vector<DrawnTile> tiles_;
+  ImagePointer recording_indicator_;
+};
+
+}  // namespace ronde

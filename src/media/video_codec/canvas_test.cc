@@ -1,0 +1,99 @@
+#include "media/video_codec/canvas.h"
+
+#include <gmock/gmock.h>
+#include <libyuv.h>
+#include <rapidcheck/gtest.h>
+
+#include "media/video_codec/label.h"
+#include "media/video_codec/test_pattern.h"
+
+namespace ronde {
+namespace {
+
+bool HaveSamePixels(const ImageView& first, const ImageView& second) {
+  if (first.width != second.width || first.height != second.height) return false;
+  return libyuv::I420Psnr(first.planes[0], first.strides[0], first.planes[1], first.strides[1],
+                          first.planes[2], first.strides[2], second.planes[0], second.strides[0],
+                          second.planes[1], second.strides[1], second.planes[2], second.strides[2],
+                          first.width, first.height) == libyuv::kMaxPsnr;
+}
+
+int GetLabelWidth(std::string_view text) { return RenderLabel(text, 24, 400, kBlack)->GetView().width; }
+
+ImagePointer GenerateImage() {
+  const auto generate_size = [] { return *rc::gen::element(1, 2, 3, 17, 90, 161, 700); };
+  const auto image = std::make_shared<Image>(generate_size(), generate_size());
+  FillImage(image->GetView(), GetPatternColor(*rc::gen::inRange(0, 9)));
+  return *rc::gen::inRange(0, 5) == 4 ? nullptr : image;
+}
+
+RC_GTEST_PROP(CanvasTest, DrawsEachSceneAsANewCanvasWould, ()) {
+  Canvas canvas(320, 180);
+  Scene scene;
+  for (int step = 0; step < 8; ++step) {
+    if (*rc::gen::element(false, false, true)) scene.tiles.resize(*rc::gen::element(0, 1, 2, 4));
+    if (*rc::gen::element(false, false, true)) scene.is_recording = !scene.is_recording;
+    for (int index = 0; index < std::ssize(scene.tiles); ++index) {
+      SceneTile& tile = scene.tiles[index];
+      tile.cell = {index % 2 * 160, index / 2 * 90, 160, 90};
+      if (*rc::gen::arbitrary<bool>()) tile.image = GenerateImage();
+      if (*rc::gen::element(false, false, true)) tile.is_frozen = !tile.is_frozen;
+      if (*rc::gen::element(false, false, true))
+        tile.name = *rc::gen::element<std::string>("", "Al", "Maximiliane");
+    }
+    RC_ASSERT(HaveSamePixels(canvas.DrawScene(scene), Canvas(320, 180).DrawScene(scene)));
+  }
+}
+
+TEST(CanvasTest, FitsImagesWithoutChangingTheAspectRatio) {
+  const Rectangle cell{640, 360, 640, 360};
+  EXPECT_EQ(FitRectangle(cell, 1920, 1080), cell);
+  EXPECT_EQ(FitRectangle(cell, 320, 240), (Rectangle{720, 360, 480, 360}));
+  EXPECT_EQ(FitRectangle(cell, 240, 320), (Rectangle{824, 360, 270, 360}));
+  EXPECT_EQ(FitRectangle(cell, 3200, 900), (Rectangle{640, 450, 640, 180}));
+  EXPECT_EQ(FitRectangle(cell, 1, 16000).width, 2);
+}
+
+TEST(ImageScalerTest, EnlargesPatternWithoutDistortion) {
+  const Image source(322, 180);
+  DrawTestPattern(source.GetView(), 0, 0.3);
+  for (const int width : {426, 644, 1278}) {
+    const Image expected(width, 240);
+    const Image actual(width, 240);
+    const auto& [source_width, source_height, planes, strides] = source.GetView();
+    const ImageView& view = expected.GetView();
+    libyuv::ScalePlane(planes[0], strides[0], source_width, source_height, view.planes[0], view.strides[0],
+                       width, 240, libyuv::kFilterBilinear);
+    ImageScaler().DrawScaled(source.GetView(), actual.GetView());
+    EXPECT_GT(libyuv::CalcFramePsnr(view.planes[0], view.strides[0], actual.GetView().planes[0],
+                                    view.strides[0], width, 240),
+              50);
+    EXPECT_EQ(actual.GetView().GetPixel(width - 1, 239).v, GetPatternColor(0).v);
+  }
+}
+
+TEST(LabelTest, DrawsMarkupAndLineBreaksAsText) {
+  EXPECT_GT(GetLabelWidth("<b>Ada</b>"), 2 * GetLabelWidth("Ada"));
+  EXPECT_GT(GetLabelWidth("Ada\nAda"), GetLabelWidth("AdaAda"));
+}
+
+TEST(LabelTest, DrawsOtherScriptsWithTheirOwnGlyphs) {
+  for (const auto& [first, second] :
+       {std::pair("Zoë", "Zoe"), {"Ирина", "Ариан"}, {"שרה", "הרש"}, {"ليلى", "سامي"}}) {
+    EXPECT_FALSE(HaveSamePixels(RenderLabel(first, 24, 400, kBlack)->GetView(),
+                                RenderLabel(second, 24, 400, kBlack)->GetView()))
+        << first;
+  }
+}
+
+TEST(LabelTest, KeepsAnyTextWithinItsWidth) {
+  for (const std::string& text :
+       {std::string(256, 'W'), std::string("\xff\xc0"), std::string(3, '\0'), std::string()}) {
+    for (const int max_width : {2, 32, 400}) {
+      EXPECT_LE(RenderLabel(text, 24, max_width, kBlack)->GetView().width, max_width);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,53 @@
+#include "media/video_codec/image.h"
+
+#include <libyuv.h>
+
+namespace ronde {
+namespace {
+
+// The width of the widest vector that libyuv and the codecs load.
+constexpr int kStrideAlignment = 32;
+
+int ComputeStride(int width) { return (width + kStrideAlignment - 1) / kStrideAlignment * kStrideAlignment; }
+
+}  // namespace
+
+ImageView ImageView::Crop(const Rectangle& area) const {
+  ImageView view{area.width, area.height, planes, strides};
+  view.planes[0] += area.y * strides[0] + area.x;
+  for (const int plane : {1, 2}) view.planes[plane] += area.y / 2 * strides[plane] + area.x / 2;
+  return view;
+}
+
+Color ImageView::GetPixel(int x, int y) const {
+  const ImageView view = Crop({x, y, 1, 1});
+  return {*view.planes[0], *view.planes[1], *view.planes[2]};
+}
+
+Image::Image(int width, int height) {
+  const int luma_stride = ComputeStride(width);
+  const int chroma_stride = ComputeStride((width + 1) / 2);
+  const int luma_size = luma_stride * height;
+  const int chroma_size = chroma_stride * ((height + 1) / 2);
+  storage_ = std::make_unique_for_overwrite<uint8_t[]>(luma_size + 2 * chroma_size + kStrideAlignment);
+  view_ = {width,
+           height,
+           {&storage_[0], &storage_[luma_size], &storage_[luma_size + chroma_size]},
+           {luma_stride, chroma_stride, chroma_stride}};
+}
+
+void FillImage(const ImageView& destination, Color color) {
+  const auto& [width, height, planes, strides] = destination;
+  libyuv::I420Rect(planes[0], strides[0], planes[1], strides[1], planes[2], strides[2], 0, 0, width, height,
+                   color.y, color.u, color.v);
+}
+
+void ScaleImage(const ImageView& source, const ImageView& destination) {
+  const auto& [width, height, planes, strides] = destination;
+  // libyuv applies the box filter below half the size, and the bilinear filter otherwise.
+  libyuv::I420Scale(source.planes[0], source.strides[0], source.planes[1], source.strides[1],
+                    source.planes[2], source.strides[2], source.width, source.height, planes[0], strides[0],
+                    planes[1], strides[1], planes[2], strides[2], width, height, libyuv::kFilterBox);
+}
+
+}  // namespace ronde

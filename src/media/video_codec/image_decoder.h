@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "media/model/frame.h"
+#include "media/video_codec/image.h"
+
+namespace ronde {
+
+// A 5K screen. A frame header can ask for far more memory than any camera or screen needs.
+inline constexpr int64_t kMaxDecodedPixelCount = 5120 * 2880;
+
+// Decodes the frames of one stream, in order. The size may change between them.
+class ImageDecoder {
+ public:
+  ImageDecoder() = default;
+  ImageDecoder(const ImageDecoder&) = delete;
+  ImageDecoder& operator=(const ImageDecoder&) = delete;
+  virtual ~ImageDecoder() = default;
+
+  // The view is valid until the next call. It is absent if the frame only updates references. After an
+  // error, continue with a new decoder and a keyframe. Only 8-bit 4:2:0 is supported.
+  virtual Result<std::optional<ImageView>> DecodeFrame(ByteView payload) = 0;
+};
+
+std::unique_ptr<ImageDecoder> CreateVp8Decoder();
+std::unique_ptr<ImageDecoder> CreateVp9Decoder();
+std::unique_ptr<ImageDecoder> CreateAv1Decoder();
+std::unique_ptr<ImageDecoder> CreateH264Decoder();
+
+// `codec` is a video codec.
+std::unique_ptr<ImageDecoder> CreateImageDecoder(Codec codec);
+
+}  // namespace ronde

@@ -1,0 +1,123 @@
+#include "media/video_codec/image_decoder.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cstdio>
+#include <random>
+
+#include "media/stamp/h264_bitstream.h"
+#include "media/video_codec/image_pool.h"
+
+namespace ronde {
+namespace {
+
+// More than a decoder has picture buffers, so that a leak of one per frame shows.
+constexpr int kFrameCount = 40;
+
+struct TestCodec {
+  Codec codec;
+  std::string name;
+  std::string ffmpeg_options;
+};
+
+void PrintTo(const TestCodec& codec, std::ostream* output) { *output << codec.name; }
+
+// Returns a clip whose luma is 50 in the first frame and rises by 20 per frame, in cycles of 8.
+std::vector<Bytes> EncodeWithFfmpeg(const TestCodec& codec, int width, int height,
+                                    std::string_view pixel_format = "yuv420p") {
+  const std::string command = fmt::format(
+      "ffmpeg -v error -f lavfi -i 'nullsrc={}x{},format=yuv420p,geq=50+20*mod(N\\,8):100:160' -frames:v {} "
+      "-pix_fmt "
+      "{} "
+      "-threads 1 {} -f {} -",
+      width, height, kFrameCount, pixel_format, codec.ffmpeg_options,
+      codec.codec == Codec::kH264 ? "h264" : "ivf");
+  FILE* pipe = popen(command.c_str(), "r");
+  Bytes stream(1 << 20);
+  stream.resize(std::fread(stream.data(), 1, stream.size(), pipe));
+  RONDE_CHECK(pclose(pipe) == 0);
+  std::vector<Bytes> frames;
+  if (codec.codec == Codec::kH264) {
+    for (const ByteView unit : SplitAccessUnits(stream)) frames.emplace_back(unit.begin(), unit.end());
+    return frames;
+  }
+  // IVF has a header of 32 bytes, and one of 12 bytes per frame that starts with the frame's size.
+  for (size_t offset = 32; offset < stream.size(); offset += 12 + frames.back().size()) {
+    const uint8_t* frame = &stream[offset + 12];
+    frames.emplace_back(frame, frame + boost::endian::load_little_u32(&stream[offset]));
+  }
+  return frames;
+}
+
+class ImageDecoderTest : public testing::TestWithParam<TestCodec> {};
+
+TEST_P(ImageDecoderTest, OutputsEachFrameWithoutDelayAcrossSizeChanges) {
+  const std::unique_ptr<ImageDecoder> decoder = CreateImageDecoder(GetParam().codec);
+  for (const auto& [width, height] : {std::pair(160, 120), {90, 162}}) {
+    const std::vector<Bytes> frames = EncodeWithFfmpeg(GetParam(), width, height);
+    ASSERT_EQ(frames.size(), kFrameCount);
+    for (int index = 0; index < kFrameCount; ++index) {
+      SCOPED_TRACE(fmt::format("width={} index={}", width, index));
+      const auto image = decoder->DecodeFrame(frames[index]);
+      ASSERT_TRUE(image) << image.GetError().message;
+      ASSERT_TRUE(image->has_value());
+      ASSERT_EQ(std::pair((*image)->width, (*image)->height), std::pair(width, height));
+      const Color color = (*image)->GetPixel(width - 1, height - 1);
+      EXPECT_NEAR(color.y, 50 + 20 * (index % 8), 6);
+      EXPECT_NEAR(color.u, 100, 6);
+      EXPECT_NEAR(color.v, 160, 6);
+    }
+  }
+}
+
+TEST_P(ImageDecoderTest, ReportsCorruptFramesOrReturnsReadableImages) {
+  const std::vector<Bytes> frames = EncodeWithFfmpeg(GetParam(), 64, 48);
+  std::minstd_rand random_engine;
+  int error_count = 0;
+  for (int run = 0; run < 100; ++run) {
+    const std::unique_ptr<ImageDecoder> decoder = CreateImageDecoder(GetParam().codec);
+    for (Bytes frame : frames) {
+      if (random_engine() % 3 == 0) frame[random_engine() % frame.size()] ^= 1 << random_engine() % 8;
+      if (random_engine() % 8 == 0) frame.resize(random_engine() % frame.size());
+      const auto image = decoder->DecodeFrame(frame);
+      if (!image) {
+        ++error_count;
+        break;
+      }
+      if (*image) ImagePool().CopyImage(**image, 90);
+    }
+  }
+  EXPECT_GT(error_count, 0);
+}
+
+const TestCodec kVp8{Codec::kVp8, "Vp8", "-c:v libvpx -crf 4 -b:v 1M -deadline realtime -lag-in-frames 0"};
+const TestCodec kVp9{Codec::kVp9, "Vp9", "-c:v libvpx-vp9 -deadline realtime -lag-in-frames 0"};
+const TestCodec kAv1{Codec::kAv1, "Av1", "-c:v libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0"};
+
+INSTANTIATE_TEST_SUITE_P(
+    Ffmpeg, ImageDecoderTest,
+    testing::Values(kVp8, kVp9, kAv1,
+                    TestCodec{Codec::kH264, "H264Baseline",
+                              "-c:v libx264 -tune zerolatency -profile:v baseline -slices 3"},
+                    TestCodec{Codec::kH264, "H264High", "-c:v libx264 -tune zerolatency -profile:v high"}));
+
+TEST(ImageDecoderLimitTest, RejectsOtherPixelFormats) {
+  for (const TestCodec& codec : {kVp9, kAv1}) {
+    for (const std::string_view pixel_format : {"yuv444p", "yuv420p10le"}) {
+      const auto image =
+          CreateImageDecoder(codec.codec)->DecodeFrame(EncodeWithFfmpeg(codec, 64, 48, pixel_format)[0]);
+      ASSERT_FALSE(image);
+      EXPECT_THAT(image.GetError().message, testing::HasSubstr("is not 8-bit 4:2:0"));
+    }
+  }
+}
+
+TEST(ImageDecoderLimitTest, RejectsOversizedKeyframeBeforeAllocating) {
+  Bytes keyframe = EncodeWithFfmpeg(kVp8, 64, 48)[0];
+  for (const size_t offset : {6, 8}) boost::endian::store_little_u16(&keyframe[offset], 16000);
+  EXPECT_EQ(CreateVp8Decoder()->DecodeFrame(keyframe).GetError().code, ErrorCode::kResourceExhausted);
+}
+
+}  // namespace
+}  // namespace ronde

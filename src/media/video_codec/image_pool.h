@@ -1,0 +1,25 @@
+#pragma once
+
+#include "media/video_codec/image.h"
+
+namespace ronde {
+
+// Reuses the images of one stream. Without it, the allocator returns their pages to the kernel and faults
+// them in again for nearly every frame.
+class ImagePool {
+ public:
+  ImagePool();
+
+  // Returns a copy of `source`, rotated clockwise by 0, 90, 180 or 270 degrees. Any thread may release it,
+  // also after the pool's destruction.
+  ImagePointer CopyImage(const ImageView& source, int rotation_degrees = 0);
+
+ private:
+  struct FreeList;
+
+  ImagePointer AcquireImage(int width, int height);
+
+  const std::shared_ptr<FreeList> free_list_;
+};
+
+}  // namespace ronde

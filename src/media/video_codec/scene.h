@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "media/video_codec/image.h"
+
+namespace ronde {
+
+struct SceneTile {
+  // The cells of a scene do not overlap.
+  Rectangle cell;
+  // Null before the source's first frame.
+  ImagePointer image;
+  // Empty for no label.
+  std::string name;
+  bool is_frozen = false;
+
+  bool operator==(const SceneTile&) const = default;
+};
+
+// What one picture of a rendition shows.
+struct Scene {
+  std::vector<SceneTile> tiles;
+  bool is_recording = false;
+};
+
+}  // namespace ronde

@@ -1,0 +1,72 @@
+#include <fmt/format.h>
+#include <vpx/vp8dx.h>
+#include <vpx/vpx_decoder.h>
+
+#include <cstdlib>
+
+#include "media/video_codec/image_decoder.h"
+
+namespace ronde {
+namespace {
+
+// Two bytes per pixel cover 4:2:0 and the borders.
+constexpr size_t kMaxFrameBufferSize = 2 * kMaxDecodedPixelCount;
+
+// A VP9 frame can change the size without being a keyframe, so its limit applies to the allocation.
+int AllocateFrameBuffer(void* /*context*/, size_t size, vpx_codec_frame_buffer_t* buffer) {
+  if (size > kMaxFrameBufferSize) return -1;
+  *buffer = {static_cast<uint8_t*>(std::calloc(size, 1)), size};
+  buffer->priv = buffer->data;
+  return buffer->data == nullptr ? -1 : 0;
+}
+
+int FreeFrameBuffer(void* /*context*/, vpx_codec_frame_buffer_t* buffer) {
+  std::free(std::exchange(buffer->priv, nullptr));
+  return 0;
+}
+
+class VpxDecoder : public ImageDecoder {
+ public:
+  explicit VpxDecoder(vpx_codec_iface_t* interface) : interface_(interface) {
+    RONDE_CHECK(vpx_codec_dec_init(&context_, interface, nullptr, 0) == VPX_CODEC_OK);
+    if ((vpx_codec_get_caps(interface) & VPX_CODEC_CAP_EXTERNAL_FRAME_BUFFER) != 0) {
+      vpx_codec_set_frame_buffer_functions(&context_, AllocateFrameBuffer, FreeFrameBuffer, nullptr);
+    }
+  }
+  ~VpxDecoder() override { vpx_codec_destroy(&context_); }
+
+  Result<std::optional<ImageView>> DecodeFrame(ByteView payload) override {
+    vpx_codec_stream_info_t header{.sz = sizeof(header)};
+    vpx_codec_peek_stream_info(interface_, payload.data(), payload.size(), &header);
+    if (int64_t{header.w} * header.h > kMaxDecodedPixelCount) {
+      return Error{ErrorCode::kResourceExhausted, fmt::format("width={} height={} exceeds max_pixel_count={}",
+                                                              header.w, header.h, kMaxDecodedPixelCount)};
+    }
+    if (vpx_codec_decode(&context_, payload.data(), payload.size(), nullptr, 0) != VPX_CODEC_OK) {
+      return Error{ErrorCode::kDataCorrupted, fmt::format("libvpx rejected payload_size={}: {}",
+                                                          payload.size(), vpx_codec_error(&context_))};
+    }
+    vpx_codec_iter_t iterator = nullptr;
+    const vpx_image_t* image = vpx_codec_get_frame(&context_, &iterator);
+    if (image == nullptr) return std::optional<ImageView>();
+    if (image->fmt != VPX_IMG_FMT_I420) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("VP9 pixel_format={:#x} is not 8-bit 4:2:0", static_cast<int>(image->fmt))};
+    }
+    return std::optional(ImageView{static_cast<int>(image->d_w),
+                                   static_cast<int>(image->d_h),
+                                   {image->planes[0], image->planes[1], image->planes[2]},
+                                   {image->stride[0], image->stride[1], image->stride[2]}});
+  }
+
+ private:
+  vpx_codec_iface_t* const interface_;
+  vpx_codec_ctx_t context_{};
+};
+
+}  // namespace
+
+std::unique_ptr<ImageDecoder> CreateVp8Decoder() { return std::make_unique<VpxDecoder>(vpx_codec_vp8_dx()); }
+std::unique_ptr<ImageDecoder> CreateVp9Decoder() { return std::make_unique<VpxDecoder>(vpx_codec_vp9_dx()); }
+
+}  // namespace ronde

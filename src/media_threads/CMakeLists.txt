@@ -1,2 +1,0 @@
-ronde_add_module(media_threads DEPENDS ronde_platform ronde_webrtc TEST_DEPENDS ronde_bitstream
-                                                                                ronde_launcher)

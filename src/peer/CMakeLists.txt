@@ -1,1 +1,0 @@
-ronde_add_module(peer DEPENDS ronde_crypto ronde_io TEST_DEPENDS ronde_simulation)

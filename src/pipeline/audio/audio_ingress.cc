@@ -1,0 +1,90 @@
+#include "pipeline/audio/audio_ingress.h"
+
+namespace ronde {
+namespace {
+
+// An Opus packet up to this size has no frame data: its sender is silent (RFC 6716, section 3.2.1).
+constexpr size_t kMaxDtxPacketSize = 2;
+// The lowest rate decodes fastest, and keeps nearly all the energy of speech.
+constexpr int kLevelSampleRate = 8'000;
+// G.711 and G.722 both have 64 kbps.
+constexpr TimeDelta kTelephonyByteDuration = 125us;
+// A packet of two bytes can stand for 120 ms of codec work, so audio is limited by its duration: to this
+// multiple of real time, after a burst that exceeds any backlog worth playing.
+constexpr int kMaxSpeed = 2;
+constexpr TimeDelta kMaxBurstDuration = 5s;
+
+// Returns zero for a malformed packet.
+TimeDelta GetDuration(const Frame& packet) {
+  if (packet.codec != Codec::kOpus) return std::ssize(packet.payload) * kTelephonyByteDuration;
+  return GetOpusDuration(packet.payload).value_or(0us);
+}
+
+}  // namespace
+
+AudioIngress::AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
+                           PacketCallback on_packet)
+    : has_audio_level_(has_audio_level),
+      scheduler_(scheduler),
+      counters_(counters),
+      on_packet_(std::move(on_packet)) {}
+
+void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet) {
+  const TimeDelta duration = GetDuration(*packet);
+  if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
+  if (packet->codec != Codec::kOpus || duration != kAudioPacketDuration) return TranscodePacket(*packet);
+  if (!has_audio_level_) {
+    packet->audio_level = packet->payload.size() <= kMaxDtxPacketSize
+                              ? kSilentAudioLevel
+                              : ComputeAudioLevel(DecodePacket(*packet, kLevelSampleRate));
+  }
+  on_packet_(packet);
+}
+
+bool AudioIngress::AdmitAudio(TimeDelta duration) {
+  const Timestamp now = scheduler_.GetNow();
+  if (admitted_until_ >= now + kMaxBurstDuration / kMaxSpeed) return false;
+  admitted_until_ = std::max(admitted_until_, now) + duration / kMaxSpeed;
+  return true;
+}
+
+Samples AudioIngress::DecodePacket(const Frame& packet, int sample_rate) {
+  if (const std::pair format(packet.codec, sample_rate); format != format_) {
+    format_ = format;
+    decoder_ = CreateAudioDecoder(packet.codec, sample_rate);
+    encoder_.reset();
+    pending_samples_.clear();
+  }
+  Samples samples = decoder_->DecodePacket(packet.payload);
+  if (samples.empty()) counters_.Increment("audio_malformed_packets");
+  return samples;
+}
+
+void AudioIngress::TranscodePacket(const Frame& packet) {
+  const int sample_rate = GetSampleRate(packet.codec);
+  const Samples samples = DecodePacket(packet, sample_rate);
+  if (samples.empty()) return;
+  if (!encoder_) encoder_ = CreateAudioEncoder(Codec::kOpus, sample_rate);
+
+  const CaptureTime start_time =
+      packet.position.capture_time - TimeDelta(1s) * std::ssize(pending_samples_) / sample_rate;
+  const bool is_contiguous = std::chrono::abs(start_time - pending_time_) < kAudioPacketDuration / 2;
+  if (!is_contiguous) pending_samples_.clear();
+  pending_time_ = is_contiguous ? start_time : packet.position.capture_time;
+  pending_samples_.insert(pending_samples_.end(), samples.begin(), samples.end());
+
+  const size_t sample_count = GetPacketSampleCount(sample_rate);
+  SampleView remaining = pending_samples_;
+  for (; remaining.size() >= sample_count; remaining = remaining.subspan(sample_count)) {
+    auto output = std::make_shared<Frame>(packet);
+    output->codec = Codec::kOpus;
+    output->position.capture_time = std::exchange(pending_time_, pending_time_ + kAudioPacketDuration);
+    output->audio_level = ComputeAudioLevel(remaining.first(sample_count));
+    if (output->audio_level == kSilentAudioLevel) continue;
+    output->payload = encoder_->EncodePacket(remaining.first(sample_count));
+    on_packet_(output);
+  }
+  pending_samples_.erase(pending_samples_.begin(), pending_samples_.end() - std::ssize(remaining));
+}
+
+}  // namespace ronde

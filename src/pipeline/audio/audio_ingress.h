@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "base/counters.h"
+#include "base/io/scheduler.h"
+#include "pipeline/audio/audio_codec.h"
+
+namespace ronde {
+
+// Converts the packets of one microphone to the form that the cluster routes: 20 ms of Opus with an audio
+// level. A packet that has this form passes unchanged, and one that only lacks the level is decoded but not
+// encoded again.
+class AudioIngress {
+ public:
+  using PacketCallback = std::function<void(const std::shared_ptr<Frame>& packet)>;
+
+  // `has_audio_level` is true if the sender negotiated the RFC 6464 header extension.
+  AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
+               PacketCallback on_packet);
+
+  // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet, and audio that
+  // arrives at more than twice its real-time rate.
+  void AddPacket(const std::shared_ptr<Frame>& packet);
+
+ private:
+  bool AdmitAudio(TimeDelta duration);
+  // Counts a malformed packet, for which it returns no samples.
+  Samples DecodePacket(const Frame& packet, int sample_rate);
+  void TranscodePacket(const Frame& packet);
+
+  const bool has_audio_level_;
+  const Scheduler& scheduler_;
+  Counters& counters_;
+  const PacketCallback on_packet_;
+  // The codec and the rate that `decoder_`, `encoder_` and `pending_samples_` are for.
+  std::pair<Codec, int> format_{};
+  std::unique_ptr<AudioDecoder> decoder_;
+  std::unique_ptr<AudioEncoder> encoder_;
+  // Less than one output packet, starting at `pending_time_`.
+  Samples pending_samples_;
+  CaptureTime pending_time_;
+  // When the admitted audio would have finished arriving at the maximum rate.
+  Timestamp admitted_until_;
+};
+
+}  // namespace ronde

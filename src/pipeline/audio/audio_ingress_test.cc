@@ -1,0 +1,112 @@
+#include "pipeline/audio/audio_ingress.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "pipeline/audio/audio_test_support.h"
+#include "testing/simulated_io/simulated_world.h"
+
+namespace ronde {
+namespace {
+
+class Microphone {
+ public:
+  explicit Microphone(bool has_audio_level)
+      : ingress_(has_audio_level, world.AddHost(), counters,
+                 [this](const FramePointer& packet) { packets.push_back(packet); }) {}
+
+  std::shared_ptr<Frame> SendPacket(Codec codec, TimeDelta time, Bytes payload) {
+    auto packet = std::make_shared<Frame>(Frame{.codec = codec,
+                                                .position = {1, CaptureTime(time)},
+                                                .audio_level = 40,
+                                                .payload = std::move(payload)});
+    ingress_.AddPacket(packet);
+    return packet;
+  }
+
+  simulation::SimulatedWorld world;
+  Counters counters;
+  std::vector<FramePointer> packets;
+
+ private:
+  AudioIngress ingress_;
+};
+
+Bytes EncodeTone(Codec codec, int packet_count) {
+  const auto encoder = CreateAudioEncoder(codec, GetSampleRate(codec));
+  Bytes stream;
+  for (int index = 0; index < packet_count; ++index)
+    AppendBytes(stream, encoder->EncodePacket(GenerateTone(500, 20, GetSampleRate(codec))));
+  return stream;
+}
+
+TEST(AudioIngressTest, PassesOpusUnchangedAndComputesMissingLevel) {
+  for (const bool has_audio_level : {true, false}) {
+    Microphone microphone(has_audio_level);
+    const FramePointer packet = microphone.SendPacket(Codec::kOpus, 0s, EncodeTone(Codec::kOpus, 1));
+    EXPECT_THAT(microphone.packets, testing::ElementsAre(packet));
+    EXPECT_NEAR(packet->audio_level, has_audio_level ? 40 : 20, 2);
+  }
+}
+
+TEST(AudioIngressTest, TreatsDtxPacketAsSilence) {
+  EXPECT_EQ(Microphone(false).SendPacket(Codec::kOpus, 0s, {15 << 3})->audio_level, kSilentAudioLevel);
+}
+
+TEST(AudioIngressTest, ConvertsEachCodecAndPacketDurationToOpus) {
+  constexpr int kBytesPerMillisecond = 8;
+  for (const Codec codec : {Codec::kPcmu, Codec::kPcma, Codec::kG722}) {
+    for (const int duration_ms : {10, 20, 30, 60}) {
+      Microphone microphone(false);
+      const Bytes stream = EncodeTone(codec, 30);
+      for (int time_ms = 0; time_ms < 600; time_ms += duration_ms) {
+        const auto begin = stream.begin() + ptrdiff_t{time_ms} * kBytesPerMillisecond;
+        microphone.SendPacket(codec, time_ms * 1ms,
+                              {begin, begin + ptrdiff_t{duration_ms} * kBytesPerMillisecond});
+      }
+      ASSERT_EQ(microphone.packets.size(), 30);
+      const auto decoder = CreateAudioDecoder(Codec::kOpus, 48'000);
+      Samples samples;
+      for (int index = 0; index < 30; ++index) {
+        EXPECT_EQ(microphone.packets[index]->position.capture_time, CaptureTime(index * 20ms));
+        samples = decoder->DecodePacket(microphone.packets[index]->payload);
+      }
+      EXPECT_NEAR(MeasureTone(samples, 500, 48'000), -20, 1);
+      EXPECT_NEAR(microphone.packets.back()->audio_level, 20, 1);
+    }
+  }
+}
+
+TEST(AudioIngressTest, KeepsCaptureTimesAcrossLoss) {
+  Microphone microphone(false);
+  Bytes payload = EncodeTone(Codec::kPcmu, 2);
+  payload.resize(240);
+  microphone.SendPacket(Codec::kPcmu, 0ms, payload);
+  microphone.SendPacket(Codec::kPcmu, 90ms, payload);
+  ASSERT_EQ(microphone.packets.size(), 2);
+  EXPECT_EQ(microphone.packets[1]->position.capture_time, CaptureTime(90ms));
+}
+
+TEST(AudioIngressTest, LimitsAudioToTwiceRealTimeAfterBurst) {
+  for (const int packets_per_interval : {2, 50}) {
+    Microphone microphone(true);
+    for (int interval = 0; interval < 500; ++interval) {
+      for (int count = 0; count < packets_per_interval; ++count)
+        microphone.SendPacket(Codec::kOpus, 0s, {15 << 3});
+      microphone.world.RunFor(20ms);
+    }
+    EXPECT_EQ(microphone.packets.size(), packets_per_interval == 2 ? 1000 : 1248);
+  }
+}
+
+RC_GTEST_PROP(AudioIngressTest, EmitsOnlyOpusOfTheClusterDuration, (const std::vector<Bytes>& payloads)) {
+  Microphone microphone(*rc::gen::arbitrary<bool>());
+  TimeDelta time{};
+  for (const Bytes& payload : payloads)
+    microphone.SendPacket(*rc::gen::element(Codec::kOpus, Codec::kPcma, Codec::kG722), time += 20ms, payload);
+  for (const FramePointer& packet : microphone.packets)
+    RC_ASSERT(packet->codec == Codec::kOpus && GetOpusDuration(packet->payload) == kAudioPacketDuration);
+}
+
+}  // namespace
+}  // namespace ronde

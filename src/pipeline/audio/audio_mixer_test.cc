@@ -1,0 +1,191 @@
+#include "pipeline/audio/audio_mixer.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <deque>
+
+#include "media/model/source.h"
+#include "pipeline/audio/audio_test_support.h"
+#include "pipeline/audio/speech_stamp.h"
+#include "testing/simulated_io/simulated_world.h"
+
+namespace ronde {
+namespace {
+
+constexpr double kInaudibleLevel = -50;
+
+// In hertz, for speakers 1 to 5. None is a harmonic or an intermodulation product of two others.
+constexpr std::array kToneFrequencies = {450, 1100, 1900, 2600, 3150};
+
+class MixerHarness {
+ public:
+  struct Listener {
+    std::vector<MixOutput> outputs;
+    TimeDelta max_delay{};
+    Registration registration;
+  };
+
+  explicit MixerHarness(Codec codec = Codec::kOpus) : codec_(codec), mixer_(host_, counters, codec) {}
+
+  Listener& AddListener(uint64_t participant_number) {
+    Listener& listener = listeners_.emplace_back();
+    listener.registration =
+        mixer_.AddListener(ParticipantId{participant_number}, [this, &listener](const MixOutput& output) {
+          EXPECT_TRUE(listener.outputs.empty() || output.time >= listener.outputs.back().time + 20ms);
+          listener.outputs.push_back(output);
+          for (const SpeechStamp& stamp : ReadSpeechStamps(output.packet->payload))
+            listener.max_delay =
+                std::max(listener.max_delay, host_.GetNow() - arrival_times_[stamp.packet_number]);
+        });
+    return listener;
+  }
+
+  // `start_time` counts from the harness's creation.
+  void ScheduleTurn(int speaker_number, TimeDelta start_time, int packet_count, uint8_t level = 20) {
+    const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
+    const ParticipantId participant_id{static_cast<uint64_t>(speaker_number)};
+    for (int index = 0; index < packet_count; ++index) {
+      const TimeDelta time = start_time + index * kAudioPacketDuration;
+      auto packet =
+          std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
+                                        .participant_id = participant_id,
+                                        .position = {1, CaptureTime(time)},
+                                        .audio_level = level,
+                                        .payload = encoder->EncodePacket(GenerateTone(
+                                            kToneFrequencies.at(speaker_number - 1), level, 48'000))});
+      sent_stamps.push_back({participant_id, static_cast<uint32_t>(sent_stamps.size())});
+      AddSpeechStamps({&sent_stamps.back(), 1}, packet->payload);
+      arrival_times_.push_back(origin + time);
+      host_.ScheduleTask(origin + time, [this, packet] { mixer_.AddPacket(packet); });
+    }
+  }
+
+  double MeasureSpeaker(const Listener& listener, int speaker_number) const {
+    const auto decoder = CreateAudioDecoder(codec_, GetSampleRate(codec_));
+    Samples samples;
+    for (const MixOutput& output : listener.outputs)
+      std::ranges::copy(decoder->DecodePacket(output.packet->payload), std::back_inserter(samples));
+    return MeasureTone(samples, kToneFrequencies.at(speaker_number - 1), GetSampleRate(codec_));
+  }
+
+  uint64_t CountEncodedPackets() { return counters.GetCounter("audio_mix_packets_encoded"); }
+
+  simulation::SimulatedWorld world;
+  const Timestamp origin = world.GetNow();
+  Counters counters;
+  std::vector<SpeechStamp> sent_stamps;
+
+ private:
+  const Codec codec_;
+  simulation::SimulatedHost& host_ = world.AddHost();
+  AudioMixer mixer_;
+  std::vector<Timestamp> arrival_times_;
+  std::deque<Listener> listeners_;
+};
+
+TEST(AudioMixerTest, EachListenerHearsEverySpeakerExceptItself) {
+  for (const Codec codec : {Codec::kOpus, Codec::kPcmu, Codec::kPcma, Codec::kG722}) {
+    MixerHarness harness(codec);
+    std::map<int, MixerHarness::Listener*> listeners;
+    for (const int number : {1, 2, 3, 9}) listeners[number] = &harness.AddListener(number);
+    for (const int number : {1, 2, 3}) harness.ScheduleTurn(number, number * 7ms, 100);
+    harness.world.RunFor(3s);
+    for (const auto& [listener_number, listener] : listeners) {
+      EXPECT_LE(listener->max_delay, 80ms);
+      for (const int speaker_number : {1, 2, 3}) {
+        const double level = harness.MeasureSpeaker(*listener, speaker_number);
+        EXPECT_TRUE(speaker_number == listener_number ? level < kInaudibleLevel : std::abs(level + 20) < 1.5)
+            << "codec=" << GetName(codec) << " listener=" << listener_number << " speaker=" << speaker_number
+            << " level=" << level;
+      }
+    }
+  }
+}
+
+TEST(AudioMixerTest, PassesLoneSpeakerUnchangedAmongNoisyMicrophones) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 200, 70);
+  harness.ScheduleTurn(2, 5ms, 200, 65);
+  harness.ScheduleTurn(3, 1010ms, 50);
+  harness.world.RunFor(5s);
+  EXPECT_EQ(harness.CountEncodedPackets(), 0);
+  EXPECT_EQ(listener.max_delay, 0ms);
+  EXPECT_EQ(std::ranges::count(listener.outputs, 20,
+                               [](const MixOutput& output) { return output.packet->audio_level; }),
+            50);
+}
+
+TEST(AudioMixerTest, SoftSpeakerReplacesQuieterNoise) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 100, 80);
+  harness.ScheduleTurn(2, 110ms, 95, 60);
+  harness.world.RunFor(3s);
+  EXPECT_NEAR(harness.MeasureSpeaker(listener, 2), -60, 2);
+}
+
+TEST(AudioMixerTest, MutedListenersShareOneEncode) {
+  MixerHarness harness;
+  for (int number = 10; number < 270; ++number) harness.AddListener(number);
+  harness.ScheduleTurn(1, 0ms, 50);
+  harness.ScheduleTurn(2, 10ms, 50);
+  harness.world.RunFor(2s);
+  EXPECT_THAT(harness.CountEncodedPackets(), testing::AllOf(testing::Ge(45), testing::Le(50)));
+}
+
+TEST(AudioMixerTest, ListenerThatJoinsWhileSpeakingDoesNotHearItself) {
+  MixerHarness harness;
+  harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 100);
+  harness.ScheduleTurn(2, 10ms, 100);
+  harness.world.RunFor(515ms);
+  const MixerHarness::Listener& listener = harness.AddListener(2);
+  harness.world.RunFor(2s);
+  ASSERT_THAT(listener.outputs, testing::SizeIs(74));
+  for (const MixOutput& output : listener.outputs)
+    EXPECT_THAT(ReadSpeechStamps(output.packet->payload),
+                testing::ElementsAre(testing::Field(&SpeechStamp::participant_id, ParticipantId{1})));
+}
+
+TEST(AudioMixerTest, OverlappingTurnsDoNotAccumulateDelay) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  for (int turn = 0; turn < 40; ++turn) {
+    harness.ScheduleTurn(1 + turn % 2, turn * 1185ms, 10);
+    harness.ScheduleTurn(1 + turn % 2, turn * 1185ms + 200ms, 50, 70);
+  }
+  harness.world.RunFor(50s);
+  for (const MixOutput& output : listener.outputs) EXPECT_LE(output.time - output.arrival_time, 40ms);
+}
+
+RC_GTEST_PROP(AudioMixerTest, DeliversEachPacketOfAlternatingSpeakersOnce, ()) {
+  MixerHarness harness;
+  std::map<uint64_t, MixerHarness::Listener*> listeners;
+  for (const int number : {1, 2, 9}) listeners[number] = &harness.AddListener(number);
+  TimeDelta time = 100ms;
+  int speaker_number = 0;
+  for (int turn = 0; turn < 6; ++turn) {
+    speaker_number = *rc::gen::distinctFrom(rc::gen::inRange(1, 6), speaker_number);
+    time += *rc::gen::inRange(-80, 80) * 1ms;
+    harness.ScheduleTurn(speaker_number, time, 15);
+    time += 300ms;
+  }
+  harness.world.RunFor(5s);
+  for (const auto& [number, listener] : listeners) {
+    std::vector<SpeechStamp> expected_stamps = harness.sent_stamps;
+    std::erase_if(expected_stamps, [id = ParticipantId{number}](const SpeechStamp& stamp) {
+      return stamp.participant_id == id;
+    });
+    std::vector<SpeechStamp> actual_stamps;
+    for (const MixOutput& output : listener->outputs)
+      std::ranges::copy(ReadSpeechStamps(output.packet->payload), std::back_inserter(actual_stamps));
+    std::ranges::sort(actual_stamps, {}, &SpeechStamp::packet_number);
+    RC_ASSERT(actual_stamps == expected_stamps);
+    RC_ASSERT(listener->max_delay <= 80ms);
+  }
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "media/model/rectangle.h"
+#include "media/model/rendition.h"
+
+namespace ronde {
+
+// Returns the cell of each of `sources` in a composite of `format`. The cells do not overlap.
+std::vector<Rectangle> ComputeTileCells(CompositeLayout layout, std::span<const VideoSource> sources,
+                                        const VideoFormat& format);
+
+}  // namespace ronde

@@ -1,0 +1,151 @@
+#include "pipeline/encoding/compositor.h"
+
+#include <algorithm>
+
+#include "media/model/composite_time.h"
+#include "pipeline/encoding/composite_layout.h"
+#include "pipeline/encoding/source_input.h"
+
+namespace ronde {
+namespace {
+
+// Keeps two pictures apart on the 90 kHz RTP clock, also when the second follows a late one at once.
+constexpr TimeDelta kMinCaptureInterval = 1ms;
+// A handover that takes longer leaves a gap in the recording, instead of one long frame.
+constexpr TimeDelta kMaxHandoverInterval = 400ms;
+// Removed tiles are kept for their transit times.
+constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
+
+// Rounded up, so that a recording never has more frames than its playback has ticks.
+TimeDelta GetFrameInterval(const VideoFormat& format) {
+  return (TimeDelta(1s) - 1us) / format.frame_rate + 1us;
+}
+
+}  // namespace
+
+Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput& output)
+    : environment_(environment),
+      output_(output),
+      format_(output.GetKey().GetFormat()),
+      clock_offset_(environment.scheduler.GetWallTime().time_since_epoch() -
+                    environment.scheduler.GetNow().time_since_epoch()),
+      frame_timer_(environment.scheduler,
+                   [this] {
+                     if (!output_.IsWriting()) return;
+                     if (std::exchange(is_picture_due_, true))
+                       environment_.counters.Increment("encoding_pictures_skipped");
+                     ComposeDuePicture();
+                   }),
+      recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
+        output_.WriteRecordingAudio(GetCaptureTime(time), packet);
+      }) {
+  output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
+                       .on_position_reported = [this](FramePosition position) { AdvanceClock(position); }});
+  frame_timer_.StartPeriodic(GetFrameInterval(format_));
+}
+
+void Compositor::SetContent(const StartRenditionRequest& request) {
+  is_recording_ = request.overlay.is_recording;
+  recording_audio_.SetLocations(request.audio_locations);
+  const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_);
+  const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
+  for (const VideoSource& source : request.tiles) {
+    Tile& tile = tiles_.try_emplace(source.id, source.id).first->second;
+    tile.cell = cells[visible_tiles_.size()];
+    const auto name = request.overlay.names.find(source.id.participant_id);
+    tile.name = name != request.overlay.names.end() ? name->second : "";
+    if (!tile.reader) {
+      tile.reader = environment_.backend.create_reader(
+          source.id, std::bind_front(&Compositor::HandleFrame, this, std::ref(tile)));
+    }
+    const StreamTarget target = SelectInputLayer(source, tile.cell.height, format_.frame_rate);
+    tile.reader->SetTarget(target);
+    tile.frame_interval = GetFrameInterval(source.layers[*target.layer_index].format);
+    tile.removal_time.reset();
+    visible_tiles_.push_back(&tile);
+  }
+  for (Tile* tile : previous_tiles) {
+    if (std::ranges::count(visible_tiles_, tile) > 0) continue;
+    tile->reader.reset();
+    tile->has_input = false;
+    tile->state.ClearFrames();
+    tile->removal_time = environment_.scheduler.GetNow();
+  }
+  EraseRemovedTiles();
+}
+
+bool Compositor::HasAllInputs() const { return std::ranges::all_of(visible_tiles_, &Tile::has_input); }
+
+// The first picture starts where the predecessor's last one ends, so that a recording is contiguous.
+void Compositor::ContinueAfter(FramePosition position) {
+  AdvanceClock(position);
+  continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
+}
+
+void Compositor::HideFrozenTile(SourceId source, TimeDelta capture_time) {
+  const auto tile = tiles_.find(source);
+  if (tile != tiles_.end() && tile->second.state.HideFrame(capture_time))
+    environment_.counters.Increment("encoding_hidden_tiles");
+}
+
+void Compositor::EraseRemovedTiles() {
+  const Timestamp expiry_time = environment_.scheduler.GetNow() - TileState::kTransitWindow;
+  const auto get_removal_time = [](const auto& entry) {
+    return entry.second.removal_time.value_or(Timestamp::max());
+  };
+  while (!tiles_.empty()) {
+    const auto oldest = std::ranges::min_element(tiles_, {}, get_removal_time);
+    if (tiles_.size() <= kMaxTileCount && get_removal_time(*oldest) >= expiry_time) return;
+    tiles_.erase(oldest);
+  }
+}
+
+void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image) {
+  const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
+  if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
+  last_input_time_ = environment_.scheduler.GetNow();
+  tile.has_input = true;
+  tile.state.AddFrame(frame, *capture_time, last_input_time_, image);
+}
+
+// A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
+// moment.
+void Compositor::ComposeDuePicture() {
+  if (!is_picture_due_ || !output_.IsReady()) return;
+  is_picture_due_ = false;
+  // A frozen tile keeps the frame that viewers saw last, so a picture that is not written must not select
+  // any.
+  if (!output_.CheckLease()) return;
+  const Timestamp now = environment_.scheduler.GetNow();
+  CaptureTime capture_time = GetCaptureTime(now);
+  if (const auto time = std::exchange(continuation_time_, std::nullopt);
+      time > capture_time - kMaxHandoverInterval)
+    capture_time = *time;
+  last_capture_time_ = AlignCompositeTime(std::max(capture_time, last_capture_time_ + kMinCaptureInterval),
+                                          output_.GetKey().rung);
+  Picture picture{.position = {.capture_time = last_capture_time_},
+                  .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
+                  .scene = {.is_recording = is_recording_}};
+  for (Tile* tile : visible_tiles_) {
+    const std::optional<TileStamp> stamp = tile->state.SelectFrame(tile->frame_interval, now);
+    if (stamp) picture.stamp.tiles.push_back(*stamp);
+    // A screen sends nothing while its content is static, and its last image is then still correct.
+    const bool is_frozen =
+        tile->state.IsHidden() ||
+        (stamp && stamp->is_late && (stamp->source.kind != SourceKind::kScreen || tile->state.IsDelayed()));
+    picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
+  }
+  output_.EncodePicture(std::move(picture));
+}
+
+// The previous writer's wall clock may have been ahead of this node's.
+void Compositor::AdvanceClock(FramePosition reported_position) {
+  const CaptureTime min_time = reported_position.capture_time + GetFrameInterval(format_);
+  const TimeDelta step = min_time - GetCaptureTime(environment_.scheduler.GetNow());
+  if (step <= TimeDelta::zero()) return;
+  clock_offset_ += step;
+  output_.RequestKeyframe();
+  environment_.counters.Increment("encoding_timeline_steps");
+}
+
+}  // namespace ronde

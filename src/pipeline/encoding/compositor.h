@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "pipeline/encoding/picture_producer.h"
+#include "pipeline/encoding/recording_audio.h"
+#include "pipeline/encoding/rendition_output.h"
+#include "pipeline/encoding/tile_state.h"
+
+namespace ronde {
+
+// Produces a composite on its own clock, from the newest decodable frame of each tile. It never waits for
+// one.
+class Compositor : public PictureProducer {
+ public:
+  // `environment` and `output` outlive this object.
+  Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
+
+  void SetContent(const StartRenditionRequest& request) override;
+  Timestamp GetLastInputTime() const override { return last_input_time_; }
+  bool HasAllInputs() const override;
+  void ContinueAfter(FramePosition position) override;
+  // See HideFrozenTileMessage.
+  void HideFrozenTile(SourceId source, TimeDelta capture_time);
+
+ private:
+  struct Tile {
+    explicit Tile(SourceId source) : state(source) {}
+
+    TileState state;
+    // Null while the tile is not in the composite.
+    std::unique_ptr<SourceReader> reader;
+    Rectangle cell;
+    std::string name;
+    TimeDelta frame_interval{};
+    bool has_input = false;
+    // Set while the tile is not in the composite.
+    std::optional<Timestamp> removal_time;
+  };
+
+  void HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image);
+  void EraseRemovedTiles();
+  void ComposeDuePicture();
+  CaptureTime GetCaptureTime(Timestamp now) const {
+    return CaptureTime(now.time_since_epoch() + clock_offset_);
+  }
+  void AdvanceClock(FramePosition reported_position);
+
+  const RenditionEnvironment& environment_;
+  RenditionOutput& output_;
+  const VideoFormat format_;
+  std::map<SourceId, Tile> tiles_;
+  std::vector<Tile*> visible_tiles_;
+  Timestamp last_input_time_;
+  // From the monotonic clock to the composite's timeline. It never decreases.
+  TimeDelta clock_offset_;
+  CaptureTime last_capture_time_;
+  // The capture time of the first picture after a handover.
+  std::optional<CaptureTime> continuation_time_;
+  bool is_recording_ = false;
+  bool is_picture_due_ = false;
+  Timer frame_timer_;
+  RecordingAudio recording_audio_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "base/io/timer.h"
+#include "cluster/membership/membership.h"
+#include "pipeline/encoding/ownership_record.h"
+
+namespace ronde {
+
+// Acquires and releases the ownership of renditions for one node incarnation, by compare-and-swap in the
+// metadata store. A key changes hands only if it is absent or its owner is revoked
+// (docs/develop/encoding.md).
+class OwnershipRegistry {
+ public:
+  // The owner is this node, under a new epoch, or another node that is still registered.
+  using Callback = std::function<void(const Result<Ownership>&)>;
+
+  // `is_in_use` must return true from `AcquireOwnership` until the node has stopped writing the rendition.
+  OwnershipRegistry(Scheduler& scheduler, MetadataStore& metadata_store, const Membership& membership,
+                    std::function<bool(const RenditionId&)> is_in_use);
+
+  // Destroying the result cancels the callback and any further transaction.
+  Registration AcquireOwnership(const RenditionId& id, Callback callback);
+  // Deletes the key in the background if it names this node and is not in use. Retries after errors.
+  void ReleaseOwnership(const RenditionId& id);
+  // The same in one transaction, for a rendition that has stopped after it ran under `epoch`.
+  void ReleaseEpoch(const RenditionId& id, Epoch epoch, std::function<void()> on_finished);
+
+ private:
+  struct Acquisition {
+    RenditionId id;
+    Callback callback;  // Null once cancelled.
+    int attempt_count = 0;
+  };
+  using AcquisitionPointer = std::shared_ptr<Acquisition>;
+
+  // Replaces the key's value at `expected_revision`, which names `previous_owner`.
+  void WriteOwner(const AcquisitionPointer& acquisition, Revision expected_revision,
+                  std::optional<NodeIdentity> previous_owner);
+  void HandleWriteResponse(const AcquisitionPointer& acquisition, Revision expected_revision,
+                           const Result<MetadataResponse>& response);
+  void DeleteOwnKey(const RenditionId& id, const MetadataEntry& entry);
+  void ScheduleReleaseRetry(const RenditionId& id);
+
+  MetadataStore& metadata_store_;
+  const NodeIdentity self_;
+  const std::function<bool(const RenditionId&)> is_in_use_;
+  std::set<RenditionId> failed_releases_;
+  Timer retry_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#include "pipeline/encoding/ownership_sweeper.h"
+
+#include "cluster/membership/rendezvous_hash.h"
+#include "pipeline/encoding/ownership_record.h"
+
+namespace ronde {
+namespace {
+
+// At most 1,000 keys are read or deleted per second.
+constexpr int kPageSize = 100;
+constexpr TimeDelta kPageInterval = 100ms;
+
+}  // namespace
+
+OwnershipSweeper::OwnershipSweeper(Scheduler& scheduler, MetadataStore& metadata_store,
+                                   const Membership& membership, Counters& counters)
+    : metadata_store_(metadata_store),
+      membership_(membership),
+      counters_(counters),
+      timer_(scheduler, [this] { ReadNextPage(); }) {
+  timer_.StartAfter(kSweepInterval);
+}
+
+void OwnershipSweeper::ReadNextPage() {
+  const NodeRecord* sweeping_node = SelectNodeByHash(membership_.GetLiveNodes(), kOwnershipPrefix);
+  if (sweeping_node == nullptr || sweeping_node->identity != membership_.GetSelf().identity)
+    return FinishSweep();
+  metadata_store_.ExecuteTransaction({.reads = {{.key = std::string(kOwnershipPrefix),
+                                                 .is_prefix = true,
+                                                 .start_after = last_key_,
+                                                 .limit = kPageSize}}},
+                                     guard_.Bind(std::bind_front(&OwnershipSweeper::HandlePage, this)));
+}
+
+void OwnershipSweeper::HandlePage(const Result<MetadataResponse>& response) {
+  if (!response) return FinishSweep();
+  const std::vector<MetadataEntry>& entries = response->reads.at(0);
+  for (const MetadataEntry& entry : entries) {
+    const Result<Ownership> ownership = DecodeOwnership(entry);
+    if (!ownership || membership_.IsLive(ownership->owner)) continue;
+    metadata_store_.ExecuteTransaction(
+        {.conditions = {{entry.key, entry.revision}, MakeRevokedCondition(ownership->owner)},
+         .writes = {{.key = entry.key}}},
+        guard_.Bind([this](const Result<MetadataResponse>& deletion) {
+          if (deletion && deletion->conditions_held) counters_.Increment("encoding_ownership_keys_swept");
+        }));
+  }
+  if (std::ssize(entries) < kPageSize) return FinishSweep();
+  last_key_ = entries.back().key;
+  timer_.StartAfter(kPageInterval);
+}
+
+void OwnershipSweeper::FinishSweep() {
+  last_key_.clear();
+  timer_.StartAfter(kSweepInterval);
+}
+
+}  // namespace ronde

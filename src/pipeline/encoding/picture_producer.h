@@ -1,0 +1,22 @@
+#pragma once
+
+#include "pipeline/encoding/rendition_messages.h"
+
+namespace ronde {
+
+// Turns source streams into the pictures of a RenditionOutput: a compositor or a transcoder.
+class PictureProducer {
+ public:
+  virtual ~PictureProducer() = default;
+
+  // `request` is valid.
+  virtual void SetContent(const StartRenditionRequest& request) = 0;
+  // When the latest decodable frame of any source arrived.
+  virtual Timestamp GetLastInputTime() const = 0;
+  // True once each source has delivered a decodable frame.
+  virtual bool HasAllInputs() const = 0;
+  // Continues the stream of a predecessor whose last frame was at `position`.
+  virtual void ContinueAfter(FramePosition position) = 0;
+};
+
+}  // namespace ronde

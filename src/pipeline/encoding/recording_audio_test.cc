@@ -1,0 +1,101 @@
+#include "pipeline/encoding/recording_audio.h"
+
+#include <gmock/gmock.h>
+
+#include "pipeline/encoding/encoding_test_support.h"
+
+namespace ronde {
+namespace {
+
+// A microphone on node 1, whose clock is unrelated to that of the recording's writer on node 0.
+class RecordingAudioTest : public testing::Test {
+ protected:
+  RecordingAudioTest() {
+    request.recording_id = "call-1";
+    request.audio_locations = {publication->GetLocation()};
+    RunFor(500ms);
+  }
+
+  // Refreshes the rendition as a controller does.
+  void RunFor(TimeDelta duration) {
+    const Timestamp end_time = cluster.world.GetNow() + duration;
+    while (cluster.world.GetNow() < end_time) {
+      cluster.StartRendition(0, request);
+      cluster.world.RunFor(std::clamp<TimeDelta>(end_time - cluster.world.GetNow(), 0s, 1s));
+    }
+  }
+
+  // One packet is sent per `interval`, and none before `earliest_arrival`. Times count from `origin`.
+  void ScheduleSpeech(TimeDelta start_time, TimeDelta end_time, TimeDelta interval = 20ms,
+                      TimeDelta earliest_arrival = 0s) {
+    for (int index = 0; start_time + index * interval < end_time; ++index) {
+      const auto packet =
+          std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
+                                        .epoch = Epoch{1},
+                                        .participant_id = ParticipantId{7},
+                                        .position = {1, CaptureTime(5h + start_time + index * 20ms)},
+                                        .audio_level = 20,
+                                        .payload = {0xf8, 0xff, 0xfe}});
+      send_times.push_back(start_time + index * interval);
+      cluster.nodes.GetNode(1).host.ScheduleTask(origin + std::max(earliest_arrival, send_times.back()),
+                                                 [this, packet] { publication->SendFrame(packet); });
+    }
+  }
+
+  // Returns how far each packet is from the composite frames of the moment at which it was sent.
+  std::vector<int64_t> MeasureOffsetsMs() {
+    const TestRecording& recording = cluster.recordings.at(0);
+    EXPECT_EQ(recording.audio.size(), send_times.size());
+    std::vector<int64_t> offsets_ms;
+    offsets_ms.reserve(recording.audio.size());
+    for (size_t index = 0; index < recording.audio.size(); ++index)
+      offsets_ms.push_back(
+          std::abs((recording.audio[index].first - composite_origin - send_times.at(index)) / 1ms));
+    return offsets_ms;
+  }
+
+  EncodingCluster cluster{2};
+  const Timestamp origin = cluster.world.GetNow();
+  const CaptureTime composite_origin{cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch()};
+  const std::unique_ptr<Publication> publication = cluster.routers[1].Publish(StreamId{77}, Epoch{1}, {});
+  StartRenditionRequest request = cluster.CreateCompositeRequest();
+  std::vector<TimeDelta> send_times;
+};
+
+TEST_F(RecordingAudioTest, KeepsTheLengthOfDtxSilence) {
+  ScheduleSpeech(1s, 11s);
+  ScheduleSpeech(41s, 51s);
+  RunFor(52s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(5)));
+}
+
+TEST_F(RecordingAudioTest, AlignsWithVideoThatStartsLater) {
+  ScheduleSpeech(1s, 30s);
+  RunFor(20s);
+  cluster.AddBrowser(1);
+  request.tiles = cluster.CreateCompositeRequest().tiles;
+  RunFor(11s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(5)));
+  const Frame& frame = *cluster.recordings[0].frames.back();
+  const TileStamp tile = ReadFrameStamp(frame.codec, frame.payload)->tiles.at(0);
+  EXPECT_LE(std::chrono::abs(frame.position.capture_time - composite_origin -
+                             (Timestamp(tile.capture_time) - origin)),
+            40ms);
+}
+
+TEST_F(RecordingAudioTest, FollowsSenderClockThatDrifts) {
+  ScheduleSpeech(1s, 31s, 20'200us);
+  ScheduleSpeech(40s, 70s, 19'800us);
+  RunFor(71s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(45)));
+}
+
+TEST_F(RecordingAudioTest, RecoversFromLateFirstPacket) {
+  ScheduleSpeech(1s, 5s, 20ms, 1400ms);
+  RunFor(6s);
+  const std::vector<int64_t> offsets_ms = MeasureOffsetsMs();
+  EXPECT_THAT(std::vector(offsets_ms.begin() + 20, offsets_ms.end()), testing::Each(testing::Le(25)));
+}
+
+}  // namespace
+}  // namespace ronde

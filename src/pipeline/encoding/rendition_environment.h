@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "base/counters.h"
+#include "cluster/membership/membership.h"
+#include "media/model/recording_sink.h"
+#include "pipeline/encoding/video_encoder.h"
+#include "pipeline/relay/stream_router.h"
+
+namespace ronde {
+
+using RecordingSinkFactory = std::function<std::unique_ptr<RecordingSink>(
+    const std::string& recording_id, Epoch epoch, std::function<void()> request_keyframe)>;
+
+// What renditions use of their node. The referenced objects outlive them.
+struct RenditionEnvironment {
+  Scheduler& scheduler;
+  Membership& membership;
+  StreamRouter& router;
+  Counters& counters;
+  EncoderBackend backend;
+  RecordingSinkFactory create_recording_sink;
+};
+
+}  // namespace ronde

@@ -1,0 +1,259 @@
+#include "pipeline/encoding/rendition_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include "pipeline/encoding/compositor.h"
+#include "pipeline/encoding/request_validation.h"
+#include "pipeline/encoding/transcoder.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kIdleCheckInterval = 1s;
+// A controller has one request in flight, and a call has more than one controller only for a moment.
+constexpr size_t kMaxWaitingRequests = 16;
+// Covers the keyframes of rate-limited senders. A source that has none by then is frozen anyway.
+constexpr TimeDelta kInputTimeout = 2s;
+constexpr TimeDelta kInputPollInterval = 50ms;
+constexpr TimeDelta kReleaseTimeout = 500ms;
+
+}  // namespace
+
+struct RenditionHost::Rendition {
+  void ApplyRequest() {
+    if (producer) producer->SetContent(request);
+    if (IsRunning()) output->SetRecording(request.recording_id);
+  }
+  bool IsRunning() const { return output && output->IsWriting(); }
+  StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }
+
+  // The newest request.
+  StartRenditionRequest request;
+  NodeIdentity requester;
+  Timestamp last_use_time;
+
+  // Until the ownership is acquired.
+  Registration acquisition;
+  std::vector<Responder> responders;
+
+  CallbackGuard handover_guard;
+
+  // From then on, or from the start of a handover.
+  std::unique_ptr<RenditionOutput> output;
+  std::unique_ptr<PictureProducer> producer;
+};
+
+RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messenger,
+                             MetadataStore& metadata_store)
+    : environment_(std::move(environment)),
+      messenger_(messenger),
+      ownership_registry_(environment_.scheduler, metadata_store, environment_.membership,
+                          [this](const RenditionId& id) { return renditions_.contains(id); }),
+      ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
+                         environment_.counters),
+      idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
+      start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
+          std::bind_front(&RenditionHost::HandleStartRequest, this))),
+      stop_handler_(messenger.RegisterRequestHandler<StopRenditionRequest>(
+          [this](const NodeIdentity& sender, const StopRenditionRequest& request, const auto& responder) {
+            responder(HandleStopRequest(sender, request));
+          })),
+      release_handler_(messenger.RegisterRequestHandler<ReleaseRenditionRequest>(
+          std::bind_front(&RenditionHost::HandleReleaseRequest, this))),
+      hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
+          [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
+  idle_timer_.StartPeriodic(kIdleCheckInterval);
+}
+
+RenditionHost::~RenditionHost() = default;
+
+std::vector<HostedRendition> RenditionHost::ListRenditions() const {
+  std::vector<HostedRendition> renditions;
+  for (const auto& [id, rendition] : renditions_) {
+    if (rendition->IsRunning()) {
+      const RenditionOutput* output = rendition->output.get();
+      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId()});
+    }
+  }
+  return renditions;
+}
+
+void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request,
+                                       Responder responder) {
+  if (const Status status = ValidateStartRequest(request); !status) return responder(status.GetError());
+  if (const Status status = CheckSender(sender); !status) return responder(status.GetError());
+  const RenditionId id{request.call_id, request.key};
+  const bool is_new = !renditions_.contains(id);
+  if (is_new) {
+    if (const std::optional<StartOutcome> refusal = AdmitRendition(id)) {
+      return responder(StartRenditionResponse{.outcome = *refusal});
+    }
+  }
+  Rendition& rendition = *renditions_.at(id);
+  rendition.last_use_time = environment_.scheduler.GetNow();
+  if (sender != rendition.requester || request.version >= rendition.request.version) {
+    rendition.requester = sender;
+    rendition.request = std::move(request);
+  }
+  if (is_new && rendition.request.predecessor) {
+    CreateProducer(id);
+    rendition.ApplyRequest();
+    ContinueHandover(id, *rendition.request.predecessor, rendition.last_use_time + kInputTimeout);
+  } else if (is_new) {
+    AcquireOwnership(id);
+  } else {
+    rendition.ApplyRequest();
+  }
+  if (rendition.IsRunning()) {
+    responder(rendition.GetResponse());
+  } else if (rendition.responders.size() < kMaxWaitingRequests) {
+    rendition.responders.push_back(std::move(responder));
+  } else {
+    responder(Error{ErrorCode::kResourceExhausted,
+                    fmt::format("call_id={} key={} is starting and has request_count={} waiting", id.call_id,
+                                id.key.ToString(), kMaxWaitingRequests)});
+  }
+}
+
+Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request) {
+  if (Status status = ValidateRenditionId(request.call_id, request.key); !status) return status;
+  if (Status status = CheckSender(sender); !status) return status;
+  const RenditionId id{request.call_id, request.key};
+  if (renditions_.contains(id)) StopRendition(id, "requested");
+  return kOk;
+}
+
+void RenditionHost::HandleReleaseRequest(
+    const NodeIdentity& sender, const ReleaseRenditionRequest& request,
+    const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder) {
+  if (const Status status = CheckSender(sender); !status) return responder(status.GetError());
+  const RenditionId id{request.call_id, request.key};
+  const auto entry = renditions_.find(id);
+  if (entry == renditions_.end() || !entry->second->IsRunning() ||
+      entry->second->output->GetLocation().epoch != request.epoch)
+    return responder(std::optional<FramePosition>());
+  const std::optional<FramePosition> last_position = entry->second->output->GetLastPosition();
+  RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
+  environment_.counters.Increment("encoding_handovers");
+  ownership_registry_.ReleaseEpoch(id, request.epoch,
+                                   [responder, last_position] { responder(last_position); });
+}
+
+void RenditionHost::HideFrozenTile(const HideFrozenTileMessage& message) {
+  const auto entry = renditions_.find({message.call_id, message.key});
+  if (entry == renditions_.end()) return;
+  if (auto* compositor = dynamic_cast<Compositor*>(entry->second->producer.get()))
+    compositor->HideFrozenTile(message.source, message.capture_time);
+}
+
+// A controller that resumes after a pause must not undo the work of its successor.
+Status RenditionHost::CheckSender(const NodeIdentity& sender) const {
+  if (!environment_.membership.IsRevoked(sender)) return kOk;
+  return Error{ErrorCode::kStaleEpoch, fmt::format("requester node_id={} incarnation={} is revoked",
+                                                   ToInteger(sender.id), ToInteger(sender.incarnation))};
+}
+
+std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id) {
+  Membership& membership = environment_.membership;
+  if (!membership.HasLease() || !membership.IsControlPlaneReachable()) {
+    return StartOutcome::kControlPlaneUnavailable;
+  }
+  if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
+      membership.IsUnschedulable(membership.GetSelf().identity.id)) {
+    environment_.counters.Increment("encoding_starts_without_slot");
+    // A write that timed out may have made this node the owner, which would keep other nodes from starting.
+    ownership_registry_.ReleaseOwnership(id);
+    return StartOutcome::kNoSlot;
+  }
+  renditions_.emplace(id, std::make_unique<Rendition>());
+  membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  return std::nullopt;
+}
+
+void RenditionHost::CreateProducer(const RenditionId& id) {
+  Rendition& rendition = *renditions_.at(id);
+  rendition.output = std::make_unique<RenditionOutput>(environment_, id.call_id, id.key);
+  if (id.key.IsComposite()) {
+    rendition.producer = std::make_unique<Compositor>(environment_, *rendition.output);
+  } else {
+    rendition.producer = std::make_unique<Transcoder>(environment_, *rendition.output);
+  }
+}
+
+void RenditionHost::ContinueHandover(const RenditionId& id, const StreamLocation& predecessor,
+                                     Timestamp deadline) {
+  Rendition& rendition = *renditions_.at(id);
+  if (environment_.membership.IsRevoked(predecessor.origin)) return AcquireOwnership(id);
+  const Timestamp now = environment_.scheduler.GetNow();
+  if (now < deadline && !rendition.producer->HasAllInputs()) {
+    environment_.scheduler.ScheduleTask(now + kInputPollInterval, rendition.handover_guard.Bind([=, this] {
+      ContinueHandover(id, predecessor, deadline);
+    }));
+    return;
+  }
+  // After an error, the compare-and-swap shows whether the predecessor has released the key.
+  messenger_.Call(
+      predecessor.origin.id, ReleaseRenditionRequest{id.call_id, id.key, predecessor.epoch}, kReleaseTimeout,
+      rendition.handover_guard.Bind([this, id](const Result<std::optional<FramePosition>>& position) {
+        if (position && *position) renditions_.at(id)->producer->ContinueAfter(**position);
+        AcquireOwnership(id);
+      }));
+}
+
+void RenditionHost::AcquireOwnership(const RenditionId& id) {
+  renditions_.at(id)->acquisition =
+      ownership_registry_.AcquireOwnership(id, std::bind_front(&RenditionHost::CompleteStart, this, id));
+}
+
+void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>& ownership) {
+  if (!ownership) {
+    spdlog::warn("rendition not started call_id={} key={}: {}", id.call_id, id.key.ToString(),
+                 ownership.GetError().message);
+    RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kControlPlaneUnavailable});
+    return ownership_registry_.ReleaseOwnership(id);
+  }
+  if (ownership->owner != environment_.membership.GetSelf().identity) {
+    const StreamLocation location{id.key.GetStreamId(id.call_id), ownership->owner, ownership->epoch};
+    return RemoveRendition(id, StartRenditionResponse{StartOutcome::kOwnedElsewhere, location});
+  }
+  Rendition& rendition = *renditions_.at(id);
+  if (!rendition.output) CreateProducer(id);
+  rendition.output->StartWriting(ownership->epoch);
+  rendition.ApplyRequest();
+  environment_.counters.Increment(rendition.request.admission_class == AdmissionClass::kFailover
+                                      ? "encoding_failover_starts"
+                                      : "encoding_new_starts");
+  for (const Responder& responder : std::exchange(rendition.responders, {}))
+    responder(rendition.GetResponse());
+}
+
+void RenditionHost::RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response) {
+  const auto entry = renditions_.extract(id);
+  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  for (const Responder& responder : entry.mapped()->responders) responder(response);
+}
+
+void RenditionHost::StopRendition(const RenditionId& id, std::string_view reason) {
+  const std::string description =
+      fmt::format("rendition stopped call_id={} key={} reason={}", id.call_id, id.key.ToString(), reason);
+  spdlog::info("{}", description);
+  RemoveRendition(id, Error{ErrorCode::kConflict, description});
+  ownership_registry_.ReleaseOwnership(id);
+}
+
+void RenditionHost::StopIdleRenditions() {
+  const Timestamp now = environment_.scheduler.GetNow();
+  std::vector<RenditionId> idle_ids;
+  for (const auto& [id, rendition] : renditions_) {
+    if (!rendition->IsRunning()) continue;
+    Timestamp& last_use_time = rendition->last_use_time;
+    if (rendition->output->HasSubscribers()) last_use_time = now;
+    if (rendition->output->GetRecordingId()) {
+      last_use_time = std::max(last_use_time, rendition->producer->GetLastInputTime());
+    }
+    if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
+  }
+  for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
+}
+
+}  // namespace ronde

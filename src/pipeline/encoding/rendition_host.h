@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/io/timer.h"
+#include "cluster/membership/messenger.h"
+#include "pipeline/encoding/ownership_registry.h"
+#include "pipeline/encoding/ownership_sweeper.h"
+#include "pipeline/encoding/rendition_environment.h"
+#include "pipeline/encoding/rendition_messages.h"
+
+namespace ronde {
+
+struct HostedRendition {
+  CallId call_id;
+  RenditionKey key;
+  Epoch epoch{};
+  std::optional<std::string> recording_id;
+};
+
+// The encoder role of one node incarnation: serves rendition_messages.h with the slots of the node's
+// record. See docs/develop/encoding.md.
+class RenditionHost {
+ public:
+  // A rendition stops after this long with no refresh, no subscriber and no live tile to record.
+  static constexpr TimeDelta kIdleTimeout = 10s;
+
+  RenditionHost(RenditionEnvironment environment, Messenger& messenger, MetadataStore& metadata_store);
+  ~RenditionHost();
+
+  // The running renditions, sorted by call and key.
+  std::vector<HostedRendition> ListRenditions() const;
+  // Includes the slots of renditions that are still starting.
+  int GetUsedSlotCount() const { return static_cast<int>(renditions_.size()); }
+
+ private:
+  struct Rendition;
+  using Responder = Messenger::ResponseCallback<StartRenditionRequest>;
+
+  void HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request, Responder responder);
+  Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
+  void HideFrozenTile(const HideFrozenTileMessage& message);
+  Status CheckSender(const NodeIdentity& sender) const;
+  void HandleReleaseRequest(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
+                            const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
+  // Reserves a slot, or returns the refusal.
+  std::optional<StartOutcome> AdmitRendition(const RenditionId& id);
+  void CreateProducer(const RenditionId& id);
+  // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
+  void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);
+  void AcquireOwnership(const RenditionId& id);
+  void CompleteStart(const RenditionId& id, const Result<Ownership>& ownership);
+  // Frees the slot, and answers the requests that wait for the start with `response`.
+  void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);
+  void StopRendition(const RenditionId& id, std::string_view reason);
+  void StopIdleRenditions();
+
+  const RenditionEnvironment environment_;
+  Messenger& messenger_;
+  OwnershipRegistry ownership_registry_;
+  OwnershipSweeper ownership_sweeper_;
+  // Each entry holds one slot.
+  std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
+  Timer idle_timer_;
+  Registration start_handler_;
+  Registration stop_handler_;
+  Registration release_handler_;
+  Registration hide_tile_handler_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/membership/message.h"
+#include "media/model/rendition.h"
+
+namespace ronde {
+
+// Why a slot is needed. The failover reserve is cluster-wide, so the requester applies it from the nodes'
+// loads; a node enforces only its own slot count.
+enum class AdmissionClass : uint8_t { kFailover, kComposite, kTranscode };
+
+enum class StartOutcome : uint8_t {
+  kStarted,         // The rendition runs on the node that answered.
+  kOwnedElsewhere,  // Another live node owns it: send further requests to `location.origin`.
+  kNoSlot,
+  kControlPlaneUnavailable,
+};
+
+struct StartRenditionResponse {
+  StartOutcome outcome = StartOutcome::kStarted;
+  StreamLocation location;  // For kStarted and kOwnedElsewhere.
+
+  RONDE_SERIALIZE(outcome, location)
+};
+
+// Starts a rendition, or updates and refreshes a running one. The call's controller repeats it about once a
+// second. The answer can take as long as a metadata transaction. A malformed request is kInvalidArgument.
+struct StartRenditionRequest {
+  static constexpr MessageType kType{"encoding.start_rendition", Lane::kControl};
+  using Response = StartRenditionResponse;
+
+  CallId call_id;
+  RenditionKey key;
+  AdmissionClass admission_class = AdmissionClass::kComposite;
+  CompositeLayout layout = CompositeLayout::kGrid;
+  // A composite's tiles, the main one first, or the source of a transcode. May be empty.
+  std::vector<VideoSource> tiles;
+  CompositeOverlay overlay;
+  // The recording that an H.264 composite feeds.
+  std::optional<std::string> recording_id;
+  // The audio of the call, for the recording.
+  std::vector<StreamLocation> audio_locations;
+  // A request with a lower version than the previous one from the same node only refreshes.
+  uint64_t version = 0;
+  // Asks for a handover from this location: the answer waits until the inputs are decodable and its node has
+  // stopped writing. The request only updates a rendition that is starting or running.
+  std::optional<StreamLocation> predecessor;
+
+  RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
+                  version, predecessor)
+};
+
+// From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
+// cannot switch to this one. If the tile is still frozen at `capture_time`, it is left out until it resumes.
+struct HideFrozenTileMessage {
+  static constexpr MessageType kType{"encoding.hide_frozen_tile", Lane::kControl};
+
+  CallId call_id;
+  RenditionKey key;
+  SourceId source;
+  TimeDelta capture_time{};
+
+  RONDE_SERIALIZE(call_id, key, source, capture_time)
+};
+
+// From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers once the ownership
+// is released, with the position of the last frame, if there was one.
+struct ReleaseRenditionRequest {
+  static constexpr MessageType kType{"encoding.release_rendition", Lane::kControl};
+  using Response = std::optional<FramePosition>;
+
+  CallId call_id;
+  RenditionKey key;
+  Epoch epoch{};
+
+  RONDE_SERIALIZE(call_id, key, epoch)
+};
+
+// Frees the slot, finishes the recording and releases the ownership. Succeeds if nothing is running.
+struct StopRenditionRequest {
+  static constexpr MessageType kType{"encoding.stop_rendition", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  RenditionKey key;
+
+  RONDE_SERIALIZE(call_id, key)
+};
+
+}  // namespace ronde

@@ -1,0 +1,98 @@
+#include "pipeline/encoding/rendition_output.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ronde {
+namespace {
+
+// The length of a recording's segments, and so the most that a crash of this node leaves unsaved. A shorter
+// interval costs every subscriber bandwidth. Just under 2 s, so that the 60th frame qualifies despite jitter.
+constexpr TimeDelta kRecordingKeyframeInterval = 1985ms;
+
+// A keyframe of 180p takes 200 ms on a link of 300 kbps, so the encoder's burst would overflow the queues of
+// the viewers that need such a rung.
+KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
+  return key.GetFormat().height <= 180 ? kSenderKeyframeRate : kEncoderKeyframeRate;
+}
+
+}  // namespace
+
+RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
+                                 const RenditionKey& key)
+    : environment_(environment),
+      call_id_(call_id),
+      key_(key),
+      encoder_(environment.backend.create_encoder(key)),
+      keyframe_limiter_(SelectKeyframeRate(key)) {}
+
+void RenditionOutput::StartWriting(Epoch epoch) {
+  publication_ = environment_.router.Publish(key_.GetStreamId(call_id_), epoch,
+                                             {.on_keyframe_request =
+                                                  [this] {
+                                                    RequestKeyframe();
+                                                    if (callbacks_.on_keyframe_request)
+                                                      callbacks_.on_keyframe_request();
+                                                  },
+                                              .on_position_reported =
+                                                  [this](FramePosition position) {
+                                                    if (callbacks_.on_position_reported)
+                                                      callbacks_.on_position_reported(position);
+                                                  }});
+}
+
+void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
+  if (recording_id == recording_id_) return;
+  recording_id_ = recording_id;
+  recording_sink_.reset();
+  if (!recording_id) return;
+  recording_sink_ =
+      environment_.create_recording_sink(*recording_id, GetLocation().epoch, [this] { RequestKeyframe(); });
+  needs_keyframe_ = true;
+}
+
+void RenditionOutput::EncodePicture(Picture picture) {
+  RONDE_CHECK(IsReady());
+  if (!CheckLease()) return;
+  const Timestamp now = environment_.scheduler.GetNow();
+  const bool force_keyframe = std::exchange(needs_keyframe_, false) ||
+                              (recording_sink_ && now - last_keyframe_time_ >= kRecordingKeyframeInterval) ||
+                              keyframe_limiter_.PollDueRequest(now);
+  if (force_keyframe) last_keyframe_time_ = now;
+  const StreamLocation location = GetLocation();
+  picture.stamp.source = key_.source;
+  picture.stamp.rendition = key_;
+  picture.stamp.writer = location.origin;
+  picture.stamp.epoch = location.epoch;
+  is_encoding_ = true;
+  encoder_->EncodePicture(picture, force_keyframe, [this](const Result<FramePointer>& frame) {
+    is_encoding_ = false;
+    if (!frame) {
+      environment_.counters.Increment("encoding_encode_errors");
+      spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
+    } else if (CheckLease()) {
+      WriteFrame(*frame);
+    }
+    if (callbacks_.on_ready) callbacks_.on_ready();
+  });
+}
+
+bool RenditionOutput::CheckLease() {
+  if (environment_.membership.HasLease()) return true;
+  environment_.counters.Increment("encoding_frames_without_lease");
+  needs_keyframe_ = true;
+  return false;
+}
+
+void RenditionOutput::WriteFrame(const FramePointer& frame) {
+  if (frame->is_keyframe) {
+    keyframe_limiter_.ClearRequest();
+    environment_.counters.Increment("encoding_keyframes");
+  }
+  last_position_ = frame->position;
+  // The recording comes first: local subscribers are served inside `SendFrame`, which takes time in which the
+  // lease could end.
+  if (recording_sink_) recording_sink_->WriteFrame(frame);
+  publication_->SendFrame(frame);
+}
+
+}  // namespace ronde

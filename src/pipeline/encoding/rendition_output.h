@@ -1,0 +1,70 @@
+#pragma once
+
+#include "pipeline/encoding/rendition_environment.h"
+#include "pipeline/relay/keyframe_request_limiter.h"
+
+namespace ronde {
+
+struct RenditionOutputCallbacks {
+  // The encoder takes the next picture.
+  std::function<void()> on_ready;
+  // A subscriber waits for a keyframe, which one of the next pictures will become.
+  std::function<void()> on_keyframe_request;
+  // A subscriber has seen `position` from another writer.
+  std::function<void(FramePosition position)> on_position_reported;
+};
+
+// Encodes the pictures of one rendition and epoch, and writes the frames to the subscribers and the recording
+// while the node has its lease.
+class RenditionOutput {
+ public:
+  RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id, const RenditionKey& key);
+
+  // Call once the node owns the rendition. Until then, the producer only reads its inputs.
+  void StartWriting(Epoch epoch);
+  bool IsWriting() const { return publication_ != nullptr; }
+  std::optional<FramePosition> GetLastPosition() const { return last_position_; }
+
+  // Each callback is optional, and runs from a scheduler task.
+  void SetCallbacks(RenditionOutputCallbacks callbacks) { callbacks_ = std::move(callbacks); }
+  // A change finishes the previous recording.
+  void SetRecording(const std::optional<std::string>& recording_id);
+
+  bool IsReady() const { return IsWriting() && !is_encoding_ && HasMedia(); }
+  // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
+  void EncodePicture(Picture picture);
+  void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
+    if (recording_sink_) recording_sink_->WriteAudio(time, packet);
+  }
+  void RequestKeyframe() { keyframe_limiter_.AddRequest(); }
+
+  const RenditionKey& GetKey() const { return key_; }
+  StreamLocation GetLocation() const { return publication_->GetLocation(); }
+  bool HasSubscribers() const { return publication_->HasSubscribers(); }
+  const std::optional<std::string>& GetRecordingId() const { return recording_id_; }
+  // Counts a dropped frame if it returns false.
+  bool CheckLease();
+
+ private:
+  bool HasMedia() const {
+    return !environment_.backend.has_media || environment_.backend.has_media(call_id_);
+  }
+  void WriteFrame(const FramePointer& frame);
+
+  const RenditionEnvironment& environment_;
+  const CallId call_id_;
+  const RenditionKey key_;
+  RenditionOutputCallbacks callbacks_;
+  std::unique_ptr<Publication> publication_;
+  const std::unique_ptr<VideoEncoder> encoder_;
+  std::optional<std::string> recording_id_;
+  std::unique_ptr<RecordingSink> recording_sink_;
+  KeyframeRequestLimiter keyframe_limiter_;
+  Timestamp last_keyframe_time_;
+  std::optional<FramePosition> last_position_;
+  // True if the next frame must be a keyframe, whatever the rate limit.
+  bool needs_keyframe_ = true;
+  bool is_encoding_ = false;
+};
+
+}  // namespace ronde

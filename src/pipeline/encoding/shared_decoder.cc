@@ -1,0 +1,169 @@
+#include "pipeline/encoding/shared_decoder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/lifetime.h"
+#include "media/video_codec/image_decoder.h"
+#include "media/video_codec/image_pool.h"
+
+namespace ronde {
+namespace {
+
+// One second of a camera. A decoder that is further behind skips to a keyframe.
+constexpr size_t kMaxQueuedFrames = 30;
+
+// Used only by the one work item in flight, which may outlive the SharedDecoder.
+class DecoderState {
+ public:
+  // Returns null if the frame shows no image.
+  Result<ImagePointer> DecodeFrame(const Frame& frame) {
+    if (frame.is_keyframe && (!decoder_ || frame.codec != codec_)) {
+      codec_ = frame.codec;
+      decoder_ = CreateImageDecoder(codec_);
+    }
+    if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
+    const Result<std::optional<ImageView>> view = decoder_->DecodeFrame(frame.payload);
+    if (view) return *view ? image_pool_.CopyImage(**view, frame.rotation) : nullptr;
+    decoder_.reset();
+    return view.GetError();
+  }
+
+ private:
+  Codec codec_{};
+  std::unique_ptr<ImageDecoder> decoder_;
+  ImagePool image_pool_;
+};
+
+struct Consumer {
+  SourceReader::FrameCallback on_frame;
+  std::optional<StreamTarget> target;
+};
+
+// Decodes one source on the worker pool, one frame at a time, for all its consumers.
+class SharedDecoder {
+ public:
+  SharedDecoder(const CodecEnvironment& environment, SourceId source)
+      : environment_(environment),
+        source_(source),
+        switcher_(environment.scheduler, environment.router, std::nullopt,
+                  [this](const FramePointer& frame) { QueueFrame(frame); }) {}
+
+  // `consumer` must be removed before it is destroyed.
+  void UpdateConsumer(const Consumer& consumer) {
+    const bool is_new = std::ranges::count(consumers_, &consumer) == 0;
+    if (is_new) consumers_.push_back(&consumer);
+    ApplyTargets();
+    if (is_new && newest_image_) consumer.on_frame(*newest_frame_, newest_image_);
+  }
+  void RemoveConsumer(const Consumer& consumer) {
+    std::erase(consumers_, &consumer);
+    if (!consumers_.empty()) ApplyTargets();
+  }
+  void RequestKeyframe() { switcher_.RequestKeyframe(); }
+
+ private:
+  // Renditions learn of a sender's reconnect at different times, so the newest generation comes first.
+  void ApplyTargets() {
+    const auto get_rank = [](const Consumer* consumer) {
+      return std::pair(consumer->target->location.epoch, consumer->target->layer_index);
+    };
+    StreamTarget target = *std::ranges::max(consumers_, {}, get_rank)->target;
+    for (const Consumer* consumer : consumers_) {
+      target.max_temporal_layer = std::max(target.max_temporal_layer, consumer->target->max_temporal_layer);
+    }
+    switcher_.SetTarget(target);
+  }
+
+  void QueueFrame(const FramePointer& frame) {
+    if (queue_.size() == kMaxQueuedFrames) {
+      environment_.counters.Increment("encoding_decoder_overflows");
+      queue_.clear();
+      needs_keyframe_ = true;
+    }
+    if (needs_keyframe_ && !frame->is_keyframe) return switcher_.RequestKeyframe();
+    needs_keyframe_ = false;
+    queue_.push_back(frame);
+    DecodeNextFrame();
+  }
+
+  void DecodeNextFrame() {
+    if (is_decoding_ || queue_.empty()) return;
+    is_decoding_ = true;
+    const FramePointer frame = std::move(queue_.front());
+    queue_.pop_front();
+    const auto image = std::make_shared<Result<ImagePointer>>(nullptr);
+    environment_.worker_pool.SubmitWork(
+        {.work = [state = state_, frame, image] { *image = state->DecodeFrame(*frame); },
+         .on_complete = guard_.Bind([this, frame, image] { CompleteFrame(frame, *image); })});
+  }
+
+  void CompleteFrame(const FramePointer& frame, const Result<ImagePointer>& image) {
+    is_decoding_ = false;
+    if (!image) SkipToKeyframe(image.GetError());
+    DecodeNextFrame();
+    if (!image || !*image) return;
+    environment_.counters.Increment("encoding_frames_decoded");
+    newest_frame_ = frame;
+    newest_image_ = *image;
+    for (const Consumer* consumer : consumers_) consumer->on_frame(*frame, *image);
+  }
+
+  void SkipToKeyframe(const Error& cause) {
+    environment_.counters.Increment("encoding_decode_errors");
+    if (!std::exchange(has_logged_error_, true)) {
+      spdlog::warn("frame not decoded source={}: {}", source_.ToString(), cause.message);
+    }
+    queue_.erase(queue_.begin(), std::ranges::find_if(queue_, &Frame::is_keyframe));
+    if (!queue_.empty()) return;
+    needs_keyframe_ = true;
+    switcher_.RequestKeyframe();
+  }
+
+  const CodecEnvironment environment_;
+  const SourceId source_;
+  std::vector<const Consumer*> consumers_;
+  StreamSwitcher switcher_;
+  std::deque<FramePointer> queue_;
+  const std::shared_ptr<DecoderState> state_ = std::make_shared<DecoderState>();
+  FramePointer newest_frame_;
+  ImagePointer newest_image_;
+  bool is_decoding_ = false;
+  bool needs_keyframe_ = false;
+  bool has_logged_error_ = false;
+  CallbackGuard guard_;
+};
+
+class DecodingReader : public SourceReader {
+ public:
+  DecodingReader(std::shared_ptr<SharedDecoder> decoder, FrameCallback on_frame)
+      : decoder_(std::move(decoder)), consumer_{std::move(on_frame)} {}
+  ~DecodingReader() override { decoder_->RemoveConsumer(consumer_); }
+
+  void SetTarget(const StreamTarget& target) override {
+    consumer_.target = target;
+    decoder_->UpdateConsumer(consumer_);
+  }
+  void RequestKeyframe() override { decoder_->RequestKeyframe(); }
+
+ private:
+  const std::shared_ptr<SharedDecoder> decoder_;
+  Consumer consumer_;
+};
+
+}  // namespace
+
+SourceReaderFactory CreateDecodingReaderFactory(const CodecEnvironment& environment) {
+  // A participant ID is unique in the cluster, so a source ID is too.
+  const auto decoders = std::make_shared<std::map<SourceId, std::weak_ptr<SharedDecoder>>>();
+  return [environment, decoders](SourceId source, SourceReader::FrameCallback on_frame) {
+    std::erase_if(*decoders, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<SharedDecoder> decoder = (*decoders)[source].lock();
+    if (!decoder) (*decoders)[source] = decoder = std::make_shared<SharedDecoder>(environment, source);
+    return std::make_unique<DecodingReader>(std::move(decoder), std::move(on_frame));
+  };
+}
+
+}  // namespace ronde

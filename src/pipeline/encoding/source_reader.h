@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "media/video_codec/image.h"
+#include "pipeline/forwarding/stream_switcher.h"
+
+namespace ronde {
+
+// One rendition's input from one source. Destroying it ends the delivery.
+class SourceReader {
+ public:
+  // Takes decodable frames in strictly increasing position. `image` is upright, and is null unless the reader
+  // decodes. It must not create or destroy a reader.
+  using FrameCallback = std::function<void(const Frame& frame, const ImagePointer& image)>;
+
+  virtual ~SourceReader() = default;
+
+  // Starts the delivery, or changes the layer. A reader may deliver a better one.
+  virtual void SetTarget(const StreamTarget& target) = 0;
+  virtual void RequestKeyframe() = 0;
+};
+
+using SourceReaderFactory =
+    std::function<std::unique_ptr<SourceReader>(SourceId source, SourceReader::FrameCallback on_frame)>;
+
+}  // namespace ronde

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "media/model/transit_window.h"
+#include "media/stamp/frame_stamp.h"
+#include "media/video_codec/image.h"
+
+namespace ronde {
+
+// Decides which frame of one source a composite shows, and whether the tile is late.
+class TileState {
+ public:
+  // A tile is late once its next frame is overdue by this much, or its newest frame took this much longer
+  // than the source's minimum transit time.
+  static constexpr TimeDelta kDeadline = TransitWindow::kMaxExcess;
+  static constexpr TimeDelta kTransitWindow = TransitWindow::kDuration;
+
+  explicit TileState(SourceId source) : source_(source) {}
+
+  // Takes the decodable frames in order. `stamped_capture_time` is what the composite's stamp will repeat.
+  void AddFrame(const Frame& frame, TimeDelta stamped_capture_time, Timestamp now,
+                ImagePointer image = nullptr);
+  // Returns nothing before the first frame. A late tile keeps the frame that it showed last.
+  std::optional<TileStamp> SelectFrame(TimeDelta source_frame_interval, Timestamp now);
+  // Of the frame that `SelectFrame` returned.
+  const ImagePointer& GetShownImage() const { return shown_image_; }
+  // True if the newest frame, which must exist, is late by its transit time.
+  bool IsDelayed() const { return is_delayed_; }
+  // If the shown frame has `capture_time`, `SelectFrame` returns nothing until the tile is on time again.
+  // Returns whether that is a change.
+  bool HideFrame(TimeDelta capture_time);
+  bool IsHidden() const { return is_hidden_; }
+  // For a tile that leaves the composite. Keeps the transit times, in case it returns.
+  void ClearFrames();
+
+ private:
+  const SourceId source_;
+  TransitWindow transit_window_;
+  Timestamp arrival_time_;
+  bool is_delayed_ = false;
+  bool is_hidden_ = false;
+  std::optional<TimeDelta> newest_capture_time_;
+  std::optional<TimeDelta> shown_capture_time_;
+  ImagePointer newest_image_;
+  ImagePointer shown_image_;
+};
+
+}  // namespace ronde

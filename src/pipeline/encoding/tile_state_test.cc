@@ -1,0 +1,82 @@
+#include "pipeline/encoding/tile_state.h"
+
+#include <gtest/gtest.h>
+
+namespace ronde {
+namespace {
+
+constexpr SourceId kSource{ParticipantId{1}, SourceKind::kCamera};
+constexpr TimeDelta kFrameInterval = 40ms;
+
+class TileStateTest : public testing::Test {
+ protected:
+  void AddFrame(TimeDelta capture_time, TimeDelta arrival_time, uint32_t generation = 1) {
+    tile_.AddFrame({.position = {generation, CaptureTime(capture_time + 1h)}}, capture_time,
+                   Timestamp(arrival_time));
+  }
+  std::optional<TileStamp> SelectFrame(TimeDelta now) {
+    return tile_.SelectFrame(kFrameInterval, Timestamp(now));
+  }
+
+  TileState tile_{kSource};
+};
+
+TEST_F(TileStateTest, FlagsFirstFrameIfIngressFoundItDelayed) {
+  tile_.AddFrame({.is_delayed = true}, 0s, Timestamp(1s));
+  EXPECT_TRUE(tile_.SelectFrame(40ms, Timestamp(1s))->is_late);
+}
+
+TEST_F(TileStateTest, ShowsNothingBeforeFirstFrame) { EXPECT_EQ(SelectFrame(10s), std::nullopt); }
+
+TEST_F(TileStateTest, FlagsTileOnceNextFrameIsOverdueByDeadline) {
+  AddFrame(0ms, 10ms);
+  EXPECT_EQ(SelectFrame(250ms), (TileStamp{kSource, 0ms, false}));
+  EXPECT_EQ(SelectFrame(251ms), (TileStamp{kSource, 0ms, true}));
+}
+
+TEST_F(TileStateTest, FreezesTileWhileTransitTimeExceedsMinimumByDeadline) {
+  AddFrame(0ms, 10ms);
+  AddFrame(40ms, 250ms);
+  EXPECT_EQ(SelectFrame(250ms), (TileStamp{kSource, 40ms, false}));
+  AddFrame(80ms, 291ms);
+  EXPECT_EQ(SelectFrame(291ms), (TileStamp{kSource, 40ms, true}));
+  AddFrame(120ms, 300ms);
+  EXPECT_EQ(SelectFrame(300ms), (TileStamp{kSource, 120ms, false}));
+}
+
+TEST_F(TileStateTest, HidesFrozenFrameUntilTileIsOnTime) {
+  AddFrame(0ms, 10ms);
+  SelectFrame(20ms);
+  EXPECT_FALSE(tile_.HideFrame(40ms));
+  EXPECT_EQ(SelectFrame(300ms), (TileStamp{kSource, 0ms, true}));
+  EXPECT_TRUE(tile_.HideFrame(0ms));
+  AddFrame(40ms, 400ms);
+  EXPECT_EQ(SelectFrame(400ms), std::nullopt);
+  AddFrame(440ms, 450ms);
+  EXPECT_EQ(SelectFrame(450ms), (TileStamp{kSource, 440ms, false}));
+}
+
+TEST_F(TileStateTest, AcceptsLongerPathAfterTransitWindow) {
+  AddFrame(0s, 0s);
+  AddFrame(29s, 29s + 300ms);
+  EXPECT_TRUE(SelectFrame(29s + 300ms)->is_late);
+  AddFrame(30s, 30s + 300ms);
+  EXPECT_FALSE(SelectFrame(30s + 300ms)->is_late);
+}
+
+TEST_F(TileStateTest, ForgetsTransitTimesWhenSenderReconnects) {
+  AddFrame(0s, 0s);
+  AddFrame(1s, 2s, 2);
+  EXPECT_EQ(SelectFrame(2s), (TileStamp{kSource, 1s, false}));
+}
+
+TEST_F(TileStateTest, KeepsTransitTimesOfTileThatReturns) {
+  AddFrame(0s, 0s);
+  tile_.ClearFrames();
+  EXPECT_EQ(SelectFrame(1s), std::nullopt);
+  AddFrame(5s, 5s + 300ms);
+  EXPECT_EQ(SelectFrame(5s + 300ms), (TileStamp{kSource, 5s, true}));
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,73 @@
+#include "pipeline/encoding/transcoder.h"
+
+#include "pipeline/encoding/source_input.h"
+
+namespace ronde {
+namespace {
+
+// Absorbs the burst that follows 400 ms of jitter. Beyond it, the oldest picture is dropped.
+constexpr size_t kMaxQueuedPictures = 12;
+// A source that has been silent for this long, such as a static screen, may not send again by itself.
+constexpr TimeDelta kStaticSourceTimeout = 500ms;
+
+}  // namespace
+
+Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput& output)
+    : environment_(environment),
+      output_(output),
+      format_(output.GetKey().GetFormat()),
+      last_input_time_(environment.scheduler.GetNow()) {
+  output.SetCallbacks({.on_ready = [this] { EncodeQueuedPictures(); },
+                       .on_keyframe_request =
+                           [this] {
+                             if (reader_ &&
+                                 environment_.scheduler.GetNow() - last_input_time_ > kStaticSourceTimeout) {
+                               reader_->RequestKeyframe();
+                             }
+                           }});
+}
+
+void Transcoder::SetContent(const StartRenditionRequest& request) {
+  if (request.tiles.empty()) return reader_.reset();
+  const VideoSource& source = request.tiles.front();
+  if (!reader_) {
+    reader_ = environment_.backend.create_reader(source.id, std::bind_front(&Transcoder::HandleFrame, this));
+  }
+  reader_->SetTarget(SelectInputLayer(source, format_.height, format_.frame_rate));
+}
+
+void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
+  last_input_time_ = environment_.scheduler.GetNow();
+  has_input_ = true;
+  if (!output_.IsWriting() || frame.position <= predecessor_position_ || !AdmitPosition(frame.position))
+    return;
+  const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
+  if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
+  if (queue_.size() == kMaxQueuedPictures) {
+    queue_.pop_front();
+    environment_.counters.Increment("encoding_pictures_skipped");
+  }
+  queue_.push_back({frame.position,
+                    {.capture_time = *capture_time},
+                    {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}}});
+  EncodeQueuedPictures();
+}
+
+// Follows a grid of output intervals, so that jitter in the capture times does not lower the rate.
+bool Transcoder::AdmitPosition(FramePosition position) {
+  const TimeDelta interval = TimeDelta(1s) / format_.frame_rate;
+  if (next_position_ && position.generation < next_position_->generation) return false;
+  if (next_position_ && next_position_->generation == position.generation) {
+    const TimeDelta lead = position.capture_time - next_position_->capture_time;
+    if (lead < -interval / 4) return false;
+    if (lead < interval * 3 / 4) position = *next_position_;
+  }
+  next_position_ = {position.generation, position.capture_time + interval};
+  return true;
+}
+
+void Transcoder::EncodeQueuedPictures() {
+  for (; !queue_.empty() && output_.IsReady(); queue_.pop_front()) output_.EncodePicture(queue_.front());
+}
+
+}  // namespace ronde

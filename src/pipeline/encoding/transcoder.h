@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "pipeline/encoding/picture_producer.h"
+#include "pipeline/encoding/rendition_output.h"
+
+namespace ronde {
+
+// Produces a rendition of one source, at no more than the rung's frame rate. Pictures keep the source's
+// positions, so a subscriber can switch between a forwarded layer and the rendition without reordering.
+class Transcoder : public PictureProducer {
+ public:
+  // `environment` and `output` outlive this object.
+  Transcoder(const RenditionEnvironment& environment, RenditionOutput& output);
+
+  void SetContent(const StartRenditionRequest& request) override;
+  Timestamp GetLastInputTime() const override { return last_input_time_; }
+  bool HasAllInputs() const override { return has_input_ || !reader_; }
+  void ContinueAfter(FramePosition position) override { predecessor_position_ = position; }
+
+ private:
+  void HandleFrame(const Frame& frame, const ImagePointer& image);
+  // Returns false for the frames that exceed the output's frame rate.
+  bool AdmitPosition(FramePosition position);
+  void EncodeQueuedPictures();
+
+  const RenditionEnvironment& environment_;
+  RenditionOutput& output_;
+  const VideoFormat format_;
+  // Null while the request names no source.
+  std::unique_ptr<SourceReader> reader_;
+  Timestamp last_input_time_;
+  std::optional<FramePosition> next_position_;
+  std::optional<FramePosition> predecessor_position_;
+  bool has_input_ = false;
+  std::deque<Picture> queue_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "media/stamp/frame_stamp.h"
+#include "media/video_codec/scene.h"
+#include "pipeline/encoding/source_reader.h"
+
+namespace ronde {
+
+// One input of an encoder.
+struct Picture {
+  FramePosition position;
+  // The encoder sets the fields from `frame_number` on.
+  FrameStamp stamp;
+  Scene scene;
+};
+
+// Encodes the pictures of one rendition, in the format of its key.
+class VideoEncoder {
+ public:
+  using FrameCallback = std::function<void(const Result<FramePointer>& frame)>;
+
+  virtual ~VideoEncoder() = default;
+
+  // Takes one picture at a time. The first frame is a keyframe, as is the one after an error. `on_frame` runs
+  // later on the scheduler's thread, unless the encoder is destroyed first.
+  virtual void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) = 0;
+};
+
+using VideoEncoderFactory = std::function<std::unique_ptr<VideoEncoder>(const RenditionKey& key)>;
+
+// The two ends of a node's renditions: both synthetic, or both with real pixels.
+struct EncoderBackend {
+  SourceReaderFactory create_reader;
+  VideoEncoderFactory create_encoder;
+  // See `NodeEnvironment::has_media`.
+  std::function<bool(const CallId&)> has_media;
+};
+
+}  // namespace ronde

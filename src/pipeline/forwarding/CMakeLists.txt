@@ -1,0 +1,1 @@
+ronde_add_module(forwarding DEPENDS ronde_relay ronde_media_model ronde_io TEST_DEPENDS ronde_fake_cluster)

@@ -1,0 +1,35 @@
+#include "pipeline/forwarding/slot_clock.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+// A larger step in capture time, as from a successor whose wall clock is ahead, would make a receiver
+// schedule the frame far in the future.
+constexpr TimeDelta kMaxStepBeyondElapsedTime = 2s;
+
+int64_t ConvertToTicks(TimeDelta duration) {
+  return std::chrono::round<std::chrono::duration<int64_t, std::ratio<1, 90'000>>>(duration).count();
+}
+
+}  // namespace
+
+SlotClock::Tick SlotClock::AdvanceClock(SourceId source, FramePosition position, Timestamp now) {
+  const TimeDelta elapsed_time = source_ ? now - last_frame_time_ : TimeDelta();
+  const bool has_new_offset =
+      source != source_ || position.generation != last_position_.generation ||
+      position.capture_time - last_position_.capture_time > elapsed_time + kMaxStepBeyondElapsedTime;
+  if (has_new_offset) {
+    base_capture_time_ = position.capture_time;
+    base_ticks_ = last_ticks_ + ConvertToTicks(std::max<TimeDelta>(elapsed_time, 1ms));
+  }
+  last_ticks_ =
+      std::max(last_ticks_ + 1, base_ticks_ + ConvertToTicks(position.capture_time - base_capture_time_));
+  source_ = source;
+  last_position_ = position;
+  last_frame_time_ = now;
+  return {static_cast<uint32_t>(last_ticks_), has_new_offset};
+}
+
+}  // namespace ronde

@@ -1,0 +1,190 @@
+#include "pipeline/forwarding/stream_switcher.h"
+
+#include <algorithm>
+
+#include "pipeline/relay/keyframe_cache.h"
+
+namespace ronde {
+namespace {
+
+// Frames of two layers whose capture times differ by less than this show the same picture.
+constexpr TimeDelta kSamePictureMargin = 4ms;
+// The longest wait for a keyframe that has partly arrived. A longer one is a visible freeze.
+constexpr TimeDelta kMaxHoldTime = 250ms;
+// The same between two renditions. The current one stops soon after its last viewer chooses another, so its
+// last frame waits this long, and a composite's frames must leave at most 200 ms apart.
+constexpr TimeDelta kMaxRenditionHoldTime = 100ms;
+// A stream that lags further behind the current one is not switched to.
+constexpr TimeDelta kMaxLag = 1s;
+// A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
+// publisher's rate limit has only deferred.
+constexpr TimeDelta kKeyframeRetryInterval = 1s;
+constexpr TimeDelta kReplayInterval = 1ms;
+
+bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
+  return layer_index && (layer_mask >> *layer_index & 1) != 0;
+}
+
+FramePosition AddMargin(FramePosition position, TimeDelta margin) {
+  return {position.generation, position.capture_time + margin};
+}
+
+}  // namespace
+
+StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
+                               std::optional<FramePosition> last_position,
+                               std::function<void(const FramePointer&)> on_frame)
+    : scheduler_(scheduler),
+      router_(router),
+      on_frame_(std::move(on_frame)),
+      last_position_(last_position),
+      hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
+
+size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size,
+                                 TimeDelta max_replay_age) {
+  const StreamId stream_id = target.location.stream_id;
+  const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
+    return input && input->target.location.stream_id == stream_id;
+  };
+  if (is_same_stream(current_) && pending_) {
+    pending_.reset();
+    ReleaseHeldFrames();
+  }
+  std::optional<Input>& input = is_same_stream(current_) ? current_ : pending_;
+  if (is_same_stream(input)) {
+    const bool has_moved = input->target.location != target.location;
+    input->target = target;
+    if (!has_moved) return 0;
+    input->subscription->UpdateLocation(target.location);
+  } else {
+    has_missed_keyframe_ = false;
+    pending_lag_ = {};
+    input = Input{target, router_.Subscribe(target.location, {[this, stream_id](const FramePointer& frame) {
+                                                                HandleFrame(stream_id, frame);
+                                                              },
+                                                              prefetched_state_})};
+  }
+  if (last_position_) input->subscription->ReportPosition(*last_position_);
+  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size, max_replay_age))
+    return replay_size;
+  input->subscription->RequestKeyframe();
+  keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
+  return 0;
+}
+
+size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age) {
+  const std::span<const FramePointer> frames =
+      pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
+  size_t size = 0;
+  for (const FramePointer& frame : frames) size += frame->payload.size();
+  if (size == 0 || size > max_size || keyframe_filter_ ||
+      !IsAfterLastPosition(frames.front()->position, kSamePictureMargin)) {
+    return 0;
+  }
+  current_ = std::exchange(pending_, std::nullopt);
+  newest_position_ = frames.back()->position;
+  CaptureTime replay_time = newest_position_.capture_time - kReplayInterval * std::ssize(frames);
+  for (const FramePointer& frame : frames) {
+    replay_time += kReplayInterval;
+    replay_shift_ = std::max(replay_time - frame->position.capture_time, TimeDelta());
+    DeliverFrame(frame);
+  }
+  return size;
+}
+
+void StreamSwitcher::Stop() {
+  current_.reset();
+  pending_.reset();
+  held_frames_.clear();
+  hold_timer_.Stop();
+}
+
+void StreamSwitcher::RequestKeyframe() {
+  if (const std::optional<Input>& input = pending_ ? pending_ : current_)
+    input->subscription->RequestKeyframe();
+}
+
+void StreamSwitcher::AdvancePosition(FramePosition position) {
+  if (!IsAfterLastPosition(position, {})) return;
+  last_position_ = position;
+  if (current_) current_->subscription->ReportPosition(position);
+  if (pending_) pending_->subscription->ReportPosition(position);
+}
+
+bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margin) const {
+  return !last_position_ || position > AddMargin(*last_position_, margin);
+}
+
+void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) {
+  if (pending_ && pending_->target.location.stream_id == stream_id) {
+    HandlePendingFrame(frame);
+  } else {
+    HandleCurrentFrame(frame);
+  }
+}
+
+// A sender emits a picture's small layer first, so the keyframe of a larger layer arrives after the
+// current layer's frame of the same picture, and would be out of order. While such a keyframe is
+// expected, the newest frame waits for the next one, or for the keyframe once that has partly arrived.
+// If the pending stream lags by whole pictures, that many more frames wait.
+void StreamSwitcher::HandleCurrentFrame(const FramePointer& frame) {
+  newest_position_ = frame->position;
+  if (!pending_) return DeliverFrame(frame);
+  const std::optional<int> layer_index = pending_->target.layer_index;
+  const bool is_keyframe_incoming = HasLayer(frame->incoming_keyframe_layers, layer_index);
+  if (!is_keyframe_incoming && !has_missed_keyframe_ && layer_index &&
+      !HasLayer(frame->requested_keyframe_layers, layer_index)) {
+    ReleaseHeldFrames();
+    return DeliverFrame(frame);
+  }
+  if (!is_keyframe_incoming) ReleaseHeldFrames(AddMargin(frame->position, -pending_lag_));
+  held_frames_.push_back(frame);
+  const TimeDelta hold_time =
+      layer_index || current_->target.layer_index ? kMaxHoldTime : kMaxRenditionHoldTime;
+  if (!hold_timer_.IsRunning()) hold_timer_.StartAfter(hold_time + pending_lag_);
+}
+
+void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
+  if (current_ && frame->position.generation == newest_position_.generation) {
+    pending_lag_ =
+        std::clamp(newest_position_.capture_time - frame->position.capture_time, pending_lag_, kMaxLag);
+  }
+  if (!frame->is_keyframe) {
+    if (scheduler_.GetNow() < keyframe_retry_time_) return;
+    keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
+    return pending_->subscription->RequestKeyframe();
+  }
+  if (!IsAfterLastPosition(frame->position, kSamePictureMargin) ||
+      (keyframe_filter_ && !keyframe_filter_(*frame))) {
+    has_missed_keyframe_ = true;
+    pending_->subscription->RequestKeyframe();
+    return;
+  }
+  if (!keyframe_filter_) ReleaseHeldFrames(frame->position);
+  held_frames_.clear();
+  current_ = std::exchange(pending_, std::nullopt);
+  DeliverFrame(frame);
+}
+
+void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
+  if (frame->temporal_layer > current_->target.max_temporal_layer) return;
+  if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
+    // An upper temporal layer recovers by itself at its next sync frame.
+    if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
+    return;
+  }
+  decodability_.AcceptFrame(*frame);
+  last_position_ = frame->position;
+  on_frame_(frame);
+}
+
+void StreamSwitcher::ReleaseHeldFrames(std::optional<FramePosition> end_position) {
+  hold_timer_.Stop();
+  for (; !held_frames_.empty(); held_frames_.pop_front()) {
+    if (end_position && AddMargin(held_frames_.front()->position, kSamePictureMargin) >= *end_position)
+      return;
+    DeliverFrame(held_frames_.front());
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/io/timer.h"
+#include "media/model/frame_dependencies.h"
+#include "media/model/source.h"
+#include "pipeline/relay/stream_router.h"
+
+namespace ronde {
+
+struct StreamTarget {
+  StreamLocation location;
+  // The simulcast layer that the stream carries. Empty for a rendition.
+  std::optional<int> layer_index;
+  int max_temporal_layer = kMaxTemporalLayers - 1;
+
+  bool operator==(const StreamTarget&) const = default;
+};
+
+// Delivers one source to one consumer, as decodable frames in strictly increasing position, while the
+// stream that carries it changes between layers, renditions and writers. It keeps delivering the current
+// stream until the target stream has a usable keyframe, and requests keyframes as needed.
+class StreamSwitcher {
+ public:
+  // Only frames after `last_position` are delivered. `on_frame` must not destroy this object.
+  StreamSwitcher(Scheduler& scheduler, StreamRouter& router, std::optional<FramePosition> last_position,
+                 std::function<void(const FramePointer&)> on_frame);
+
+  // A stream starts only at a keyframe for which `filter` returns true. It judges by the frames delivered so
+  // far, so frames that are still held at the switch are dropped.
+  void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
+  // The memory to prefetch for each frame of later targets, instead of this object alone.
+  void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
+  // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes and
+  // `max_replay_age`. Returns the number of bytes that it has replayed.
+  size_t SetTarget(const StreamTarget& target, size_t max_replay_size = 0,
+                   TimeDelta max_replay_age = TimeDelta::max());
+  // During `on_frame`: the time to add to a replayed frame's capture time, so that a receiver does not take
+  // the replay for the pace of the stream and delay its playback.
+  TimeDelta GetReplayShift() const { return replay_shift_; }
+  // Stops delivery at once. The next `SetTarget` starts from a keyframe.
+  void Stop();
+  // For a consumer whose decoder lost its state.
+  void RequestKeyframe();
+  // For a consumer that received frames up to `position` by another path.
+  void AdvancePosition(FramePosition position);
+  std::optional<FramePosition> GetLastPosition() const { return last_position_; }
+
+ private:
+  struct Input {
+    StreamTarget target;
+    std::unique_ptr<Subscription> subscription;
+  };
+
+  size_t ReplayCachedFrames(size_t max_size, TimeDelta max_age);
+  void HandleFrame(StreamId stream_id, const FramePointer& frame);
+  void HandleCurrentFrame(const FramePointer& frame);
+  void HandlePendingFrame(const FramePointer& frame);
+  void DeliverFrame(const FramePointer& frame);
+  // Delivers the held frames of the pictures before `end_position`, or all.
+  void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
+  bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
+
+  Scheduler& scheduler_;
+  StreamRouter& router_;
+  std::function<void(const FramePointer&)> on_frame_;
+  std::function<bool(const Frame&)> keyframe_filter_;
+  std::optional<FramePosition> last_position_;
+  std::optional<Input> current_;
+  std::optional<Input> pending_;
+  DecodabilityTracker decodability_;
+  std::deque<FramePointer> held_frames_;
+  // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
+  bool has_missed_keyframe_ = false;
+  // Of the current stream, held frames included, and how far the pending stream was seen behind it.
+  FramePosition newest_position_;
+  TimeDelta pending_lag_{};
+  Timestamp keyframe_retry_time_;  // Of the pending stream.
+  TimeDelta replay_shift_{};
+  Timer hold_timer_;
+  std::span<const std::byte> prefetched_state_ = std::as_bytes(std::span(this, 1));
+};
+
+}  // namespace ronde

@@ -1,0 +1,139 @@
+#include "pipeline/forwarding/stream_switcher.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kFrameInterval = 33'333us;
+
+// A sender with two simulcast layers of three temporal layers each, and one consumer.
+class StreamSwitcherTest : public testing::Test {
+ protected:
+  struct Layer {
+    std::unique_ptr<Publication> publication;
+    ReferenceChain chain;
+    bool is_keyframe_requested = false;
+    int frames_since_keyframe = 0;
+  };
+
+  StreamSwitcherTest() {
+    for (size_t index = 0; index < layers_.size(); ++index) {
+      layers_[index].publication = router_.Publish(
+          StreamId{index + 1}, Epoch{1}, {[this, index] { layers_[index].is_keyframe_requested = true; }});
+    }
+  }
+
+  void SelectLayer(int index, int max_temporal_layer = 2) {
+    switcher_.SetTarget({layers_[index].publication->GetLocation(), index, max_temporal_layer});
+  }
+
+  // `width` identifies the layer.
+  void SendFrame(int index, int picture_index, bool is_lost = false) {
+    Layer& layer = layers_[index];
+    Frame frame{.epoch = Epoch{1},
+                .position = {1, CaptureTime(kFrameInterval * picture_index)},
+                .width = static_cast<uint16_t>(index)};
+    frame.is_keyframe = std::exchange(layer.is_keyframe_requested, false);
+    if (frame.is_keyframe) layer.frames_since_keyframe = 0;
+    frame.temporal_layer = std::array<uint8_t, 4>{0, 2, 1, 2}[layer.frames_since_keyframe++ % 4];
+    frame.requested_keyframe_layers = layers_[0].is_keyframe_requested | layers_[1].is_keyframe_requested
+                                                                             << 1;
+    layer.chain.LinkFrame(frame, frame.temporal_layer == 1);
+    if (!is_lost) layer.publication->SendFrame(std::make_shared<Frame>(frame));
+  }
+
+  // The large layer lags behind the small one by `lag` pictures.
+  void SendPictures(int count, int lag = 0) {
+    for (; count > 0; --count) {
+      world_.RunFor(kFrameInterval);
+      SendFrame(0, ++picture_index_);
+      SendFrame(1, picture_index_ - lag);
+    }
+  }
+
+  simulation::SimulatedWorld world_;
+  simulation::FakeCluster cluster_{world_, 1};
+  simulation::FakeNode& node_ = cluster_.GetNode(0);
+  StreamRouter router_{node_.host, *node_.messenger, *node_.membership, node_.counters};
+  std::array<Layer, 2> layers_;
+  int picture_index_ = 10;
+  std::vector<FramePointer> output_;
+  StreamSwitcher switcher_{node_.host, router_, std::nullopt, [this](const FramePointer& frame) {
+                             if (!output_.empty()) {
+                               EXPECT_GT(frame->position, output_.back()->position);
+                             }
+                             if (output_.empty() || output_.back()->width != frame->width) {
+                               EXPECT_TRUE(frame->is_keyframe);
+                             }
+                             output_.push_back(frame);
+                           }};
+};
+
+TEST_F(StreamSwitcherTest, RequestsAnotherKeyframeIfTheFirstIsLost) {
+  SelectLayer(0);
+  world_.RunFor(kFrameInterval);
+  ASSERT_TRUE(layers_[0].is_keyframe_requested);
+  SendFrame(0, ++picture_index_, true);
+  SendPictures(35);
+  EXPECT_FALSE(output_.empty());
+}
+
+TEST_F(StreamSwitcherTest, SwitchesAtKeyframeOfSamePictureWithoutLosingPictures) {
+  for (int index = 0; index < 100; ++index) {
+    SelectLayer(index % 2);
+    SendPictures(10);
+    ASSERT_EQ(output_.back()->width, index % 2);
+  }
+  EXPECT_EQ(output_.back()->position.capture_time - output_.front()->position.capture_time,
+            kFrameInterval * (output_.size() - 1));
+}
+
+TEST_F(StreamSwitcherTest, SwitchesToLayerThatLagsBy100Milliseconds) {
+  for (int index = 0; index < 100; ++index) {
+    SelectLayer(index % 2);
+    SendPictures(30, 3);
+    ASSERT_EQ(output_.back()->width, index % 2);
+  }
+}
+
+TEST_F(StreamSwitcherTest, DeliversLastFrameOfStoppedRenditionWithinCompositeDeadline) {
+  switcher_.SetTarget({layers_[0].publication->GetLocation()});
+  SendPictures(10);
+  switcher_.SetTarget({layers_[1].publication->GetLocation()});
+  SendFrame(0, ++picture_index_);
+  // 200 ms less the frame interval of a 15 frames/s rung.
+  world_.RunFor(133ms);
+  EXPECT_EQ(output_.back()->position.capture_time, CaptureTime(kFrameInterval * picture_index_));
+}
+
+TEST_F(StreamSwitcherTest, DropsUpperTemporalLayers) {
+  SelectLayer(0, 1);
+  SendPictures(8);
+  output_.erase(output_.begin(), output_.end() - 1);
+  SendPictures(40);
+  EXPECT_EQ(output_.size(), 21);
+}
+
+TEST_F(StreamSwitcherTest, ResumesFromKeyframeAfterLossOfBaseLayerFrame) {
+  SelectLayer(0);
+  do {
+    SendPictures(1);
+  } while (output_.size() < 8);
+  SendFrame(0, ++picture_index_, true);
+  SendPictures(12);
+  EXPECT_TRUE(output_.at(8)->is_keyframe);
+}
+
+TEST_F(StreamSwitcherTest, SkipsFramesThatConsumerReceivedElsewhere) {
+  const FramePosition position{1, CaptureTime(kFrameInterval * 30)};
+  switcher_.AdvancePosition(position);
+  SelectLayer(0);
+  SendPictures(40);
+  EXPECT_GT(output_.at(0)->position, position);
+}
+
+}  // namespace
+}  // namespace ronde

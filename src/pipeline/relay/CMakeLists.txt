@@ -1,0 +1,1 @@
+ronde_add_module(relay DEPENDS ronde_io ronde_media_model ronde_membership TEST_DEPENDS ronde_fake_cluster)

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "media/model/frame.h"
+
+namespace ronde {
+
+// A video stream's last keyframe and the frames of the base temporal layer after it, from which a new
+// subscriber can reach the live stream. It holds them only while a request for another keyframe could be
+// rate-limited.
+class KeyframeCache {
+ public:
+  static constexpr TimeDelta kMaxAge = 1300ms;
+  // More frames start more viewers without a request, but each replayed one is late, and busy calls then
+  // exceed the bound on the forwarding delay (journal/keyframe_cache.md).
+  static constexpr size_t kMaxFrameCount = 3;
+  static constexpr size_t kMaxByteCount = 1 << 20;
+
+  void AddFrame(const FramePointer& frame, Timestamp now);
+  void RemoveExpiredFrames(Timestamp now);
+  void Clear() { frames_ = std::vector<FramePointer>(); }
+
+  // Returns nothing if the keyframe arrived before `min_keyframe_time`.
+  std::span<const FramePointer> GetFrames(Timestamp min_keyframe_time) const;
+
+ private:
+  std::vector<FramePointer> frames_;
+  Timestamp keyframe_time_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace ronde

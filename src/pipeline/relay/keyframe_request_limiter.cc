@@ -1,0 +1,38 @@
+#include "pipeline/relay/keyframe_request_limiter.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+// Exceeds the time to request, encode and pace a keyframe on a 300 kbps link, so only a lost request repeats.
+constexpr TimeDelta kRetryInterval = 600ms;
+
+}  // namespace
+
+void KeyframeRequestLimiter::ClearRequest() {
+  is_pending_ = false;
+  is_awaiting_keyframe_ = false;
+}
+
+bool KeyframeRequestLimiter::PollDueRequest(Timestamp now) {
+  const std::optional<Timestamp> deadline = GetNextDeadline();
+  if (!deadline || now < *deadline) return false;
+  is_awaiting_keyframe_ = true;
+  second_last_send_time_ = last_send_time_;
+  last_send_time_ = now;
+  conforming_time_ = std::max(conforming_time_, now) + rate_.sustained_interval;
+  return true;
+}
+
+std::optional<Timestamp> KeyframeRequestLimiter::GetNextDeadline() const {
+  if (!is_pending_) return std::nullopt;
+  if (!last_send_time_) return Timestamp{};
+  Timestamp deadline =
+      std::max(conforming_time_ - rate_.sustained_interval * (rate_.burst_count - 1),
+               *last_send_time_ + (is_awaiting_keyframe_ ? kRetryInterval : rate_.min_interval));
+  if (second_last_send_time_) deadline = std::max(deadline, *second_last_send_time_ + rate_.pair_window);
+  return deadline;
+}
+
+}  // namespace ronde

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/membership/message.h"
+#include "media/model/source.h"
+
+namespace ronde {
+
+// From a child to its parent. Attaches the child or refreshes it, and is answered with a RouteMessage.
+struct SubscribeMessage {
+  static constexpr MessageType kType{"relay.subscribe", Lane::kControl};
+
+  StreamLocation location;
+  // The highest position that the child's subtree has seen.
+  std::optional<FramePosition> position;
+  // Applies only if the receiver accepts the child.
+  bool needs_keyframe = false;
+  // Parents that failed for this child. The receiver does not redirect to them.
+  std::vector<NodeId> excluded_nodes;
+
+  RONDE_SERIALIZE(location, position, needs_keyframe, excluded_nodes)
+};
+
+struct UnsubscribeMessage {
+  static constexpr MessageType kType{"relay.unsubscribe", Lane::kControl};
+
+  StreamId stream_id{};
+
+  RONDE_SERIALIZE(stream_id)
+};
+
+// How a stream reaches a node.
+struct Route {
+  // The nodes that frames pass before they reach this one, the origin first if `is_connected`.
+  std::vector<NodeId> ancestors;
+  bool is_connected = false;
+
+  bool operator==(const Route&) const = default;
+  RONDE_SERIALIZE(ancestors, is_connected)
+};
+
+// From a parent to a child: the answer to a SubscribeMessage, or a change of the parent's location or route.
+struct RouteMessage {
+  static constexpr MessageType kType{"relay.route", Lane::kControl};
+
+  StreamLocation location;
+  Route parent_route;
+  // Set if the parent has no capacity: the child subscribes to this node instead.
+  std::optional<NodeIdentity> redirect_node;
+
+  RONDE_SERIALIZE(location, parent_route, redirect_node)
+};
+
+struct FrameMessage {
+  static constexpr MessageType kType{"relay.frame", Lane::kRealtime};
+
+  StreamId stream_id{};
+  NodeIdentity origin;
+  // Increases with each frame that the origin's incarnation publishes, on any stream.
+  uint64_t sequence = 0;
+  FramePointer frame;
+
+  template <typename Archive>
+  void save(Archive& archive) const {
+    archive(stream_id, origin, sequence, *frame);
+  }
+  template <typename Archive>
+  void load(Archive& archive) {
+    auto loaded_frame = std::make_shared<Frame>();
+    archive(stream_id, origin, sequence, *loaded_frame);
+    frame = std::move(loaded_frame);
+  }
+};
+
+}  // namespace ronde

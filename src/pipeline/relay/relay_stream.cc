@@ -1,0 +1,242 @@
+#include "pipeline/relay/relay_stream.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+namespace ronde {
+namespace {
+
+// Bounds the requests that one node passes towards a publisher, whatever the size of its subtree.
+constexpr TimeDelta kKeyframeCoalescingInterval = 100ms;
+// Outlasts every message that names an older epoch.
+constexpr int kUnusedExpiryTicks = 5s / kRelayTickInterval;
+constexpr size_t kPrefetchedSubscriberCount = 16;
+
+}  // namespace
+
+RelayStream::RelayStream(RelayContext& context, StreamId stream_id)
+    : context_(context), stream_id_(stream_id), update_timer_(context.scheduler, [this] { ApplyUpdate(); }) {}
+
+// Only a frame or a subscriber raises the stream's epoch. A client that reconnects through two nodes at once
+// abandons one publication, which must not fence the other.
+void RelayStream::AddPublisher(const std::shared_ptr<Publisher>& publisher) {
+  if (publisher_ && publisher_->location.epoch > publisher->location.epoch) return;
+  publisher_ = publisher;
+  ScheduleUpdate();
+}
+
+void RelayStream::RemovePublisher(const Publisher& publisher) {
+  if (publisher_.get() == &publisher) publisher_.reset();
+}
+
+void RelayStream::PublishFrame(Publisher& publisher, FramePointer frame) {
+  RONDE_CHECK(frame->epoch == publisher.location.epoch);
+  if (publisher_.get() != &publisher || !AdoptLocation(publisher.location)) {
+    return context_.counters.Increment("relay_stale_frames");
+  }
+  publisher.known_position = std::max(publisher.known_position, std::optional(frame->position));
+  DistributeFrame({stream_id_, context_.self, ++context_.last_frame_sequence, std::move(frame)});
+}
+
+RelayStream::Subscriber& RelayStream::AddSubscriber(const StreamLocation& location,
+                                                    SubscriptionCallbacks callbacks) {
+  UpdateLocation(location);
+  if (!HasConsumers()) ScheduleUpdate();
+  ++subscriber_count_;
+  return *subscribers_.emplace_back(std::make_unique<Subscriber>(Subscriber{std::move(callbacks)}));
+}
+
+void RelayStream::RemoveSubscriber(Subscriber& subscriber) {
+  subscriber.is_removed = true;
+  --subscriber_count_;
+  ScheduleUpdate();
+}
+
+void RelayStream::UpdateLocation(const StreamLocation& location) {
+  RONDE_CHECK(location.stream_id == stream_id_);
+  if (!location_ || (location != *location_ && location.epoch >= location_->epoch)) SetLocation(location);
+}
+
+void RelayStream::RequestKeyframe() {
+  needs_keyframe_after_move_ = true;
+  if (!std::exchange(needs_keyframe_, true)) ScheduleUpdate();
+}
+
+void RelayStream::ReportPosition(FramePosition position) {
+  if (highest_position_ >= position) return;
+  highest_position_ = position;
+  has_unreported_position_ = true;
+  ScheduleUpdate();
+}
+
+void RelayStream::HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message) {
+  const bool is_current_location = AdoptLocation(message.location);
+  if (message.position) ReportPosition(*message.position);
+  RouteMessage response{*location_, GetRoute()};
+  if (!is_current_location || std::ranges::count(response.parent_route.ancestors, sender.id) > 0) {
+    children_.RemoveChild(sender);
+    ScheduleUpdate();
+  } else {
+    if (children_.IsEmpty()) ScheduleUpdate();
+    response.redirect_node =
+        children_.AdmitChild(sender, message.excluded_nodes, context_.options.max_child_count);
+    if (!response.redirect_node && message.needs_keyframe) RequestKeyframe();
+  }
+  context_.messenger.Send(sender.id, response);
+}
+
+void RelayStream::HandleUnsubscribe(const NodeIdentity& sender) {
+  children_.RemoveChild(sender);
+  ScheduleUpdate();
+}
+
+void RelayStream::HandleRoute(const NodeIdentity& sender, const RouteMessage& message) {
+  AdoptLocation(message.location);
+  if (!upstream_) return;
+  upstream_->HandleRoute(sender, message);
+  UpdateUpstream();
+}
+
+void RelayStream::HandleFrame(const NodeIdentity& sender, const FrameMessage& message) {
+  if (!AdoptLocation({stream_id_, message.origin, message.frame->epoch})) {
+    return context_.counters.Increment("relay_stale_frames");
+  }
+  if (upstream_) upstream_->HandleFrame(sender);
+  // While a node changes parents, both may send.
+  if (message.sequence <= last_sequence_) return context_.counters.Increment("relay_duplicate_frames");
+  DistributeFrame(message);
+}
+
+void RelayStream::HandleNodeRevoked(const NodeIdentity& node) {
+  if (!HasConsumers()) return;
+  children_.RemoveChild(node);
+  if (upstream_) upstream_->HandleNodeRevoked(node);
+  ScheduleUpdate();
+}
+
+void RelayStream::HandleTick() {
+  cache_.RemoveExpiredFrames(context_.scheduler.GetNow());
+  unused_ticks_ = publisher_ || HasConsumers() ? 0 : unused_ticks_ + 1;
+  if (!children_.IsEmpty()) {
+    children_.HandleTick();
+    if (children_.IsEmpty()) ScheduleUpdate();
+  }
+  if (!upstream_) return;
+  upstream_->HandleTick();
+  if (upstream_->IsRequestDue()) UpdateUpstream();
+}
+
+bool RelayStream::IsExpired() const { return unused_ticks_ >= kUnusedExpiryTicks; }
+
+bool RelayStream::AdoptLocation(const StreamLocation& location) {
+  if (location_ == location) return true;
+  if (location_ &&
+      (location.epoch < location_->epoch || (location.epoch == location_->epoch && HasConsumers()))) {
+    return false;
+  }
+  SetLocation(location);
+  return true;
+}
+
+// Each location has its own tree: the children learn the new one, and subscribe to its origin.
+void RelayStream::SetLocation(const StreamLocation& location) {
+  if (subscriber_count_ > 0) RequestKeyframe();
+  location_ = location;
+  last_sequence_ = 0;
+  cache_.Clear();
+  upstream_.reset();
+  context_.messenger.SendToMany(children_.GetNodeIds(), RouteMessage{.location = location});
+  children_.RemoveAllChildren();
+  announced_route_ = GetRoute();
+  ScheduleUpdate();
+}
+
+Route RelayStream::GetRoute() const {
+  return upstream_ ? upstream_->GetRoute() : Route{.is_connected = location_->origin == context_.self};
+}
+
+void RelayStream::DistributeFrame(const FrameMessage& message) {
+  const FramePointer& frame = message.frame;
+  last_sequence_ = message.sequence;
+  highest_position_ = std::max(highest_position_, std::optional(frame->position));
+  needs_keyframe_after_move_ = HasConsumers();
+  if (frame->is_keyframe) needs_keyframe_ = false;
+  cache_.AddFrame(frame, context_.scheduler.GetNow());
+  if (!children_.IsEmpty()) context_.messenger.SendToMany(children_.GetNodeIds(), message);
+  // A callback may append subscribers; they start with the next frame.
+  const size_t end_index = subscribers_.size();
+  for (size_t index = 0; index < end_index; ++index) {
+    if (index % kPrefetchedSubscriberCount == 0) {
+      const auto group =
+          std::span(subscribers_).subspan(index, std::min(kPrefetchedSubscriberCount, end_index - index));
+      for (const auto& subscriber : group) PrefetchObject(*subscriber);
+      for (const auto& subscriber : group) PrefetchBytes(subscriber->callbacks.state);
+    }
+    const Subscriber& subscriber = *subscribers_[index];
+    if (!subscriber.is_removed && subscriber.callbacks.on_frame) subscriber.callbacks.on_frame(frame);
+  }
+}
+
+void RelayStream::ApplyUpdate() {
+  if (subscribers_.size() != subscriber_count_) {
+    std::erase_if(subscribers_, [](const auto& subscriber) { return subscriber->is_removed; });
+  }
+  if (!HasConsumers()) needs_keyframe_ = needs_keyframe_after_move_ = false;
+  if (!location_) return;
+  UpdateUpstream();
+  NotifyPublisher();
+}
+
+void RelayStream::UpdateUpstream() {
+  if (!HasConsumers() || location_->origin.id == context_.self.id ||
+      context_.membership.IsRevoked(location_->origin)) {
+    if (upstream_) cache_.Clear();
+    upstream_.reset();
+  } else if (!upstream_) {
+    upstream_.emplace(context_, *location_);
+  }
+  if (upstream_) {
+    const bool is_request_due = upstream_->IsRequestDue() || has_unreported_position_;
+    if (is_request_due && upstream_->IsAttaching()) needs_keyframe_ |= needs_keyframe_after_move_;
+    const bool needs_keyframe = TakeKeyframeRequest(is_request_due);
+    if (is_request_due || needs_keyframe) upstream_->SendRequest(highest_position_, needs_keyframe);
+    has_unreported_position_ = false;
+  }
+  if (Route route = GetRoute(); route != announced_route_) {
+    announced_route_ = std::move(route);
+    context_.messenger.SendToMany(children_.GetNodeIds(), RouteMessage{*location_, announced_route_});
+  }
+}
+
+void RelayStream::NotifyPublisher() {
+  // The copy keeps the callbacks alive if one of them destroys the publication.
+  const std::shared_ptr<Publisher> publisher = publisher_;
+  if (!publisher) return;
+  const PublicationCallbacks& callbacks = publisher->callbacks;
+  if (highest_position_ > publisher->known_position) {
+    publisher->known_position = highest_position_;
+    if (callbacks.on_position_reported) callbacks.on_position_reported(*highest_position_);
+  }
+  if (publisher == publisher_ && HasDemand(*publisher) != publisher->has_reported_demand) {
+    publisher->has_reported_demand = !publisher->has_reported_demand;
+    if (callbacks.on_demand_changed) callbacks.on_demand_changed(publisher->has_reported_demand);
+  }
+  if (HasDemand(*publisher) && TakeKeyframeRequest(false) && callbacks.on_keyframe_request) {
+    callbacks.on_keyframe_request();
+  }
+}
+
+bool RelayStream::TakeKeyframeRequest(bool ignore_interval) {
+  if (!needs_keyframe_) return false;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!ignore_interval && now < next_keyframe_request_time_) {
+    update_timer_.StartNoLaterThan(next_keyframe_request_time_);
+    return false;
+  }
+  needs_keyframe_ = false;
+  next_keyframe_request_time_ = now + kKeyframeCoalescingInterval;
+  return true;
+}
+
+}  // namespace ronde

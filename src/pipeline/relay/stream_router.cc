@@ -1,0 +1,157 @@
+#include "pipeline/relay/stream_router.h"
+
+#include <map>
+
+#include "pipeline/relay/relay_stream.h"
+
+namespace ronde {
+namespace {
+
+class PublicationHandle : public Publication {
+ public:
+  PublicationHandle(const std::shared_ptr<RelayStream>& stream, const StreamLocation& location,
+                    PublicationCallbacks callbacks)
+      : stream_(stream),
+        publisher_(std::make_shared<RelayStream::Publisher>(
+            RelayStream::Publisher{location, std::move(callbacks)})) {
+    stream->AddPublisher(publisher_);
+  }
+  ~PublicationHandle() override {
+    if (const auto stream = stream_.lock()) stream->RemovePublisher(*publisher_);
+  }
+
+  void SendFrame(FramePointer frame) override {
+    if (const auto stream = stream_.lock()) stream->PublishFrame(*publisher_, std::move(frame));
+  }
+  bool HasSubscribers() const override {
+    const auto stream = stream_.lock();
+    return stream && stream->HasDemand(*publisher_);
+  }
+  StreamLocation GetLocation() const override { return publisher_->location; }
+
+ private:
+  const std::weak_ptr<RelayStream> stream_;
+  const std::shared_ptr<RelayStream::Publisher> publisher_;
+};
+
+class SubscriptionHandle : public Subscription {
+ public:
+  SubscriptionHandle(const std::shared_ptr<RelayStream>& stream, const StreamLocation& location,
+                     SubscriptionCallbacks callbacks)
+      : stream_(stream), subscriber_(stream->AddSubscriber(location, std::move(callbacks))) {}
+  ~SubscriptionHandle() override {
+    if (const auto stream = stream_.lock()) stream->RemoveSubscriber(subscriber_);
+  }
+
+  void RequestKeyframe() override {
+    if (const auto stream = stream_.lock()) stream->RequestKeyframe();
+  }
+  void UpdateLocation(const StreamLocation& location) override {
+    if (const auto stream = stream_.lock()) stream->UpdateLocation(location);
+  }
+  void ReportPosition(FramePosition position) override {
+    if (const auto stream = stream_.lock()) stream->ReportPosition(position);
+  }
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const override {
+    const auto stream = stream_.lock();
+    return stream ? stream->GetCachedFrames(max_age) : std::span<const FramePointer>();
+  }
+
+ private:
+  const std::weak_ptr<RelayStream> stream_;
+  RelayStream::Subscriber& subscriber_;
+};
+
+}  // namespace
+
+class StreamRouter::Implementation {
+ public:
+  explicit Implementation(const RelayContext& context)
+      : context_(context), tick_timer_(context.scheduler, [this] { HandleTick(); }) {
+    RONDE_CHECK(context.options.max_child_count > 0);
+    AddHandler<SubscribeMessage>([this](const NodeIdentity& sender, const SubscribeMessage& message) {
+      if (context_.membership.IsRevoked(sender)) return;
+      GetOrCreateStream(message.location.stream_id)->HandleSubscribe(sender, message);
+    });
+    AddHandler<UnsubscribeMessage>([this](const NodeIdentity& sender, const UnsubscribeMessage& message) {
+      if (RelayStream* stream = FindStream(message.stream_id)) stream->HandleUnsubscribe(sender);
+    });
+    AddHandler<RouteMessage>([this](const NodeIdentity& sender, const RouteMessage& message) {
+      if (RelayStream* stream = FindStream(message.location.stream_id)) stream->HandleRoute(sender, message);
+    });
+    AddHandler<FrameMessage>([this](const NodeIdentity& sender, const FrameMessage& message) {
+      if (RelayStream* stream = FindStream(message.stream_id)) stream->HandleFrame(sender, message);
+    });
+    registrations_.push_back(
+        context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) {
+          for (const auto& [stream_id, stream] : streams_) stream->HandleNodeRevoked(node);
+        }}));
+  }
+
+  const NodeIdentity& GetSelf() const { return context_.self; }
+  size_t GetStreamCount() const { return streams_.size(); }
+  FanOut GetFanOut(StreamId stream_id) const {
+    const RelayStream* stream = FindStream(stream_id);
+    return stream ? stream->GetFanOut() : FanOut();
+  }
+
+  const std::shared_ptr<RelayStream>& GetOrCreateStream(StreamId stream_id) {
+    if (streams_.empty()) tick_timer_.StartPeriodic(kRelayTickInterval);
+    std::shared_ptr<RelayStream>& stream = streams_[stream_id];
+    if (!stream) stream = std::make_shared<RelayStream>(context_, stream_id);
+    return stream;
+  }
+
+ private:
+  template <typename Message, typename Handler>
+  void AddHandler(Handler handler) {
+    registrations_.push_back(context_.messenger.RegisterHandler<Message>(std::move(handler)));
+  }
+
+  RelayStream* FindStream(StreamId stream_id) const {
+    const auto entry = streams_.find(stream_id);
+    return entry == streams_.end() ? nullptr : entry->second.get();
+  }
+
+  // Streams are destroyed only here, so never during one of their callbacks.
+  void HandleTick() {
+    for (auto entry = streams_.begin(); entry != streams_.end();) {
+      entry->second->HandleTick();
+      entry = entry->second->IsExpired() ? streams_.erase(entry) : std::next(entry);
+    }
+    if (streams_.empty()) tick_timer_.Stop();
+  }
+
+  RelayContext context_;
+  std::map<StreamId, std::shared_ptr<RelayStream>> streams_;
+  Timer tick_timer_;
+  std::vector<Registration> registrations_;
+};
+
+StreamRouter::StreamRouter(Scheduler& scheduler, Messenger& messenger, Membership& membership,
+                           Counters& counters, StreamRouterOptions options)
+    : implementation_(std::make_unique<Implementation>(RelayContext{
+          scheduler, messenger, membership, counters, options, membership.GetSelf().identity})) {}
+
+StreamRouter::~StreamRouter() = default;
+
+std::unique_ptr<Publication> StreamRouter::Publish(StreamId stream_id, Epoch epoch,
+                                                   PublicationCallbacks callbacks) {
+  return std::make_unique<PublicationHandle>(implementation_->GetOrCreateStream(stream_id),
+                                             StreamLocation{stream_id, implementation_->GetSelf(), epoch},
+                                             std::move(callbacks));
+}
+
+std::unique_ptr<Subscription> StreamRouter::Subscribe(const StreamLocation& location,
+                                                      SubscriptionCallbacks callbacks) {
+  return std::make_unique<SubscriptionHandle>(implementation_->GetOrCreateStream(location.stream_id),
+                                              location, std::move(callbacks));
+}
+
+StreamRouter::FanOut StreamRouter::GetFanOut(StreamId stream_id) const {
+  return implementation_->GetFanOut(stream_id);
+}
+
+size_t StreamRouter::GetStreamCount() const { return implementation_->GetStreamCount(); }
+
+}  // namespace ronde

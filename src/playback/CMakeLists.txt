@@ -1,2 +1,0 @@
-ronde_add_module(playback DEPENDS ronde_recording ronde_rtp ronde_video TEST_DEPENDS ronde_audio
-                                                                                     ronde_platform)

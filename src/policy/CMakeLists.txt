@@ -1,1 +1,0 @@
-ronde_add_module(policy DEPENDS ronde_media)

@@ -1,0 +1,1 @@
+ronde_add_module(recording_catalog DEPENDS ronde_recording_model)

@@ -1,0 +1,75 @@
+#include "recording/model/ledger.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+// Ignores an empty `fragment`, and merges it into the last one if the nodes are the same.
+void AppendFragment(std::vector<Fragment>& fragments, Fragment fragment) {
+  if (fragment.end_index <= fragment.begin_index) return;
+  if (!fragments.empty() && fragments.back().nodes == fragment.nodes) {
+    fragments.back().end_index = fragment.end_index;
+  } else {
+    fragments.push_back(std::move(fragment));
+  }
+}
+
+}  // namespace
+
+void Ledger::SealSegments(uint32_t end_index, const std::vector<NodeIdentity>& replicas) {
+  AppendFragment(fragments, {GetSealedCount(), end_index, GetNodeIds(replicas)});
+}
+
+bool Ledger::MoveFragment(const Fragment& fragment, const std::vector<NodeIdentity>& replicas) {
+  std::vector<Fragment> moved_fragments;
+  bool is_found = false;
+  for (const Fragment& current : fragments) {
+    if (current.nodes == fragment.nodes && current.begin_index <= fragment.begin_index &&
+        fragment.end_index <= current.end_index) {
+      is_found = true;
+      AppendFragment(moved_fragments, {current.begin_index, fragment.begin_index, current.nodes});
+      AppendFragment(moved_fragments, {fragment.begin_index, fragment.end_index, GetNodeIds(replicas)});
+      AppendFragment(moved_fragments, {fragment.end_index, current.end_index, current.nodes});
+    } else {
+      AppendFragment(moved_fragments, current);
+    }
+  }
+  fragments = std::move(moved_fragments);
+  return is_found;
+}
+
+void Ledger::CloseLedger(LedgerState closed_state) {
+  state = closed_state;
+  write_set.clear();
+}
+
+Ledger* RecordingRecord::FindLedger(const LedgerId& ledger_id) {
+  if (ledger_id.number >= ledgers.size() || ledgers[ledger_id.number].epoch != ledger_id.epoch)
+    return nullptr;
+  return &ledgers[ledger_id.number];
+}
+
+RecordingState RecordingRecord::GetState() const {
+  if (!stop_time) return RecordingState::kRecording;
+  return std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
+                                                         : RecordingState::kStopping;
+}
+
+void RecordingRecord::UpdateStorageNodes() {
+  for (const Ledger& ledger : ledgers) {
+    for (const Fragment& fragment : ledger.fragments)
+      storage_nodes.insert(fragment.nodes.begin(), fragment.nodes.end());
+    for (const NodeIdentity& replica : ledger.write_set) storage_nodes.insert(replica.id);
+  }
+}
+
+std::vector<NodeId> GetNodeIds(const std::vector<NodeIdentity>& replicas) {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(replicas.size());
+  for (const NodeIdentity& replica : replicas) node_ids.push_back(replica.id);
+  std::ranges::sort(node_ids);
+  return node_ids;
+}
+
+}  // namespace ronde

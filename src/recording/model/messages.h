@@ -1,0 +1,103 @@
+#pragma once
+
+#include <variant>
+
+#include "cluster/membership/message.h"
+#include "recording/model/ledger.h"
+#include "recording/model/segment.h"
+
+namespace ronde {
+
+// From a ledger's writer to each member of `write_set`. The response means that the segment is durable.
+// kStaleEpoch means that the ledger is fenced.
+struct AppendSegmentRequest {
+  static constexpr MessageType kType{"recording.append_segment", Lane::kBulk};
+  using Response = std::monostate;
+
+  LedgerId ledger_id;
+  std::vector<NodeIdentity> write_set;
+  Segment segment;
+  RONDE_SERIALIZE(ledger_id, write_set, segment)
+};
+
+// From recovery or repair. Unlike an append it passes a fence, since it cannot make a writer report anything.
+struct CopySegmentRequest {
+  static constexpr MessageType kType{"recording.copy_segment", Lane::kBulk};
+  using Response = std::monostate;
+
+  LedgerId ledger_id;
+  Segment segment;
+  RONDE_SERIALIZE(ledger_id, segment)
+};
+
+struct FenceLedgerResponse {
+  // True if the store has run without a restart since it joined the write set. It then knows that it has
+  // acknowledged no segment from `end_index` on. Otherwise `end_index` only follows the last one on its disk.
+  bool is_authoritative = false;
+  uint32_t end_index = 0;
+  RONDE_SERIALIZE(is_authoritative, end_index)
+};
+
+// Fences and reads in one step, so that no answer comes from a store that the fence did not reach.
+struct FenceLedgerRequest {
+  static constexpr MessageType kType{"recording.fence_ledger", Lane::kControl};
+  using Response = FenceLedgerResponse;
+
+  LedgerId ledger_id;
+  NodeIdentity replica;      // The addressee as the write set names it.
+  uint32_t begin_index = 0;  // The write set's first segment.
+  RONDE_SERIALIZE(ledger_id, replica, begin_index)
+};
+
+struct ListSegmentsRequest {
+  static constexpr MessageType kType{"recording.list_segments", Lane::kBulk};
+  using Response = std::vector<SegmentInfo>;
+
+  LedgerId ledger_id;
+  uint32_t begin_index = 0;
+  uint32_t end_index = 0;
+  RONDE_SERIALIZE(ledger_id, begin_index, end_index)
+};
+
+// The store verifies the checksum. It answers kNotFound or kDataCorrupted if it has no intact copy.
+struct ReadSegmentRequest {
+  static constexpr MessageType kType{"recording.read_segment", Lane::kBulk};
+  using Response = Segment;
+
+  LedgerId ledger_id;
+  uint32_t index = 0;
+  bool should_omit_data = false;
+  // Set by recovery, so that a store which reports no copy cannot acknowledge the segment afterwards.
+  bool should_fence = false;
+  RONDE_SERIALIZE(ledger_id, index, should_omit_data, should_fence)
+};
+
+// To a ledger's writer, which answers with its number of saved segments. kNotFound means that it has ended.
+struct QueryWriterRequest {
+  static constexpr MessageType kType{"recording.query_writer", Lane::kControl};
+  using Response = uint32_t;
+
+  NodeIdentity writer;
+  uint64_t writer_sequence = 0;
+  bool should_finish = false;
+  RONDE_SERIALIZE(writer, writer_sequence, should_finish)
+};
+
+// The response is true if the node's disk has files of the recording.
+struct QueryFilesRequest {
+  static constexpr MessageType kType{"recording.query_files", Lane::kControl};
+  using Response = bool;
+
+  RecordingId recording_id;
+  RONDE_SERIALIZE(recording_id)
+};
+
+// Asks a replica to compare a recording's copies with its metadata.
+struct CheckRecordingMessage {
+  static constexpr MessageType kType{"recording.check_recording", Lane::kControl};
+
+  RecordingId recording_id;
+  RONDE_SERIALIZE(recording_id)
+};
+
+}  // namespace ronde

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "media/model/frame.h"
+
+namespace ronde {
+
+// Describes a segment. It is the same on every replica.
+struct SegmentInfo {
+  uint32_t index = 0;        // In the ledger.
+  uint64_t file_offset = 0;  // The total size of the ledger's earlier segments.
+  uint32_t size = 0;
+  CaptureTime start_time;
+  CaptureTime end_time;  // Exclusive. Equal to the next segment's `start_time` unless a gap follows.
+  uint32_t frame_count = 0;
+  bool follows_dropped_frames = false;
+  uint64_t checksum = 0;        // Of `Segment::data`.
+  uint64_t video_checksum = 0;  // Of the Annex B stream.
+  // The frames are those that the previous ledger's writer left unsaved, and have its epoch and timeline.
+  bool is_from_predecessor = false;
+
+  bool operator==(const SegmentInfo&) const = default;
+  RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,
+                  checksum, video_checksum, is_from_predecessor)
+};
+
+struct Segment {
+  SegmentInfo info;
+  Bytes data;  // In the format of docs/integrate/recording.md.
+
+  bool IsIntact() const;
+  RONDE_SERIALIZE(info, data)
+};
+
+struct SegmentSample {
+  CaptureTime time;
+  uint32_t size = 0;
+  bool is_keyframe = false;
+
+  RONDE_SERIALIZE(time, size, is_keyframe)
+};
+
+struct SegmentTrack {
+  Codec codec = Codec::kH264;
+  std::vector<SegmentSample> samples;
+  Bytes payloads;
+
+  void AddSample(CaptureTime time, ByteView payload, bool is_keyframe);
+  RONDE_SERIALIZE(codec, samples, payloads)
+};
+
+// A segment holds the audio from this long before its start to this long before its end, so that completing
+// it never waits for a packet. A packet that is delayed more than this across a segment boundary is lost.
+inline constexpr TimeDelta kSegmentAudioLag = 120ms;
+
+// `frames` are H.264 access units in order, of which the first is a keyframe. Leaves the segment's position
+// in its ledger (`index`, `file_offset` and `follows_dropped_frames`) to the caller.
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time,
+                      SegmentTrack audio = {Codec::kOpus});
+
+// Returns the tracks in a segment's `data`. The first is the video, which has at least one sample.
+Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data);
+// Returns the H.264 Annex B stream in a segment's `data`.
+Result<Bytes> ExtractVideo(ByteView data);
+
+}  // namespace ronde

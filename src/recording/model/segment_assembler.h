@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "recording/model/audio_buffer.h"
+#include "recording/model/segment.h"
+
+namespace ronde {
+
+// Cuts the frames of one ledger into segments and queues them until they are saved. A segment never spans
+// missing frames, so every hole lies between two segments, where the timeline marks it.
+class SegmentAssembler {
+ public:
+  // A longer interval between two frames is a gap.
+  static constexpr TimeDelta kMaxFrameInterval = 500ms;
+  // About 90 s of a 1,500 kbps composite. Newer segments are dropped while the queue is full.
+  static constexpr size_t kMaxQueuedBytes = 16 << 20;
+
+  // Returns true if the caller should request a keyframe.
+  [[nodiscard]] bool AddFrame(const FramePointer& frame);
+  void AddAudio(CaptureTime time, const FramePointer& packet) { audio_.AddPacket(time, packet); }
+  // Completes the segment in progress.
+  void FlushSegment();
+
+  // Puts `segments` first in the ledger. No segment may have been removed yet.
+  void PrependSegments(std::vector<Segment> segments);
+
+  // Returns the oldest unsaved segment, or null.
+  std::shared_ptr<const Segment> GetOldestSegment() const;
+  void RemoveOldestSegment();
+
+  // Returns the end of the newest frame since the first keyframe, whether it was kept or dropped.
+  std::optional<CaptureTime> GetEndTime() const;
+  uint64_t GetDroppedFrameCount() const { return dropped_frame_count_; }
+
+ private:
+  void CompleteSegment(CaptureTime end_time);
+  void QueueSegment(Segment segment);
+  void DropFrames(size_t frame_count);
+
+  std::vector<FramePointer> frames_;
+  AudioBuffer audio_;
+  size_t frame_bytes_ = 0;
+  FramePointer previous_frame_;
+  std::optional<CaptureTime> keyframe_request_time_;
+  bool has_dropped_frames_ = false;
+  uint64_t dropped_frame_count_ = 0;
+
+  std::deque<std::shared_ptr<const Segment>> queue_;
+  size_t queued_bytes_ = 0;
+  uint32_t next_index_ = 0;
+  uint64_t next_file_offset_ = 0;
+};
+
+}  // namespace ronde

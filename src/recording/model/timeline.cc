@@ -1,0 +1,163 @@
+#include "recording/model/timeline.h"
+
+#include "recording/model/segment_assembler.h"
+
+namespace ronde {
+namespace {
+
+// The length of a gap whose ends, taken from the clocks of two nodes, are not in order.
+constexpr TimeDelta kMinGapDuration = 1ms;
+// An ordinary start takes a connection setup and a placement, which is not a gap.
+constexpr TimeDelta kMaxStartDelay = 1500ms;
+
+// A composite's capture time starts at the cluster clock's wall time.
+CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
+
+class TimelineBuilder {
+ public:
+  explicit TimelineBuilder(RecordingTimeline& timeline) : timeline_(timeline) {}
+
+  void AppendLedger(uint64_t number, const Ledger& ledger, const SegmentListing& listing) {
+    const CaptureTime open_time = ToCaptureTime(ledger.open_time);
+    std::optional<TimeDelta> offset;
+    bool is_tail_missing = false;
+    for (const Fragment& fragment : ledger.fragments) {
+      for (uint32_t index = fragment.begin_index; index < fragment.end_index; ++index) {
+        const auto entry = listing.find(index);
+        is_tail_missing = entry == listing.end();
+        if (is_tail_missing) {
+          BeginGap(GapReason::kNoReadableCopy, open_time);
+          // The gap may have begun for a final reason, which would hide that it holds saved segments.
+          if (gap_reason_ != GapReason::kRecovering) gap_reason_ = GapReason::kNoReadableCopy;
+          continue;
+        }
+        const SegmentInfo& info = entry->second;
+        if (info.is_from_predecessor) CancelGapBeforeFirstFrame(info.start_time);
+        std::optional<TimeDelta>& segment_offset = info.is_from_predecessor ? previous_offset_ : offset;
+        if (!segment_offset) segment_offset = ComputeOffset(info.start_time);
+        if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
+        EndGap(info.start_time + *segment_offset);
+        end_time_ = info.end_time + *segment_offset;
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index,
+                                      info.is_from_predecessor ? previous_epoch_ : ledger.epoch,
+                                      info.start_time + *segment_offset, *end_time_, *segment_offset,
+                                      info.frame_count, info.video_checksum, fragment.nodes});
+        if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
+      }
+    }
+    previous_epoch_ = ledger.epoch;
+    previous_offset_ = offset;
+
+    switch (ledger.state) {
+      case LedgerState::kOpen:
+        break;
+      case LedgerState::kRecovering:
+        BeginGap(GapReason::kRecovering, open_time);
+        gap_reason_ = GapReason::kRecovering;
+        break;
+      case LedgerState::kRecovered:
+        BeginGap(GapReason::kWriterFailed, open_time);
+        break;
+      case LedgerState::kNoEncoder:
+        BeginGap(GapReason::kNoEncoder, open_time);
+        break;
+      case LedgerState::kFinished:
+        if (!ledger.end_time) break;
+        const CaptureTime end_time = *ledger.end_time + offset.value_or(0us);
+        if (is_tail_missing || !offset || end_time > *end_time_) {
+          BeginGap(GapReason::kNotSaved, open_time);
+          EndPendingGap(end_time);
+        }
+        break;
+    }
+  }
+
+  void EndPendingGap(CaptureTime end_time) {
+    if (gap_reason_) EndGap(std::max(end_time, *end_time_ + kMinGapDuration));
+  }
+
+  // Marks the time from the last entry to the stop, or the whole recording if it has no entry.
+  void MarkMissingEnd(CaptureTime start_time, CaptureTime stop_time) {
+    if (!end_time_ || stop_time - *end_time_ > SegmentAssembler::kMaxFrameInterval) {
+      BeginGap(GapReason::kNoVideo, start_time);
+    }
+  }
+
+ private:
+  // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
+  TimeDelta ComputeOffset(CaptureTime start_time) const {
+    // After a handover, no gap precedes it.
+    return end_time_ ? std::max(0us, *end_time_ + (gap_reason_ ? kMinGapDuration : 0us) - start_time) : 0us;
+  }
+
+  // The first writer saved nothing, but its frames were recovered from the first one on.
+  void CancelGapBeforeFirstFrame(CaptureTime start_time) {
+    if (!timeline_.segments.empty() || !timeline_.gaps.empty() || gap_reason_ != GapReason::kWriterFailed ||
+        start_time - *end_time_ > SegmentAssembler::kMaxFrameInterval)
+      return;
+    gap_reason_.reset();
+    end_time_.reset();
+  }
+
+  // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
+  void BeginGap(GapReason reason, CaptureTime first_time) {
+    if (!gap_reason_) gap_reason_ = reason;
+    if (!end_time_) end_time_ = first_time;
+  }
+
+  void EndGap(CaptureTime end_time) {
+    if (end_time_ && end_time > *end_time_) {
+      timeline_.gaps.push_back({*end_time_, end_time, gap_reason_.value_or(GapReason::kNoVideo)});
+      end_time_ = end_time;
+    }
+    gap_reason_.reset();
+  }
+
+  RecordingTimeline& timeline_;
+  std::optional<CaptureTime> end_time_;  // Of the last entry.
+  std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
+  // Of the previous ledger.
+  Epoch previous_epoch_{};
+  std::optional<TimeDelta> previous_offset_;
+};
+
+void MarkMissingStart(CaptureTime video_start_time, RecordingTimeline& timeline) {
+  CaptureTime first_time = CaptureTime::max();
+  if (!timeline.segments.empty()) first_time = timeline.segments.front().start_time;
+  if (!timeline.gaps.empty()) first_time = std::min(first_time, timeline.gaps.front().start_time);
+  if (first_time == CaptureTime::max() || first_time - video_start_time <= kMaxStartDelay) return;
+  timeline.gaps.insert(timeline.gaps.begin(), {video_start_time, first_time, GapReason::kNoEncoder});
+}
+
+}  // namespace
+
+RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record) {
+  RecordingSummary summary{.id = recording_id,
+                           .call_id = *ParseCallId(recording_id),
+                           .state = record.GetState(),
+                           .start_time = record.start_time,
+                           .stop_time = record.stop_time};
+  for (const Ledger& ledger : record.ledgers) {
+    if (ledger.state == LedgerState::kOpen) summary.writer_node = ledger.writer.id;
+    if (!ledger.fragments.empty()) summary.replicas = ledger.fragments.back().nodes;
+    if (!ledger.write_set.empty()) summary.replicas = GetNodeIds(ledger.write_set);
+  }
+  return summary;
+}
+
+RecordingTimeline CreateTimeline(const RecordingId& recording_id, const RecordingRecord& record,
+                                 const std::vector<SegmentListing>& listings, WallTime now) {
+  RecordingTimeline timeline{.summary = CreateSummary(recording_id, record)};
+  TimelineBuilder builder(timeline);
+  for (size_t number = 0; number < record.ledgers.size(); ++number) {
+    builder.AppendLedger(number, record.ledgers[number], listings.at(number));
+  }
+  if (record.GetState() == RecordingState::kStopped) {
+    builder.MarkMissingEnd(ToCaptureTime(record.start_time), ToCaptureTime(*record.stop_time));
+  }
+  builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
+  if (record.video_start_time) MarkMissingStart(ToCaptureTime(*record.video_start_time), timeline);
+  return timeline;
+}
+
+}  // namespace ronde

@@ -1,0 +1,109 @@
+#include "recording/playback/media_segment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "media/model/audio_packet.h"
+#include "media/model/rendition.h"
+#include "media/video_codec/image_encoder.h"
+#include "media/video_codec/label.h"
+#include "recording/playback/mp4_writer.h"
+
+namespace ronde {
+namespace {
+
+// A 20 ms CELT frame with the silence flag (RFC 6716, section 4.3).
+constexpr std::array<uint8_t, 3> kOpusSilence = {0xf8, 0xff, 0xfe};
+constexpr VideoTicks kGapFrameInterval = 1s;
+constexpr int kGapLabelHeight = 64;
+
+// Two keyframes of one picture, because consecutive IDR pictures must differ in `idr_pic_id`.
+std::array<Bytes, 2> EncodeGapKeyframes() {
+  const VideoFormat format = kMainComposite.GetFormat();
+  const Image image(format.width, format.height);
+  FillImage(image.GetView(), kBlack);
+  const ImagePointer label = RenderLabel("This part was not recorded", kGapLabelHeight, format.width, kBlack);
+  const ImageView& text = label->GetView();
+  ScaleImage(text, image.GetView().Crop({(format.width - text.width) / 4 * 2,
+                                         (format.height - text.height) / 4 * 2, text.width, text.height}));
+  ImageEncoder encoder(Codec::kH264, format);
+  std::array<Bytes, 2> keyframes;
+  for (Bytes& keyframe : keyframes) {
+    Result<Frame> frame = encoder.EncodeImage(image.GetView(), {.source = kCompositeSource}, true);
+    RONDE_CHECK(frame);
+    keyframe = std::move(frame->payload);
+  }
+  return keyframes;
+}
+
+ByteView GetGapKeyframe(size_t frame_index) {
+  static const std::array<Bytes, 2> kKeyframes = EncodeGapKeyframes();
+  return kKeyframes[frame_index % kKeyframes.size()];
+}
+
+// The fragment has no video samples yet. Its audio covers the same times as that of a stored segment.
+Mp4Fragment CreateSilentFragment(TimeDelta start_time, TimeDelta end_time, TickRange video_ticks) {
+  const auto get_audio_time = [](TimeDelta time) -> TimeDelta {
+    return std::chrono::ceil<AudioPacketCount>(std::max(0us, time - kSegmentAudioLag));
+  };
+  const size_t packet_count = (get_audio_time(end_time) - get_audio_time(start_time)) / kAudioPacketDuration;
+  return {.sequence_number = static_cast<uint32_t>(start_time / 1ms + 1),
+          .video_end_time = video_ticks.end,
+          .audio_start_time = get_audio_time(start_time),
+          .audio_packets = std::vector<ByteView>(packet_count, kOpusSilence)};
+}
+
+// The first frame gets the first tick, and each other one the free tick nearest to its time.
+void AddVideo(const SegmentTrack& track, CaptureTime origin, TickRange ticks, Mp4Fragment& fragment) {
+  ByteReader payloads(track.payloads);
+  VideoTicks min_tick = ticks.begin;
+  VideoTicks max_tick = ticks.end - VideoTicks(track.samples.size());
+  for (const SegmentSample& sample : track.samples) {
+    const VideoTicks tick =
+        fragment.video_samples.empty()
+            ? min_tick
+            : std::clamp(std::chrono::floor<VideoTicks>(sample.time - origin), min_tick, max_tick);
+    fragment.video_samples.push_back({tick, payloads.ReadBytes(sample.size), sample.is_keyframe});
+    min_tick = tick + VideoTicks(1);
+    ++max_tick;
+  }
+}
+
+void AddAudio(const SegmentTrack& track, CaptureTime origin, Mp4Fragment& fragment) {
+  ByteReader payloads(track.payloads);
+  for (const SegmentSample& sample : track.samples) {
+    const ByteView payload = payloads.ReadBytes(sample.size);
+    const int64_t index = (sample.time - origin - fragment.audio_start_time) / kAudioPacketDuration;
+    if (index >= 0 && index < std::ssize(fragment.audio_packets)) fragment.audio_packets[index] = payload;
+  }
+}
+
+}  // namespace
+
+Bytes CreateInitializationSegment() { return WriteMp4InitializationSegment(GetGapKeyframe(0)); }
+
+Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks) {
+  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
+  if (!tracks) return tracks.GetError();
+  const int64_t tick_count = (video_ticks.end - video_ticks.begin).count();
+  if (const int64_t frame_count = std::ssize(tracks->front().samples); tick_count < frame_count) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("tick_count={} is less than the segment's frame_count={}", tick_count, frame_count)};
+  }
+  const CaptureTime origin = segment.info.start_time - start_time;
+  Mp4Fragment fragment = CreateSilentFragment(start_time, segment.info.end_time - origin, video_ticks);
+  AddVideo(tracks->front(), origin, video_ticks, fragment);
+  if (tracks->back().codec == Codec::kOpus) AddAudio(tracks->back(), origin, fragment);
+  return WriteMp4MediaSegment(fragment);
+}
+
+Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks) {
+  Mp4Fragment fragment = CreateSilentFragment(start_time, start_time + duration, video_ticks);
+  for (VideoTicks tick = video_ticks.begin; tick < video_ticks.end; tick += kGapFrameInterval)
+    fragment.video_samples.push_back({tick, GetGapKeyframe(fragment.video_samples.size()), true});
+  return WriteMp4MediaSegment(fragment);
+}
+
+}  // namespace ronde

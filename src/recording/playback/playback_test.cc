@@ -1,0 +1,153 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "media/model/rendition.h"
+#include "media/stamp/synthetic_video_stream.h"
+#include "pipeline/audio/audio_codec.h"
+#include "platform/files.h"
+#include "recording/model/segment_assembler.h"
+#include "recording/playback/media_segment.h"
+#include "recording/playback/playlist.h"
+
+namespace ronde {
+namespace {
+
+// Not a multiple of the audio packet duration.
+constexpr CaptureTime kStartTime(1'799'360'001'007'123us);
+constexpr TimeDelta kFrameInterval = 33'334us;
+
+std::string RunCommand(const std::string& command) {
+  const std::unique_ptr<FILE, decltype(&pclose)> pipe(popen((command + " 2>&1").c_str(), "r"),
+                                                      pclose);  // NOLINT
+  std::string output;
+  for (int character = 0; (character = fgetc(pipe.get())) != EOF;) output += static_cast<char>(character);
+  return output;
+}
+
+// Records 50 s of jittered frames, with speech in the first and the last 10 s, and no video from 20 s to 26
+// s.
+std::vector<Segment> RecordCall() {
+  SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
+  const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
+  SegmentAssembler assembler;
+  TimeDelta audio_time{};
+  for (int frame_index = 0; frame_index < 1500; ++frame_index) {
+    const TimeDelta time = frame_index * kFrameInterval + (frame_index % 7 == 3 ? 30ms : 0ms);
+    // The audio arrives 60 ms after the video of the same time.
+    for (; audio_time + 60ms <= time; audio_time += kAudioPacketDuration) {
+      const bool is_speech = audio_time < 10s || audio_time >= 40s;
+      const Samples samples = GenerateTone(400, is_speech ? 10 : kSilentAudioLevel, 48'000);
+      const auto packet = std::make_shared<Frame>(Frame{.payload = encoder->EncodePacket(samples)});
+      if (is_speech) assembler.AddAudio(kStartTime + audio_time, packet);
+    }
+    if (frame_index >= 600 && frame_index < 780) continue;
+    auto frame =
+        std::make_shared<Frame>(video.GenerateFrame({.source = kCompositeSource}, frame_index % 60 == 0));
+    frame->position.capture_time = kStartTime + time;
+    std::ignore = assembler.AddFrame(frame);
+  }
+  assembler.FlushSegment();
+  std::vector<Segment> segments;
+  for (; assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
+    segments.push_back(*assembler.GetOldestSegment());
+  return segments;
+}
+
+void WriteMp4File(const std::vector<Segment>& segments, const std::string& path) {
+  RecordingTimeline timeline;
+  for (const Segment& segment : segments)
+    timeline.segments.push_back({.index = segment.info.index,
+                                 .start_time = segment.info.start_time,
+                                 .end_time = segment.info.end_time,
+                                 .frame_count = segment.info.frame_count});
+  std::ofstream file(path);
+  file << AsText(CreateInitializationSegment());
+  for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries) {
+    file << AsText(
+        entry.segment_index
+            ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time, entry.video_ticks)
+            : CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks));
+  }
+}
+
+TEST(PlaybackTest, FfmpegDecodesSpeechSilenceAndGapAtTheirTimes) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath() / "call.mp4";
+  WriteMp4File(RecordCall(), path);
+
+  EXPECT_EQ(RunCommand(fmt::format("ffmpeg -v error -i {} -f null -", path)), "");
+
+  // One byte per frame with its mean luma, at 10 frames a second; an error message would add bytes.
+  const std::string lumas = RunCommand(fmt::format(
+      "ffmpeg -v error -i {} -an -vf fps=10,scale=1:1:flags=area -pix_fmt gray -f rawvideo -", path));
+  ASSERT_EQ(lumas.size(), 500);
+  for (size_t index = 0; index < lumas.size(); ++index)
+    EXPECT_EQ(static_cast<uint8_t>(lumas[index]) < 30, index >= 200 && index < 260) << "index=" << index;
+
+  // The samples are read in sequence, so a missing packet would move all later ones.
+  const std::string samples = RunCommand(fmt::format("ffmpeg -v error -i {} -vn -ar 8000 -f s8 -", path));
+  EXPECT_NEAR(static_cast<double>(samples.size()) / 8000, 50 - ToSeconds(kSegmentAudioLag), 0.03);
+  for (size_t time_ms = 40; (time_ms + 10) * 8 <= samples.size(); time_ms += 10) {
+    if ((time_ms >= 9'990 && time_ms < 10'040) || (time_ms >= 39'990 && time_ms < 40'040)) continue;
+    const bool is_audible = std::ranges::max(samples.substr(time_ms * 8, 80)) > 30;
+    ASSERT_EQ(is_audible, time_ms < 10'000 || time_ms >= 40'000) << "time_ms=" << time_ms;
+  }
+}
+
+// Each gap has the given reason, and each ledger its own clock offset.
+RecordingTimeline GenerateTimeline(GapReason reason) {
+  RecordingTimeline timeline;
+  CaptureTime time = kStartTime;
+  TimeDelta offset{};
+  for (uint64_t index = 0; index < 12; ++index) {
+    const TimeDelta duration(
+        *rc::gen::oneOf(rc::gen::inRange(1000, 30'000), rc::gen::inRange(1000, 9'000'000)));
+    if (*rc::gen::arbitrary<bool>()) {
+      timeline.segments.push_back(
+          {.index = index, .start_time = time, .end_time = time + duration, .time_offset = offset});
+    } else {
+      timeline.gaps.push_back({time, time + duration, reason});
+      offset = TimeDelta(*rc::gen::inRange(0, 100'000));
+    }
+    time += duration;
+  }
+  return timeline;
+}
+
+RC_GTEST_PROP(PlaylistTest, KeepsOrderAndLengthAndAudioAlignment, ()) {
+  const RecordingTimeline timeline = GenerateTimeline(GapReason::kWriterFailed);
+  auto segment = timeline.segments.begin();
+  TimeDelta end_time{};
+  for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries) {
+    RC_ASSERT(entry.start_time >= end_time && entry.start_time < end_time + kAudioPacketDuration);
+    end_time = entry.start_time + entry.duration;
+    if (!entry.segment_index) continue;
+    RC_ASSERT(*entry.segment_index == segment->index);
+    const CaptureTime origin = segment->start_time - segment->time_offset - entry.start_time;
+    RC_ASSERT(origin.time_since_epoch() % kAudioPacketDuration == 0us);
+    ++segment;
+  }
+  RC_ASSERT(segment == timeline.segments.end());
+  const CaptureTime expected_end_time =
+      std::max(timeline.segments.empty() ? kStartTime : timeline.segments.back().end_time,
+               timeline.gaps.empty() ? kStartTime : timeline.gaps.back().end_time);
+  RC_ASSERT(std::chrono::abs(kStartTime + end_time - expected_end_time) <= 100ms);
+}
+
+RC_GTEST_PROP(PlaylistTest, LivePlaylistOmitsWhatMayStillChange, ()) {
+  const RecordingTimeline timeline = GenerateTimeline(GapReason::kRecovering);
+  const Playlist playlist = CreatePlaylist(timeline, PlaylistKind::kLive);
+  const CaptureTime gap_time = timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time;
+  RC_ASSERT(!playlist.has_ended);
+  RC_ASSERT(std::ssize(playlist.entries) ==
+            std::ranges::count_if(timeline.segments, [&](const TimelineSegment& segment) {
+              return segment.start_time < gap_time;
+            }));
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,71 @@
+#include "recording/repair/saved_record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "recording/model/messages.h"
+#include "recording/repair/ledger_recovery.h"
+
+namespace ronde {
+namespace {
+
+// Longer than the detection of a failed node.
+constexpr TimeDelta kWriterTimeout = 3s;
+constexpr TimeDelta kQueryTimeout = 1s;
+constexpr TimeDelta kRetryDelay = 100ms;
+
+// Returns the writer's number of saved segments, or kNotFound if the writer is gone.
+Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest request) {
+  const Timestamp deadline = context.scheduler.GetNow() + kWriterTimeout;
+  while (!context.membership.IsRevoked(request.writer)) {
+    if (context.scheduler.GetNow() >= deadline) {
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("the recording's writer on node={} does not answer", ToInteger(request.writer.id))};
+    }
+    const Result<uint32_t> saved_count = co_await context.CallNode(request.writer.id, request, kQueryTimeout);
+    if (saved_count || saved_count.GetError().code == ErrorCode::kNotFound) co_return saved_count;
+    co_await SleepFor(context.scheduler, kRetryDelay);
+  }
+  co_return Error{ErrorCode::kNotFound, "the ledger's writer is revoked"};
+}
+
+}  // namespace
+
+Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id) {
+  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (!stored) co_return stored.GetError();
+  if (std::ranges::all_of(stored->record.ledgers, &Ledger::IsClosed)) co_return std::move(stored->record);
+
+  std::map<LedgerId, uint32_t> saved_counts;
+  for (uint32_t number = 0; number < stored->record.ledgers.size(); ++number) {
+    const Ledger& ledger = stored->record.ledgers[number];
+    if (ledger.IsClosed()) continue;
+    const LedgerId ledger_id = stored->record.GetLedgerId(recording_id, number);
+    if (ledger.state == LedgerState::kOpen) {
+      const QueryWriterRequest request{ledger.writer, ledger.writer_sequence,
+                                       stored->record.stop_time.has_value()};
+      const Result<uint32_t> saved_count = co_await QueryWriter(context, request);
+      if (saved_count) {
+        saved_counts[ledger_id] = *saved_count;
+        continue;
+      }
+      if (saved_count.GetError().code != ErrorCode::kNotFound) co_return saved_count.GetError();
+    }
+    // If recovery is incomplete, the record says so.
+    const Status status = co_await RecoverLedger(context, ledger_id);
+    if (!status) context.counters.Increment("recording_recovery_failures");
+  }
+
+  // The write set may have changed before the writer answered, so only a later record fits its count.
+  stored = co_await context.catalog.ReadRecording(recording_id);
+  if (!stored) co_return stored.GetError();
+  for (const auto& [ledger_id, saved_count] : saved_counts) {
+    Ledger* ledger = stored->record.FindLedger(ledger_id);
+    if (ledger != nullptr && !ledger->IsClosed()) ledger->SealSegments(saved_count, ledger->write_set);
+  }
+  co_return std::move(stored->record);
+}
+
+}  // namespace ronde

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "recording/catalog/recording_context.h"
+
+namespace ronde {
+
+// Reads a recording's record and extends its fragments, in memory, to all saved segments. Only its writer
+// knows how many segments of an open ledger are saved, so this asks the writer, or recovers the ledger if the
+// writer is gone. It also tells the writer of a stopped recording to finish.
+//
+// Returns kUnavailable, rather than too few segments, if a writer neither answers nor is revoked within 3 s.
+Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id);
+
+}  // namespace ronde

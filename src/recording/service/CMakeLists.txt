@@ -1,0 +1,1 @@
+ronde_add_module(recording_service DEPENDS ronde_recording_writer TEST_DEPENDS ronde_fake_cluster)

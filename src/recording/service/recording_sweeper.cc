@@ -1,0 +1,108 @@
+#include "recording/service/recording_sweeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "recording/repair/replica_client.h"
+#include "recording/service/recording_control.h"
+#include "recording/writer/archive_writer.h"
+
+namespace ronde {
+namespace {
+
+// Gives the scrub time to find copies that no ledger ever named, which an interrupted repair leaves.
+constexpr TimeDelta kMinTombstoneAge = 7 * 24h;
+// Most reads and repairs of a recording are over by then.
+constexpr TimeDelta kMinArchiveAge = 24h;
+// A backup of the metadata store that is younger than this still finds the pages that it names.
+constexpr TimeDelta kRetiredPageRetention = 30 * 24h;
+// A page is replaced once it has this many changes. A higher value leaves more keys in the metadata store.
+constexpr size_t kMinPageChangeCount = 16;
+constexpr int kMaxRangeKeyCount = 1000;
+constexpr TimeDelta kRangeInterval = 1s;
+constexpr TimeDelta kPassInterval = 10s;
+
+Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone) {
+  const QueryFilesRequest request{tombstone.id};
+  for (const NodeId node_id : tombstone.record.storage_nodes) {
+    const Result<bool> has_files = co_await context.CallNode(node_id, request, kStoreTimeout);
+    if (!has_files || *has_files) co_return false;
+  }
+  co_return true;
+}
+
+bool HasExpired(const StoredRecording& stored, std::optional<TimeDelta> retention, WallTime now) {
+  const RecordingRecord& record = stored.record;
+  if (IsArchivePage(stored.id)) retention = kRetiredPageRetention;
+  return retention && !record.deletion_time && record.stop_time && now - *record.stop_time >= *retention;
+}
+
+Task<Status> DeleteExpiredRecording(RecordingContext& context, RecordingId recording_id) {
+  Status status = co_await DeleteRecording(context, recording_id);
+  if (!status || IsArchivePage(recording_id)) co_return status;
+  spdlog::info("event=recording_expired recording_id={}", recording_id);
+  context.counters.Increment("recording_expirations");
+  co_return kOk;
+}
+
+// A page in use has no stop time, so its record stays in the metadata store.
+bool IsDueForArchive(const StoredRecording& stored, WallTime now) {
+  const RecordingRecord& record = stored.record;
+  return stored.revision != 0 && record.GetState() == RecordingState::kStopped &&
+         now - record.deletion_time.value_or(*record.stop_time) >= kMinArchiveAge;
+}
+
+Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::optional<TimeDelta> retention) {
+  if (!range.page) co_return range.page.GetError();
+  ArchivePage page = **range.page;
+  std::vector<StoredRecording> page_changes;
+  std::vector<StoredRecording> unarchived_tombstones;
+  for (const StoredRecording& stored : range.recordings) {
+    const WallTime now = context.scheduler.GetWallTime();
+    if (HasExpired(stored, retention, now)) {
+      std::ignore = co_await DeleteExpiredRecording(context, stored.id);
+      continue;
+    }
+    const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
+    bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
+    if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
+    if (is_removable) {
+      (page.erase(GetRecordKey(stored.id)) > 0 ? page_changes : unarchived_tombstones).push_back(stored);
+    } else if (IsDueForArchive(stored, now)) {
+      page[GetRecordKey(stored.id)] = EncodeRecord(stored.record);
+      page_changes.push_back(stored);
+    }
+  }
+  const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
+  Status status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
+  if (!status) co_return status;
+  context.counters.GetCounter("recording_tombstones_removed") += unarchived_tombstones.size();
+
+  if (page_changes.empty() || (page_changes.size() < kMinPageChangeCount && !page.empty())) co_return kOk;
+  status = co_await ReplacePage(context, range.page_reference, std::move(page));
+  if (!status) co_return status;
+  context.counters.Increment("recording_archive_pages_replaced");
+  const std::optional<MetadataCondition> no_condition;
+  co_return co_await EraseRecordKeys(context, page_changes, no_condition);
+}
+
+}  // namespace
+
+Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta> retention) {
+  const std::string prefix(kRecordingPrefix);
+  std::string cursor = prefix;
+  while (true) {
+    co_await SleepFor(context.scheduler, cursor == prefix ? kPassInterval : kRangeInterval);
+    const std::vector<NodeRecord>& live_nodes = context.membership.GetLiveNodes();
+    if (live_nodes.empty() || live_nodes.front() != context.membership.GetSelf()) continue;
+    Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, cursor, kMaxRangeKeyCount);
+    if (!range) continue;
+    cursor = range->is_last ? prefix : range->end_key;
+    const Status status = co_await SweepRange(context, std::move(*range), retention);
+    if (status) continue;
+    // The next pass retries.
+    context.counters.Increment("recording_sweep_failures");
+    spdlog::warn("event=recording_sweep_failed error={:?}", status.GetError().message);
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(recording_store DEPENDS ronde_recording_catalog)

@@ -1,0 +1,175 @@
+#include "recording/store/ledger_files.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/hash.h"
+#include "base/serialization.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kDataExtension = ".segments";
+constexpr std::string_view kIndexExtension = ".index";
+
+// An index entry, at `index * kEntrySize`. It never spans two disk sectors.
+//
+//   | version: 1 | SegmentInfo: 54 | zeros: 1 | hash of the first 56 bytes, seeded by the file name: 8 |
+constexpr size_t kEntrySize = 64;
+constexpr size_t kHashOffset = 56;
+constexpr uint8_t kFormatVersion = 1;
+
+std::string GetFileName(const LedgerId& ledger_id, std::string_view extension) {
+  return fmt::format("{}.{}.{}{}", ledger_id.recording_id, ledger_id.number, ToInteger(ledger_id.epoch),
+                     extension);
+}
+
+// Removes the last '.' and what follows from `text`. Returns the number that followed, or zero.
+uint64_t RemoveNumberSuffix(std::string_view& text) {
+  const size_t separator_index = text.rfind('.');
+  if (separator_index == std::string_view::npos) return 0;
+  uint64_t number = 0;
+  std::from_chars(text.data() + separator_index + 1, text.data() + text.size(), number);
+  text = text.substr(0, separator_index);
+  return number;
+}
+
+std::optional<LedgerId> ParseFileName(std::string_view file_name) {
+  const std::string_view extension = file_name.ends_with(kDataExtension) ? kDataExtension : kIndexExtension;
+  if (!file_name.ends_with(extension)) return std::nullopt;
+  std::string_view stem = file_name.substr(0, file_name.size() - extension.size());
+  LedgerId ledger_id;
+  ledger_id.epoch = Epoch{RemoveNumberSuffix(stem)};
+  ledger_id.number = static_cast<uint32_t>(RemoveNumberSuffix(stem));
+  ledger_id.recording_id = stem;
+  if (!ParseCallId(stem) || GetFileName(ledger_id, extension) != file_name) return std::nullopt;
+  return ledger_id;
+}
+
+uint64_t ComputeEntryHash(ByteView entry, std::string_view file_name) {
+  return ComputeHash(entry.first(kHashOffset), ComputeHash(AsBytes(file_name)));
+}
+
+Bytes EncodeEntry(const SegmentInfo& info, std::string_view file_name) {
+  Bytes entry{kFormatVersion};
+  AppendSerialized(entry, info);
+  RONDE_CHECK(entry.size() <= kHashOffset);
+  entry.resize(kHashOffset);
+  AppendBigEndian(entry, ComputeEntryHash(entry, file_name));
+  return entry;
+}
+
+std::optional<SegmentInfo> DecodeEntry(ByteView entry, std::string_view file_name) {
+  if (entry.front() != kFormatVersion ||
+      LoadBigEndian<uint64_t>(entry.data() + kHashOffset) != ComputeEntryHash(entry, file_name)) {
+    return std::nullopt;
+  }
+  return *Deserialize<SegmentInfo>(entry.subspan(1));
+}
+
+}  // namespace
+
+// The data is durable before its index entry exists, so a listed segment is never a torn write.
+Task<Status> LedgerFiles::WriteSegment(LedgerId ledger_id, Segment segment) {
+  const std::string data_file_name = GetFileName(ledger_id, kDataExtension);
+  Status status = co_await WriteDurably(data_file_name, segment.info.file_offset, std::move(segment.data));
+  if (!status) co_return status;
+  const std::string index_file_name = GetFileName(ledger_id, kIndexExtension);
+  const Bytes entry = EncodeEntry(segment.info, index_file_name);
+  status = co_await WriteDurably(index_file_name, segment.info.index * kEntrySize, entry);
+  if (status) corrupt_segments_.erase({ledger_id, segment.info.index});
+  co_return status;
+}
+
+Task<Result<Segment>> LedgerFiles::ReadSegment(LedgerId ledger_id, uint32_t index) {
+  const Result<std::vector<SegmentInfo>> entries = co_await ReadIndex(ledger_id, index, index + 1);
+  if (!entries) co_return entries.GetError();
+  const std::string file_name = GetFileName(ledger_id, kDataExtension);
+  if (entries->empty()) {
+    co_return Error{ErrorCode::kNotFound, fmt::format("file={} has no segment index={}", file_name, index)};
+  }
+  Segment segment{.info = entries->front()};
+  Channel<Result<Bytes>> reads;
+  disk_.ReadFile(file_name, segment.info.file_offset, segment.info.size, reads.CreateCallback());
+  Result<Bytes> data = co_await reads.Receive();
+  if (data) segment.data = std::move(*data);
+  if (segment.IsIntact()) {
+    corrupt_segments_.erase({ledger_id, index});
+    co_return segment;
+  }
+  corrupt_segments_.emplace(ledger_id, index);
+  co_return Error{ErrorCode::kDataCorrupted,
+                  fmt::format("segment index={} in file={} is corrupt: {}", index, file_name,
+                              data ? "checksum mismatch" : data.GetError().message)};
+}
+
+Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ListSegments(LedgerId ledger_id, uint32_t begin_index,
+                                                                 uint32_t end_index) {
+  Result<std::vector<SegmentInfo>> entries = co_await ReadIndex(ledger_id, begin_index, end_index);
+  if (!entries || entries->empty()) co_return entries;
+  // An entry can be in the page cache only, if its writer was killed or is still syncing.
+  Channel<Status> syncs;
+  disk_.SyncFile(GetFileName(ledger_id, kIndexExtension), syncs.CreateCallback());
+  const Status status = co_await syncs.Receive();
+  if (!status) co_return status.GetError();
+  std::erase_if(*entries, [&](const SegmentInfo& info) { return IsKnownCorrupt(ledger_id, info.index); });
+  co_return entries;
+}
+
+Task<Result<std::map<LedgerId, uint32_t>>> LedgerFiles::ListLedgers() {
+  Channel<Result<std::vector<FileInfo>>> listings;
+  disk_.ListFiles(listings.CreateCallback());
+  const Result<std::vector<FileInfo>> files = co_await listings.Receive();
+  if (!files) co_return files.GetError();
+  std::map<LedgerId, uint32_t> end_indexes;
+  for (const FileInfo& file : *files) {
+    const std::optional<LedgerId> ledger_id = ParseFileName(file.name);
+    if (!ledger_id) continue;
+    uint32_t& end_index = end_indexes[*ledger_id];
+    if (file.name.ends_with(kIndexExtension)) end_index = static_cast<uint32_t>(file.size / kEntrySize);
+  }
+  co_return end_indexes;
+}
+
+Task<Status> LedgerFiles::RemoveLedger(LedgerId ledger_id) {
+  Channel<Status> removals;
+  disk_.RemoveFile(GetFileName(ledger_id, kIndexExtension), removals.CreateCallback());
+  disk_.RemoveFile(GetFileName(ledger_id, kDataExtension), removals.CreateCallback());
+  for (int file_count = 0; file_count < 2; ++file_count) {
+    const Status status = co_await removals.Receive();
+    if (!status && status.GetError().code != ErrorCode::kNotFound) co_return status;
+  }
+  std::erase_if(corrupt_segments_, [&](const auto& segment) { return segment.first == ledger_id; });
+  co_return kOk;
+}
+
+Task<Status> LedgerFiles::WriteDurably(std::string file_name, uint64_t offset, Bytes data) {
+  Channel<Status> completions;
+  disk_.WriteFile(file_name, offset, std::move(data), completions.CreateCallback());
+  const Status status = co_await completions.Receive();
+  if (!status) co_return status;
+  disk_.SyncFile(file_name, completions.CreateCallback());
+  co_return co_await completions.Receive();
+}
+
+Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ReadIndex(LedgerId ledger_id, uint32_t begin_index,
+                                                              uint32_t end_index) {
+  std::vector<SegmentInfo> entries;
+  if (end_index <= begin_index) co_return entries;
+  const std::string file_name = GetFileName(ledger_id, kIndexExtension);
+  Channel<Result<Bytes>> reads;
+  disk_.ReadFile(file_name, begin_index * kEntrySize,
+                 std::min(end_index - begin_index, kMaxListedSegments) * kEntrySize, reads.CreateCallback());
+  const Result<Bytes> data = co_await reads.Receive();
+  if (!data && data.GetError().code == ErrorCode::kNotFound) co_return entries;
+  if (!data) co_return data.GetError();
+  for (size_t slot = 0; slot < data->size() / kEntrySize; ++slot) {
+    const std::optional<SegmentInfo> info =
+        DecodeEntry(ByteView(*data).subspan(slot * kEntrySize, kEntrySize), file_name);
+    if (info && info->index == begin_index + slot) entries.push_back(*info);
+  }
+  co_return entries;
+}
+
+}  // namespace ronde

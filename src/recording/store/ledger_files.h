@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/io/disk.h"
+#include "base/io/task.h"
+#include "recording/model/ledger.h"
+#include "recording/model/segment.h"
+
+namespace ronde {
+
+// The ledgers on one node's disk: a data file and an index file each (docs/integrate/recording.md). A segment
+// has the same position in both files on every replica, so a write is idempotent and repairs a copy in place.
+class LedgerFiles {
+ public:
+  // The most segments that one `ListSegments` call covers: 256 KiB of index.
+  static constexpr uint32_t kMaxListedSegments = 4096;
+
+  explicit LedgerFiles(Disk& disk) : disk_(disk) {}
+
+  // Succeeds once the segment is durable.
+  Task<Status> WriteSegment(LedgerId ledger_id, Segment segment);
+  // Returns kNotFound without a valid index entry, and kDataCorrupted if the data does not match it.
+  Task<Result<Segment>> ReadSegment(LedgerId ledger_id, uint32_t index);
+  // Returns the durable segments from `begin_index` to `end_index`, except those that a read found corrupt.
+  Task<Result<std::vector<SegmentInfo>>> ListSegments(LedgerId ledger_id, uint32_t begin_index,
+                                                      uint32_t end_index);
+  // Returns, for each ledger, an upper bound of its segments' indexes.
+  Task<Result<std::map<LedgerId, uint32_t>>> ListLedgers();
+  Task<Status> RemoveLedger(LedgerId ledger_id);
+  bool IsKnownCorrupt(const LedgerId& ledger_id, uint32_t index) const {
+    return corrupt_segments_.contains({ledger_id, index});
+  }
+
+ private:
+  Task<Status> WriteDurably(std::string file_name, uint64_t offset, Bytes data);
+  Task<Result<std::vector<SegmentInfo>>> ReadIndex(LedgerId ledger_id, uint32_t begin_index,
+                                                   uint32_t end_index);
+
+  Disk& disk_;
+  // In memory, so that finding corruption neither needs disk space nor destroys what is left of a copy.
+  std::set<std::pair<LedgerId, uint32_t>> corrupt_segments_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(recording_writer DEPENDS ronde_recording_repair)

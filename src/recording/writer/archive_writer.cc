@@ -1,0 +1,122 @@
+#include "recording/writer/archive_writer.h"
+
+#include <fmt/format.h>
+
+#include "recording/model/replica_selector.h"
+#include "recording/repair/replica_client.h"
+
+namespace ronde {
+namespace {
+
+// About 1,400 records, and smaller than a segment of video. A larger page leaves fewer keys in the metadata
+// store, and makes each read and replacement slower.
+constexpr size_t kMaxPageBytes = 256 << 10;
+// Below the metadata store's limit of 128 conditions.
+constexpr size_t kMaxErasedKeyCount = 100;
+
+// Returns parts of about equal size, and at least one.
+std::vector<ArchivePage> SplitPage(ArchivePage page) {
+  size_t total_bytes = 0;
+  for (const auto& [key, value] : page) total_bytes += key.size() + value.size();
+  const size_t part_bytes = total_bytes / (total_bytes / kMaxPageBytes + 1);
+  std::vector<ArchivePage> parts(1);
+  for (size_t byte_count = 0; !page.empty();) {
+    if (byte_count > part_bytes * parts.size()) parts.emplace_back();
+    byte_count += page.begin()->first.size() + page.begin()->second.size();
+    parts.back().insert(page.extract(page.begin()));
+  }
+  return parts;
+}
+
+Task<Result<Revision>> CommitTransaction(RecordingContext& context, MetadataTransaction transaction) {
+  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  if (!response->conditions_held)
+    co_return Error{ErrorCode::kConflict, "the archive was changed concurrently"};
+  co_return response->revision;
+}
+
+// Returns the record that puts the page into use, with the revision that it replaces. Until then the stored
+// record is that of a retired page, so the files of an interrupted attempt expire.
+Task<Result<StoredRecording>> StorePage(RecordingContext& context, ArchivePage page) {
+  const WallTime now = context.scheduler.GetWallTime();
+  StoredRecording stored{CreateRecordingId(CallId(kArchiveCallId), now, context.scheduler.GenerateRandom()),
+                         {.start_time = now, .stop_time = now}};
+  const std::vector<NodeIdentity> replicas = ReplicaSelector(stored.id).SelectReplicas(
+      context.membership.GetLiveNodes(), {}, context.scheduler.GetNow());
+  if (replicas.empty()) co_return Error{ErrorCode::kUnavailable, "fewer than three nodes are live"};
+  for (const NodeIdentity& replica : replicas) stored.record.storage_nodes.insert(replica.id);
+  MetadataTransaction transaction;
+  transaction.conditions = {{GetRecordKey(stored.id)}};
+  transaction.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)}};
+  const Result<Revision> revision = co_await CommitTransaction(context, transaction);
+  if (!revision) co_return revision.GetError();
+  stored.revision = *revision;
+
+  stored.record.stop_time.reset();
+  stored.record.ledgers.push_back({.state = LedgerState::kFinished, .open_time = now});
+  stored.record.ledgers[0].SealSegments(1, replicas);
+  const LedgerId ledger_id = stored.record.GetLedgerId(stored.id, 0);
+  const Segment segment = EncodePage(page);
+  const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, segment, replicas);
+  if (failed_nodes.empty()) co_return stored;
+  co_return Error{ErrorCode::kUnavailable, fmt::format("node_id={} did not store archive page_id={}",
+                                                       ToInteger(failed_nodes[0].id), stored.id)};
+}
+
+void AddRecordWrite(const StoredRecording& stored, MetadataTransaction& transaction) {
+  transaction.conditions.push_back({GetRecordKey(stored.id), stored.revision});
+  transaction.writes.push_back({GetRecordKey(stored.id), EncodeRecord(stored.record)});
+}
+
+}  // namespace
+
+Task<Status> ReplacePage(RecordingContext& context, PageReference reference, ArchivePage content) {
+  MetadataTransaction transaction;
+  transaction.conditions = {reference.GetCondition()};
+  std::vector<ArchivePage> parts;
+  if (content.empty() && reference.end_key != PageReference().end_key) {
+    transaction.writes.push_back({reference.GetCondition().key});
+  } else {
+    parts = SplitPage(std::move(content));
+  }
+  std::vector<StoredRecording> new_pages;
+  for (const ArchivePage& part : parts) {
+    const Result<StoredRecording> page = co_await StorePage(context, part);
+    if (!page) co_return page.GetError();
+    // '!' sorts before every character of a key.
+    const std::string end_key = &part == &parts.back() ? reference.end_key : part.rbegin()->first + '!';
+    transaction.writes.push_back({std::string(kPageIndexPrefix) + end_key, EncodePageReference(page->id)});
+    AddRecordWrite(new_pages.emplace_back(*page), transaction);
+  }
+  if (reference.page_id) {
+    Result<StoredRecording> old_page = co_await context.catalog.ReadRecording(*reference.page_id);
+    if (!old_page) co_return old_page.GetError();
+    old_page->record.stop_time = context.scheduler.GetWallTime();
+    AddRecordWrite(*old_page, transaction);
+  }
+  const Result<Revision> revision = co_await CommitTransaction(context, transaction);
+  // The replicas learn which nodes to watch. A transaction that failed may have been applied too.
+  for (const StoredRecording& page : new_pages)
+    context.messenger.SendToMany(page.record.storage_nodes, CheckRecordingMessage{page.id});
+  if (!revision) co_return revision.GetError();
+  co_return kOk;
+}
+
+Task<Status> EraseRecordKeys(RecordingContext& context, std::vector<StoredRecording> recordings,
+                             std::optional<MetadataCondition> condition) {
+  std::erase_if(recordings, [](const StoredRecording& stored) { return stored.revision == 0; });
+  while (!recordings.empty()) {
+    MetadataTransaction transaction;
+    if (condition) transaction.conditions.push_back(*condition);
+    for (; !recordings.empty() && transaction.writes.size() < kMaxErasedKeyCount; recordings.pop_back()) {
+      transaction.conditions.push_back({GetRecordKey(recordings.back().id), recordings.back().revision});
+      transaction.writes.push_back({transaction.conditions.back().key});
+    }
+    const Result<Revision> revision = co_await CommitTransaction(context, transaction);
+    if (!revision) co_return revision.GetError();
+  }
+  co_return kOk;
+}
+
+}  // namespace ronde

@@ -1,0 +1,282 @@
+#include "recording/writer/recording_writer.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "recording/repair/recording_repair.h"
+#include "recording/repair/replica_client.h"
+
+namespace ronde {
+namespace {
+
+using Change = RecordingCatalog::Change;
+
+// How long a predecessor on a live node may take to flush and close. Fencing it at once would discard up to
+// a segment on each planned move.
+constexpr TimeDelta kHandoverTimeout = 1s;
+// Segments that are still unsaved this long after the finish become a gap.
+constexpr TimeDelta kFlushTimeout = 7s;
+constexpr TimeDelta kMinRetryDelay = 50ms;
+constexpr TimeDelta kMaxRetryDelay = 1s;
+
+bool IsRetryable(const Status& status) {
+  return !status && status.GetError().code == ErrorCode::kUnavailable;
+}
+
+}  // namespace
+
+RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
+    : context_(context),
+      config_(std::move(config)),
+      ledger_id_{config_.recording_id, config_.epoch},
+      tail_sender_(context),
+      selector_(config_.recording_id),
+      membership_observer_(
+          context.membership.AddObserver({.on_node_revoked =
+                                              [this](const NodeIdentity& node) {
+                                                if (std::ranges::count(write_set_, node) > 0) WakeTask();
+                                              },
+                                          .on_node_draining =
+                                              [this](const NodeRecord& node) {
+                                                if (std::ranges::count(write_set_, node.identity) > 0)
+                                                  WakeTask();
+                                              }})) {}
+
+Task<Status> RecordingWriter::WriteLedger() {
+  Status status = co_await OpenLedger();
+  if (status) status = co_await SaveSegments();
+  if (status) status = co_await CloseLedger();
+  spdlog::log(status ? spdlog::level::info : spdlog::level::warn,
+              "event=recording_writer_ended recording_id={} epoch={} saved_segments={} result={:?}",
+              config_.recording_id, ToInteger(config_.epoch), saved_count_,
+              status ? "closed" : status.GetError().message);
+  co_return status;
+}
+
+bool RecordingWriter::AddFrame(const FramePointer& frame) {
+  if (flush_deadline_) return false;
+  const uint64_t previous_dropped_count = assembler_.GetDroppedFrameCount();
+  const bool needs_keyframe = assembler_.AddFrame(frame);
+  if (const uint64_t dropped_count = assembler_.GetDroppedFrameCount() - previous_dropped_count) {
+    context_.counters.GetCounter("recording_frames_dropped") += dropped_count;
+  }
+  tail_sender_.AddFrame(*frame);
+  const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment();
+  if (segment) {
+    tail_sender_.SkipSegment(segment->info);
+    WakeTask();
+  }
+  if (!tail_sender_.IsSendDue()) return needs_keyframe;
+  // A writer that is behind with its segments needs the bandwidth for them.
+  if (segment) {
+    tail_sender_.DiscardFrames();
+  } else {
+    tail_sender_.SendFrames(ledger_id_, write_set_);
+  }
+  return needs_keyframe;
+}
+
+void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
+  assembler_.AddAudio(time, packet);
+  tail_sender_.AddAudio(time, *packet);
+}
+
+void RecordingWriter::FinishLedger() {
+  if (flush_deadline_) return;
+  flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
+  assembler_.FlushSegment();
+  WakeTask();
+}
+
+// It outlasts the flush deadline: without a ledger, nothing would mark the unsaved frames as a gap.
+Task<Status> RecordingWriter::OpenLedger() {
+  const Timestamp handover_deadline = context_.scheduler.GetNow() + kHandoverTimeout;
+  const WallTime open_time = context_.scheduler.GetWallTime();
+  const RecordingCatalog::Mutation append_ledger = [&](RecordingRecord& record) {
+    return AppendLedger(record, open_time, context_.scheduler.GetNow() >= handover_deadline);
+  };
+  while (true) {
+    const Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
+    if (stored) {
+      const Status status = co_await AdoptUnsavedTail(*stored);
+      if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
+        config_.schedule_check(0s);
+      }
+      co_return status;
+    }
+    if (!IsRetryable(stored.GetError())) co_return stored.GetError();
+    co_await SleepFor(context_.scheduler, kMinRetryDelay);
+  }
+}
+
+Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime open_time,
+                                             bool may_fence_live_writer) {
+  const NodeIdentity self = context_.membership.GetSelf().identity;
+  for (ledger_id_.number = 0; ledger_id_.number < record.ledgers.size(); ++ledger_id_.number) {
+    Ledger& ledger = record.ledgers[ledger_id_.number];
+    if (ledger.writer == self && ledger.writer_sequence == config_.sequence) {
+      write_set_ = ledger.write_set;
+      return Change::kNone;
+    }
+    if (std::pair(ledger.epoch, ledger.writer_sequence) > std::pair(config_.epoch, config_.sequence)) {
+      return Error{ErrorCode::kStaleEpoch, fmt::format("epoch={} is superseded by the writer of epoch={}",
+                                                       ToInteger(config_.epoch), ToInteger(ledger.epoch))};
+    }
+    if (ledger.state != LedgerState::kOpen) continue;
+    if (!may_fence_live_writer && !context_.membership.IsRevoked(ledger.writer)) {
+      return Error{ErrorCode::kUnavailable, "the previous writer is still flushing"};
+    }
+    ledger.state = LedgerState::kRecovering;
+  }
+  if (record.stop_time) return Error{ErrorCode::kConflict, "the recording is stopped"};
+  write_set_ = SelectWriteSet();
+  record.ledgers.push_back({.epoch = config_.epoch,
+                            .writer = self,
+                            .writer_sequence = config_.sequence,
+                            .open_time = open_time,
+                            .write_set = write_set_});
+  return Change::kWrite;
+}
+
+Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
+  if (ledger_id_.number == 0) co_return kOk;
+  const LedgerState state = recording.record.ledgers[ledger_id_.number - 1].state;
+  if (state != LedgerState::kRecovering && state != LedgerState::kRecovered) co_return kOk;
+  const CaptureTime end_time(recording.record.ledgers[ledger_id_.number].open_time.time_since_epoch());
+  std::vector<Segment> segments =
+      co_await RecoverUnsavedTail(context_, recording, ledger_id_.number - 1, end_time);
+  spdlog::info("event=recording_tail_recovered recording_id={} segment_count={}", recording.id,
+               segments.size());
+  assembler_.PrependSegments(std::move(segments));
+  co_return kOk;
+}
+
+Task<Status> RecordingWriter::SaveSegments() {
+  TimeDelta retry_delay = kMinRetryDelay;
+  while (!IsFlushOverdue() && (!flush_deadline_ || assembler_.GetOldestSegment())) {
+    const std::vector<NodeIdentity> write_set = SelectWriteSet();
+    const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment();
+    const bool needs_replacement = write_set != write_set_ || is_write_set_uncertain_;
+    if (!segment && !needs_replacement) {
+      is_idle_ = true;
+      co_await wakeups_.Receive();
+      continue;
+    }
+
+    Status status = Error{ErrorCode::kUnavailable, "no lease, or fewer than three live nodes"};
+    if (context_.membership.HasLease() && !write_set.empty()) {
+      if (needs_replacement) status = co_await ReplaceWriteSet(write_set);
+      // While the metadata store is down, the old write set may still work.
+      const bool can_append = segment && !is_write_set_uncertain_ && !write_set_.empty();
+      if (can_append && (status || IsRetryable(status))) status = co_await AppendSegment(segment);
+    }
+    if (status) {
+      retry_delay = kMinRetryDelay;
+    } else if (IsRetryable(status)) {
+      co_await SleepFor(context_.scheduler, retry_delay);
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    } else {
+      co_return status;
+    }
+  }
+  co_return kOk;
+}
+
+Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segment) {
+  std::vector<std::pair<NodeIdentity, Task<Status>>> calls;
+  {
+    const AppendSegmentRequest request{ledger_id_, write_set_, *segment};
+    for (const NodeIdentity& replica : write_set_) {
+      if (acknowledging_nodes_.contains(replica)) continue;
+      calls.emplace_back(replica, context_.CallNode(replica.id, request, kStoreTimeout));
+    }
+  }
+  Status result = kOk;
+  for (auto& call : calls) {
+    const NodeIdentity replica = call.first;
+    Task<Status>& response = call.second;
+    const Status status = co_await response;
+    if (status) {
+      acknowledging_nodes_.insert(replica);
+      continue;
+    }
+    if (status.GetError().code == ErrorCode::kStaleEpoch) co_return status;
+    context_.counters.Increment("recording_append_failures");
+    selector_.ReportFailure(replica, context_.scheduler.GetNow());
+    result = Error{ErrorCode::kUnavailable, status.GetError().message};
+  }
+  if (!result) co_return result;
+  ++saved_count_;
+  tail_sender_.MarkSaved(segment->info);
+  context_.counters.Increment("recording_segments_saved");
+  acknowledging_nodes_.clear();
+  assembler_.RemoveOldestSegment();
+  co_return kOk;
+}
+
+// Writes even an unchanged set: that invalidates an earlier transaction whose outcome is unknown.
+Task<Status> RecordingWriter::ReplaceWriteSet(std::vector<NodeIdentity> write_set) {
+  const RecordingCatalog::Mutation replace_write_set = [&](RecordingRecord& record) -> Result<Change> {
+    const Result<Ledger*> ledger = SealOwnLedger(record);
+    if (!ledger) return ledger.GetError();
+    (*ledger)->write_set = write_set;
+    is_write_set_uncertain_ = true;
+    return Change::kWrite;
+  };
+  const Result<StoredRecording> stored =
+      co_await context_.catalog.UpdateRecording(config_.recording_id, replace_write_set);
+  if (!stored) co_return stored.GetError();
+  write_set_ = std::move(write_set);
+  is_write_set_uncertain_ = false;
+  // A store watches the nodes that its appends name, so those that stay must receive the new write set too.
+  acknowledging_nodes_.clear();
+  if (saved_count_ > 0) config_.schedule_check(kRepairDelay);
+  context_.counters.Increment("recording_write_set_changes");
+  co_return kOk;
+}
+
+Task<Status> RecordingWriter::CloseLedger() {
+  const RecordingCatalog::Mutation close_ledger = [&](RecordingRecord& record) -> Result<Change> {
+    const Ledger* stored_ledger = record.FindLedger(ledger_id_);
+    if (stored_ledger != nullptr && stored_ledger->state == LedgerState::kFinished) return Change::kNone;
+    const Result<Ledger*> ledger = SealOwnLedger(record);
+    if (!ledger) return ledger.GetError();
+    (*ledger)->end_time = assembler_.GetEndTime();
+    (*ledger)->CloseLedger(LedgerState::kFinished);
+    return Change::kWrite;
+  };
+  while (true) {
+    const Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(config_.recording_id, close_ledger);
+    if (stored) co_return kOk;
+    if (!IsRetryable(stored.GetError())) co_return stored.GetError();
+    co_await SleepFor(context_.scheduler, kMaxRetryDelay);
+  }
+}
+
+Result<Ledger*> RecordingWriter::SealOwnLedger(RecordingRecord& record) const {
+  Ledger* ledger = record.FindLedger(ledger_id_);
+  if (ledger == nullptr || ledger->state != LedgerState::kOpen) {
+    return Error{ErrorCode::kStaleEpoch, fmt::format("ledger={} is no longer open", ledger_id_.number)};
+  }
+  ledger->SealSegments(saved_count_, ledger->write_set);
+  return ledger;
+}
+
+std::vector<NodeIdentity> RecordingWriter::SelectWriteSet() {
+  return selector_.SelectReplicas(context_.membership.GetLiveNodes(), GetNodeIds(write_set_),
+                                  context_.scheduler.GetNow());
+}
+
+bool RecordingWriter::IsFlushOverdue() const {
+  return flush_deadline_ && context_.scheduler.GetNow() >= *flush_deadline_;
+}
+
+void RecordingWriter::WakeTask() {
+  if (std::exchange(is_idle_, false)) wakeups_.CreateCallback()(true);
+}
+
+}  // namespace ronde

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "recording/catalog/recording_context.h"
+#include "recording/model/replica_selector.h"
+#include "recording/model/segment_assembler.h"
+#include "recording/writer/unsaved_tail.h"
+
+namespace ronde {
+
+// Writes one ledger. It has one segment in flight at a time, and buffers frames while it opens the ledger
+// or replaces a replica.
+class RecordingWriter {
+ public:
+  struct Config {
+    RecordingId recording_id;
+    Epoch epoch{};
+    uint64_t sequence = 0;  // See `Ledger::writer_sequence`.
+    // Has the recording checked for abandoned ledgers and missing copies, within the given delay.
+    std::function<void(TimeDelta)> schedule_check;
+  };
+
+  RecordingWriter(RecordingContext& context, Config config);
+
+  // Opens, writes and closes the ledger. Call it once; the task must not outlive the writer.
+  Task<Status> WriteLedger();
+
+  // Returns true if the caller should request a keyframe.
+  [[nodiscard]] bool AddFrame(const FramePointer& frame);
+  void AddAudio(CaptureTime time, const FramePointer& packet);
+  // Takes no more frames, saves the buffered ones and closes the ledger.
+  void FinishLedger();
+  uint32_t GetSavedCount() const { return saved_count_; }
+
+ private:
+  Task<Status> OpenLedger();
+  Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time,
+                                                bool may_fence_live_writer);
+  Task<Status> AdoptUnsavedTail(StoredRecording recording);
+  Task<Status> SaveSegments();
+  Task<Status> AppendSegment(std::shared_ptr<const Segment> segment);
+  Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
+  Task<Status> CloseLedger();
+  // Returns the ledger if this writer may still change it, with the saved segments sealed.
+  Result<Ledger*> SealOwnLedger(RecordingRecord& record) const;
+
+  std::vector<NodeIdentity> SelectWriteSet();
+  bool IsFlushOverdue() const;
+  void WakeTask();
+
+  RecordingContext& context_;
+  const Config config_;
+  LedgerId ledger_id_;
+  SegmentAssembler assembler_;
+  TailSender tail_sender_;
+  ReplicaSelector selector_;
+  uint32_t saved_count_ = 0;
+  std::optional<Timestamp> flush_deadline_;
+
+  std::vector<NodeIdentity> write_set_;
+  // True while the metadata store may hold another write set. No segment can then be saved.
+  bool is_write_set_uncertain_ = false;
+  std::set<NodeIdentity> acknowledging_nodes_;  // Of the oldest unsaved segment.
+
+  Channel<bool> wakeups_;
+  bool is_idle_ = false;
+  Registration membership_observer_;
+};
+
+}  // namespace ronde

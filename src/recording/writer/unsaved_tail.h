@@ -1,0 +1,68 @@
+#pragma once
+
+// A writer streams the frames that it has not saved yet into the memory of one replica, from where its
+// successor saves them. Nothing depends on that copy: without it, the gap is longer.
+
+#include <map>
+
+#include "recording/catalog/recording_context.h"
+#include "recording/model/segment_assembler.h"
+
+namespace ronde {
+
+// Both lists are in the order of time.
+struct TailFrames {
+  std::vector<Frame> video;
+  std::vector<std::pair<CaptureTime, Frame>> audio;
+
+  // Erases what a segment that ends at `end_time`, or an earlier one, contains.
+  void EraseSavedFrames(CaptureTime end_time);
+  RONDE_SERIALIZE(video, audio)
+};
+
+// The writer's side.
+class TailSender {
+ public:
+  explicit TailSender(RecordingContext& context) : context_(context) {}
+
+  void AddFrame(const Frame& frame) { frames_.video.push_back(frame); }
+  void AddAudio(CaptureTime time, const Frame& packet);
+  // The segment is being appended, so the rest of it need not be sent.
+  void SkipSegment(const SegmentInfo& segment) { frames_.EraseSavedFrames(segment.end_time); }
+  void MarkSaved(const SegmentInfo& segment) { saved_end_time_ = segment.end_time; }
+  bool IsSendDue() const;
+  void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
+  void DiscardFrames() { frames_ = {}; }
+
+ private:
+  RecordingContext& context_;
+  TailFrames frames_;
+  CaptureTime saved_end_time_;
+};
+
+// A replica's side.
+class TailStore {
+ public:
+  explicit TailStore(RecordingContext& context);
+
+ private:
+  struct Tail {
+    TailFrames frames;
+    Timestamp update_time;
+  };
+
+  void AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time, TailFrames frames);
+
+  RecordingContext& context_;
+  std::map<LedgerId, Tail> tails_;
+  Timer expiry_timer_;
+  Registration store_handler_;
+  Registration read_handler_;
+};
+
+// Closes the failed ledger `number` of `recording`, and returns the segments that follow its last one, up to
+// `end_time`. Returns none if that takes too long.
+Task<std::vector<Segment>> RecoverUnsavedTail(RecordingContext& context, StoredRecording recording,
+                                              uint32_t number, CaptureTime end_time);
+
+}  // namespace ronde

@@ -1,1 +1,0 @@
-ronde_add_module(relay DEPENDS ronde_io ronde_media ronde_cluster TEST_DEPENDS ronde_cluster_testing)

@@ -1,1 +1,0 @@
-ronde_add_module(room DEPENDS ronde_edge ronde_sip)

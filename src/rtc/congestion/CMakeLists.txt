@@ -1,0 +1,1 @@
+ronde_add_module(congestion DEPENDS ronde_rtp ronde_base TEST_DEPENDS ronde_policy)

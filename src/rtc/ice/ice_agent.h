@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "base/lifetime.h"
+#include "base/units.h"
+#include "rtc/ice/stun_message.h"
+
+namespace ronde {
+
+// Chooses the remote address of one connection.
+class IceAgent {
+ public:
+  virtual ~IceAgent() = default;
+
+  // Returns true if `message` is authentic, which renews the peer's consent.
+  virtual bool HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp now) = 0;
+
+  // Timestamp::max() if the agent has nothing to send.
+  virtual Timestamp GetNextDeadline() const { return Timestamp::max(); }
+  virtual void HandleTimeout(Timestamp /*now*/) {}
+
+  const std::optional<SocketAddress>& GetSelectedAddress() const { return selected_address_; }
+
+  // Keeps the route from the socket to the connection for the lifetime of the agent.
+  void SetRoute(Registration route) { route_ = std::move(route); }
+
+ protected:
+  void SelectAddress(const SocketAddress& address) { selected_address_ = address; }
+
+ private:
+  std::optional<SocketAddress> selected_address_;
+  Registration route_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/io/datagram_socket.h"
+#include "rtc/ice/ice_agent.h"
+#include "rtc/ice/ice_credentials.h"
+
+namespace ronde {
+
+// The server's agent (RFC 8445, section 2.5): it only answers checks. It selects the first address with an
+// authentic check, and then each address that the peer nominates, so media follows a changed NAT mapping.
+class IceLiteAgent : public IceAgent {
+ public:
+  // Beyond this, the unselected address with the oldest check is released.
+  static constexpr size_t kMaxAddressCount = 8;
+
+  struct Callbacks {
+    // Called for each authentic check: datagrams from `address` belong to this connection.
+    std::function<void(const SocketAddress& address)> on_address_validated;
+    // Also called by the destructor, for each remaining address.
+    std::function<void(const SocketAddress& address)> on_address_released;
+  };
+
+  IceLiteAgent(DatagramSocket& socket, IceCredentials local_credentials, std::string remote_ufrag,
+               Callbacks callbacks);
+  ~IceLiteAgent() override;
+
+  bool HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp now) override;
+
+ private:
+  void ValidateAddress(const SocketAddress& address);
+
+  DatagramSocket& socket_;
+  IceCredentials local_credentials_;
+  std::string remote_ufrag_;
+  Callbacks callbacks_;
+  std::vector<SocketAddress> addresses_;  // In the order of their latest checks.
+};
+
+}  // namespace ronde

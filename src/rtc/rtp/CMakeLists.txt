@@ -1,0 +1,1 @@
+ronde_add_module(rtp DEPENDS ronde_media_model TEST_DEPENDS ronde_stamp)

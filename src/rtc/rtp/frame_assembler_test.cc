@@ -1,0 +1,186 @@
+#include "rtc/rtp/frame_assembler.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "rtc/rtp/h264_syntax.h"
+
+namespace ronde {
+namespace {
+
+// Written by x264 for 1920x1080: High profile, with cropping and emulation prevention bytes.
+const Bytes kSps = {0x67, 0x64, 0x00, 0x28, 0xac, 0xd9, 0x40, 0x78, 0x02, 0x27, 0xe5, 0xc0, 0x44, 0x00,
+                    0x00, 0x03, 0x00, 0x04, 0x00, 0x00, 0x03, 0x00, 0xc8, 0x3c, 0x60, 0xc6, 0x58};
+const Bytes kPps = {0x68, 0xce, 0x3c, 0x80};
+const Bytes kIdrSlice = {0x65, 0x88, 0x84};
+const Bytes kVp8Keyframe = {0x10, 0x10, 0, 0, 0x9d, 0x01, 0x2a, 0x40, 0x01, 0xb4, 0x00};
+
+Bytes JoinUnits(const std::vector<Bytes>& units, const Bytes& start_code = {0, 0, 0, 1}) {
+  Bytes stream;
+  for (const Bytes& unit : units) {
+    AppendBytes(stream, start_code);
+    AppendBytes(stream, unit);
+  }
+  return stream;
+}
+
+struct AssemblerHarness {
+  void AddPayload(Codec codec, const Bytes& payload, uint32_t rtp_timestamp, bool has_marker) {
+    assembler.AddPacket({.sequence_number = next_sequence_number++,
+                         .rtp_timestamp = rtp_timestamp,
+                         .has_marker = has_marker,
+                         .codec = codec,
+                         .payload = payload},
+                        output);
+  }
+
+  Counters registry;
+  RtpCounters counters{registry};
+  FrameAssembler assembler{counters};
+  FrameAssembler::Output output;
+  int64_t next_sequence_number = 0;
+};
+
+class FrameAssemblerTest : public testing::Test, protected AssemblerHarness {};
+
+TEST_F(FrameAssemblerTest, ComparesFirstKeyframeWithFastestUndecodableFrameBeforeIt) {
+  const Bytes delta_frame = {0x10, 0x11, 0, 0, 0};
+  const auto add_frame = [&](const Bytes& payload, uint32_t capture_ms, TimeDelta transit_time) {
+    assembler.AddPacket({.sequence_number = next_sequence_number++,
+                         .rtp_timestamp = 90 * capture_ms,
+                         .has_marker = true,
+                         .arrival_time = Timestamp(capture_ms * 1ms + transit_time),
+                         .payload = payload},
+                        output);
+  };
+  add_frame(delta_frame, 0, 80ms);
+  add_frame(delta_frame, 100, 30ms);
+  add_frame(delta_frame, 200, 50ms);
+  add_frame(kVp8Keyframe, 300, 400ms);
+  add_frame(kVp8Keyframe, 400, 400ms);
+  ASSERT_EQ(output.size(), 2);
+  EXPECT_EQ(output[0].received.initial_delay, 370ms);
+  EXPECT_EQ(output[1].received.initial_delay, 0ms);
+}
+
+TEST_F(FrameAssemblerTest, InsertsH264ParameterSetsThatWereSentSeparately) {
+  AddPayload(Codec::kH264, kSps, 1, true);
+  AddPayload(Codec::kH264, kPps, 1, true);
+  AddPayload(Codec::kH264, kIdrSlice, 2, true);
+  ASSERT_EQ(output.size(), 1);
+  const Frame& frame = *output[0].received.frame;
+  EXPECT_EQ(frame.payload, JoinUnits({kSps, kPps, kIdrSlice}));
+  EXPECT_TRUE(frame.is_keyframe);
+  EXPECT_EQ(frame.width, 1920);
+  EXPECT_EQ(frame.height, 1080);
+}
+
+TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, false);
+  EXPECT_TRUE(output.empty());
+  AddPayload(Codec::kH264, {0x41, 0x9a}, 2, false);
+  EXPECT_EQ(output.size(), 1);
+}
+
+TEST_F(FrameAssemblerTest, DropsVp8FrameWhoseLastPacketsTheSenderDiscarded) {
+  AddPayload(Codec::kVp8, kVp8Keyframe, 1, true);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 2, false);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 3, true);
+  EXPECT_EQ(output.size(), 1);
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  EXPECT_EQ(counters.truncated_frames, 1);
+  AddPayload(Codec::kVp8, kVp8Keyframe, 4, true);
+  EXPECT_EQ(output.size(), 2);
+}
+
+TEST_F(FrameAssemblerTest, DropsVp8FramesThatDependOnAFrameThatTheSenderDiscarded) {
+  const auto add_picture = [this](uint8_t picture_id, uint8_t base_layer_index, int temporal_layer) {
+    Bytes payload = {0x90, 0xe0, picture_id, base_layer_index, static_cast<uint8_t>(temporal_layer << 6)};
+    AppendBytes(payload, output.empty() ? ByteView(kVp8Keyframe).subspan(1) : ByteView(Bytes{0x11, 0, 0}));
+    const size_t frame_count = output.size();
+    AddPayload(Codec::kVp8, payload, 3000 * next_sequence_number, true);
+    return output.size() > frame_count;
+  };
+  EXPECT_TRUE(add_picture(127, 0, 0));
+  EXPECT_TRUE(add_picture(0, 0, 2));
+  // Picture 1, of an upper layer, is missing.
+  EXPECT_FALSE(add_picture(2, 0, 2));
+  EXPECT_TRUE(add_picture(3, 1, 0));
+  EXPECT_FALSE(assembler.NeedsKeyframe());
+  // Picture 4, of the base layer, is missing.
+  EXPECT_FALSE(add_picture(5, 3, 0));
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+}
+
+TEST_F(FrameAssemblerTest, DropsH264FrameWithUnterminatedFragment) {
+  AddPayload(Codec::kH264, kSps, 1, false);
+  AddPayload(Codec::kH264, kPps, 1, false);
+  AddPayload(Codec::kH264, {0x7c, 0x85, 0x88}, 1, true);
+  EXPECT_TRUE(output.empty());
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  EXPECT_EQ(counters.malformed_frames, 1);
+}
+
+TEST_F(FrameAssemblerTest, AcceptsMinimalVp8DescriptorAndPaddingBetweenFrames) {
+  AddPayload(Codec::kVp8, kVp8Keyframe, 1, true);
+  AddPayload(Codec::kVp8, {}, 1, false);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 2, true);
+  ASSERT_EQ(output.size(), 2);
+  EXPECT_EQ(output[1].received.frame->width, 320);
+  EXPECT_EQ(output[1].received.frame->height, 180);
+}
+
+TEST_F(FrameAssemblerTest, RequiresKeyframeAfterCodecChange) {
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, unit == kIdrSlice);
+  AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 2, true);
+  EXPECT_EQ(output.size(), 1);
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  AddPayload(Codec::kVp8, kVp8Keyframe, 3, true);
+  EXPECT_EQ(output.size(), 2);
+}
+
+TEST_F(FrameAssemblerTest, DropsFrameAboveSizeLimit) {
+  AddPayload(Codec::kVp8, kVp8Keyframe, 1, false);
+  for (size_t size = 0; size <= kMaxFrameSize; size += 1000) AddPayload(Codec::kVp8, Bytes(1001), 1, false);
+  AddPayload(Codec::kVp8, Bytes(10), 1, true);
+  EXPECT_TRUE(output.empty());
+  EXPECT_EQ(counters.malformed_frames, 1);
+}
+
+TEST_F(FrameAssemblerTest, SkipsGapWhenBufferIsFull) {
+  AddPayload(Codec::kVp8, kVp8Keyframe, 0, true);
+  ++next_sequence_number;
+  for (uint32_t timestamp = 1; timestamp <= 5000; ++timestamp)
+    AddPayload(Codec::kVp8, kVp8Keyframe, timestamp, true);
+  EXPECT_EQ(output.size(), 5001);
+  EXPECT_EQ(counters.unrecovered_gaps, 1);
+}
+
+TEST(H264SyntaxTest, RejectsTruncatedSequenceParameterSet) {
+  EXPECT_EQ(ParseH264PictureSize(ByteView(kSps).first(7)), std::nullopt);
+}
+
+RC_GTEST_PROP(H264PayloadTest, RestoresUnitsOfAnySize, (bool has_short_start_codes)) {
+  const size_t max_size = *rc::gen::inRange(8, 120);
+  std::vector<Bytes> units = {kSps, kPps};
+  for (const int size : *rc::gen::nonEmpty(rc::gen::container<std::vector<int>>(rc::gen::inRange(1, 300)))) {
+    units.emplace_back(size, 1);
+    units.back()[0] = kIdrSlice[0];
+  }
+  const Frame frame{.codec = Codec::kH264,
+                    .payload = has_short_start_codes ? JoinUnits(units, {0, 0, 1}) : JoinUnits(units)};
+  const std::unique_ptr<Packetizer> packetizer = CreatePacketizer(Codec::kH264, 0);
+  std::vector<PayloadFragment> fragments;
+  packetizer->SplitFrame(frame, max_size, fragments);
+  AssemblerHarness harness;
+  for (const PayloadFragment& fragment : fragments) {
+    Bytes payload;
+    AppendBytes(payload, packetizer->WritePayload(frame, fragment, payload));
+    RC_ASSERT(payload.size() <= max_size);
+    harness.AddPayload(Codec::kH264, payload, 1, &fragment == &fragments.back());
+  }
+  RC_ASSERT(harness.output.at(0).received.frame->payload == JoinUnits(units));
+}
+
+}  // namespace
+}  // namespace ronde

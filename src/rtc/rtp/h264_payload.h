@@ -1,0 +1,43 @@
+#pragma once
+
+#include "rtc/rtp/h264_syntax.h"
+#include "rtc/rtp/payload_format.h"
+
+namespace ronde {
+
+// RFC 6184, packetization modes 0 and 1:
+//
+//   single unit: | F NRI:2 type:5 | unit body |
+//   STAP-A:      | F NRI:2 24 | size:16 | unit | size:16 | unit | ...
+//   FU-A:        | F NRI:2 28 | S E R type:5 | part of the unit body |
+
+// Writes mode 1.
+class H264Packetizer : public Packetizer {
+ public:
+  void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;
+  ByteView WritePayload(const Frame& frame, const PayloadFragment& fragment, Bytes& prefix) const override;
+};
+
+// Writes mode 0. A frame with a unit above the size limit yields no fragment.
+class H264SingleUnitPacketizer : public Packetizer {
+ public:
+  void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;
+};
+
+// Produces access units with four-byte start codes. Parameter sets that were sent before an IDR picture, and
+// not with it, are inserted.
+class H264Depacketizer : public Depacketizer {
+ public:
+  std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const override;
+  bool AppendPayload(ByteView payload, const PayloadDescriptor& descriptor, Bytes& bitstream) override;
+  FrameStatus FinishFrame(Frame& frame) override;
+
+ private:
+  bool is_inside_fragmented_unit_ = false;
+  // In Annex B format, from the latest access unit that had any of the type.
+  Bytes sequence_parameter_sets_;
+  Bytes picture_parameter_sets_;
+  std::optional<PictureSize> picture_size_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,186 @@
+#include "rtc/rtp/receive_track.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "rtc/rtp/rtp_time.h"
+
+namespace ronde {
+
+ReceiveTrack::ReceiveTrack(int track_index, const TrackParameters& parameters,
+                           const RtpSessionOptions& options, const RtpSessionCallbacks& callbacks,
+                           RoundTripEstimate& round_trip, RtpCounters& counters)
+    : track_index_(track_index),
+      parameters_(parameters),
+      callbacks_(callbacks),
+      round_trip_(round_trip),
+      counters_(counters),
+      capture_clock_(GetRtpClockRate(parameters), options.get_wall_time),
+      layers_(parameters.layers.size()) {}
+
+void ReceiveTrack::BindSsrc(int layer_index, uint32_t ssrc) {
+  Layer& layer = layers_[layer_index];
+  layer.ssrc = ssrc;
+  layer.statistics.emplace(GetRtpClockRate(parameters_));
+  layer.video.reset();
+  capture_clock_.ResetLayer(layer_index);
+}
+
+void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, bool is_rtx,
+                                 Timestamp arrival_time) {
+  const RtpHeader& header = packet.header;
+  Layer& layer = layers_[layer_index];
+  const auto format = std::ranges::find_if(parameters_.formats, [&](const PayloadFormat& candidate) {
+    return is_rtx ? candidate.rtx_payload_type == header.payload_type
+                  : candidate.payload_type == header.payload_type;
+  });
+  if (is_rtx && packet.payload.empty()) return;  // A padding probe.
+  if (format == parameters_.formats.end() || !layer.ssrc) {
+    ++counters_.unroutable_packets;
+    return;
+  }
+  const bool is_newest = !is_rtx && layer.statistics->RecordPacket(header, arrival_time);
+  if (is_newest && !packet.payload.empty())
+    capture_clock_.RecordPacket(layer_index, header.timestamp, arrival_time);
+  if (parameters_.kind == MediaKind::kAudio) {
+    if (!is_newest) ++counters_.late_packets;
+    if (is_newest && !packet.payload.empty())
+      DeliverAudioFrame(layer_index, packet, format->codec, arrival_time);
+    return;
+  }
+
+  // An RTX payload starts with the original sequence number (RFC 4588, section 4).
+  ByteReader reader(packet.payload);
+  const uint16_t sequence_number = is_rtx ? reader.ReadInteger<uint16_t>() : header.sequence_number;
+  if (reader.HasFailed()) {
+    ++counters_.malformed_packets;
+    return;
+  }
+  if (!layer.video) {
+    if (is_rtx) return;  // Nothing was requested yet, so this is redundant data that serves as a probe.
+    layer.video = std::make_unique<VideoReceiveStream>(round_trip_, counters_);
+  }
+  layer.video->AddPacket({.sequence_number = sequence_number,
+                          .rtp_timestamp = header.timestamp,
+                          .has_marker = header.has_marker,
+                          .is_retransmission = is_rtx,
+                          .codec = format->codec,
+                          .csrc = header.csrc,
+                          .arrival_time = arrival_time,
+                          .payload = reader.GetRemaining(),
+                          .dependency_descriptor = packet.dependency_descriptor,
+                          .quarter_turn_count = header.quarter_turn_count},
+                         assembled_frames_);
+  DeliverVideoFrames(layer_index, arrival_time);
+}
+
+void ReceiveTrack::PrefetchLayer(int layer_index, int stage) const {
+  if (stage == 0) return PrefetchObject(*this);
+  if (stage == 1) {
+    PrefetchObjects(parameters_.kind, parameters_.formats, layers_[layer_index].statistics);
+    for (const Layer& layer : layers_) PrefetchObject(layer.video);
+  } else if (stage == 2) {
+    __builtin_prefetch(parameters_.formats.data());
+    __builtin_prefetch(assembled_frames_.data());
+    for (const Layer& layer : layers_) {
+      if (layer.video) PrefetchObject(*layer.video);
+    }
+  } else if (const auto& video = layers_[layer_index].video) {
+    video->PrefetchBuffers();
+  }
+}
+
+void ReceiveTrack::ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time) {
+  Layer& layer = layers_[layer_index];
+  const int32_t missing_count = layer.statistics->RecordSenderReport(report, arrival_time);
+  if (missing_count > 0 && layer.video) layer.video->SuspectTailLoss(missing_count, arrival_time);
+  capture_clock_.RecordSenderReport(layer_index, report, arrival_time);
+}
+
+void ReceiveTrack::AppendReportBlocks(Timestamp now, std::vector<ReportBlock>& blocks) {
+  for (Layer& layer : layers_) {
+    if (!layer.ssrc) continue;
+    if (const auto block = layer.statistics->CreateReportBlock(*layer.ssrc, now)) blocks.push_back(*block);
+  }
+}
+
+std::optional<Timestamp> ReceiveTrack::GetNextDeadline() const {
+  std::optional<Timestamp> deadline;
+  for (const Layer& layer : layers_) {
+    if (layer.video) deadline = GetEarlierDeadline(deadline, layer.video->GetNextDeadline());
+  }
+  return deadline;
+}
+
+void ReceiveTrack::HandleTimeout(Timestamp now, RtcpWriter& writer) {
+  for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
+    Layer& layer = layers_[layer_index];
+    if (!layer.video || layer.video->GetNextDeadline().value_or(Timestamp::max()) > now) continue;
+    const Nack nack{*layer.ssrc, layer.video->HandleTimeout(now, assembled_frames_)};
+    counters_.nacked_packets += nack.sequence_numbers.size();
+    writer.AddNack(nack);
+    DeliverVideoFrames(layer_index, now);
+  }
+}
+
+void ReceiveTrack::DeliverAudioFrame(int layer_index, const RtpPacketView& packet, Codec codec,
+                                     Timestamp arrival_time) {
+  auto frame = std::make_shared<Frame>();
+  frame->codec = codec;
+  frame->audio_level = packet.header.audio_level.value_or(kSilentAudioLevel);
+  frame->payload.assign(packet.payload.begin(), packet.payload.end());
+  DeliverFrame(layer_index, {.frame = std::move(frame),
+                             .rtp_timestamp = packet.header.timestamp,
+                             .csrc = packet.header.csrc,
+                             .arrival_time = arrival_time,
+                             .packet_count = 1});
+}
+
+void ReceiveTrack::DeliverVideoFrames(int layer_index, Timestamp now) {
+  Layer& layer = layers_[layer_index];
+  for (AssembledFrame& assembled : assembled_frames_) {
+    Frame& frame = *assembled.received.frame;
+    for (size_t index = 0; index < layers_.size(); ++index) {
+      if (layers_[index].video && layers_[index].video->IsReceivingKeyframe())
+        frame.incoming_keyframe_layers |= 1 << index;
+    }
+    if (assembled.layer_frames.empty()) {
+      layer.reference_chain.LinkFrame(frame, assembled.is_layer_sync);
+      DeliverFrame(layer_index, std::move(assembled.received));
+    } else {
+      DeliverSpatialLayers(layer_index, assembled);
+    }
+  }
+  assembled_frames_.clear();
+  if (layer.video->PollKeyframeNeeded(now) && callbacks_.on_keyframe_needed)
+    callbacks_.on_keyframe_needed(track_index_, layer_index);
+}
+
+void ReceiveTrack::DeliverSpatialLayers(int layer_index, const AssembledFrame& picture) {
+  std::optional<SpatialLayerSplitter>& splitter = layers_[layer_index].splitter;
+  if (!splitter) splitter.emplace(parameters_.spatial_layer_count);
+  ReceivedFrame received = picture.received;
+  received.track_index = track_index_;
+  received.frame->position.capture_time =
+      capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
+  const std::vector<std::shared_ptr<Frame>> frames =
+      splitter->SplitPicture(*received.frame, picture.layer_frames);
+  for (int index = 0; index < std::ssize(frames); ++index) {
+    // A track has either several RTP streams or several spatial layers, so one term is zero.
+    received.layer_index = layer_index + index;
+    received.frame = frames[index];
+    if (received.frame && callbacks_.on_frame) callbacks_.on_frame(received);
+    if (splitter->NeedsKeyframe(index) && callbacks_.on_keyframe_needed)
+      callbacks_.on_keyframe_needed(track_index_, received.layer_index);
+  }
+}
+
+void ReceiveTrack::DeliverFrame(int layer_index, ReceivedFrame received) {
+  received.track_index = track_index_;
+  received.layer_index = layer_index;
+  received.frame->position.capture_time =
+      capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
+  if (callbacks_.on_frame) callbacks_.on_frame(std::move(received));
+}
+
+}  // namespace ronde

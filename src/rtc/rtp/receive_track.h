@@ -1,0 +1,61 @@
+#pragma once
+
+#include "media/model/frame_dependencies.h"
+#include "rtc/rtp/capture_clock.h"
+#include "rtc/rtp/receive_statistics.h"
+#include "rtc/rtp/rtcp_writer.h"
+#include "rtc/rtp/rtp_session.h"
+#include "rtc/rtp/spatial_layer_splitter.h"
+#include "rtc/rtp/video_receive_stream.h"
+
+namespace ronde {
+
+// One received track: turns the packets of its layers into frames on one capture timeline.
+class ReceiveTrack {
+ public:
+  // The referenced objects must outlive the track.
+  ReceiveTrack(int track_index, const TrackParameters& parameters, const RtpSessionOptions& options,
+               const RtpSessionCallbacks& callbacks, RoundTripEstimate& round_trip, RtpCounters& counters);
+
+  // Starts the layer afresh, with a new media SSRC.
+  void BindSsrc(int layer_index, uint32_t ssrc);
+  std::optional<uint32_t> GetSsrc(int layer_index) const { return layers_[layer_index].ssrc; }
+  bool IsKeyframeProgressing(int layer_index) const {
+    return layers_[layer_index].video && layers_[layer_index].video->IsKeyframeProgressing();
+  }
+
+  void ReceivePacket(int layer_index, const RtpPacketView& packet, bool is_rtx, Timestamp arrival_time);
+  // See `RtpSession::PrefetchInput`.
+  void PrefetchLayer(int layer_index, int stage) const;
+  void ReceiveSenderReport(int layer_index, const SenderReport& report, Timestamp arrival_time);
+  void AppendReportBlocks(Timestamp now, std::vector<ReportBlock>& blocks);
+
+  std::optional<Timestamp> GetNextDeadline() const;
+  void HandleTimeout(Timestamp now, RtcpWriter& writer);
+
+ private:
+  struct Layer {
+    std::optional<uint32_t> ssrc;
+    std::optional<ReceiveStatistics> statistics;  // Present with `ssrc`.
+    std::unique_ptr<VideoReceiveStream> video;    // Created by the first packet.
+    ReferenceChain reference_chain;
+    std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
+  };
+
+  void DeliverAudioFrame(int layer_index, const RtpPacketView& packet, Codec codec, Timestamp arrival_time);
+  // Delivers `assembled_frames_`, and reports a need for a keyframe.
+  void DeliverVideoFrames(int layer_index, Timestamp now);
+  void DeliverSpatialLayers(int layer_index, const AssembledFrame& picture);
+  void DeliverFrame(int layer_index, ReceivedFrame received);
+
+  int track_index_;
+  const TrackParameters& parameters_;
+  const RtpSessionCallbacks& callbacks_;
+  RoundTripEstimate& round_trip_;
+  RtpCounters& counters_;
+  CaptureClock capture_clock_;
+  std::vector<Layer> layers_;
+  FrameAssembler::Output assembled_frames_;
+};
+
+}  // namespace ronde

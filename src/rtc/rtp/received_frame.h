@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "media/model/frame.h"
+
+namespace ronde {
+
+struct ReceivedFrame {
+  int track_index = 0;
+  int layer_index = 0;
+  // Not shared yet: the recipient sets `epoch`, `participant_id` and `position.generation`.
+  std::shared_ptr<Frame> frame;
+  uint32_t rtp_timestamp = 0;
+  std::optional<uint32_t> csrc;
+  // The latest arrival time among the frame's packets.
+  Timestamp arrival_time;
+  // True if a packet of this frame was retransmitted, or the frame had to wait for an earlier packet that
+  // was.
+  bool was_retransmitted = false;
+  uint32_t packet_count = 0;
+  // For a stream's first decodable frame: how much longer it took to arrive than the fastest one before it.
+  TimeDelta initial_delay{};
+};
+
+}  // namespace ronde

@@ -1,0 +1,268 @@
+#include "rtc/rtp/rtp_sender.h"
+
+#include <boost/container/small_vector.hpp>
+#include <random>
+
+#include "rtc/rtp/rtp_time.h"
+
+namespace ronde {
+namespace {
+
+// A longer queue absorbs larger keyframes on a slow link, and delays the frames behind them more.
+constexpr TimeDelta kMaxQueueDuration = 2s;
+constexpr size_t kMaxQueuedPackets = 8192;
+constexpr size_t kSentReportCount = 8;
+// A track that has sent nothing for this long gets no sender report.
+constexpr TimeDelta kActiveTrackTimeout = 2s;
+
+// A GSO message can continue only with packets that are no larger than its first. The frames of one track
+// keep their order. A longer list, as after a stall, is not worth the quadratic time.
+void SortByPacketSize(std::span<OutgoingFrame> frames) {
+  constexpr size_t kMaxSortedFrames = 16;
+  const auto get_packet_size = [](const OutgoingFrame& outgoing) {
+    const size_t size = outgoing.frame->payload.size();
+    return size / (size / RtpSession::kMaxPayloadSize + 1);
+  };
+  for (size_t end_index = 1; end_index < std::min(frames.size(), kMaxSortedFrames); ++end_index) {
+    for (size_t index = end_index; index > 0 && frames[index - 1].track_index != frames[index].track_index &&
+                                   get_packet_size(frames[index - 1]) < get_packet_size(frames[index]);
+         --index) {
+      std::swap(frames[index - 1], frames[index]);
+    }
+  }
+}
+
+}  // namespace
+
+RtpSender::RtpSender(const RtpParameters& parameters, const RtpSessionOptions& options,
+                     const RtpSessionCallbacks& callbacks, RtcpWriter& rtcp_writer, PacketSink& sink,
+                     RtpCounters& counters)
+    : options_(options),
+      callbacks_(callbacks),
+      rtcp_writer_(rtcp_writer),
+      counters_(counters),
+      tracks_(parameters.tracks.size()),
+      batch_(options.transport_overhead, log_, sink),
+      sent_reports_(kSentReportCount) {
+  if (options.pacing_rate) pacer_.emplace(*options.pacing_rate);
+  std::mt19937_64 random_engine(options.random_seed);
+  for (int track_index = 0; track_index < std::ssize(tracks_); ++track_index) {
+    const TrackParameters& track = parameters.tracks[track_index];
+    if (track.direction != TrackDirection::kSend) continue;
+    tracks_[track_index].kind = track.kind;
+    tracks_[track_index].streams.reserve(track.layers.size());
+    for (int layer_index = 0; layer_index < std::ssize(track.layers); ++layer_index)
+      tracks_[track_index].streams.emplace_back(track, track_index, layer_index, random_engine(), counters);
+  }
+}
+
+bool RtpSender::SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                          std::optional<uint32_t> csrc, Timestamp now) {
+  Track& track = tracks_.at(track_index);
+  SendStream& stream = track.streams.at(layer_index);
+  // Audio overtakes the queue, but counts against the pacing rate.
+  const bool is_queued = pacer_ && track.kind == MediaKind::kVideo;
+  if (is_queued && IsQueueFull()) {
+    ++counters_.pacer_overflows;
+    return false;
+  }
+  const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
+  if (packets.empty()) return false;
+  if (is_queued) {
+    for (MediaPacket& packet : packets) {
+      queued_byte_count_ += packet.fragment.size;
+      PushGrowing(packet_queue_, {&stream, std::move(packet)});
+    }
+    SendQueuedPackets(now);
+    return true;
+  }
+  size_t ip_size = 0;
+  for (MediaPacket& packet : packets) ip_size += stream.WritePacket(std::move(packet), batch_, now);
+  if (pacer_) pacer_->RecordPacket(ip_size, now);
+  batch_.Flush();
+  NotifyFrameSent(stream, frame, now);
+  return true;
+}
+
+void RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
+  RONDE_CHECK(!pacer_);
+  SortByPacketSize(frames);
+  for (OutgoingFrame& outgoing : frames) {
+    Track& track = tracks_.at(outgoing.track_index);
+    SendStream& stream = track.streams.at(outgoing.layer_index);
+    const std::span<MediaPacket> packets =
+        PacketizeFrame(track, stream, outgoing.frame, outgoing.rtp_timestamp, outgoing.csrc, now);
+    if (packets.empty()) outgoing.frame = nullptr;
+    for (MediaPacket& packet : packets) stream.WritePacket(std::move(packet), batch_, now);
+  }
+  if (frames.size() > 1) batch_.PadPackets();
+  batch_.Flush();
+  for (const OutgoingFrame& outgoing : frames) {
+    if (outgoing.frame)
+      NotifyFrameSent(tracks_[outgoing.track_index].streams[outgoing.layer_index], outgoing.frame, now);
+  }
+}
+
+void RtpSender::PrefetchTrack(int track_index, int stage) const {
+  if (stage == 0) {
+    log_.PrefetchNextEntry();
+    return PrefetchObject(tracks_[track_index]);
+  }
+  for (const SendStream& stream : tracks_[track_index].streams)
+    stage == 1 ? PrefetchObject(stream) : stream.PrefetchMembers();
+}
+
+std::span<MediaPacket> RtpSender::PacketizeFrame(Track& track, SendStream& stream, const FramePointer& frame,
+                                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc,
+                                                 Timestamp now) {
+  thread_local std::vector<MediaPacket> packets;
+  const bool is_first_frame = !stream.HasPacketizedFrame();
+  if (!stream.PacketizeFrame(frame, rtp_timestamp, csrc, packets)) return {};
+  track.last_capture_time = frame->position.capture_time;
+  track.last_frame_time = now;
+  if (is_first_frame && track.streams.size() > 1) {
+    // Lets the peer align the new layer before its first frame.
+    WriteTrackReports(track, ConvertToNtp(options_.get_wall_time()), now);
+    rtcp_writer_.Flush();
+  }
+  stream.PruneHistory(now, log_.GetDeliveredTime());
+  return packets;
+}
+
+size_t RtpSender::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now) {
+  SendStream* stream = FindPaddingStream();
+  if (!stream) return 0;
+  size_t sent_size = 0;
+  for (int index = 0; index < packet_count; ++index)
+    sent_size += stream->WritePadding(ip_size, probe_id, batch_, now);
+  batch_.Flush();
+  return sent_size;
+}
+
+void RtpSender::SetPacingRate(DataRate rate) {
+  RONDE_CHECK(pacer_);
+  pacer_->SetRate(rate);
+}
+
+void RtpSender::DiscardHistory(int track_index) {
+  for (SendStream& stream : tracks_[track_index].streams) stream.DiscardHistory();
+}
+
+void RtpSender::HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now) {
+  SendStream* stream = FindStream(nack.ssrc);
+  if (!stream) return;
+  for (const uint16_t sequence_number : nack.sequence_numbers) {
+    if (retransmission_queue_.size() < kMaxQueuedPackets &&
+        stream->AdmitRetransmission(sequence_number, round_trip_time, now)) {
+      PushGrowing(retransmission_queue_, {stream, sequence_number});
+    }
+  }
+  SendQueuedPackets(now);
+}
+
+void RtpSender::HandleKeyframeRequest(const KeyframeRequest& request) {
+  SendStream* stream = FindStream(request.ssrc);
+  if (stream && stream->AcceptKeyframeRequest(request) && callbacks_.on_keyframe_requested)
+    callbacks_.on_keyframe_requested(stream->GetTrackIndex(), stream->GetLayerIndex());
+}
+
+void RtpSender::HandleTransportFeedback(const TransportFeedback& feedback) {
+  const std::span<const PacketResult> results = log_.ApplyFeedback(feedback);
+  if (!results.empty() && callbacks_.on_packet_results) callbacks_.on_packet_results(results);
+}
+
+std::optional<TimeDelta> RtpSender::HandleReportBlock(const ReportBlock& block, Timestamp now) {
+  SendStream* stream = FindStream(block.ssrc);
+  if (!stream) return std::nullopt;
+  stream->RecordReportBlock(block);
+  // Looking the send time up keeps the result independent of steps of the wall clock.
+  const auto report = std::ranges::find(sent_reports_, block.last_sender_report, &SentReport::compact_ntp);
+  if (block.last_sender_report == 0 || report == sent_reports_.end()) return std::nullopt;
+  return std::max<TimeDelta>(now - report->send_time - ConvertFromCompactNtp(block.delay_since_sender_report),
+                             1ms);
+}
+
+void RtpSender::WriteSenderReports(Timestamp now) {
+  const uint64_t ntp_time = ConvertToNtp(options_.get_wall_time());
+  for (Track& track : tracks_) {
+    for (SendStream& stream : track.streams) {
+      stream.PruneHistory(now, log_.GetDeliveredTime());
+      if (const auto sequence_number = stream.FindUnreportedLastPacket(now))
+        PushGrowing(retransmission_queue_, {&stream, *sequence_number});
+    }
+    if (track.last_frame_time && now - *track.last_frame_time < kActiveTrackTimeout)
+      WriteTrackReports(track, ntp_time, now);
+  }
+  SendQueuedPackets(now);
+}
+
+std::optional<Timestamp> RtpSender::GetNextDeadline() const {
+  if (packet_queue_.empty() && retransmission_queue_.empty()) return std::nullopt;
+  return pacer_->GetNextBurstTime();
+}
+
+void RtpSender::SendQueuedPackets(Timestamp now) {
+  boost::container::small_vector<std::pair<const SendStream*, FramePointer>, 4> sent_frames;
+  while (!pacer_ || pacer_->CanSend(now)) {
+    size_t ip_size = 0;
+    if (!retransmission_queue_.empty()) {
+      const auto [stream, sequence_number] = retransmission_queue_.front();
+      retransmission_queue_.pop_front();
+      ip_size = stream->WriteRetransmission(sequence_number, batch_, now);
+    } else if (!packet_queue_.empty()) {
+      auto& [stream, packet] = packet_queue_.front();
+      queued_byte_count_ -= packet.fragment.size;
+      if (packet.is_last_of_frame) sent_frames.emplace_back(stream, packet.frame);
+      ip_size = stream->WritePacket(std::move(packet), batch_, now);
+      packet_queue_.pop_front();
+    } else {
+      break;
+    }
+    if (pacer_) pacer_->RecordPacket(ip_size, now);
+  }
+  batch_.Flush();
+  for (const auto& [stream, frame] : sent_frames) NotifyFrameSent(*stream, frame, now);
+}
+
+SendStream* RtpSender::FindStream(uint32_t ssrc) {
+  for (Track& track : tracks_) {
+    const auto stream = std::ranges::find(track.streams, ssrc, &SendStream::GetSsrc);
+    if (stream != track.streams.end()) return &*stream;
+  }
+  return nullptr;
+}
+
+SendStream* RtpSender::FindPaddingStream() {
+  SendStream* media_stream = nullptr;
+  for (Track& track : tracks_) {
+    if (track.kind != MediaKind::kVideo) continue;
+    for (SendStream& stream : track.streams) {
+      if (stream.HasRtx()) return &stream;
+      // A receiver takes lost padding for lost media. Slots fill in order, so the last one is often unused.
+      media_stream = &stream;
+    }
+  }
+  return packet_queue_.empty() ? media_stream : nullptr;
+}
+
+bool RtpSender::IsQueueFull() const {
+  return packet_queue_.size() >= kMaxQueuedPackets ||
+         queued_byte_count_ > pacer_->GetRate().GetBytesIn(kMaxQueueDuration);
+}
+
+void RtpSender::WriteTrackReports(const Track& track, uint64_t ntp_time, Timestamp now) {
+  if (sent_reports_.empty() || sent_reports_.back().compact_ntp != GetCompactNtp(ntp_time))
+    sent_reports_.push_back({GetCompactNtp(ntp_time), now});
+  const CaptureTime capture_time = track.last_capture_time + (now - *track.last_frame_time);
+  for (const SendStream& stream : track.streams) {
+    if (stream.HasPacketizedFrame())
+      rtcp_writer_.AddSenderReport(stream.CreateSenderReport(ntp_time, capture_time));
+  }
+}
+
+void RtpSender::NotifyFrameSent(const SendStream& stream, const FramePointer& frame, Timestamp now) const {
+  if (callbacks_.on_frame_sent)
+    callbacks_.on_frame_sent(stream.GetTrackIndex(), stream.GetLayerIndex(), frame, now);
+}
+
+}  // namespace ronde

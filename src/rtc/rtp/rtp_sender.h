@@ -1,0 +1,85 @@
+#pragma once
+
+#include "rtc/rtp/pacer.h"
+#include "rtc/rtp/rtcp_writer.h"
+#include "rtc/rtp/rtp_session.h"
+#include "rtc/rtp/send_stream.h"
+
+namespace ronde {
+
+// The sent tracks of a session, with their shared pacer and transport sequence numbers.
+class RtpSender {
+ public:
+  // The referenced objects must outlive the sender.
+  RtpSender(const RtpParameters& parameters, const RtpSessionOptions& options,
+            const RtpSessionCallbacks& callbacks, RtcpWriter& rtcp_writer, PacketSink& sink,
+            RtpCounters& counters);
+
+  // See `RtpSession`.
+  bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t> csrc, Timestamp now);
+  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  void PrefetchTrack(int track_index, int stage) const;
+  void PrefetchLog() const { log_.PrefetchOldestEntries(); }
+  size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
+  void SetPacingRate(DataRate rate);
+
+  void DiscardHistory(int track_index);
+  void HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now);
+  void HandleKeyframeRequest(const KeyframeRequest& request);
+  void HandleTransportFeedback(const TransportFeedback& feedback);
+  // Returns the round-trip time if `block` answers a recent sender report.
+  std::optional<TimeDelta> HandleReportBlock(const ReportBlock& block, Timestamp now);
+
+  // Adds reports for the recently active tracks, releases the expired history of all, and repeats the last
+  // packet of each paused stream that the peer has not reported.
+  void WriteSenderReports(Timestamp now);
+
+  std::optional<Timestamp> GetNextDeadline() const;
+  void SendQueuedPackets(Timestamp now);
+
+ private:
+  struct Track {
+    MediaKind kind = MediaKind::kVideo;
+    std::vector<SendStream> streams;  // Empty for a received track.
+    CaptureTime last_capture_time;
+    std::optional<Timestamp> last_frame_time;
+  };
+  struct QueuedPacket {
+    SendStream* stream;
+    MediaPacket packet;
+  };
+  struct QueuedRetransmission {
+    SendStream* stream;
+    uint16_t sequence_number;
+  };
+  struct SentReport {
+    uint32_t compact_ntp;
+    Timestamp send_time;
+  };
+
+  // Returns no packets if the frame cannot be sent. They are valid until the thread's next call.
+  std::span<MediaPacket> PacketizeFrame(Track& track, SendStream& stream, const FramePointer& frame,
+                                        uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now);
+  SendStream* FindStream(uint32_t ssrc);
+  SendStream* FindPaddingStream();
+  bool IsQueueFull() const;
+  void WriteTrackReports(const Track& track, uint64_t ntp_time, Timestamp now);
+  void NotifyFrameSent(const SendStream& stream, const FramePointer& frame, Timestamp now) const;
+
+  const RtpSessionOptions& options_;
+  const RtpSessionCallbacks& callbacks_;
+  RtcpWriter& rtcp_writer_;
+  RtpCounters& counters_;
+  std::vector<Track> tracks_;
+  SentPacketLog log_;
+  PacketBatch batch_;
+  RingQueue<SentReport> sent_reports_;  // The oldest is overwritten.
+
+  std::optional<Pacer> pacer_;
+  RingQueue<QueuedRetransmission> retransmission_queue_;
+  RingQueue<QueuedPacket> packet_queue_;
+  int64_t queued_byte_count_ = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/counters.h"
+#include "base/result.h"
+#include "rtc/rtp/outgoing_frame.h"
+#include "rtc/rtp/packet_result.h"
+#include "rtc/rtp/packet_sink.h"
+#include "rtc/rtp/received_frame.h"
+#include "rtc/rtp/round_trip_sample.h"
+#include "rtc/rtp/rtp_parameters.h"
+
+namespace ronde {
+
+struct RtpSessionOptions {
+  // Seeds the initial sequence numbers and picture IDs.
+  uint64_t random_seed = 0;
+  // Required. Used for sender reports and for the origin of capture times.
+  std::function<WallTime()> get_wall_time;
+  // Bytes that the layers below add to each RTP packet: IPv4, UDP and the AES-GCM tag.
+  size_t transport_overhead = 20 + 8 + 16;
+  // Of transport-wide feedback. Feedback is sent sooner in the first second and after padding.
+  TimeDelta feedback_interval = 100ms;
+  // In IP bytes. Without it, each frame leaves at once as one batch.
+  std::optional<DataRate> pacing_rate;
+  // A keyframe that is arriving answers a request, so none is sent. The caller must repeat a request until it
+  // gets a keyframe.
+  bool merges_keyframe_requests = false;
+};
+
+// Each callback is optional. A callback may call the sending methods of the session, but must not destroy it.
+struct RtpSessionCallbacks {
+  // Called for each audio packet and each decodable video frame, in order within a layer.
+  std::function<void(ReceivedFrame frame)> on_frame;
+  // A received layer cannot continue without a keyframe. Repeated at most twice a second while its packets
+  // keep arriving. The session sends no PLI by itself.
+  std::function<void(int track_index, int layer_index)> on_keyframe_needed;
+  // The peer sent a PLI or a FIR for a sent layer.
+  std::function<void(int track_index, int layer_index)> on_keyframe_requested;
+  // One call per transport-wide feedback message, in sending order.
+  std::function<void(std::span<const PacketResult> results)> on_packet_results;
+  // The last packet of `frame` was passed to the sink at `send_time`. Without pacing, this happens inside
+  // `SendFrame`.
+  std::function<void(int track_index, int layer_index, const FramePointer& frame, Timestamp send_time)>
+      on_frame_sent;
+  // The peer sent a TMMBR. The session acknowledges it.
+  std::function<void(uint32_t ssrc, DataRate limit)> on_bitrate_limit;
+  // A report block of the peer: `loss_share` of the packets since its previous report were lost.
+  std::function<void(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip)>
+      on_loss_report;
+};
+
+// The plaintext media of one peer connection, for either role: packetization, frame assembly,
+// retransmission, transport-wide feedback and reports. Sans-IO: the owner supplies the time, and calls
+// `HandleTimeout` at `GetNextDeadline`, which any other call may move earlier.
+class RtpSession {
+ public:
+  static constexpr size_t kMaxPayloadSize = 1200;
+
+  // `sink` and `counters` must outlive the session. Call the sending methods only once the sink can send.
+  RtpSession(RtpParameters parameters, RtpSessionOptions options, RtpSessionCallbacks callbacks,
+             PacketSink& sink, Counters& counters);
+  ~RtpSession();
+
+  const RtpParameters& GetParameters() const;
+
+  // `packet` is decrypted and is not retained. Malformed packets are counted and dropped.
+  void ReceiveRtpPacket(ByteView packet, Timestamp arrival_time);
+  void ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time);
+
+  // Sends a PLI or FIR for a received layer. Returns false if the layer's SSRC is not known yet.
+  bool RequestKeyframe(int track_index, int layer_index);
+
+  // Sends a frame that the peer can decode after the earlier frames of this layer. Reads the codec, payload,
+  // keyframe flag, temporal layer, `references` and audio level. Sender reports align the simulcast layers of
+  // a track by `position.capture_time`. Returns false, and sends nothing, if the track has no format for the
+  // codec, the payload is empty or the pacer's queue is full.
+  bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
+                 std::optional<uint32_t> csrc, Timestamp now);
+
+  // Sends the frames in as few GSO messages as a little RTP padding allows. It reorders frames of different
+  // tracks, and resets each `frame` that `SendFrame` would refuse. The session must have no pacing rate.
+  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  // Prefetches what sending on the track reads. Each stage, from 0, follows the pointers that the previous
+  // one has fetched.
+  static constexpr int kPrefetchStageCount = 4;
+  void PrefetchTrack(int track_index, int stage) const;
+
+  // The same for receiving an RTP packet of `ssrc` or, without one, an RTCP packet.
+  static constexpr int kInputPrefetchStageCount = 6;
+  void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const;
+
+  // Sends `packet_count` unpaced padding packets of about `ip_size` bytes each (clamped to about 80 to 1,250)
+  // on a retransmission stream, or else on the last video stream. Returns the IP bytes sent: zero if no video
+  // track is sent, or if the padding would overtake paced packets of its stream.
+  size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
+
+  // Ends the retransmission of what a track has sent so far.
+  void DiscardHistory(int track_index);
+
+  // The session must have been created with a pacing rate.
+  void SetPacingRate(DataRate rate);
+
+  // From receiver reports; absent until the peer has answered a sender report.
+  std::optional<TimeDelta> GetRoundTripTime() const;
+
+  // Takes constant time.
+  std::optional<Timestamp> GetNextDeadline() const;
+  void HandleTimeout(Timestamp now);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,259 @@
+#include "rtc/rtp/send_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "rtc/rtp/h264_payload.h"
+#include "rtc/rtp/rtp_session.h"
+#include "rtc/rtp/rtp_time.h"
+
+namespace ronde {
+namespace {
+
+// Leaves room for the original sequence number in a retransmission.
+constexpr size_t kMaxMediaPayloadSize = RtpSession::kMaxPayloadSize - 2;
+// The oldest packets have left the cache, and reading several costs little more than reading one.
+constexpr TimeDelta kPruneInterval = 200ms;
+constexpr TimeDelta kReleasedBytesLifetime = kHistoryDuration - kPruneInterval;
+constexpr size_t kMaxHistoryPackets = 4096;
+// Per window, retransmissions are limited to half the bytes in the history, so that NACKs from a congested or
+// faulty receiver cannot multiply the stream's rate.
+constexpr TimeDelta kRetransmissionWindow = 1s;
+constexpr size_t kMinRetransmissionBudget = 6000;
+// Exceeds the frame interval of a stream at 5 frames/s.
+constexpr TimeDelta kMinPauseDuration = 250ms;
+constexpr int64_t kMaxPaddingSize = 255;
+constexpr size_t kMaxProbeIpSize = 1250;
+
+// SRTP infers the rollover counter from the first packets, so they must not be near the wraparound.
+constexpr uint16_t kInitialSequenceNumberMask = 0x7fff;
+
+}  // namespace
+
+SendStream::SendStream(const TrackParameters& track, int track_index, int layer_index, uint64_t random_seed,
+                       RtpCounters& counters)
+    : track_(track),
+      layer_(track.layers[layer_index]),
+      track_index_(track_index),
+      layer_index_(layer_index),
+      counters_(counters),
+      ssrc_(layer_.ssrc.value_or(0)),
+      extension_ids_(track.extension_ids),
+      is_video_(track.kind == MediaKind::kVideo),
+      has_rtx_ssrc_(layer_.rtx_ssrc.has_value()),
+      next_sequence_number_(random_seed >> 32 & kInitialSequenceNumberMask),
+      next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask),
+      last_codec_(track.formats.front().codec) {
+  RONDE_CHECK(layer_.ssrc);
+  for (const PayloadFormat& format : track.formats) {
+    formats_.push_back({format, format.is_single_unit_mode ? std::make_unique<H264SingleUnitPacketizer>()
+                                                           : CreatePacketizer(format.codec, random_seed)});
+  }
+}
+
+bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp,
+                                std::optional<uint32_t> csrc, std::vector<MediaPacket>& packets) {
+  packets.clear();
+  thread_local std::vector<PayloadFragment> fragments;
+  fragments.clear();
+  const Format* const format = FindFormat(frame->codec);
+  if (format == nullptr || frame->payload.empty()) return false;
+  format->packetizer->SplitFrame(*frame, kMaxMediaPayloadSize, fragments);
+  if (fragments.empty()) return false;
+  const FramePointer unowned_frame(FramePointer(), frame.get());
+  for (const PayloadFragment& fragment : fragments)
+    packets.push_back({unowned_frame, fragment, rtp_timestamp, csrc, next_sequence_number_++});
+  packets.back().frame = frame;
+  packets.back().is_last_of_frame = true;
+  packets.back().has_rotation = std::exchange(last_rotation_, frame->rotation) != 0 || frame->rotation != 0;
+  last_capture_time_ = frame->position.capture_time;
+  last_rtp_timestamp_ = rtp_timestamp;
+  last_codec_ = frame->codec;
+  return true;
+}
+
+size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
+  RtpHeader header = CreateHeader(packet, !reported_sequence_number_);
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
+  if (!is_video_ || (has_rtx_ssrc_ && FindFormat(packet.frame->codec)->rtx_payload_type))
+    batch.AllowPadding();
+  const size_t empty_ip_size = batch.GetCurrentIpSize();
+  const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
+  ++sent_packet_count_;
+  sent_payload_byte_count_ += ip_size - empty_ip_size;
+  if (is_video_) {
+    // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
+    // retransmissions of the larger stream would displace it.
+    if (packet.frame->is_keyframe &&
+        packet.frame->height < std::exchange(keyframe_height_, packet.frame->height))
+      DiscardHistory();
+    history_byte_count_ += packet.fragment.size;
+    PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
+                           !reported_sequence_number_});
+  }
+  return ip_size;
+}
+
+size_t SendStream::WriteRetransmission(uint16_t sequence_number, PacketBatch& batch, Timestamp now) {
+  const HistoryEntry* entry = FindHistoryEntry(sequence_number);
+  if (!entry) return 0;
+  const PayloadFormat& format = *FindFormat(entry->packet.frame->codec);
+  const bool is_rtx = layer_.rtx_ssrc && format.rtx_payload_type;
+  RtpHeader header = CreateHeader(entry->packet, entry->has_identifiers);
+  if (is_rtx) {
+    ConvertToRtxHeader(header, format);
+  } else {
+    // The packet reuses its SRTP nonce, which is safe only if no byte differs from the original.
+    header.transport_sequence_number = entry->transport_sequence_number;
+  }
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
+  if (is_rtx) {
+    AppendBigEndian(prefix, sequence_number);
+  } else {
+    batch.MarkDuplicate();
+  }
+  ++counters_.retransmitted_packets;
+  return batch.FinishPacket(WritePayload(entry->packet, prefix), 0, now);
+}
+
+size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& batch, Timestamp now) {
+  RtpHeader header{.has_padding = true, .timestamp = last_rtp_timestamp_};
+  if (HasRtx()) {
+    ConvertToRtxHeader(header, *FindRtxFormat());
+  } else {
+    header.payload_type = FindFormat(last_codec_)->payload_type;
+    header.sequence_number = next_sequence_number_++;
+    header.ssrc = GetSsrc();
+    header.mid = track_.mid;
+    header.rid = layer_.rid;
+    // The history holds consecutive sequence numbers.
+    history_.clear();
+    history_byte_count_ = released_byte_count_ = 0;
+  }
+  // RTP padding is at most 255 bytes, so a larger probe also pads its header extension block. Unlike a
+  // redundant payload, that never reaches the receiver's frame assembly.
+  const int64_t available_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetTransportOverhead();
+  header.extension_padding_size = std::max<int64_t>(available_size - kMaxPaddingSize, 0) / 4 * 4;
+  Bytes& prefix = batch.BeginPacket(header, extension_ids_);
+  const int64_t missing_size = std::min(ip_size, kMaxProbeIpSize) - batch.GetCurrentIpSize();
+  const auto padding_size = std::clamp<int64_t>(missing_size, 1, kMaxPaddingSize);
+  prefix.resize(prefix.size() + padding_size);
+  prefix.back() = padding_size;
+  return batch.FinishPacket({}, probe_id, now);
+}
+
+bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_trip_time, Timestamp now) {
+  HistoryEntry* entry = FindHistoryEntry(sequence_number);
+  // A request within half a round trip of the last retransmission was sent before that could arrive.
+  if (!entry || (entry->retransmission_time && now - *entry->retransmission_time < round_trip_time / 2))
+    return false;
+  if (now - retransmission_window_start_ >= kRetransmissionWindow) {
+    retransmission_window_start_ = now;
+    retransmitted_byte_count_ = 0;
+  }
+  if (retransmitted_byte_count_ >=
+      std::max((history_byte_count_ + released_byte_count_) / 2, kMinRetransmissionBudget)) {
+    ++counters_.rate_limited_retransmissions;
+    return false;
+  }
+  retransmitted_byte_count_ += entry->packet.fragment.size;
+  entry->retransmission_time = now;
+  return true;
+}
+
+std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) const {
+  if (history_.empty() || !layer_.rtx_ssrc || now - history_.back().send_time < kMinPauseDuration)
+    return std::nullopt;
+  const uint16_t sequence_number = history_.back().packet.sequence_number;
+  return sequence_number != reported_sequence_number_ ? std::optional(sequence_number) : std::nullopt;
+}
+
+void SendStream::DiscardHistory() {
+  history_.clear();
+  history_byte_count_ = retransmitted_byte_count_ = released_byte_count_ = 0;
+}
+
+bool SendStream::HasRtx() const { return layer_.rtx_ssrc && FindRtxFormat(); }
+
+void SendStream::PruneHistory(Timestamp now, Timestamp delivered_time) {
+  if (now < next_prune_time_ && history_.size() <= kMaxHistoryPackets) return;
+  const TimeDelta elapsed_time = std::min(now - (next_prune_time_ - kPruneInterval), kReleasedBytesLifetime);
+  released_byte_count_ -= released_byte_count_ * elapsed_time.count() / kReleasedBytesLifetime.count();
+  next_prune_time_ = now + kPruneInterval;
+  while (!history_.empty() &&
+         (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
+    history_byte_count_ -= history_.front().packet.fragment.size;
+    history_.pop_front();
+  }
+  // The last packet names the stream's codec.
+  while (history_.size() > 1 && history_.front().transport_sequence_number &&
+         history_.front().send_time < delivered_time) {
+    released_byte_count_ += history_.front().packet.fragment.size;
+    history_byte_count_ -= history_.front().packet.fragment.size;
+    history_.pop_front();
+  }
+}
+
+bool SendStream::AcceptKeyframeRequest(const KeyframeRequest& request) {
+  return is_video_ && (!request.fir_sequence_number ||
+                       std::exchange(last_fir_sequence_number_, request.fir_sequence_number) !=
+                           request.fir_sequence_number);
+}
+
+SenderReport SendStream::CreateSenderReport(uint64_t ntp_time, CaptureTime capture_time) const {
+  const int64_t elapsed_ticks =
+      ConvertToRtpTicks(capture_time - *last_capture_time_, GetRtpClockRate(track_));
+  return {GetSsrc(), ntp_time, static_cast<uint32_t>(last_rtp_timestamp_ + elapsed_ticks), sent_packet_count_,
+          sent_payload_byte_count_};
+}
+
+const SendStream::Format* SendStream::FindFormat(Codec codec) const {
+  const auto format = std::ranges::find(formats_, codec, &PayloadFormat::codec);
+  return format == formats_.end() ? nullptr : &*format;
+}
+
+const PayloadFormat* SendStream::FindRtxFormat() const {
+  if (!history_.empty()) {
+    const PayloadFormat* current_format = FindFormat(history_.back().packet.frame->codec);
+    if (current_format->rtx_payload_type) return current_format;
+  }
+  const auto format = std::ranges::find_if(
+      track_.formats, [](const PayloadFormat& candidate) { return candidate.rtx_payload_type.has_value(); });
+  return format == track_.formats.end() ? nullptr : &*format;
+}
+
+SendStream::HistoryEntry* SendStream::FindHistoryEntry(uint16_t sequence_number) {
+  if (history_.empty()) return nullptr;
+  const uint16_t index = sequence_number - history_.front().packet.sequence_number;
+  return index < history_.size() ? &history_[index] : nullptr;
+}
+
+RtpHeader SendStream::CreateHeader(const MediaPacket& packet, bool has_identifiers) const {
+  return {.has_marker = is_video_ && packet.is_last_of_frame,
+          .payload_type = FindFormat(packet.frame->codec)->payload_type,
+          .sequence_number = packet.sequence_number,
+          .timestamp = packet.rtp_timestamp,
+          .ssrc = GetSsrc(),
+          .csrc = packet.csrc,
+          .audio_level = is_video_ ? std::nullopt : std::optional(packet.frame->audio_level),
+          .quarter_turn_count =
+              packet.has_rotation ? std::optional<uint8_t>(packet.frame->rotation / 90) : std::nullopt,
+          .mid = has_identifiers ? track_.mid : std::string_view(),
+          .rid = has_identifiers ? layer_.rid : std::string_view()};
+}
+
+void SendStream::ConvertToRtxHeader(RtpHeader& header, const PayloadFormat& format) {
+  header.payload_type = *format.rtx_payload_type;
+  header.sequence_number = next_rtx_sequence_number_++;
+  header.ssrc = *layer_.rtx_ssrc;
+  header.mid = track_.mid;
+  header.rid = {};
+  header.repaired_rid = layer_.rid;
+}
+
+ByteView SendStream::WritePayload(const MediaPacket& packet, Bytes& prefix) const {
+  return FindFormat(packet.frame->codec)->packetizer->WritePayload(*packet.frame, packet.fragment, prefix);
+}
+
+}  // namespace ronde

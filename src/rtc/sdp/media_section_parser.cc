@@ -1,0 +1,182 @@
+#include "rtc/sdp/media_section_parser.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "rtc/sdp/sdp_attribute_values.h"
+
+namespace ronde {
+namespace {
+
+// Requires packetization mode 1 and the Constrained Baseline profile (RFC 6184, table 5).
+// With `allows_baseline`, Baseline passes too.
+bool IsUsableH264(std::string_view parameters, bool allows_baseline) {
+  const uint32_t profile_level_id =
+      ParseSdpInteger<uint32_t>(FindFormatParameter(parameters, "profile-level-id"), 16).value_or(0);
+  const uint32_t profile = profile_level_id >> 16;
+  const uint32_t constraints = (profile_level_id >> 8) & 0xFF;
+  const bool is_constrained_baseline = (profile == 0x42 && (allows_baseline || (constraints & 0x40) != 0)) ||
+                                       (profile == 0x4D && (constraints & 0x80) != 0) ||
+                                       (profile == 0x58 && (constraints & 0xC0) == 0xC0);
+  return is_constrained_baseline && FindFormatParameter(parameters, "packetization-mode") == "1";
+}
+
+// Profile 0 of VP9 and of AV1 is 4:2:0, which every decoder of the codec supports.
+bool HasDefaultProfile(std::string_view parameters, std::string_view name) {
+  const std::string_view profile = FindFormatParameter(parameters, name);
+  return profile.empty() || profile == "0";
+}
+
+std::optional<Codec> IdentifyCodec(MediaKind kind, std::string_view encoding, std::string_view parameters,
+                                   bool allows_baseline) {
+  const auto has_encoding = [&](Codec codec) { return EqualsIgnoringCase(encoding, GetRtpEncoding(codec)); };
+  if (kind == MediaKind::kAudio)
+    return has_encoding(Codec::kOpus) ? std::optional(Codec::kOpus) : std::nullopt;
+  if (has_encoding(Codec::kVp8)) return Codec::kVp8;
+  if (has_encoding(Codec::kVp9) && HasDefaultProfile(parameters, "profile-id")) return Codec::kVp9;
+  if (has_encoding(Codec::kAv1) && HasDefaultProfile(parameters, "profile")) return Codec::kAv1;
+  if (has_encoding(Codec::kH264) && IsUsableH264(parameters, allows_baseline)) return Codec::kH264;
+  return std::nullopt;
+}
+
+std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKind kind,
+                                        bool allows_baseline) {
+  const PayloadTypeValues encodings = IndexByPayloadType(section.attributes, "rtpmap");
+  const PayloadTypeValues parameters = IndexByPayloadType(section.attributes, "fmtp");
+  std::vector<uint8_t> payload_types;
+  for (const std::string_view text : section.formats) {
+    const auto payload_type = ParsePayloadType(text);
+    if (payload_type && std::ranges::count(payload_types, *payload_type) == 0) {
+      payload_types.push_back(*payload_type);
+    }
+  }
+
+  std::vector<PayloadFormat> formats;
+  for (const uint8_t payload_type : payload_types) {
+    const auto codec =
+        IdentifyCodec(kind, encodings[payload_type], parameters[payload_type], allows_baseline);
+    if (codec && std::ranges::count(formats, *codec, &PayloadFormat::codec) == 0) {
+      formats.push_back({.codec = *codec, .payload_type = payload_type});
+    }
+  }
+  for (const uint8_t payload_type : payload_types) {
+    if (!EqualsIgnoringCase(encodings[payload_type], kRtxEncoding)) continue;
+    const auto original_type = ParsePayloadType(FindFormatParameter(parameters[payload_type], "apt"));
+    for (PayloadFormat& format : formats) {
+      if (format.payload_type == original_type) format.rtx_payload_type = payload_type;
+    }
+  }
+  return formats;
+}
+
+std::set<std::string_view> ParseFeedbackTypes(const SdpAttributes& attributes,
+                                              const std::vector<PayloadFormat>& formats) {
+  std::set<std::string_view> types;
+  for (const std::string_view type : kRtcpFeedbackTypes) {
+    if (std::ranges::all_of(formats, [&](const PayloadFormat& format) {
+          return HasRtcpFeedback(attributes, format.payload_type, type);
+        })) {
+      types.insert(type);
+    }
+  }
+  return types;
+}
+
+bool IsIdentifier(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxRtpIdentifierSize &&
+         std::ranges::all_of(text, [](char character) { return character > ' ' && character <= '~'; });
+}
+
+// "a=simulcast:send q;~h;f,x recv ..." (RFC 8853, section 5.1). Takes the first of each set of alternatives.
+Result<std::vector<LayerParameters>> ParseSimulcastLayers(const SdpAttributes& attributes,
+                                                          std::string_view direction) {
+  const std::vector<std::string_view> fields = SplitSdpFields(attributes.FindValue("simulcast").value_or(""));
+  std::vector<LayerParameters> layers;
+  for (size_t index = 0; index + 1 < fields.size(); index += 2) {
+    if (!EqualsIgnoringCase(fields[index], direction)) continue;
+    for (const std::string_view alternatives : SplitSdpFields(fields[index + 1], ";")) {
+      std::string_view rid = SplitSdpPair(alternatives, ",").first;
+      if (rid.starts_with('~')) rid.remove_prefix(1);
+      if (!IsIdentifier(rid) || std::ranges::count(layers, rid, &LayerParameters::rid) > 0) {
+        return MakeSdpError(fmt::format("rid={} must be unique and have 1 to {} printable characters",
+                                        QuoteSdpText(rid), kMaxRtpIdentifierSize));
+      }
+      if (layers.size() == kMaxSimulcastLayers) {
+        return MakeSdpError(fmt::format("a=simulcast lists more than {} layers", kMaxSimulcastLayers));
+      }
+      layers.push_back({.rid = std::string(rid)});
+    }
+  }
+  return layers;
+}
+
+// "a=ssrc-group:FID <SSRC> <RTX SSRC>" or "a=ssrc:<SSRC> <attribute>" (RFC 5576).
+LayerParameters ParseSsrcs(const SdpAttributes& attributes) {
+  for (const std::string_view line : attributes.FindValues("ssrc-group")) {
+    const std::vector<std::string_view> fields = SplitSdpFields(line);
+    if (fields.size() == 3 && EqualsIgnoringCase(fields[0], "FID")) {
+      return {.ssrc = ParseSdpInteger<uint32_t>(fields[1]), .rtx_ssrc = ParseSdpInteger<uint32_t>(fields[2])};
+    }
+  }
+  return {.ssrc = ParseSdpInteger<uint32_t>(SplitSdpPair(attributes.FindValue("ssrc").value_or("")).first)};
+}
+
+Status ParseLayers(const SdpAttributes& attributes, TrackParameters& track) {
+  const bool is_sent = track.direction == TrackDirection::kSend;
+  auto layers = ParseSimulcastLayers(attributes, is_sent ? "send" : "recv");
+  if (!layers) return layers.GetError();
+  track.layers = *std::move(layers);
+  if (track.layers.empty()) track.layers = {is_sent ? ParseSsrcs(attributes) : LayerParameters{}};
+
+  const bool is_identified_by_extensions =
+      track.extension_ids.mid != 0 && (track.layers.size() == 1 || track.extension_ids.rid != 0);
+  if (is_sent && !track.layers.front().ssrc && !is_identified_by_extensions) {
+    return MakeSdpError(fmt::format("section mid={} needs a=ssrc, or the MID and RID header extensions",
+                                    QuoteSdpText(track.mid)));
+  }
+  return kOk;
+}
+
+}  // namespace
+
+Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
+                                           const SdpAttributes& session_attributes, bool is_bundled) {
+  const SdpAttributes& attributes = section.attributes;
+  MediaDescription description{.media = std::string(section.media),
+                               .protocol = std::string(section.protocol),
+                               .first_format = std::string(section.formats.front()),
+                               .mid = std::string(attributes.FindValue("mid").value_or(""))};
+  if (!description.mid.empty() && !IsIdentifier(description.mid)) {
+    return MakeSdpError(fmt::format("mid={} must have 1 to {} printable characters",
+                                    QuoteSdpText(description.mid), kMaxRtpIdentifierSize));
+  }
+
+  const bool is_audio = EqualsIgnoringCase(section.media, "audio");
+  const bool is_secure_rtp = boost::icontains(section.protocol, "RTP/SAVP", std::locale::classic()) &&
+                             (is_audio || EqualsIgnoringCase(section.media, "video"));
+  const bool is_rejected = section.port == 0 && !attributes.FindValue("bundle-only");
+  const std::string_view direction =
+      FindDirection(attributes).value_or(FindDirection(session_attributes).value_or("sendrecv"));
+  if (!is_bundled || !is_secure_rtp || is_rejected || direction == "inactive" || description.mid.empty()) {
+    return description;
+  }
+
+  TrackParameters track{
+      .mid = description.mid,
+      .kind = is_audio ? MediaKind::kAudio : MediaKind::kVideo,
+      .direction = direction == "recvonly" ? TrackDirection::kReceive : TrackDirection::kSend};
+  track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/false);
+  // FFmpeg announces its Constrained Baseline stream without the constraint flags, and offers nothing else.
+  if (track.formats.empty()) track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/true);
+  if (track.formats.empty()) return description;
+  ParseExtensionIds(session_attributes, track.extension_ids);
+  ParseExtensionIds(attributes, track.extension_ids);
+  if (const Status status = ParseLayers(attributes, track); !status) return status.GetError();
+  description.feedback_types = ParseFeedbackTypes(attributes, track.formats);
+  description.track = std::move(track);
+  return description;
+}
+
+}  // namespace ronde

@@ -1,0 +1,173 @@
+#include "rtc/sip/sip_credentials.h"
+
+#include <fmt/ranges.h>
+#include <openssl/evp.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "base/auth/base64.h"
+#include "base/auth/cluster_keys.h"
+#include "base/crypto/hmac.h"
+#include "rtc/sdp/sdp_document.h"
+
+namespace ronde {
+namespace {
+
+constexpr std::string_view kRealm = "ronde";
+// In both directions, because the node that verifies a nonce may have another clock than its issuer.
+constexpr int64_t kNonceLifetimeSeconds = 60;
+constexpr size_t kSecretSize = 15;
+// A PIN is its last day, counted from 2020-01-01, and 12 digits of a MAC. SipRequestLimiter bounds the
+// rate of guesses.
+constexpr std::chrono::sys_days kFirstPinDay = std::chrono::year(2020) / 1 / 1;
+constexpr size_t kPinDayDigitCount = 4;
+constexpr int64_t kMaxPinDay = 9999;
+constexpr uint64_t kPinMacModulus = 1'000'000'000'000;
+
+int64_t GetUnixSeconds(WallTime time) { return time.time_since_epoch() / 1s; }
+
+int64_t GetPinDay(WallTime time) {
+  return (std::chrono::floor<std::chrono::days>(time) - kFirstPinDay).count();
+}
+
+// The signed text of a JSON Web Token has no space, so no result is also a token's signature.
+std::array<uint8_t, 32> ComputeMac(std::string_view token_key, std::string_view text) {
+  return ComputeHmacSha256(AsBytes(token_key), AsBytes(fmt::format("sip {}", text)));
+}
+
+std::string DeriveSecret(std::string_view token_key, std::string_view text) {
+  return EncodeBase64Url(AsText(ComputeMac(token_key, text)).substr(0, kSecretSize));
+}
+
+std::string DerivePassword(std::string_view call_id, std::string_view username, std::string_view token_key) {
+  return DeriveSecret(token_key, fmt::format("password {} {}", call_id, username));
+}
+
+std::string DerivePin(const CallId& call_id, int64_t day, std::string_view token_key) {
+  const auto mac = ComputeMac(token_key, fmt::format("pin {} {}", call_id, day));
+  return fmt::format("{:04}{:012}", day, LoadBigEndian<uint64_t>(mac.data()) % kPinMacModulus);
+}
+
+std::string DeriveNonce(const SipMessage& invite, const SocketAddress& source, std::string_view token_key,
+                        int64_t issue_seconds) {
+  return fmt::format("{}.{}", issue_seconds,
+                     DeriveSecret(token_key, fmt::format("nonce {} {} {}", issue_seconds, source.FormatIp(),
+                                                         invite.call_id)));
+}
+
+std::string ComputeMd5Hex(std::string_view text) {
+  std::array<uint8_t, 16> digest{};
+  RONDE_CHECK(EVP_Digest(text.data(), text.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+// RFC 2617, section 3.2.2.1.
+std::string ComputeDigest(DigestParameters& digest, std::string_view password) {
+  const std::string nonces = digest["qop"].empty() ? digest["nonce"]
+                                                   : fmt::format("{}:{}:{}:{}", digest["nonce"], digest["nc"],
+                                                                 digest["cnonce"], digest["qop"]);
+  return ComputeMd5Hex(
+      fmt::format("{}:{}:{}", ComputeMd5Hex(fmt::format("{}:{}:{}", digest["username"], kRealm, password)),
+                  nonces, ComputeMd5Hex("INVITE:" + digest["uri"])));
+}
+
+// Only an authentic username's claims are used, so this need not reject every malformed one.
+JoinClaims ParseUsername(std::string_view username, const CallId& call_id) {
+  const auto [options, identity] = SplitSdpPair(username, ".");
+  const std::string_view expiry = options.substr(0, options.find_first_of("asn"));
+  JoinClaims claims{.call_id = options.find('a') == std::string_view::npos ? call_id : CallId(kAnyCallId),
+                    .identity = std::string(identity),
+                    .layout = options.find('s') == std::string_view::npos ? "grid" : "speaker",
+                    .expiry_time = WallTime(ParseSdpInteger<uint32_t>(expiry).value_or(0) * 1s)};
+  if (const auto node_id = ParseSdpInteger<uint32_t>(SplitSdpPair(options, "n").second))
+    claims.encoder_node = NodeId{*node_id};
+  return claims;
+}
+
+Result<JoinClaims> VerifyPin(const CallId& call_id, std::string_view pin, const KeyRing& token_key,
+                             WallTime now) {
+  const int64_t day = ParseSdpInteger<uint16_t>(pin.substr(0, kPinDayDigitCount)).value_or(0);
+  if (!token_key.VerifyWithAnyKey(
+          [&](std::string_view key) { return AreSecretsEqual(pin, DerivePin(call_id, day, key)); }))
+    return Error{ErrorCode::kPermissionDenied, fmt::format("wrong PIN for call_id={}", call_id)};
+  if (day < GetPinDay(now)) return Error{ErrorCode::kPermissionDenied, "the PIN has expired"};
+  return JoinClaims{.call_id = call_id};
+}
+
+Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, const KeyRing& token_key,
+                                WallTime now) {
+  JoinClaims claims = ParseUsername(digest["username"], call_id);
+  const auto is_derived_from = [&](std::string_view key) {
+    return AreSecretsEqual(boost::to_lower_copy(digest["response"], std::locale::classic()),
+                           ComputeDigest(digest, DerivePassword(claims.call_id, digest["username"], key)));
+  };
+  if (!token_key.VerifyWithAnyKey(is_derived_from))
+    return Error{ErrorCode::kPermissionDenied,
+                 fmt::format("wrong username or password for call_id={}", call_id)};
+  if (claims.expiry_time <= now) return Error{ErrorCode::kPermissionDenied, "the credentials have expired"};
+  claims.call_id = call_id;
+  return claims;
+}
+
+}  // namespace
+
+Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key) {
+  if (!ValidateCallId(claims.identity)) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("identity={:?} of a SIP room must have 1 to 128 letters, digits, '_', '-' or '.'",
+                    claims.identity)};
+  }
+  const std::string username = fmt::format(
+      "{}{}{}{}.{}", std::min<int64_t>(GetUnixSeconds(claims.expiry_time), UINT32_MAX),
+      claims.call_id == kAnyCallId ? "a" : "", claims.layout == "speaker" ? "s" : "",
+      claims.encoder_node ? fmt::format("n{}", ToInteger(*claims.encoder_node)) : "", claims.identity);
+  return SipCredentials{username, DerivePassword(claims.call_id, username, token_key)};
+}
+
+std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::string_view token_key) {
+  return DerivePin(call_id, std::clamp<int64_t>(GetPinDay(expiry_time), 0, kMaxPinDay), token_key);
+}
+
+std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress& source,
+                                  std::string_view token_key, WallTime now) {
+  return fmt::format(R"(Digest realm="{}", nonce="{}", algorithm=MD5, qop="auth"{})", kRealm,
+                     DeriveNonce(invite, source, token_key, GetUnixSeconds(now)),
+                     invite.digests.empty() ? "" : ", stale=true");
+}
+
+std::string CreateDigestResponse(const SipMessage& invite, DigestParameters challenge,
+                                 const SipCredentials& credentials) {
+  DigestParameters digest = {{"username", credentials.username},
+                             {"nonce", challenge["nonce"]},
+                             {"uri", invite.request_uri.text},
+                             {"qop", "auth"},
+                             {"nc", "00000001"},
+                             {"cnonce", invite.from.tag}};
+  return fmt::format(
+      R"(Digest username="{}", realm="{}", nonce="{}", uri="{}", qop=auth, nc={}, cnonce="{}", response="{}")",
+      credentials.username, kRealm, digest["nonce"], digest["uri"], digest["nc"], digest["cnonce"],
+      ComputeDigest(digest, credentials.password));
+}
+
+Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
+                                      const KeyRing& token_key, WallTime now) {
+  const auto [call_id, pin] = SplitSdpPair(invite.request_uri.user, "*");
+  // The message must not repeat the user part, which may hold a mistyped PIN.
+  if (!ValidateCallId(call_id))
+    return Error{ErrorCode::kNotFound, "expected sip:CALL@host or sip:CALL*PIN@host, with a valid call ID"};
+  if (!pin.empty()) return VerifyPin(CallId(call_id), pin, token_key, now);
+  for (DigestParameters digest : invite.digests) {
+    const int64_t issue_seconds =
+        ParseSdpInteger<uint32_t>(SplitSdpPair(digest["nonce"], ".").first).value_or(0);
+    if (std::abs(GetUnixSeconds(now) - issue_seconds) <= kNonceLifetimeSeconds &&
+        token_key.VerifyWithAnyKey([&](std::string_view key) {
+          return AreSecretsEqual(digest["nonce"], DeriveNonce(invite, source, key, issue_seconds));
+        })) {
+      return VerifyDigest(CallId(call_id), std::move(digest), token_key, now);
+    }
+  }
+  return Error{ErrorCode::kUnauthenticated, "digest credentials or a PIN are required"};
+}
+
+}  // namespace ronde

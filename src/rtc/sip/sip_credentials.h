@@ -1,0 +1,42 @@
+#pragma once
+
+// Digest credentials and PINs. Both derive from the token key, so every node verifies them without state.
+
+#include "base/auth/tokens.h"
+#include "rtc/sip/sip_message.h"
+
+namespace ronde {
+
+// As `JoinClaims::call_id` of digest credentials: they admit their holder to every call.
+inline constexpr std::string_view kAnyCallId = "*";
+
+struct SipCredentials {
+  std::string username;
+  std::string password;
+};
+
+// The username carries the claims, other than the call ID and the name:
+//
+//   <expiry in Unix seconds>[a][s][n<encoder node>].<identity>      a: any call; s: speaker layout
+//
+// Fails unless the identity has only the characters of a call ID.
+Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key);
+
+// Returns 16 digits, which are valid until the end of the UTC day of `expiry_time`.
+std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::string_view token_key);
+
+// Returns the value of a WWW-Authenticate header. The nonce is valid for one Call-ID and IP address.
+std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress& source,
+                                  std::string_view token_key, WallTime now);
+
+// Returns the value of an Authorization header (RFC 3261, section 22.4).
+std::string CreateDigestResponse(const SipMessage& invite, DigestParameters challenge,
+                                 const SipCredentials& credentials);
+
+// Accepts the Request-URI sip:CALL@host with digest credentials, or sip:CALL*PIN@host. The identity of a
+// PIN's holder is empty. Fails with kUnauthenticated if a challenge is due, with kPermissionDenied for a
+// wrong or expired secret, and with kNotFound for an invalid call ID.
+Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
+                                      const KeyRing& token_key, WallTime now);
+
+}  // namespace ronde

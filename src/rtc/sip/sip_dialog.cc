@@ -1,0 +1,46 @@
+#include "rtc/sip/sip_dialog.h"
+
+#include <fmt/format.h>
+
+namespace ronde {
+namespace {
+
+constexpr uint16_t kDefaultSipPort = 5060;
+constexpr uint16_t kDefaultSipTlsPort = 5061;
+
+}  // namespace
+
+SipDialog SipDialog::CreateForCallee(const SipMessage& invite, const SipPeer& peer, std::string local_tag) {
+  SipDialog dialog{.call_id = invite.call_id,
+                   .local = {invite.to.uri, std::move(local_tag)},
+                   .remote = invite.from,
+                   .remote_sequence_number = invite.sequence_number,
+                   .routes = invite.record_routes};
+  dialog.RefreshTarget(invite, peer);
+  return dialog;
+}
+
+SipMessage SipDialog::CreateRequest(std::string_view method) {
+  SipMessage request{.method = std::string(method),
+                     .request_uri = remote_target,
+                     .from = local,
+                     .to = remote,
+                     .call_id = call_id,
+                     .sequence_number = ++local_sequence_number};
+  for (const SipUri& route : routes) request.AddHeader("Route", fmt::format("<{}>", route.text));
+  return request;
+}
+
+void SipDialog::RefreshTarget(const SipMessage& message, const SipPeer& peer) {
+  if (message.contact) remote_target = *message.contact;
+  const SipUri& uri = routes.empty() ? remote_target : routes.front();
+  const uint16_t default_port = peer.protocol == SipProtocol::kTls ? kDefaultSipTlsPort : kDefaultSipPort;
+  next_hop = peer;
+  next_hop.listening_port = uri.port != 0 ? uri.port : default_port;
+  // Without a NAT, a peer may send from another UDP port than it listens on.
+  const Result<SocketAddress> address = SocketAddress::FromIp(uri.host, next_hop.listening_port);
+  if (peer.protocol == SipProtocol::kUdp && address && address->ip == peer.address.ip)
+    next_hop.address = *address;
+}
+
+}  // namespace ronde

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "rtc/sip/sip_transport.h"
+
+namespace ronde {
+
+// The state of a dialog (RFC 3261, section 12). Any process that has it can continue the dialog.
+struct SipDialog {
+  // `invite` must have a Contact.
+  static SipDialog CreateForCallee(const SipMessage& invite, const SipPeer& peer, std::string local_tag);
+
+  // Takes the next sequence number.
+  SipMessage CreateRequest(std::string_view method);
+  // Applies the Contact of an INVITE or UPDATE, or of its 2xx, that came from `peer`.
+  void RefreshTarget(const SipMessage& message, const SipPeer& peer);
+
+  std::string call_id;
+  SipParty local;
+  SipParty remote;
+  uint32_t local_sequence_number = 0;
+  uint32_t remote_sequence_number = 0;
+  SipUri remote_target;
+  std::vector<SipUri> routes;  // Loose routes, nearest first.
+  // Always at the IP address that the peer's requests came from: the address in a Contact may be private, and
+  // must not direct requests to a third party.
+  SipPeer next_hop;
+
+  RONDE_SERIALIZE(call_id, local, remote, local_sequence_number, remote_sequence_number, remote_target,
+                  routes, next_hop)
+};
+
+}  // namespace ronde

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "base/io/timer.h"
+#include "rtc/sip/sip_transport.h"
+
+namespace ronde {
+
+// RFC 3261, section 17.1.1.1: T1, T2 and 64 * T1.
+inline constexpr TimeDelta kSipRetransmissionInterval = 500ms;
+inline constexpr TimeDelta kSipMaxRetransmissionInterval = 4s;
+inline constexpr TimeDelta kSipTransactionTimeout = 32s;
+
+// A random token for a tag, a branch or a Call-ID.
+std::string GenerateSipToken(Scheduler& scheduler);
+
+// The transaction layer (RFC 3261, section 17): retransmits, absorbs the peer's retransmissions, and
+// acknowledges responses to INVITE. No callback may destroy it.
+class SipEndpoint {
+ public:
+  // Above this number of remembered responses, a response is sent only once.
+  static constexpr size_t kMaxServerTransactions = 50'000;
+
+  // `on_request` gets each new request, and each ACK.
+  SipEndpoint(Scheduler& scheduler, const SipTransport::Listeners& listeners, Counters& counters,
+              SipTransport::Receiver on_request);
+
+  const SipTransport& GetTransport() const { return transport_; }
+
+  // Repeats the response for each retransmitted request, and a final response to INVITE until its ACK.
+  void SendResponse(const SipMessage& response, const SipPeer& peer);
+  // Keeps no state, so that an unauthenticated peer costs no memory (RFC 3261, section 8.2.7).
+  void SendStatelessResponse(const SipMessage& response, const SipPeer& peer);
+
+  // Adds the Via header. `on_response` gets the final response, or a 408 after `kSipTransactionTimeout`. An
+  // INVITE must carry an offer, because its ACK has no body.
+  void SendRequest(SipMessage request, const SipPeer& peer,
+                   std::function<void(const SipMessage& response)> on_response);
+
+ private:
+  // Call-ID, From tag, sequence number and method. Unlike the branch, it also matches the ACK of a 2xx.
+  using ServerKey = std::tuple<std::string, std::string, uint32_t, std::string>;
+
+  struct Transaction {
+    SipPeer peer;
+    std::string text;  // The message to repeat.
+    Timestamp expiry_time;
+    std::optional<TimeDelta> retransmission_interval;
+    std::optional<Timer> timer;
+    // Of a client transaction. The callback is null after the final response.
+    std::optional<SipMessage> request;
+    std::function<void(const SipMessage&)> on_response;
+  };
+
+  void HandleRequest(const SipMessage& request, const SipPeer& peer);
+  void HandleResponse(const SipMessage& response);
+  // Sends `text` and restarts the timer.
+  void StartTransmission(Transaction& transaction, std::string text, bool is_repeated);
+  // Returns false once the transaction has expired.
+  bool RetransmitMessage(Transaction& transaction);
+  SipMessage CreateAck(const Transaction& transaction, const SipMessage& response);
+  std::string GenerateBranch();
+
+  Scheduler& scheduler_;
+  const SipTransport::Receiver on_request_;
+  std::map<ServerKey, Transaction> server_transactions_;
+  std::map<std::string, Transaction> client_transactions_;  // By branch.
+  SipTransport transport_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,45 @@
+#include "rtc/sip/sip_request_limiter.h"
+
+#include <fmt/format.h>
+
+#include "rtc/sdp/sdp_document.h"
+
+namespace ronde {
+namespace {
+
+// Returns nothing unless the request is for sip:CALL*PIN@host.
+std::optional<std::string> FindPinCallId(const SipMessage& request) {
+  const auto [call_id, pin] = SplitSdpPair(request.request_uri.user, "*");
+  return pin.empty() ? std::nullopt : std::optional<std::string>(call_id);
+}
+
+std::string GetCallAndClientKey(const std::string& call_id, const SocketAddress& source) {
+  return fmt::format("{} {}", call_id, GetClientKey(source));
+}
+
+}  // namespace
+
+Status SipRequestLimiter::AdmitRequest(const SipMessage& request, const SocketAddress& source,
+                                       Timestamp now) {
+  if (!source.IsLoopback() && !requests_by_client_.TakeTokens(GetClientKey(source), now)) {
+    return Error{
+        ErrorCode::kResourceExhausted,
+        fmt::format("more than {} requests per second from this address", kClientRequestLimit.per_second)};
+  }
+  const std::optional<std::string> call_id = FindPinCallId(request);
+  if (call_id && (!wrong_pins_by_call_.HasTokens(*call_id, now) ||
+                  !wrong_pins_by_call_and_client_.HasTokens(GetCallAndClientKey(*call_id, source), now))) {
+    return Error{ErrorCode::kResourceExhausted, "too many wrong PINs for this call: try again later"};
+  }
+  return kOk;
+}
+
+void SipRequestLimiter::RecordWrongSecret(const SipMessage& invite, const SocketAddress& source,
+                                          Timestamp now) {
+  if (const std::optional<std::string> call_id = FindPinCallId(invite)) {
+    wrong_pins_by_call_.TakeTokens(*call_id, now);
+    wrong_pins_by_call_and_client_.TakeTokens(GetCallAndClientKey(*call_id, source), now);
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/io/rate_limiter.h"
+#include "rtc/sip/sip_message.h"
+
+namespace ronde {
+
+// Limits the requests outside dialogs. Wrong PINs block only the PIN of their own call, so a forged source
+// address or a room behind the same proxy locks out neither other calls nor digest credentials.
+class SipRequestLimiter {
+ public:
+  static constexpr RateLimit kWrongPinsPerCallAndClient = {.per_second = 1, .burst = 50};
+  static constexpr RateLimit kWrongPinsPerCall = {.per_second = 20, .burst = 1000};
+
+  // Fails with kResourceExhausted. It must precede the check of the PIN.
+  Status AdmitRequest(const SipMessage& request, const SocketAddress& source, Timestamp now);
+  void RecordWrongSecret(const SipMessage& invite, const SocketAddress& source, Timestamp now);
+
+ private:
+  RateLimiter requests_by_client_{kClientRequestLimit};
+  RateLimiter wrong_pins_by_call_and_client_{kWrongPinsPerCallAndClient};
+  RateLimiter wrong_pins_by_call_{kWrongPinsPerCall};
+};
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#pragma once
+
+// The tables that the parser and the writer of SIP session descriptions share.
+
+#include <string_view>
+
+#include "rtc/sip/sip_sdp.h"
+
+namespace ronde {
+
+inline constexpr uint8_t kFirstDynamicPayloadType = 96;
+// Constrained Baseline, level 3.1.
+inline constexpr std::string_view kDefaultProfileLevelId = "42e01f";
+
+struct SipCodec {
+  MediaKind kind;
+  Codec codec;
+  std::string_view encoding;
+  uint8_t payload_type;  // Static (RFC 3551), or the one that an offer proposes.
+};
+
+// Most preferred first, as are the crypto suites.
+inline constexpr std::array<SipCodec, 5> kSipCodecs = {{
+    {MediaKind::kAudio, Codec::kOpus, "opus/48000/2", 111},
+    {MediaKind::kAudio, Codec::kG722, "G722/8000", 9},
+    {MediaKind::kAudio, Codec::kPcmu, "PCMU/8000", 0},
+    {MediaKind::kAudio, Codec::kPcma, "PCMA/8000", 8},
+    {MediaKind::kVideo, Codec::kH264, "H264/90000", kFirstDynamicPayloadType},
+}};
+
+struct SipCryptoSuite {
+  SrtpProfile profile;
+  std::string_view name;
+};
+
+inline constexpr std::array<SipCryptoSuite, 2> kSipCryptoSuites = {{
+    {SrtpProfile::kAeadAes128Gcm, "AEAD_AES_128_GCM"},
+    {SrtpProfile::kAes128CmHmacSha1, "AES_CM_128_HMAC_SHA1_80"},
+}};
+
+struct SipFeedbackType {
+  std::string_view name;
+  bool SipEncoding::* is_enabled;
+};
+
+inline constexpr std::array<SipFeedbackType, 5> kSipFeedbackTypes = {{
+    {"nack", &SipEncoding::has_nack},
+    {"nack pli", &SipEncoding::has_pli},
+    {"ccm fir", &SipEncoding::has_fir},
+    {"ccm tmmbr", &SipEncoding::has_tmmbr},
+    {"transport-cc", &SipEncoding::has_transport_feedback},
+}};
+
+constexpr std::string_view GetSdpMediaName(MediaKind kind) {
+  return kind == MediaKind::kAudio ? "audio" : "video";
+}
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/io/datagram_socket.h"
+#include "base/prefetch.h"
+#include "rtc/rtp/packet_sink.h"
+#include "rtc/srtp/srtp_cipher.h"
+
+namespace ronde {
+
+// Encrypts RTP and RTCP packets into a socket's send buffer.
+class SrtpSender {
+ public:
+  SrtpSender(const SrtpMasterKey& master_key, DatagramSocket& socket, Counters& counters);
+
+  // Queues each run of equal-sized packets, with at most one shorter packet after it, as one GSO message.
+  // Drops and counts a packet whose sequence number does not advance, which would reuse a key stream, unless
+  // it is marked as a duplicate.
+  void SendRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
+  // Two consecutive stages of prefetching; see `PeerConnection::PrefetchTrack`.
+  void PrefetchStreams() const {
+    PrefetchObject(*cipher_);
+    __builtin_prefetch(streams_.data());
+    __builtin_prefetch(streams_.data() + streams_.size());
+  }
+  void PrefetchKey() const { cipher_->PrefetchRtpKey(); }
+  void SendRtcpPacket(const SocketAddress& destination, ByteView packet) {
+    SendRtcpPacket(socket_, destination, packet);
+  }
+  // For RTCP that has a port of its own.
+  void SendRtcpPacket(DatagramSocket& socket, const SocketAddress& destination, ByteView packet);
+
+ private:
+  struct Stream {
+    uint32_t ssrc = 0;
+    uint64_t last_index = 0;
+  };
+  struct Segment {
+    const OutgoingPacket* packet;
+    SrtpPacketId id;
+  };
+
+  std::optional<SrtpPacketId> ReservePacketId(const OutgoingPacket& packet);
+  void QueueSegments(const SocketAddress& destination, std::span<const Segment> segments,
+                     size_t message_size);
+
+  std::unique_ptr<SrtpCipher> cipher_;
+  DatagramSocket& socket_;
+  uint64_t& refused_packet_count_;
+  std::vector<Stream> streams_;
+  uint32_t next_rtcp_index_ = 0;
+};
+
+}  // namespace ronde

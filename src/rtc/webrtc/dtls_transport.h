@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "rtc/srtp/srtp_keys.h"
+#include "rtc/webrtc/dtls_context.h"
+
+namespace ronde {
+
+enum class DtlsRole : uint8_t { kClient, kServer };
+
+// The DTLS 1.2 handshake that derives SRTP keys (RFC 5764). It carries no application data.
+//
+// OpenSSL's retransmission timer reads the system clock, so this class stores the last flight and
+// retransmits it on the caller's clock. That also lets it free the SSL object when the handshake ends;
+// later alerts cannot be authenticated and are ignored.
+class DtlsTransport {
+ public:
+  using DatagramSender = std::function<void(ByteView datagram)>;
+
+  // `context` must outlive the transport.
+  DtlsTransport(const DtlsContext& context, DtlsRole role, CertificateFingerprint remote_fingerprint,
+                DatagramSender send_datagram);
+  DtlsTransport(const DtlsTransport&) = delete;
+  DtlsTransport& operator=(const DtlsTransport&) = delete;
+
+  // Call once the network path is usable. The client sends its ClientHello; repeated calls do nothing.
+  Status StartHandshake(Timestamp now);
+  // Returns the keys for the datagram that completes the handshake. An error is final.
+  Result<std::optional<SrtpKeys>> HandleDatagram(ByteView datagram, Timestamp now);
+
+  // Timestamp::max() if no flight awaits an answer.
+  Timestamp GetNextDeadline() const { return retransmission_time_; }
+  void HandleTimeout(Timestamp now);
+
+ private:
+  enum class State : uint8_t { kNew, kHandshaking, kConnected, kFailed };
+
+  void CreateSsl();
+  Status AdvanceHandshake(Timestamp now);
+  Error Fail(std::string message);
+  Result<std::optional<SrtpKeys>> ExportKeys();
+  void SendFlight();
+
+  const DtlsContext& context_;
+  DtlsRole role_;
+  CertificateFingerprint remote_fingerprint_;
+  DatagramSender send_datagram_;
+  State state_ = State::kNew;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+
+  Bytes flight_;  // The records that were sent last.
+  uint64_t next_record_sequence_ = 0;
+  TimeDelta retransmission_interval_{};
+  Timestamp retransmission_time_ = Timestamp::max();
+};
+
+}  // namespace ronde

@@ -1,0 +1,116 @@
+#include "rtc/webrtc/dtls_transport.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <openssl/ssl.h>
+#include <rapidcheck/gtest.h>
+
+#include <deque>
+#include <set>
+
+namespace ronde {
+namespace {
+
+// Two transports on a path without delay.
+class DtlsHandshake {
+ public:
+  struct Endpoint {
+    DtlsContext context;
+    std::optional<DtlsTransport> transport;
+    std::optional<SrtpKeys> keys;
+    std::string error_message;
+  };
+
+  // Datagrams are numbered in sending order, over both directions.
+  void RunHandshake(const CertificateFingerprint& expected_client_fingerprint,
+                    const std::set<int>& lost_indices = {}, bool duplicates_datagrams = false) {
+    int next_index = 0;
+    std::deque<std::pair<Endpoint*, Bytes>> in_flight;
+    const auto make_sender = [&](Endpoint& recipient) {
+      return [&](ByteView datagram) {
+        if (lost_indices.contains(next_index++)) return;
+        in_flight.insert(in_flight.end(), duplicates_datagrams ? 2 : 1,
+                         {&recipient, Bytes(datagram.begin(), datagram.end())});
+      };
+    };
+    client.transport.emplace(client.context, DtlsRole::kClient, server.context.GetFingerprint(),
+                             make_sender(server));
+    server.transport.emplace(server.context, DtlsRole::kServer, expected_client_fingerprint,
+                             make_sender(client));
+    ASSERT_TRUE(client.transport->StartHandshake({}));
+    for (Timestamp now; now < Timestamp(30s); now += 100ms) {
+      client.transport->HandleTimeout(now);
+      server.transport->HandleTimeout(now);
+      for (; !in_flight.empty(); in_flight.pop_front()) {
+        ASSERT_LT(next_index, 1000);
+        auto& [recipient, datagram] = in_flight.front();
+        const Result<std::optional<SrtpKeys>> keys = recipient->transport->HandleDatagram(datagram, now);
+        if (!keys) recipient->error_message = keys.GetError().message;
+        if (keys && *keys) recipient->keys = *keys;
+      }
+    }
+  }
+
+  bool HaveMatchingKeys() const {
+    return client.keys && server.keys && client.keys->send == server.keys->receive &&
+           client.keys->receive == server.keys->send && client.keys->send != client.keys->receive;
+  }
+
+  Endpoint client;
+  Endpoint server;
+};
+
+class DtlsTransportTest : public testing::Test, protected DtlsHandshake {
+ protected:
+  void RunWithClientProfiles(const char* profiles) {
+    ASSERT_EQ(SSL_CTX_set_tlsext_use_srtp(client.context.GetSslContext(), profiles), 0);
+    RunHandshake(client.context.GetFingerprint());
+  }
+};
+
+TEST(DtlsContextTest, GivesEachCertificateItsOwnSerialNumber) {
+  const auto get_serial_number = [](const DtlsContext& context) {
+    return X509_get0_serialNumber(SSL_CTX_get0_certificate(context.GetSslContext()));
+  };
+  const DtlsContext first;
+  const DtlsContext second;
+  EXPECT_NE(ASN1_INTEGER_cmp(get_serial_number(first), get_serial_number(second)), 0);
+}
+
+TEST_F(DtlsTransportTest, PrefersAesGcmWhateverTheClientsOrder) {
+  RunWithClientProfiles("SRTP_AES128_CM_SHA1_80:SRTP_AEAD_AES_128_GCM");
+  ASSERT_TRUE(HaveMatchingKeys());
+  EXPECT_EQ(server.keys->send.profile, SrtpProfile::kAeadAes128Gcm);
+  EXPECT_EQ(server.transport->GetNextDeadline(), Timestamp::max());
+}
+
+TEST_F(DtlsTransportTest, FallsBackToAesCm) {
+  RunWithClientProfiles("SRTP_AES128_CM_SHA1_80");
+  ASSERT_TRUE(HaveMatchingKeys());
+  EXPECT_EQ(server.keys->send.profile, SrtpProfile::kAes128CmHmacSha1);
+}
+
+TEST_F(DtlsTransportTest, FailsWithoutCommonProfile) {
+  RunWithClientProfiles("SRTP_AES128_CM_SHA1_32");
+  EXPECT_FALSE(server.keys);
+  EXPECT_THAT(server.error_message, testing::HasSubstr("SRTP_AEAD_AES_128_GCM"));
+}
+
+TEST_F(DtlsTransportTest, RejectsCertificateWithAnotherFingerprint) {
+  RunHandshake(DtlsContext().GetFingerprint());
+  EXPECT_FALSE(client.keys || server.keys);
+  EXPECT_THAT(server.error_message, testing::HasSubstr("does not match the SDP fingerprint"));
+  EXPECT_THAT(client.error_message, testing::HasSubstr("alert"));
+}
+
+RC_GTEST_PROP(DtlsTransportProperty, CompletesDespiteLossAndDuplication, (bool duplicates_datagrams)) {
+  const auto lost_indices =
+      *rc::gen::container<std::vector<int>>(5, rc::gen::resize(100, rc::gen::inRange(0, 12)));
+  DtlsHandshake handshake;
+  handshake.RunHandshake(handshake.client.context.GetFingerprint(),
+                         {lost_indices.begin(), lost_indices.end()}, duplicates_datagrams);
+  RC_ASSERT(handshake.HaveMatchingKeys());
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,367 @@
+#include "rtc/webrtc/peer_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/crypto/aes_gcm.h"
+#include "base/io/timer.h"
+#include "rtc/congestion/bandwidth_estimator.h"
+#include "rtc/congestion/loss_based_limit.h"
+#include "rtc/ice/datagram_kind.h"
+#include "rtc/ice/ice_agent.h"
+#include "rtc/srtp/srtp_receiver.h"
+#include "rtc/srtp/srtp_sender.h"
+#include "rtc/webrtc/negotiation.h"
+#include "rtc/webrtc/send_queue.h"
+
+namespace ronde {
+namespace {
+
+// Assumed for a peer without transport-wide feedback until it reports loss. It carries any one view.
+constexpr DataRate kUnmeasuredRate = DataRate::FromKbps(4000);
+
+}  // namespace
+
+class PeerConnection::Implementation : private PacketSink {
+ public:
+  Implementation(Environment environment, NegotiatedSession session, std::unique_ptr<IceAgent> ice_agent,
+                 const PeerConnectionOptions& options, PeerConnectionCallbacks callbacks)
+      : environment_(environment),
+        callbacks_(std::move(callbacks)),
+        dropped_datagram_count_(environment.counters.GetCounter("webrtc_dropped_datagrams")),
+        ice_agent_(std::move(ice_agent)),
+        dtls_(environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
+              [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); }),
+        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options), TakeSessionCallbacks(),
+                     *this, environment.counters),
+        last_receive_time_(GetNow()),
+        expiry_time_(GetNow() + kConnectTimeout),
+        timer_(environment.scheduler, [this] { HandleTimeout(); }) {
+    if (options.estimates_bandwidth && session.has_transport_feedback) {
+      estimator_ = std::make_unique<BandwidthEstimator>();
+    } else if (options.estimates_bandwidth) {
+      loss_limit_.emplace();
+    }
+    ScheduleTimer();
+  }
+
+  RtpSession& GetRtpSession() { return rtp_session_; }
+  DataRate GetEstimate() const { return estimate_; }
+  void SetDesiredRate(DataRate rate) {
+    if (estimator_) estimator_->SetDesiredRate(rate);
+  }
+  // Counts no packet headers, which leaves the limit a margin.
+  void RecordSentFrame(const Frame& frame) {
+    if (loss_limit_) loss_limit_->RecordSentBytes(std::ssize(frame.payload), GetNow());
+  }
+  Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
+  Timestamp GetLastReceiveTime() const { return last_receive_time_; }
+  bool IsConnected() const { return state_ == State::kConnected; }
+
+  void SendFrames(std::span<OutgoingFrame> frames) {
+    if (!IsConnected()) return;
+    rtp_session_.SendFrames(frames, GetNow());
+    for (const OutgoingFrame& outgoing : frames) {
+      if (outgoing.frame) RecordSentFrame(*outgoing.frame);
+    }
+    // Without a pacer, only the first frame can start a timer: that of the reports.
+    if (!std::exchange(has_sent_frames_, true)) ScheduleMediaTimer();
+  }
+
+  void PrefetchTrack(int track_index, int stage) const {
+    if (stage == 0)
+      return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_, loss_limit_);
+    if (!IsConnected()) return;
+    if (stage == 1) {
+      PrefetchObject(ice_agent_->GetSelectedAddress());
+      srtp_sender_->PrefetchStreams();
+    }
+    if (stage == 2) srtp_sender_->PrefetchKey();
+    rtp_session_.PrefetchTrack(track_index, stage - 1);
+  }
+
+  void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const {
+    if (stage == 0) return PrefetchObjects(state_, srtp_receiver_, rtp_session_, last_receive_time_, timer_);
+    if (!IsConnected()) return;
+    if (stage == 1) srtp_receiver_->PrefetchStreams(ssrc);
+    if (stage == 1 && !ssrc && estimator_) PrefetchObjects(*estimator_, *ice_agent_, dtls_);
+    if (stage == 2) srtp_receiver_->PrefetchKey(ssrc);
+    rtp_session_.PrefetchInput(ssrc, stage - 1);
+  }
+
+  void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time) {
+    const DatagramKind kind = ClassifyDatagram(datagram);
+    if (IsConnected() && (kind == DatagramKind::kRtp || kind == DatagramKind::kRtcp)) {
+      ReceiveSrtp(kind, datagram, arrival_time);
+    } else if (state_ != State::kClosed && kind == DatagramKind::kStun) {
+      ReceiveStun(source, datagram, arrival_time);
+    } else if (state_ != State::kClosed && kind == DatagramKind::kDtls && ice_agent_->GetSelectedAddress()) {
+      ReceiveDtls(datagram);
+    } else {
+      ++dropped_datagram_count_;
+    }
+  }
+
+  // The part of `ScheduleTimer` that sending or receiving media can affect.
+  void ScheduleMediaTimer() {
+    if (!IsConnected()) return;
+    if (const auto deadline = rtp_session_.GetNextDeadline()) timer_.StartNoLaterThan(*deadline);
+  }
+
+  void ScheduleTimer() {
+    if (state_ == State::kClosed) return;
+    Timestamp deadline = std::min({expiry_time_, ice_agent_->GetNextDeadline(), dtls_.GetNextDeadline()});
+    if (IsConnected()) {
+      deadline = std::min(deadline, rtp_session_.GetNextDeadline().value_or(deadline));
+      if (estimator_) deadline = std::min(deadline, estimator_->GetNextDeadline().value_or(deadline));
+    }
+    timer_.StartNoLaterThan(std::max(deadline, GetNow()));
+  }
+
+ private:
+  enum class State : uint8_t { kConnecting, kConnected, kClosed };
+
+  RtpSessionOptions MakeSessionOptions(const PeerConnectionOptions& options) const {
+    Scheduler& scheduler = environment_.scheduler;
+    const size_t ip_header_size = environment_.socket.GetLocalAddress().IsIpv4() ? 20 : 40;
+    constexpr size_t kUdpHeaderSize = 8;
+    return {.random_seed = scheduler.GenerateRandom(),
+            .get_wall_time = [&scheduler] { return scheduler.GetWallTime(); },
+            .transport_overhead = ip_header_size + kUdpHeaderSize + AesGcm::kTagSize,
+            .feedback_interval = options.feedback_interval,
+            .pacing_rate = options.pacing_rate,
+            .merges_keyframe_requests = options.merges_keyframe_requests};
+  }
+
+  RtpSessionCallbacks TakeSessionCallbacks() {
+    return {.on_frame = std::move(callbacks_.on_frame),
+            .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
+            .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
+            .on_packet_results = [this](std::span<const PacketResult> results) { UpdateEstimate(results); },
+            .on_frame_sent = std::move(callbacks_.on_frame_sent),
+            .on_loss_report = std::bind_front(&Implementation::HandleLossReport, this)};
+  }
+
+  const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
+
+  void SendRtpPackets(std::span<const OutgoingPacket> packets) override {
+    srtp_sender_->SendRtpPackets(GetRemoteAddress(), packets);
+  }
+
+  void SendRtcpPacket(ByteView packet) override { srtp_sender_->SendRtcpPacket(GetRemoteAddress(), packet); }
+
+  void ReceiveSrtp(DatagramKind kind, MutableByteView datagram, Timestamp arrival_time) {
+    const bool is_rtp = kind == DatagramKind::kRtp;
+    const std::optional<ByteView> packet =
+        is_rtp ? srtp_receiver_->DecryptRtpPacket(datagram) : srtp_receiver_->DecryptRtcpPacket(datagram);
+    if (!packet) return;
+    last_receive_time_ = arrival_time;
+    if (is_rtp) {
+      rtp_session_.ReceiveRtpPacket(*packet, arrival_time);
+    } else {
+      rtp_session_.ReceiveRtcpPacket(*packet, arrival_time);
+    }
+    ScheduleMediaTimer();
+  }
+
+  void ReceiveStun(const SocketAddress& source, ByteView datagram, Timestamp arrival_time) {
+    const Timestamp now = GetNow();
+    const std::optional<StunMessage> message = StunMessage::Parse(datagram);
+    if (!message || !ice_agent_->HandleMessage(*message, source, now)) {
+      environment_.counters.Increment("webrtc_rejected_stun_messages");
+      return;
+    }
+    last_receive_time_ = arrival_time;
+    if (IsConnected()) expiry_time_ = now + kConsentTimeout;
+    if (const Status status = dtls_.StartHandshake(now); !status) Close(status.GetError());
+    ScheduleTimer();
+  }
+
+  void ReceiveDtls(ByteView datagram) {
+    const Result<std::optional<SrtpKeys>> keys = dtls_.HandleDatagram(datagram, GetNow());
+    if (!keys) {
+      Close(keys.GetError());
+    } else if (keys->has_value()) {
+      CompleteConnection(**keys);
+    } else {
+      ScheduleTimer();
+    }
+  }
+
+  void CompleteConnection(const SrtpKeys& keys) {
+    srtp_sender_.emplace(keys.send, environment_.socket, environment_.counters);
+    srtp_receiver_.emplace(keys.receive, environment_.counters);
+    state_ = State::kConnected;
+    last_receive_time_ = GetNow();
+    expiry_time_ = GetNow() + kConsentTimeout;
+    ScheduleTimer();
+    ApplyLossLimit();
+    // The callback may destroy this object.
+    if (const auto on_connected = std::move(callbacks_.on_connected)) on_connected();
+  }
+
+  void UpdateEstimate(std::span<const PacketResult> results) {
+    if (!estimator_) return;
+    estimator_->HandlePacketResults(results, GetNow());
+    ScheduleTimer();
+    SetEstimate(estimator_->GetEstimate());
+  }
+
+  void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample>) {
+    if (!loss_limit_) return;
+    // Audio has too few packets per report.
+    const auto is_reported_video = [ssrc](const TrackParameters& track) {
+      return track.kind == MediaKind::kVideo && track.layers[0].ssrc == ssrc;
+    };
+    if (std::ranges::none_of(rtp_session_.GetParameters().tracks, is_reported_video)) return;
+    // Without round trips, the limit asks for no probes.
+    loss_limit_->HandleReport(loss_share, std::nullopt, GetNow());
+    ApplyLossLimit();
+  }
+
+  void ApplyLossLimit() {
+    if (!loss_limit_) return;
+    SetEstimate(std::clamp(loss_limit_->GetLimit(GetNow()).value_or(kUnmeasuredRate),
+                           BandwidthEstimator::kMinEstimate, kUnmeasuredRate));
+  }
+
+  void SetEstimate(DataRate estimate) {
+    if (std::exchange(estimate_, estimate) != estimate && callbacks_.on_estimate_changed)
+      callbacks_.on_estimate_changed(estimate);
+  }
+
+  // Defers `on_closed` to the timer, so that the owner never destroys a socket that is delivering input.
+  void Close(Error cause) {
+    state_ = State::kClosed;
+    close_cause_ = std::move(cause);
+    environment_.counters.Increment("webrtc_failed_connections");
+    timer_.StartAt(GetNow());
+  }
+
+  Error DescribeExpiry() const {
+    if (IsConnected()) {
+      return {ErrorCode::kTimeout,
+              fmt::format("ICE consent expired: no STUN check for {} s", ToSeconds(kConsentTimeout))};
+    }
+    return {ErrorCode::kTimeout,
+            fmt::format("{} did not complete in {} s", ice_agent_->GetSelectedAddress() ? "DTLS" : "ICE",
+                        ToSeconds(kConnectTimeout))};
+  }
+
+  void HandleTimeout() {
+    if (state_ == State::kClosed) {
+      // The callback may destroy this object.
+      if (const auto on_closed = std::move(callbacks_.on_closed)) on_closed(Error(close_cause_));
+      return;
+    }
+    const Timestamp now = GetNow();
+    if (now >= expiry_time_) {
+      Close(DescribeExpiry());
+      return;
+    }
+    ice_agent_->HandleTimeout(now);
+    dtls_.HandleTimeout(now);
+    if (IsConnected()) {
+      if (const auto probe = estimator_ ? estimator_->PollProbe(now) : std::nullopt) {
+        rtp_session_.SendPadding(probe->packet_count, probe->packet_size, probe->id, now);
+      }
+      if (rtp_session_.GetNextDeadline().value_or(Timestamp::max()) <= now) rtp_session_.HandleTimeout(now);
+      ApplyLossLimit();
+    }
+    ScheduleTimer();
+  }
+
+  Environment environment_;
+  PeerConnectionCallbacks callbacks_;
+  uint64_t& dropped_datagram_count_;
+  State state_ = State::kConnecting;
+  bool has_sent_frames_ = false;
+  Error close_cause_;
+  std::unique_ptr<IceAgent> ice_agent_;
+  DtlsTransport dtls_;
+  std::optional<SrtpSender> srtp_sender_;
+  std::optional<SrtpReceiver> srtp_receiver_;
+  RtpSession rtp_session_;
+  // At most one of the two is present.
+  std::unique_ptr<BandwidthEstimator> estimator_;
+  std::optional<LossBasedLimit> loss_limit_;
+  DataRate estimate_ = BandwidthEstimator::kInitialEstimate;
+  Timestamp last_receive_time_;
+  Timestamp expiry_time_;  // Of the connection attempt, and then of the peer's consent.
+  Timer timer_;
+};
+
+PeerConnection::PeerConnection(Environment environment, NegotiatedSession session,
+                               std::unique_ptr<IceAgent> ice_agent, const PeerConnectionOptions& options,
+                               PeerConnectionCallbacks callbacks)
+    : send_queue_(environment.send_queue),
+      implementation_(std::make_unique<Implementation>(environment, std::move(session), std::move(ice_agent),
+                                                       options, std::move(callbacks))) {}
+
+PeerConnection::~PeerConnection() {
+  if (send_queue_ != nullptr) send_queue_->RemoveConnection(*this);
+}
+
+const RtpParameters& PeerConnection::GetParameters() const {
+  return implementation_->GetRtpSession().GetParameters();
+}
+
+bool PeerConnection::IsConnected() const { return implementation_->IsConnected(); }
+
+Timestamp PeerConnection::GetLastReceiveTime() const { return implementation_->GetLastReceiveTime(); }
+
+std::optional<TimeDelta> PeerConnection::GetRoundTripTime() const {
+  return implementation_->GetRtpSession().GetRoundTripTime();
+}
+
+bool PeerConnection::SendFrame(int track_index, int layer_index, const FramePointer& frame,
+                               uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
+  if (send_queue_ != nullptr && IsConnected()) {
+    send_queue_->AddFrame(*this, {frame, rtp_timestamp, csrc, static_cast<uint16_t>(track_index),
+                                  static_cast<uint16_t>(layer_index)});
+    return true;
+  }
+  const bool was_sent =
+      IsConnected() && implementation_->GetRtpSession().SendFrame(
+                           track_index, layer_index, frame, rtp_timestamp, csrc, implementation_->GetNow());
+  if (was_sent) implementation_->RecordSentFrame(*frame);
+  implementation_->ScheduleMediaTimer();
+  return was_sent;
+}
+
+void PeerConnection::SendFrames(std::span<OutgoingFrame> frames) { implementation_->SendFrames(frames); }
+
+void PeerConnection::PrefetchTrack(int track_index, int stage) const {
+  implementation_->PrefetchTrack(track_index, stage);
+}
+
+void PeerConnection::PrefetchInput(std::optional<uint32_t> ssrc, int stage) const {
+  implementation_->PrefetchInput(ssrc, stage);
+}
+
+bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {
+  const bool was_sent =
+      IsConnected() && implementation_->GetRtpSession().RequestKeyframe(track_index, layer_index);
+  implementation_->ScheduleMediaTimer();
+  return was_sent;
+}
+
+void PeerConnection::SetPacingRate(DataRate rate) {
+  implementation_->GetRtpSession().SetPacingRate(rate);
+  implementation_->ScheduleMediaTimer();
+}
+
+DataRate PeerConnection::GetBandwidthEstimate() const { return implementation_->GetEstimate(); }
+
+void PeerConnection::SetDesiredRate(DataRate rate) {
+  implementation_->SetDesiredRate(rate);
+  implementation_->ScheduleTimer();
+}
+
+void PeerConnection::ReceiveDatagram(const SocketAddress& source, MutableByteView datagram,
+                                     Timestamp arrival_time) {
+  implementation_->ReceiveDatagram(source, datagram, arrival_time);
+}
+
+}  // namespace ronde

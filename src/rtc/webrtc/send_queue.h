@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "base/io/timer.h"
+#include "rtc/rtp/outgoing_frame.h"
+#include "rtc/webrtc/burst_limiter.h"
+
+namespace ronde {
+
+class PeerConnection;
+
+// Collects the frames that one iteration of an event loop sends, and then sends them by connection. A
+// connection's frames can then share a GSO message, and the cache misses of several connections overlap. See
+// journal/packet_cost.md. The connections' `on_frame_sent` must not call it.
+class SendQueue {
+ public:
+  explicit SendQueue(Scheduler& scheduler)
+      : scheduler_(scheduler),
+        timer_(scheduler, [this] { SendFrames(); }),
+        burst_timer_(scheduler, [this] { SendFrames(); }) {}
+
+  // From now on, a connection with a large frame may wait for its turn, and its later frames with it.
+  void LimitBursts(DataRate rate) { burst_limiter_.emplace(rate); }
+  void AddFrame(PeerConnection& connection, OutgoingFrame frame);
+  // Drops the connection's frames.
+  void RemoveConnection(const PeerConnection& connection);
+
+ private:
+  struct Entry {
+    PeerConnection* connection = nullptr;  // Null once removed.
+    std::vector<OutgoingFrame> frames;
+    Timestamp queue_time;
+  };
+
+  void SendFrames();
+  // Moves the entries that must wait to the front, in order, and returns their number.
+  size_t DeferBursts();
+
+  Scheduler& scheduler_;
+  // In the order of their first frames. The entries from `entry_count_` on are kept for their capacity.
+  std::vector<Entry> entries_;
+  size_t entry_count_ = 0;
+  boost::unordered_flat_map<const PeerConnection*, size_t> entry_indexes_;
+  std::optional<BurstLimiter> burst_limiter_;
+  Timer timer_;
+  Timer burst_timer_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rtc/ice/ice_credentials.h"
+#include "rtc/webrtc/dtls_context.h"
+#include "rtc/webrtc/negotiation.h"
+#include "rtc/webrtc/peer_connection.h"
+
+namespace ronde {
+
+// An offer that was answered, and whose connection does not exist yet.
+struct AnsweredOffer {
+  NegotiatedSession session;
+  IceCredentials local_credentials;
+  std::string remote_ufrag;
+  std::string answer_sdp;
+};
+
+// The ICE-lite server side of a node's peer connections, on one thread or on several.
+class WebRtcTransport {
+ public:
+  WebRtcTransport(const WebRtcTransport&) = delete;
+  WebRtcTransport& operator=(const WebRtcTransport&) = delete;
+  virtual ~WebRtcTransport() = default;
+
+  // A `sendonly` or `sendrecv` media section becomes a TrackDirection::kReceive track, and a `recvonly`
+  // section a kSend track with one layer. Other sections, and those without a supported codec, are rejected
+  // in the answer. An unusable offer is kInvalidArgument with the cause.
+  //
+  // With `accepts_video_orientation`, a phone signals its rotation, and saves rotating the pixels and a
+  // keyframe per turn. It is off by default because a viewer without the extension shows such video sideways;
+  // use it if all viewers have the extension. See journal/video_orientation.md.
+  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp, bool accepts_video_orientation = false) const;
+  // The transport must outlive the connection. No callback runs during this call.
+  virtual std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
+                                                            PeerConnectionCallbacks callbacks) = 0;
+
+ protected:
+  // `announced_addresses` are the host candidates of each answer, most preferred first.
+  WebRtcTransport(Scheduler& scheduler, std::vector<SocketAddress> announced_addresses)
+      : scheduler_(scheduler), announced_addresses_(std::move(announced_addresses)) {}
+
+  const DtlsContext& GetDtlsContext() const { return dtls_context_; }
+
+ private:
+  Scheduler& scheduler_;
+  std::vector<SocketAddress> announced_addresses_;
+  DtlsContext dtls_context_;
+};
+
+}  // namespace ronde

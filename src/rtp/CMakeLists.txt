@@ -1,1 +1,0 @@
-ronde_add_module(rtp DEPENDS ronde_media TEST_DEPENDS ronde_bitstream)

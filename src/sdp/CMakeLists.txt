@@ -1,1 +1,0 @@
-ronde_add_module(sdp DEPENDS ronde_ice)

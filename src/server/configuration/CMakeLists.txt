@@ -1,0 +1,1 @@
+ronde_add_module(configuration DEPENDS ronde_node ronde_platform Boost::url)

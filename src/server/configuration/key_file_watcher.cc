@@ -1,0 +1,35 @@
+#include "server/configuration/key_file_watcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "server/configuration/process_config.h"
+
+namespace ronde {
+
+KeyFileWatcher::KeyFileWatcher(Scheduler& scheduler, std::filesystem::path key_file, ClusterKeys keys)
+    : key_file_(std::move(key_file)),
+      keys_(std::move(keys)),
+      key_rings_(keys_),
+      timer_(scheduler, [this] { ReloadKeys(); }) {
+  LogKeys();
+  timer_.StartPeriodic(kReloadInterval);
+}
+
+void KeyFileWatcher::ReloadKeys() {
+  Result<ClusterKeys> keys = LoadClusterKeys(key_file_);
+  const std::string problem = keys ? "" : keys.GetError().message;
+  if (std::exchange(last_problem_, problem) != problem && !keys)
+    spdlog::error("keeping the previous keys: {}", problem);
+  if (!keys || *keys == keys_) return;
+  keys_ = *std::move(keys);
+  key_rings_.ReplaceKeys(keys_);
+  LogKeys();
+}
+
+void KeyFileWatcher::LogKeys() const {
+  spdlog::info("keys loaded fingerprint={}", ComputeKeyFingerprint(keys_));
+}
+
+}  // namespace ronde

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/auth/cluster_keys.h"
+#include "platform/tls_client.h"
+#include "server/configuration/sip_config.h"
+#include "server/node/node_config.h"
+
+// The configuration files of `ronde node` and `ronde monitor` (docs/operate/configuration.md). Loading
+// resolves relative paths against the directory of the file.
+namespace ronde {
+
+inline constexpr std::string_view kThinnedCallPrefix = "thinned.";
+
+// What every process needs to find and trust the cluster.
+struct ClusterAccess {
+  std::filesystem::path key_file;
+  std::vector<SocketAddress> etcd_addresses;
+  std::vector<SocketAddress> monitor_addresses;
+  std::optional<TlsClient> etcd_tls;  // Absent only if all members are on loopback.
+};
+
+struct NodeProcessConfig {
+  NodeConfig node;
+  ClusterAccess cluster;
+  std::filesystem::path data_directory;
+  NetworkConfig network;
+  std::optional<SipConfig> sip;
+  std::string webhook_url;  // Empty disables webhooks.
+  // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
+  int media_threads = 0;
+  // Limits the rate at which large frames leave for clients, which ends the losses on a slow link. It is off
+  // by default because it delays keyframes, and the node does not know its link's spare rate. Set it if the
+  // interface drops packets in large calls; see journal/keyframe_bursts.md.
+  std::optional<DataRate> burst_rate;
+  std::filesystem::path fault_file;  // Empty disables fault injection.
+  // The renditions of calls whose ID starts with kThinnedCallPrefix hold a slot and encode nothing.
+  bool enable_thinned_calls = false;
+};
+
+struct MonitorProcessConfig {
+  SocketAddress address;
+  ClusterAccess cluster;
+};
+
+// Returns the media threads of each of `node_count` nodes that share this machine.
+int GetDefaultMediaThreadCount(int node_count);
+
+Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);
+// Returns the `public_url` of a node of the local cluster in `data_directory`.
+Result<std::string> LoadLocalNodeUrl(const std::filesystem::path& data_directory, size_t node_index);
+Result<MonitorProcessConfig> LoadMonitorProcessConfig(const std::filesystem::path& path);
+Result<ClusterKeys> LoadClusterKeys(const std::filesystem::path& key_file);
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(local_cluster DEPENDS ronde_configuration)

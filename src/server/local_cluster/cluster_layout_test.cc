@@ -1,0 +1,40 @@
+#include "server/local_cluster/cluster_layout.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/files.h"
+
+namespace ronde {
+namespace {
+
+using ::testing::HasSubstr;
+
+Result<ClusterLayout> PrepareAndRelease(const TemporaryDirectory& directory, int node_count,
+                                        uint16_t first_port) {
+  PortReservations reservations;
+  return PrepareClusterLayout(directory.GetPath(), 3, node_count, first_port, reservations);
+}
+
+// Each test has its own port range, because another test could take a port between its release and reuse.
+TEST(ClusterLayoutTest, KeepsAddressesWhenNodesAreAddedAndRefusesToDropNodes) {
+  const TemporaryDirectory directory;
+  const ClusterLayout first = *PrepareAndRelease(directory, 2, 19000);
+  const ClusterLayout second = *PrepareAndRelease(directory, 3, 19000);
+  EXPECT_EQ(second.etcd_peer_addresses, first.etcd_peer_addresses);
+  EXPECT_THAT(second.http_addresses,
+              ::testing::ElementsAre(first.http_addresses[0], first.http_addresses[1], ::testing::_));
+  EXPECT_THAT(PrepareAndRelease(directory, 2, 19000).GetError().message, HasSubstr("less than the 3 nodes"));
+}
+
+TEST(ClusterLayoutTest, AvoidsPortsOfAnotherCluster) {
+  const TemporaryDirectory first_directory;
+  const TemporaryDirectory second_directory;
+  PortReservations reservations;
+  const ClusterLayout first = *PrepareClusterLayout(first_directory.GetPath(), 3, 1, 19500, reservations);
+  EXPECT_NE(PrepareAndRelease(second_directory, 1, 19500)->http_addresses, first.http_addresses);
+  EXPECT_THAT(PrepareAndRelease(first_directory, 1, 19500).GetError().message,
+              HasSubstr(first.http_addresses[0].ToString()));
+}
+
+}  // namespace
+}  // namespace ronde

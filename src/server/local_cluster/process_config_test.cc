@@ -1,0 +1,115 @@
+#include "server/configuration/process_config.h"
+
+#include <gmock/gmock.h>
+
+#include "platform/files.h"
+#include "server/configuration/etcd_certificates.h"
+#include "server/local_cluster/process_commands.h"
+
+namespace ronde {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+
+constexpr std::string_view kNodeConfig = R"(node_id = 7
+zone = "a"
+key_file = "keys.toml"
+data_directory = "/var/lib/ronde"
+http_address = "127.0.0.1:1"
+media_address = "127.0.0.1:2"
+peer_address = "[::1]:3"
+etcd_addresses = ["127.0.0.1:4"]
+monitor_addresses = ["127.0.0.1:5"]
+)";
+
+class ProcessConfigTest : public ::testing::Test {
+ protected:
+  std::filesystem::path WriteConfig(std::string_view text) {
+    const std::filesystem::path path = directory.GetPath() / "process.toml";
+    RONDE_CHECK(WriteWholeFile(path, text).IsOk());
+    return path;
+  }
+
+  std::string GetErrorAfterReplacing(std::string_view original, std::string_view replacement) {
+    std::string text(kNodeConfig);
+    text.replace(text.find(original), original.size(), replacement);
+    return LoadNodeProcessConfig(WriteConfig(text)).GetError().message;
+  }
+
+  const TemporaryDirectory directory;
+};
+
+TEST_F(ProcessConfigTest, KeepsRecordingsUnlessARetentionOfWholeDaysIsSet) {
+  EXPECT_EQ(LoadNodeProcessConfig(WriteConfig(kNodeConfig))->node.recording_retention, std::nullopt);
+  const std::string text = std::string(kNodeConfig) + "recording_retention_days = 30\n";
+  EXPECT_EQ(LoadNodeProcessConfig(WriteConfig(text))->node.recording_retention, 720h);
+  EXPECT_THAT(GetErrorAfterReplacing("zone", "recording_retention_days = 0\nzone"),
+              HasSubstr("recording_retention_days"));
+}
+
+TEST_F(ProcessConfigTest, ResolvesPathsAndDisablesFaultInjectionByDefault) {
+  const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(kNodeConfig));
+  EXPECT_EQ(config.node.node_id, NodeId{7});
+  EXPECT_EQ(config.node.encoder_slots, 24);
+  EXPECT_EQ(config.cluster.key_file, directory.GetPath() / "keys.toml");
+  EXPECT_EQ(config.data_directory, "/var/lib/ronde");
+  EXPECT_TRUE(config.fault_file.empty());
+}
+
+TEST_F(ProcessConfigTest, NamesLineAndKeyOfInvalidValue) {
+  EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "127.0.0.1"), HasSubstr("process.toml:6: media_address"));
+  EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "0.0.0.0:2"), HasSubstr("process.toml:6: media_address"));
+  EXPECT_THAT(GetErrorAfterReplacing("etcd_addresses", "etcd_address"), HasSubstr(":8: etcd_address:"));
+  EXPECT_THAT(GetErrorAfterReplacing("/var/lib/ronde", ""),
+              HasSubstr(":4: data_directory: must not be empty"));
+  EXPECT_THAT(GetErrorAfterReplacing(R"(["127.0.0.1:4"])", "[]"), HasSubstr(":8: etcd_addresses"));
+  EXPECT_THAT(GetErrorAfterReplacing(R"(etcd_addresses = ["127.0.0.1:4"])", ""), HasSubstr("etcd_addresses"));
+  EXPECT_THAT(GetErrorAfterReplacing(":5\"", R"(:5", "127.0.0.1:5")"),
+              AllOf(HasSubstr(":9: monitor_addresses"), HasSubstr("repeated")));
+}
+
+TEST_F(ProcessConfigTest, RefusesRemoteEtcdWithoutMutualTls) {
+  EXPECT_THAT(GetErrorAfterReplacing(":4\"", R"(:4", "192.0.2.1:4")"),
+              AllOf(HasSubstr(":8: etcd_addresses"), HasSubstr("mutual TLS")));
+  const std::string monitor = R"(address = "127.0.0.1:5"
+key_file = "keys.toml"
+etcd_addresses = ["192.0.2.1:4"]
+monitor_addresses = ["127.0.0.1:5"]
+)";
+  EXPECT_THAT(LoadMonitorProcessConfig(WriteConfig(monitor)).GetError().message, HasSubstr("mutual TLS"));
+  const auto path = WriteConfig(monitor + R"(etcd_tls_directory = "tls/client")");
+  EXPECT_THAT(LoadMonitorProcessConfig(path).GetError().message, HasSubstr("tls/client/ca.pem"));
+  ASSERT_TRUE(GenerateEtcdCertificates(directory.GetPath() / "tls", {}));
+  EXPECT_TRUE(LoadMonitorProcessConfig(path)->cluster.etcd_tls);
+}
+
+TEST_F(ProcessConfigTest, RefusesPlainHttpBeyondLoopbackByDefault) {
+  for (const char* address : {"192.0.2.1:1", "0.0.0.0:1", "[::]:1"})
+    EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:1", address),
+                HasSubstr(":5: http_address: tokens and the API key"));
+}
+
+TEST_F(ProcessConfigTest, MonitorMustListItself) {
+  const auto config = LoadMonitorProcessConfig(WriteConfig(R"(address = "127.0.0.1:6"
+key_file = "keys.toml"
+etcd_addresses = ["127.0.0.1:4"]
+monitor_addresses = ["127.0.0.1:5"])"));
+  EXPECT_THAT(config.GetError().message, HasSubstr("127.0.0.1:6 is not in monitor_addresses"));
+}
+
+TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
+  PortReservations reservations;
+  const ClusterLayout layout = *PrepareClusterLayout(directory.GetPath(), 3, 5, 20000, reservations);
+  ASSERT_TRUE(GenerateEtcdCertificates(directory.GetPath() / kEtcdTlsDirectoryName, {}));
+  const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(FormatNodeConfig({}, layout, 4)));
+  EXPECT_EQ(config.node.zone, "zone-1");
+  EXPECT_EQ(config.network.media.local_addresses.at(0), layout.media_addresses[4]);
+  EXPECT_EQ(config.node.monitor_addresses, layout.monitor_addresses);
+  EXPECT_TRUE(config.fault_file.empty());
+  EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig({}, layout, 2)))->address,
+            layout.monitor_addresses[2]);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,94 @@
+#include "server/node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "call/signalling/node_messages.h"
+#include "server/node/node_incarnation.h"
+
+namespace ronde {
+namespace {
+
+std::string_view GetPath(std::string_view target) { return target.substr(0, target.find('?')); }
+
+Error MakeUnregisteredError() {
+  return {ErrorCode::kUnavailable, "the node is not registered with the cluster: try another node"};
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
+    : config_(std::move(config)), keys_(std::move(keys)), environment_(std::move(environment)) {
+  StartRegistration();
+}
+
+Node::~Node() = default;
+
+void Node::StartRegistration() {
+  messenger_ = std::make_unique<Messenger>(environment_.scheduler, environment_.peer_socket,
+                                           keys_.cluster_key, environment_.counters);
+  const NodeRecord self{
+      {config_.node_id}, config_.zone, config_.peer_address, config_.public_url, config_.encoder_slots};
+  membership_agent_ = std::make_unique<MembershipAgent>(
+      MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
+      environment_.metadata_store, environment_.counters,
+      MembershipAgent::Callbacks{.on_registered =
+                                     [this] {
+                                       if (environment_.on_registered)
+                                         environment_.on_registered(membership_agent_->GetSelf().identity);
+                                       incarnation_ = std::make_unique<NodeIncarnation>(
+                                           config_, keys_, environment_, *messenger_, *membership_agent_,
+                                           membership_agent_->GetClusterClock(),
+                                           [this](bool is_decommissioned) {
+                                             is_decommissioned_ = is_decommissioned;
+                                             LeaveCluster();
+                                           });
+                                     },
+                                 .on_revoked = [this] { HandleRevocation(); }});
+}
+
+void Node::HandleRevocation() {
+  is_leaving_ |= incarnation_ && incarnation_->GetDrain().IsStarted();
+  incarnation_.reset();
+  membership_agent_.reset();
+  messenger_.reset();
+  if (is_leaving_) {
+    if (on_left_) std::exchange(on_left_, nullptr)(is_decommissioned_);
+    return;
+  }
+  spdlog::warn("node_id={} was revoked, and registers as a new incarnation", ToInteger(config_.node_id));
+  StartRegistration();
+}
+
+void Node::Drain() { incarnation_ ? incarnation_->GetDrain().RequestDrain() : LeaveCluster(); }
+
+void Node::LeaveCluster() {
+  is_leaving_ = true;
+  if (incarnation_) return membership_agent_->Deregister(is_decommissioned_);
+  HandleRevocation();
+}
+
+void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
+  if (request.method == "GET" && GetPath(request.target) == "/healthz")
+    return responder({.content_type = "text/plain", .body = "ok\n"});
+  const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
+  if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
+  if (!incarnation_) return responder(MakeErrorResponse(MakeUnregisteredError()));
+  incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
+}
+
+std::vector<std::string> Node::ListRoutes() const {
+  std::vector<std::string> routes = incarnation_->GetHttpRouter().ListRoutes();
+  routes.emplace_back("GET /healthz");
+  return routes;
+}
+
+void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) {
+  const bool is_signalling = GetPath(target) == "/v1/signal";
+  if (is_signalling && incarnation_) return incarnation_->GetEdge().AcceptWebSocket(std::move(web_socket));
+  web_socket->SetCallbacks({[](std::string_view) {}, [] {}});
+  web_socket->SendMessage(
+      FormatError(is_signalling ? MakeUnregisteredError()
+                                : Error{ErrorCode::kNotFound, "the signalling path is /v1/signal"}));
+}
+
+}  // namespace ronde

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/auth/cluster_keys.h"
+#include "base/counters.h"
+#include "base/io/datagram_socket.h"
+#include "base/io/disk.h"
+#include "base/io/http.h"
+#include "base/io/metadata_store.h"
+#include "base/io/process_usage.h"
+#include "base/io/scheduler.h"
+#include "base/io/worker_pool.h"
+#include "server/node/node_config.h"
+
+namespace ronde {
+
+struct RoomNetwork;
+class WebhookTransport;
+class WebRtcTransport;
+
+// The node's view of its machine, real or simulated. Everything in it outlives the node.
+struct NodeEnvironment {
+  Scheduler& scheduler;
+  WebRtcTransport& webrtc_transport;
+  DatagramSocket& peer_socket;
+  MetadataStore& metadata_store;
+  Disk& disk;
+  WorkerPool& worker_pool;
+  Counters& counters;
+  // Served without authorisation, by path: the meeting page.
+  std::map<std::string, HttpResponse> static_files;
+  const RoomNetwork* room_network = nullptr;  // Null disables SIP.
+  // For a load test with a media sample. The renditions of other calls hold a slot, and encode nothing until
+  // it returns true.
+  std::function<bool(const CallId&)> has_media;
+  std::function<ProcessUsage()> measure_process;           // Null in a simulation.
+  WebhookTransport* webhook_transport = nullptr;           // Null disables webhooks.
+  std::function<void(const NodeIdentity&)> on_registered;  // For each incarnation. May be null.
+};
+
+class MembershipAgent;
+class Messenger;
+class NodeIncarnation;
+
+// A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
+// has revoked the current one.
+class Node : public HttpService {
+ public:
+  Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment);
+  ~Node() override;
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) override;
+  void AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) override;
+
+  // `on_left` runs once the node has left the cluster for good, also after a drain that the API started.
+  void SetLeaveCallback(std::function<void(bool is_decommissioned)> on_left) {
+    on_left_ = std::move(on_left);
+  }
+  // Moves the node's work away, and then leaves. `on_left` may run inside this call, and inside the next.
+  void Drain();
+  // Revokes the incarnation, so that other nodes take over its work at once, and does not register again.
+  void LeaveCluster();
+
+  // Returns the routes of the HTTP API, as "METHOD path". The node must be registered.
+  std::vector<std::string> ListRoutes() const;
+
+  // Null while the node is not registered.
+  const NodeIncarnation* FindIncarnation() const { return incarnation_.get(); }
+
+ private:
+  void StartRegistration();
+  void HandleRevocation();
+
+  const NodeConfig config_;
+  const ClusterKeyRings keys_;
+  const NodeEnvironment environment_;
+  std::unique_ptr<Messenger> messenger_;
+  std::unique_ptr<MembershipAgent> membership_agent_;
+  // Null until the node is registered.
+  std::unique_ptr<NodeIncarnation> incarnation_;
+  std::function<void(bool)> on_left_;
+  bool is_leaving_ = false;
+  bool is_decommissioned_ = false;
+};
+
+}  // namespace ronde

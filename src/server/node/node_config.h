@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/auth/turn_credentials.h"
+#include "base/identifiers.h"
+#include "base/io/socket_address.h"
+#include "media/model/rendition.h"
+#include "media/policy/placement_strategy.h"
+
+namespace ronde {
+
+struct NodeConfig {
+  NodeId node_id{};
+  std::string zone;
+  // The origin at which clients reach this node, such as "https://node7.example.com".
+  std::string public_url;
+  SocketAddress peer_address;
+  std::vector<SocketAddress> monitor_addresses;
+  int encoder_slots = 24;
+  EncoderKind encoder_kind = EncoderKind::kSoftware;
+  double burn_ns_per_pixel = 9.5;
+  PlacementStrategy placement = PlacementStrategy::kTogether;
+  TurnConfig turn;
+  std::string webhook_secret;
+  std::optional<TimeDelta> recording_retention;
+};
+
+}  // namespace ronde

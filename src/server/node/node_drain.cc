@@ -1,0 +1,91 @@
+#include "server/node/node_drain.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kStepInterval = 100ms;
+// In this time, the other nodes replace this one as a controller, a standby and a replica.
+constexpr TimeDelta kMinDuration = 1200ms;
+// Lets the last packets leave while the node has its lease.
+constexpr TimeDelta kFinishDelay = 3ms;
+
+}  // namespace
+
+NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
+                     RecordingService& recording_service, MetadataStore& metadata_store,
+                     std::function<void()> on_finishing, std::function<void(bool)> on_finished)
+    : context_(edge.GetContext()),
+      rendition_host_(rendition_host),
+      recording_service_(recording_service),
+      metadata_store_(metadata_store),
+      on_finishing_(std::move(on_finishing)),
+      client_mover_(edge),
+      timer_(context_.scheduler, [this] { ContinueDrain(); }),
+      finish_timer_(context_.scheduler,
+                    [this, on_finished = std::move(on_finished)] { on_finished(is_evacuated_); }),
+      progress_handler_(context_.messenger.RegisterRequestHandler<DrainProgressRequest>(
+          [this](const MessageSender&, const DrainProgressRequest&, const auto& responder) {
+            responder(progress_);
+          })),
+      membership_observer_(
+          context_.membership.AddObserver({.on_node_draining = [this](const NodeRecord& node) {
+            if (node.identity == context_.membership.GetSelf().identity) StartDrain();
+          }})) {
+  if (GetState() != DrainState::kNone) StartDrain();
+}
+
+DrainState NodeDrain::GetState() const {
+  return context_.membership.FindNode(context_.membership.GetSelf().identity.id)->drain_state;
+}
+
+void NodeDrain::RequestDrain() {
+  if (!request_time_) request_time_ = context_.scheduler.GetNow();
+  StartDrain();
+}
+
+void NodeDrain::StartDrain() {
+  if (start_time_) return;
+  spdlog::info("event=drain_started node_id={}", ToInteger(context_.membership.GetSelf().identity.id));
+  start_time_ = context_.scheduler.GetNow();
+  timer_.StartAfter({});
+}
+
+void NodeDrain::WriteMark() {
+  if (std::exchange(is_writing_mark_, true)) return;
+  metadata_store_.ExecuteTransaction(
+      MakeDrainTransaction(context_.membership.GetSelf().identity, DrainState::kDraining),
+      guard_.Bind([this](const Result<MetadataResponse>&) { is_writing_mark_ = false; }));
+}
+
+void NodeDrain::ContinueDrain() {
+  if (GetState() == DrainState::kNone) WriteMark();
+  if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true))
+    recording_service_.EvacuateSegments([this](const Status& status) { is_evacuated_ = status.IsOk(); });
+  if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
+    progress_.client_count = static_cast<uint32_t>(client_mover_.MoveClients());
+  progress_.rendition_count = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount());
+  progress_.recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount());
+  progress_.stored_recording_count = static_cast<uint32_t>(recording_service_.GetUnevacuatedCount());
+  if (!IsFinished()) return timer_.StartAfter(kStepInterval);
+  spdlog::info("event=drain_finished remaining_clients={} remaining_renditions={} is_decommissioned={}",
+               progress_.client_count, progress_.rendition_count, is_evacuated_);
+  on_finishing_();
+  finish_timer_.StartAfter(kFinishDelay);
+}
+
+bool NodeDrain::IsFinished() const {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (is_evacuating_ && !is_evacuated_) return request_time_ && now - *request_time_ >= kTimeout;
+  const Membership& membership = context_.membership;
+  const bool has_other_node = std::ranges::any_of(membership.GetLiveNodes(), [&](const NodeRecord& node) {
+    return !node.IsDraining() && node.identity != membership.GetSelf().identity;
+  });
+  if (!has_other_node || now - *start_time_ >= kTimeout) return true;
+  return GetState() != DrainState::kNone && now - *start_time_ >= kMinDuration &&
+         progress_.client_count == 0 && progress_.rendition_count == 0 &&
+         progress_.recording_writer_count == 0;
+}
+
+}  // namespace ronde

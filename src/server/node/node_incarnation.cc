@@ -1,0 +1,164 @@
+#include "server/node/node_incarnation.h"
+
+#include "gateway/api/cluster_routes.h"
+#include "gateway/api/playback_routes.h"
+#include "gateway/api/recording_routes.h"
+#include "pipeline/encoding/software_encoder.h"
+#include "pipeline/encoding/synthetic_encoder.h"
+#include "server/node/maintenance_routes.h"
+#include "server/node/node_metrics.h"
+#include "server/node/placement_route.h"
+
+namespace ronde {
+namespace {
+
+EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironment& environment,
+                                    StreamRouter& router) {
+  if (config.encoder_kind == EncoderKind::kSoftware) {
+    return CreateSoftwareBackend(
+        {environment.scheduler, router, environment.worker_pool, environment.counters});
+  }
+  EncoderBackend backend = CreateSyntheticBackend(environment.scheduler, router, environment.worker_pool,
+                                                  config.burn_ns_per_pixel);
+  backend.has_media = environment.has_media;
+  return backend;
+}
+
+boost::json::value DescribeProcess(const NodeEnvironment& environment) {
+  if (!environment.measure_process) return nullptr;
+  const ProcessUsage usage = environment.measure_process();
+  return {{"uptime_us", usage.uptime.count()},
+          {"cpu_us", usage.cpu_time.count()},
+          {"resident_bytes", usage.resident_bytes},
+          {"heap_bytes", usage.heap_bytes},
+          {"file_descriptors", usage.file_descriptor_count}};
+}
+
+}  // namespace
+
+NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
+                                 const NodeEnvironment& environment, Messenger& messenger,
+                                 Membership& membership, ClusterClock& cluster_clock,
+                                 std::function<void(bool)> on_drained)
+    : environment_(environment),
+      membership_(membership),
+      metadata_limiter_(environment.scheduler, environment.metadata_store, environment.counters,
+                        [&membership] { return membership.GetLiveNodes().size(); }),
+      stream_router_(environment.scheduler, messenger, membership, environment.counters),
+      recording_service_(
+          {cluster_clock, metadata_limiter_.GetBackgroundStore(), environment.disk, messenger, membership,
+           environment.counters, config.recording_retention},
+          [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
+      rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
+                       CreateEncoderBackend(config, environment, stream_router_),
+                       std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
+                      messenger, metadata_limiter_.GetUrgentStore()),
+      webhooks_(environment.webhook_transport == nullptr
+                    ? nullptr
+                    : std::make_unique<WebhookService>(
+                          ControllerContext{cluster_clock, messenger, membership, environment.counters},
+                          recording_service_, *environment.webhook_transport, config.webhook_secret)),
+      controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
+                          metadata_limiter_.GetUrgentStore(), webhooks_.get()),
+      whip_service_(
+          config.public_url,
+          [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
+      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
+            environment.webrtc_transport, keys.token_key, config.turn),
+      cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
+                      {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
+                       std::bind_front(&ControllerService::ListActiveCalls, &controller_service_)}),
+      call_routes_({cluster_clock, messenger, membership, environment.counters},
+                   controller_service_.GetSettingsStore(), recording_service_),
+      drain_(
+          edge_, rendition_host_, recording_service_, environment.metadata_store,
+          [this] {
+            if (rooms_) rooms_->RequestKeyframes();
+          },
+          std::move(on_drained)),
+      http_router_(keys.api_key) {
+  if (environment.room_network != nullptr)
+    rooms_.emplace(edge_, metadata_limiter_.GetUrgentStore(), *environment.room_network, keys.token_key);
+  call_routes_.AddRoutes(http_router_);
+  AddClusterRoutes(http_router_, membership, cluster_survey_, controller_service_.GetSettingsStore());
+  AddRecordingRoutes(http_router_, recording_service_);
+  whip_service_.AddRoutes(http_router_);
+  AddPlacementRoute(http_router_, edge_.GetContext());
+  AddMaintenanceRoutes(http_router_, edge_.GetContext(), environment.metadata_store);
+  AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
+  http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
+    responder(MakeJsonResponse(DescribeNode()));
+  });
+  http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
+    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, environment_));
+  });
+  http_router_.AddRoute(
+      "GET", "/readyz",
+      [this](const ApiRequest&, const HttpResponder& responder) {
+        if (drain_.IsStarted())
+          return responder(MakeErrorResponse({ErrorCode::kUnavailable, "the node is draining"}));
+        responder(membership_.HasLease()
+                      ? MakeJsonResponse({{"ready", true}})
+                      : MakeErrorResponse({ErrorCode::kUnavailable, "the node has no lease"}));
+      },
+      HttpRouter::Access::kPublic);
+}
+
+NodeStatus NodeIncarnation::GetNodeStatus() const {
+  NodeStatus status{.node_id = membership_.GetSelf().identity.id,
+                    .has_lease = membership_.HasLease(),
+                    .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
+                    .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
+                    .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
+  status.degraded_recording_count = static_cast<uint32_t>(recording_service_.CountDegradedRecordings());
+  if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
+  for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
+    ++status.call_count;
+    if (call.recording_id) ++status.recorded_call_count;
+    status.refused_rendition_count += call.refused_rendition_count;
+  }
+  return status;
+}
+
+boost::json::value NodeIncarnation::DescribeNode() const {
+  boost::json::array live_nodes;
+  for (const NodeRecord& node : membership_.GetLiveNodes()) {
+    live_nodes.push_back(
+        {{"node_id", ToInteger(node.identity.id)}, {"incarnation", ToInteger(node.identity.incarnation)}});
+  }
+  boost::json::array renditions;
+  for (const auto& rendition : rendition_host_.ListRenditions()) {
+    renditions.push_back({{"call_id", rendition.call_id},
+                          {"key", rendition.key.ToString()},
+                          {"epoch", ToInteger(rendition.epoch)}});
+  }
+  boost::json::array calls;
+  for (const auto& [call_id, call] : edge_.GetCalls()) {
+    calls.push_back({{"call_id", call_id},
+                     {"participant_count", call.CountMembers()},
+                     {"sender_count", call.CountSenders()}});
+  }
+  const std::vector<CallId> controlled_calls = controller_service_.ListCalls();
+  const auto& counters = environment_.counters.GetValues();
+  const NodeRecord& self = membership_.GetSelf();
+  return {{"node_id", ToInteger(self.identity.id)},
+          {"incarnation", ToInteger(self.identity.incarnation)},
+          {"zone", self.zone},
+          {"unix_time_us", environment_.scheduler.GetWallTime().time_since_epoch().count()},
+          {"has_lease", membership_.HasLease()},
+          {"slots_total", self.encoder_slots},
+          {"slots_used", rendition_host_.GetUsedSlotCount()},
+          {"participant_count", edge_.CountParticipants()},
+          {"sip_dialog_count", rooms_ ? rooms_->GetSessionCount() : 0},
+          {"sip_standby_count", rooms_ ? rooms_->GetStandbyRecordCount() : 0},
+          {"encoder_cpu_us", environment_.worker_pool.GetBurnedCpuTime().count()},
+          {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
+          {"process", DescribeProcess(environment_)},
+          {"live_nodes", std::move(live_nodes)},
+          {"renditions", std::move(renditions)},
+          {"controlled_calls", boost::json::array(controlled_calls.begin(), controlled_calls.end())},
+          {"calls", std::move(calls)},
+          {"counters", boost::json::object(counters.begin(), counters.end())}};
+}
+
+}  // namespace ronde

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <optional>
+
+#include "call/controller/controller_service.h"
+#include "call/edge/edge_service.h"
+#include "cluster/membership/membership_agent.h"
+#include "cluster/membership/metadata_limiter.h"
+#include "gateway/api/call_routes.h"
+#include "gateway/api/cluster_survey.h"
+#include "gateway/api/http_router.h"
+#include "gateway/sip/room_service.h"
+#include "gateway/webhook/webhook_service.h"
+#include "gateway/whip/whip_service.h"
+#include "pipeline/encoding/rendition_host.h"
+#include "server/node/node.h"
+#include "server/node/node_drain.h"
+
+namespace ronde {
+
+// The roles of a registered node. They start together, and end together when the incarnation is revoked.
+class NodeIncarnation {
+ public:
+  // The arguments must outlive this object.
+  NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
+                  Messenger& messenger, Membership& membership, ClusterClock& cluster_clock,
+                  std::function<void(bool is_decommissioned)> on_drained);
+
+  NodeDrain& GetDrain() { return drain_; }
+  const HttpRouter& GetHttpRouter() const { return http_router_; }
+  EdgeService& GetEdge() { return edge_; }
+  const EdgeService& GetEdge() const { return edge_; }
+  const StreamRouter& GetStreamRouter() const { return stream_router_; }
+  const RenditionHost& GetRenditionHost() const { return rendition_host_; }
+  const ControllerService& GetControllerService() const { return controller_service_; }
+
+ private:
+  boost::json::value DescribeNode() const;
+  NodeStatus GetNodeStatus() const;
+
+  const NodeEnvironment& environment_;
+  Membership& membership_;
+  MetadataLimiter metadata_limiter_;
+  StreamRouter stream_router_;
+  RecordingService recording_service_;
+  RenditionHost rendition_host_;
+  const std::unique_ptr<WebhookService> webhooks_;  // Null without a webhook URL.
+  ControllerService controller_service_;
+  WhipService whip_service_;
+  EdgeService edge_;
+  std::optional<RoomService> rooms_;
+  ClusterSurvey cluster_survey_;
+  CallRoutes call_routes_;
+  NodeDrain drain_;
+  HttpRouter http_router_;
+};
+
+}  // namespace ronde

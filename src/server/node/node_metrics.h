@@ -1,0 +1,15 @@
+#pragma once
+
+#include "gateway/api/cluster_survey.h"
+#include "server/node/node.h"
+
+namespace ronde {
+
+class EdgeService;
+
+// Returns the response to GET /metrics (docs/operate/monitoring.md). No label holds the ID of a call or
+// participant.
+HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membership, const EdgeService& edge,
+                            const NodeEnvironment& environment);
+
+}  // namespace ronde

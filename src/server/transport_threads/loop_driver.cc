@@ -1,0 +1,76 @@
+#include "server/transport_threads/loop_driver.h"
+
+#include "platform/time_slice.h"
+
+namespace ronde {
+namespace {
+
+// Waking the thread, and moving the loop's data to its cache, costs about as much.
+constexpr TimeDelta kMinOffloadedCost = 60us;
+// By how much inline work may lengthen an iteration. Work costs more on another thread, so a higher value
+// saves CPU, and delays the frames of the next iteration.
+constexpr TimeDelta kMaxOverrun = 1ms;
+// Inline work does not cause such an iteration: the main thread has more work of its own than it can do, as
+// in a burst of joins.
+constexpr TimeDelta kOverloadedIterationDuration = 3ms;
+
+}  // namespace
+
+LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop)
+    : main_loop_(main_loop),
+      loop_(loop),
+      timer_(main_loop, [this] { HandleInput(); }),
+      watch_(main_loop.WatchReadable(loop.GetDescriptor(), [this] { HandleInput(); })) {
+  sem_init(&wake_count_, 0, 0);
+  thread_ = std::thread([this] { RunThread(); });
+}
+
+LoopDriver::~LoopDriver() {
+  is_stopping_ = true;
+  sem_post(&wake_count_);
+  thread_.join();
+  sem_destroy(&wake_count_);
+}
+
+bool LoopDriver::FitsIteration(TimeDelta cost) const {
+  return cost < kMinOffloadedCost ||
+         (main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
+          ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun);
+}
+
+void LoopDriver::RequestRun(uint8_t request, TimeDelta cost) {
+  if (state_ == 0 && FitsIteration(cost)) {
+    RunLoop(request);
+    main_loop_.UpdateNow();
+    if (request == kNeedsInput) timer_.Stop();
+    if (next_run_time_ != Timestamp::max()) timer_.StartNoLaterThan(next_run_time_);
+    return;
+  }
+  if (state_.fetch_or(kIsOffloaded | request) == 0) sem_post(&wake_count_);
+  // The loop's next deadline is unknown until the thread has returned the loop.
+  if (request == kNeedsInput) timer_.Stop();
+  timer_.StartNoLaterThan(main_loop_.GetNextPollTime());
+}
+
+void LoopDriver::RunLoop(uint8_t requests) {
+  const bool handles_input = (requests & kNeedsInput) != 0;
+  const Timestamp start_time = ReadMonotonicClock();
+  next_run_time_ = loop_.RunOnce(handles_input);
+  if (!handles_input) return;
+  const TimeDelta average_cost = input_cost_.load(std::memory_order_relaxed);
+  input_cost_.store(average_cost + (ReadMonotonicClock() - start_time - average_cost) / 4,
+                    std::memory_order_relaxed);
+}
+
+void LoopDriver::RunThread() {
+  pthread_setname_np(pthread_self(), "ronde-media");
+  RequestShortTimeSlice();
+  while (!is_stopping_) {
+    if (sem_wait(&wake_count_) != 0) continue;
+    // The exchange fails, and the loop runs again, if the main thread has made another request meanwhile.
+    for (uint8_t expected = 0; !is_stopping_ && !state_.compare_exchange_strong(expected = kIsOffloaded, 0);)
+      RunLoop(state_.exchange(kIsOffloaded));
+  }
+}
+
+}  // namespace ronde

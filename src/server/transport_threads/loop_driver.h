@@ -1,0 +1,48 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <thread>
+
+#include "base/io/timer.h"
+#include "platform/event_loop.h"
+
+namespace ronde {
+
+// Runs an event loop inside the iterations of the main loop while the work fits into them, and otherwise on a
+// thread of its own. A frame then enters and leaves a moderately loaded node in one iteration of one thread,
+// and a burst or a high load still uses every thread. See journal/packet_cost.md.
+//
+// It is used on the main thread. Both loops outlive it, and nothing else runs `loop`.
+class LoopDriver {
+ public:
+  LoopDriver(EventLoop& main_loop, EventLoop& loop);
+  ~LoopDriver();
+
+  // Call after posting tasks to the loop, which need about `cost` of CPU time.
+  void RunPostedTasks(TimeDelta cost) { RequestRun(kNeedsTasks, cost); }
+
+ private:
+  // The bits of `state_`. While it is not zero, the loop belongs to `thread_`.
+  enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4 };
+
+  void HandleInput() { RequestRun(kNeedsInput, input_cost_.load(std::memory_order_relaxed)); }
+  bool FitsIteration(TimeDelta cost) const;
+  void RequestRun(uint8_t request, TimeDelta cost);
+  void RunLoop(uint8_t requests);
+  void RunThread();
+
+  EventLoop& main_loop_;
+  EventLoop& loop_;
+  std::atomic<uint8_t> state_ = 0;
+  std::atomic<TimeDelta> input_cost_{};  // A moving average of the runs with kNeedsInput.
+  Timestamp next_run_time_;              // Belongs to the thread that has the loop.
+  std::atomic<bool> is_stopping_ = false;
+  sem_t wake_count_{};
+  Timer timer_;
+  const Registration watch_;
+  std::thread thread_;
+};
+
+}  // namespace ronde

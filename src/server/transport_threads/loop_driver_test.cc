@@ -1,0 +1,57 @@
+#include "server/transport_threads/loop_driver.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kTimeout = 20s;
+constexpr TimeDelta kHighCost = 1s;
+
+class LoopDriverTest : public testing::Test {
+ protected:
+  // Returns the thread that ran a task of this cost.
+  std::thread::id RunTask(TimeDelta cost) {
+    std::atomic<std::thread::id> thread_id;
+    loop_.PostTask([&] { thread_id = std::this_thread::get_id(); });
+    driver_.RunPostedTasks(cost);
+    EXPECT_TRUE(main_loop_.RunUntil([&] { return thread_id.load() != std::thread::id(); }, kTimeout));
+    return thread_id;
+  }
+
+  EventLoop main_loop_;
+  EventLoop loop_;
+  LoopDriver driver_{main_loop_, loop_};
+};
+
+TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
+  EXPECT_EQ(RunTask(0us), std::this_thread::get_id());
+  EXPECT_NE(RunTask(kHighCost), std::this_thread::get_id());
+}
+
+TEST_F(LoopDriverTest, RunsTimersThatEitherThreadStarted) {
+  for (const TimeDelta cost : {0us, kHighCost}) {
+    std::atomic<bool> has_fired = false;
+    loop_.PostTask([&] { loop_.ScheduleTask(loop_.GetNow() + 20ms, [&] { has_fired = true; }); });
+    driver_.RunPostedTasks(cost);
+    EXPECT_TRUE(main_loop_.RunUntil([&] { return has_fired.load(); }, kTimeout))
+        << "cost_us=" << cost.count();
+  }
+}
+
+TEST_F(LoopDriverTest, RunsEveryTaskInOrderWhileTheLoopChangesThreads) {
+  std::vector<int> expected_indexes(20'000);
+  std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
+  std::vector<int> actual_indexes;
+  for (const int index : expected_indexes) {
+    loop_.PostTask([&actual_indexes, index] { actual_indexes.push_back(index); });
+    driver_.RunPostedTasks(index % 50 == 0 ? kHighCost : 0us);
+  }
+  RunTask(0us);
+  EXPECT_EQ(actual_indexes, expected_indexes);
+}
+
+}  // namespace
+}  // namespace ronde

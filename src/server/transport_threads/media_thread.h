@@ -1,0 +1,76 @@
+#pragma once
+
+#include "base/io/rtp_loop.h"
+#include "base/io/timer.h"
+#include "platform/media_socket.h"
+#include "rtc/webrtc/connection_table.h"
+#include "server/transport_threads/batch_channel.h"
+#include "server/transport_threads/connection_link.h"
+#include "server/transport_threads/loop_driver.h"
+
+namespace ronde {
+
+// An event loop that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket, and the
+// thread that runs the loop when the main thread has no time for it (see LoopDriver). "On the media thread"
+// means in that loop. The public methods are called on the main thread.
+class MediaThread final : public RtpLoop {
+ public:
+  // The referenced objects outlive the thread.
+  struct Environment {
+    EventLoop& main_loop;
+    Counters& main_counters;
+    const DtlsContext& dtls_context;
+    ConnectionDirectory& directory;
+    std::optional<DataRate> burst_rate;  // See SendQueue::LimitBursts.
+  };
+
+  explicit MediaThread(const Environment& environment);
+  ~MediaThread() override;
+
+  // Binds `addresses`, which the other media threads share.
+  Status Start(const MediaAddresses& addresses);
+  // Threads pass datagrams to each other, so all must be stopped before any is destroyed.
+  void Stop();
+
+  // Returns false, and drops the frame, if the thread is congested.
+  bool SendFrame(PeerConnection& connection, OutgoingFrame frame);
+  void PostTask(std::function<void()> task) override { to_thread_.PostTask(std::move(task)); }
+  void DestroyConnection(std::shared_ptr<ConnectionLink> link);
+
+  Result<SocketOpener> BindSocket(const SocketAddress& address) override;
+  bool PostSendTask(size_t payload_size, std::function<void()> task) override;
+  Scheduler& GetScheduler() override { return loop_; }
+  Counters& GetCounters() override { return counters_; }
+  void PostReply(std::function<void()> task) override { to_main_.PostTask(std::move(task)); }
+  bool IsMainLoopCongested() const override { return to_main_.IsCongested(); }
+
+ private:
+  // Counts the frame as dropped, or its cost as queued.
+  bool AdmitFrame(size_t payload_size);
+  void CheckProgress();
+
+  // These run on the media thread.
+  void RouteDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
+  void PostFromOtherThread(std::function<void()> task);
+  void TransferTcpConnection(MediaThread& owner);
+  PeerConnectionCallbacks CreateCallbacks(ConnectionLink& link);
+  void UpdateDirectory(const SocketAddress& address, bool is_routed);
+
+  const Environment environment_;
+  EventLoop loop_;
+  Counters counters_;
+  std::unique_ptr<MediaSocket> socket_;
+  std::optional<ConnectionTable> table_;
+  BatchChannel<ReceiveFrameTask> to_main_;
+  // Datagrams that other threads have posted to this one.
+  std::atomic<size_t> forwarded_datagram_count_ = 0;
+
+  alignas(64) BatchChannel<SendFrameTask> to_thread_;
+  int unanswered_check_count_ = 0;
+  Timer progress_timer_;
+  CallbackGuard guard_;
+  TimeDelta queued_send_cost_{};  // Of the tasks that `to_thread_` has not posted yet.
+  std::optional<LoopDriver> driver_;
+};
+
+}  // namespace ronde

@@ -1,1 +1,0 @@
-ronde_add_module(signalling DEPENDS ronde_call Boost::json)

@@ -1,1 +1,0 @@
-ronde_add_module(simulation DEPENDS ronde_io)

@@ -1,1 +1,0 @@
-ronde_add_module(simulator DEPENDS ronde_loadgen ronde_node ronde_simulation TEST_DEPENDS ronde_checker)

@@ -1,1 +1,0 @@
-ronde_add_module(srtp DEPENDS ronde_crypto ronde_io TEST_DEPENDS srtp2)

@@ -1,2 +1,0 @@
-ronde_add_module(webrtc DEPENDS ronde_congestion ronde_ice ronde_rtp ronde_sdp ronde_srtp OpenSSL::SSL
-                 TEST_DEPENDS ronde_bitstream ronde_simulation)

@@ -1,0 +1,1 @@
+ronde_add_module(fake_cluster DEPENDS ronde_membership ronde_simulated_io)

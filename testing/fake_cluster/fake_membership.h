@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/membership/membership.h"
+
+namespace ronde::simulation {
+
+// A membership whose view, lease and loads a test sets directly. It starts with the local node and a lease.
+class FakeMembership : public Membership {
+ public:
+  explicit FakeMembership(NodeRecord self) : self_(std::move(self)), live_nodes_{self_} {}
+
+  // Revokes an earlier incarnation of the node first.
+  void AddNode(const NodeRecord& node);
+  void RevokeNode(NodeIdentity node);
+  void SetDrainState(NodeId node_id, DrainState state);
+  void SetLease(bool has_lease);
+  void SetControlPlaneReachable(bool is_reachable) { is_control_plane_reachable_ = is_reachable; }
+  void SetLoad(NodeId node_id, NodeLoad load) { loads_[node_id] = load; }
+
+  const NodeRecord& GetSelf() const override { return self_; }
+  const std::vector<NodeRecord>& GetLiveNodes() const override { return live_nodes_; }
+  bool IsRevoked(const NodeIdentity& node) const override { return revoked_nodes_.contains(node); }
+  bool HasLease() const override { return has_lease_; }
+  Timestamp GetLeaseExpiryTime() const override { return has_lease_ ? Timestamp::max() : Timestamp::min(); }
+  bool IsControlPlaneReachable() const override { return is_control_plane_reachable_; }
+  void SetLocalSlotsUsed(int slots_used) override { loads_[self_.identity.id].slots_used = slots_used; }
+  void SetLocalParticipantCount(int participant_count) override {
+    loads_[self_.identity.id].participant_count = participant_count;
+  }
+  NodeLoad GetLoad(NodeId node_id) const override;
+
+ private:
+  const NodeRecord self_;
+  std::vector<NodeRecord> live_nodes_;
+  std::set<NodeIdentity> revoked_nodes_;
+  std::map<NodeId, NodeLoad> loads_;
+  bool has_lease_ = true;
+  bool is_control_plane_reachable_ = true;
+};
+
+}  // namespace ronde::simulation

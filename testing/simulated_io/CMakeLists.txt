@@ -1,0 +1,1 @@
+ronde_add_module(simulated_io DEPENDS ronde_io)

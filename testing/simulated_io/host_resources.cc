@@ -1,0 +1,132 @@
+#include "testing/simulated_io/host_resources.h"
+
+#include <utility>
+
+namespace ronde::simulation {
+namespace {
+
+// In seconds of CPU time. journal/simulated_resources.md derives them from measurements.
+constexpr double kClientDatagramCost = 10e-6;  // Sent or received, with RTP and SRTP.
+constexpr double kPeerMessageCost = 5.4e-6;    // One system call.
+constexpr double kPeerSendCost = 1e-6;         // Per datagram of a message.
+constexpr double kPeerReceiveCost = 6e-6;      // Per datagram, with the handlers of its messages.
+constexpr double kStreamMessageCost = 15e-6;
+constexpr double kStreamSendCostPerByte = 10e-9;
+constexpr double kStreamReceiveCostPerByte = 50e-9;  // A `join` is by far the largest message.
+
+constexpr TimeDelta kMaxBackgroundDuration = 5ms;
+
+constexpr double kUdpHeaderSize = 28;
+constexpr double kTcpHeaderSize = 52;
+
+ServiceQueue::Cost ToCost(double seconds) { return ServiceQueue::Cost(static_cast<int64_t>(seconds * 1e9)); }
+
+}  // namespace
+
+void HostUsage::AddSentMessages(bool is_media_port, double message_count, double datagram_count,
+                                double payload_size) {
+  sent_bytes += payload_size + datagram_count * kUdpHeaderSize;
+  if (is_media_port) {
+    media_thread_seconds += datagram_count * kClientDatagramCost;
+  } else {
+    main_thread_seconds += message_count * kPeerMessageCost + datagram_count * kPeerSendCost;
+  }
+}
+
+void HostUsage::AddReceivedDatagrams(bool is_media_port, double datagram_count, double payload_size) {
+  received_bytes += payload_size + datagram_count * kUdpHeaderSize;
+  if (is_media_port) {
+    media_thread_seconds += datagram_count * kClientDatagramCost;
+  } else {
+    main_thread_seconds += datagram_count * kPeerReceiveCost;
+  }
+}
+
+void HostUsage::AddUsage(const HostUsage& other, double factor) {
+  main_thread_seconds += other.main_thread_seconds * factor;
+  media_thread_seconds += other.media_thread_seconds * factor;
+  sent_bytes += other.sent_bytes * factor;
+  received_bytes += other.received_bytes * factor;
+}
+
+Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t datagram_count) {
+  HostUsage work;
+  work.AddSentMessages(port != capacity_.peer_port, 1, datagram_count, size);
+  return AddWork(work);
+}
+
+void HostResources::ReceiveDatagram(uint16_t port, size_t size) {
+  HostUsage work;
+  work.AddReceivedDatagrams(port != capacity_.peer_port, 1, size);
+  AddWork(work);
+}
+
+void HostResources::SendStreamMessage(size_t size) {
+  ++stream_message_count_;
+  AddWork({.main_thread_seconds = kStreamMessageCost + size * kStreamSendCostPerByte,
+           .sent_bytes = size + kTcpHeaderSize});
+}
+
+void HostResources::ReceiveStreamMessage(size_t size, std::function<void()> handle_message) {
+  stream_messages_.emplace_back(size, std::move(handle_message));
+  if (!std::exchange(is_stream_task_scheduled_, true))
+    host_.ScheduleTask(event_queue_.GetNow(), [this] { HandleStreamMessages(); });
+}
+
+void HostResources::HandleStreamMessages() {
+  const Timestamp now = event_queue_.GetNow();
+  while (!stream_messages_.empty()) {
+    const Timestamp busy_end_time = main_thread_.AddJob(now, {});
+    if (busy_end_time > now + kMaxBackgroundDuration) {
+      host_.ScheduleTask(busy_end_time, [this] { HandleStreamMessages(); });
+      return;
+    }
+    const auto [size, handle_message] = std::move(stream_messages_.front());
+    stream_messages_.pop_front();
+    ++stream_message_count_;
+    AddWork({.main_thread_seconds = kStreamMessageCost + size * kStreamReceiveCostPerByte,
+             .received_bytes = size + kTcpHeaderSize});
+    handle_message();
+  }
+  is_stream_task_scheduled_ = false;
+}
+
+Timestamp HostResources::AddWork(const HostUsage& work) {
+  usage_.AddUsage(work);
+  const Timestamp now = event_queue_.GetNow();
+  Timestamp time;
+  if (work.media_thread_seconds > 0) {
+    time = media_threads_.AddJob(now, ToCost(work.media_thread_seconds / capacity_.media_thread_count));
+  } else {
+    time = main_thread_.AddJob(now, ToCost(work.main_thread_seconds));
+    event_queue_.SetBusyUntil(time);
+  }
+  // The interface has a queue of its own, so that a backlog of one kind of thread does not delay the other.
+  const double transmission_seconds = work.sent_bytes * 8 / capacity_.network_rate.GetBitsPerSecond();
+  return time + (network_interface_.AddJob(now, ToCost(transmission_seconds)) - now);
+}
+
+void HostResources::SetBackgroundRate(const HostUsage& rate) {
+  usage_ = GetUsage();
+  background_start_time_ = event_queue_.GetNow();
+  background_rate_ = rate;
+  main_thread_.SetBackgroundShare(rate.main_thread_seconds);
+  media_threads_.SetBackgroundShare(rate.media_thread_seconds / capacity_.media_thread_count);
+  network_interface_.SetBackgroundShare(rate.sent_bytes * 8 / capacity_.network_rate.GetBitsPerSecond());
+}
+
+void HostResources::DropBacklog() {
+  SetBackgroundRate({});
+  for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_}) queue->DropBacklog();
+  event_queue_.SetBusyUntil({});
+  is_stream_task_scheduled_ = false;
+  std::exchange(stream_messages_, {});
+}
+
+HostUsage HostResources::GetUsage() const {
+  HostUsage usage = usage_;
+  usage.AddUsage(background_rate_, ToSeconds(event_queue_.GetNow() - background_start_time_));
+  return usage;
+}
+
+}  // namespace ronde::simulation

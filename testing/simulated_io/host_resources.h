@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "base/io/scheduler.h"
+#include "testing/simulated_io/event_queue.h"
+#include "testing/simulated_io/service_queue.h"
+
+namespace ronde::simulation {
+
+struct HostCapacity {
+  DataRate network_rate = DataRate::FromKbps(10'000'000);
+  // The main thread handles this port and TCP, and the media threads all other ports.
+  uint16_t peer_port = 0;
+  int media_thread_count = 8;
+};
+
+// Traffic and CPU time: either cumulative, or per second.
+struct HostUsage {
+  double main_thread_seconds = 0;
+  double media_thread_seconds = 0;
+  double sent_bytes = 0;  // IP bytes.
+  double received_bytes = 0;
+
+  // Each adds the traffic, and its CPU time at the costs of a real node.
+  void AddSentMessages(bool is_media_port, double message_count, double datagram_count, double payload_size);
+  void AddReceivedDatagrams(bool is_media_port, double datagram_count, double payload_size);
+  void AddUsage(const HostUsage& other, double factor = 1);
+};
+
+// The main thread, the media threads and the network interface of a host. Each delays its jobs while it is
+// busy with earlier ones. The costs are constants, since measured ones would not be reproducible.
+class HostResources {
+ public:
+  // `event_queue` stands for the main thread of `host`.
+  HostResources(Scheduler& host, EventQueue& event_queue, const HostCapacity& capacity)
+      : host_(host), event_queue_(event_queue), capacity_(capacity) {}
+
+  // Returns when the message has left the network interface.
+  Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);
+  void ReceiveDatagram(uint16_t port, size_t size);
+  void SendStreamMessage(size_t size);
+  // As in `EventLoop`, such messages are background tasks: they run in order, and yield to all other due
+  // tasks every 5 ms.
+  void ReceiveStreamMessage(size_t size, std::function<void()> handle_message);
+
+  // Sets the usage per second of traffic that is not simulated packet by packet.
+  void SetBackgroundRate(const HostUsage& rate);
+  void DropBacklog();
+
+  // Cumulative, with the background.
+  HostUsage GetUsage() const;
+  uint64_t GetStreamMessageCount() const { return stream_message_count_; }
+
+ private:
+  // Returns when the work is done and its output has left.
+  Timestamp AddWork(const HostUsage& work);
+  void HandleStreamMessages();
+
+  Scheduler& host_;
+  EventQueue& event_queue_;
+  const HostCapacity capacity_;
+  ServiceQueue main_thread_;
+  ServiceQueue media_threads_;
+  ServiceQueue network_interface_;
+  HostUsage usage_;
+  HostUsage background_rate_;
+  Timestamp background_start_time_;
+  uint64_t stream_message_count_ = 0;
+  std::deque<std::pair<size_t, std::function<void()>>> stream_messages_;
+  bool is_stream_task_scheduled_ = false;
+};
+
+}  // namespace ronde::simulation

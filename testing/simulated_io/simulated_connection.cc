@@ -1,0 +1,122 @@
+#include "testing/simulated_io/simulated_connection.h"
+
+#include <vector>
+
+#include "testing/simulated_io/simulated_world.h"
+
+namespace ronde::simulation {
+namespace {
+
+constexpr TimeDelta kRetransmissionTimeout = 200ms;
+
+}  // namespace
+
+// One direction of a connection. It outlives the sender's end, as the kernel's send queue does.
+class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  Channel(SimulatedHost& source, SimulatedHost& destination) : source_(source), destination_(destination) {}
+
+  struct Segment {
+    std::function<void()> task;
+    // The kernel handles it, even while the process is paused or after its crash.
+    bool is_handshake = false;
+  };
+
+  void Send(Segment segment) {
+    if (const std::shared_ptr<Backlog> backlog = backlog_.lock())
+      return backlog->push_back(std::move(segment));
+    if (UpdateArrivalTime()) return DeliverSegment(std::move(segment));
+    const auto backlog = std::make_shared<Backlog>();
+    backlog->push_back(std::move(segment));
+    ScheduleRetransmission(backlog);
+  }
+
+  SimulatedHost& GetSource() { return source_; }
+  SimulatedHost& GetDestination() { return destination_; }
+
+ private:
+  using Backlog = std::vector<Segment>;
+
+  // Returns false if the link is blocked.
+  bool UpdateArrivalTime() {
+    const std::optional<Timestamp> time =
+        source_.GetWorld().GetNetwork().GenerateArrivalTime(source_, destination_);
+    if (time) last_arrival_time_ = std::max(last_arrival_time_, *time);
+    return time.has_value();
+  }
+
+  void DeliverSegment(Segment segment) {
+    if (!segment.is_handshake)
+      return source_.SendTask(destination_, last_arrival_time_, std::move(segment.task));
+    source_.GetWorld().SendTask(source_.GetShard(), destination_.GetShard(), last_arrival_time_,
+                                std::move(segment.task));
+  }
+
+  void ScheduleRetransmission(const std::shared_ptr<Backlog>& backlog) {
+    backlog_ = backlog;
+    source_.GetShard().GetEventQueue().ScheduleTask(source_.GetNow() + kRetransmissionTimeout,
+                                                    [self = shared_from_this(), backlog] {
+                                                      if (!self->UpdateArrivalTime())
+                                                        return self->ScheduleRetransmission(backlog);
+                                                      self->backlog_.reset();
+                                                      for (Segment& segment : *backlog)
+                                                        self->DeliverSegment(std::move(segment));
+                                                    });
+  }
+
+  SimulatedHost& source_;
+  SimulatedHost& destination_;
+  std::weak_ptr<Backlog> backlog_;  // Set while the link is blocked.
+  Timestamp last_arrival_time_;
+};
+
+// Each end is used, and destroyed once it is open, only by the thread that runs its host.
+SimulatedConnection::Pointer SimulatedConnection::Connect(SimulatedHost& client, SimulatedHost& server,
+                                                          std::function<void(const Pointer&)> on_accept) {
+  auto client_end = std::make_shared<SimulatedConnection>();
+  auto server_end = std::make_shared<SimulatedConnection>();
+  client_end->Open(client, server, server_end);
+  if (client.IsCrashed()) return client_end;
+  auto accept = [&client, &server, server_end = std::move(server_end), peer = std::weak_ptr(client_end),
+                 on_accept = std::move(on_accept)]() mutable {
+    server_end->Open(server, client, peer);
+    server.ScheduleTask(server.GetNow(), [server_end, on_accept = std::move(on_accept)] {
+      if (server_end->channel_ != nullptr) on_accept(server_end);
+    });
+  };
+  client_end->channel_->Send({std::move(accept), true});
+  return client_end;
+}
+
+void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnection&)> on_arrival) {
+  // A task that is dropped at once may own this object.
+  const std::shared_ptr<Channel> channel = channel_;
+  if (channel == nullptr) return;
+  if (HostResources* resources = channel->GetSource().GetResources()) resources->SendStreamMessage(size);
+  auto deliver = [weak_peer = peer_, on_arrival = std::move(on_arrival)] {
+    const Pointer peer = weak_peer.lock();
+    if (peer != nullptr && peer->channel_ != nullptr) on_arrival(*peer);
+  };
+  channel->Send({[&host = channel->GetDestination(), size, deliver = std::move(deliver)]() mutable {
+    HostResources* resources = host.GetResources();
+    resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver)) : deliver();
+  }});
+}
+
+void SimulatedConnection::Close() {
+  Send(0, [](SimulatedConnection& peer) {
+    peer.channel_ = nullptr;
+    if (const std::function<void()> callback = peer.on_close) callback();
+  });
+  channel_ = nullptr;
+}
+
+void SimulatedConnection::Open(SimulatedHost& host, SimulatedHost& peer_host,
+                               std::weak_ptr<SimulatedConnection> peer) {
+  channel_ = std::make_shared<Channel>(host, peer_host);
+  peer_ = std::move(peer);
+  crash_observer_ = host.AddCrashObserver([this] { Close(); });
+  if (host.IsCrashed()) Close();
+}
+
+}  // namespace ronde::simulation

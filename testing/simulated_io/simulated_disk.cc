@@ -1,0 +1,123 @@
+#include "testing/simulated_io/simulated_disk.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ronde::simulation {
+namespace {
+
+Error MakeNotFoundError(const std::string& name) {
+  return {ErrorCode::kNotFound, fmt::format("file name={} does not exist", name)};
+}
+
+Bytes CopyRange(const Bytes& contents, uint64_t offset, size_t size) {
+  const ByteView tail = ByteView(contents).subspan(std::min<uint64_t>(offset, contents.size()));
+  return {tail.begin(), tail.begin() + std::min(size, tail.size())};
+}
+
+void OverwriteRange(Bytes& contents, uint64_t offset, ByteView data) {
+  if (data.empty()) return;
+  contents.resize(std::max<uint64_t>(contents.size(), offset + data.size()));
+  std::ranges::copy(data, contents.begin() + offset);
+}
+
+}  // namespace
+
+void SimulatedDisk::WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) {
+  ScheduleOperation([this, name = std::move(name), offset, data = std::move(data),
+                     callback = std::move(callback)]() mutable {
+    if (is_full_ && !data.empty()) data.resize(random_source_.GenerateBelow(data.size()));
+    File& file = files_[name];
+    Bytes overwritten_data = CopyRange(file.contents, offset, data.size());
+    file.unsynced_writes.push_back(
+        {offset, std::move(data), std::move(overwritten_data), file.contents.size()});
+    OverwriteRange(file.contents, offset, file.unsynced_writes.back().data);
+    if (!is_full_) return callback(kOk);
+    callback(Error{ErrorCode::kResourceExhausted, fmt::format("no space left for file name={}", name)});
+  });
+}
+
+void SimulatedDisk::SyncFile(std::string name, StatusCallback callback) {
+  ScheduleOperation([this, name = std::move(name), callback = std::move(callback)] {
+    const auto iterator = files_.find(name);
+    if (iterator == files_.end()) return callback(MakeNotFoundError(name));
+    iterator->second.is_entry_synced = true;
+    iterator->second.unsynced_writes.clear();
+    callback(kOk);
+  });
+}
+
+void SimulatedDisk::ReadFile(std::string name, uint64_t offset, size_t size,
+                             std::function<void(Result<Bytes>)> callback) {
+  ScheduleOperation([this, name = std::move(name), offset, size, callback = std::move(callback)] {
+    const auto iterator = files_.find(name);
+    if (iterator == files_.end()) return callback(MakeNotFoundError(name));
+    callback(CopyRange(iterator->second.contents, offset, size));
+  });
+}
+
+void SimulatedDisk::RemoveFile(std::string name, StatusCallback callback) {
+  ScheduleOperation([this, name = std::move(name), callback = std::move(callback)] {
+    callback(files_.erase(name) > 0 ? Status(kOk) : MakeNotFoundError(name));
+  });
+}
+
+void SimulatedDisk::ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) {
+  ScheduleOperation([this, callback = std::move(callback)] {
+    std::vector<FileInfo> listing;
+    listing.reserve(files_.size());
+    for (const auto& [name, file] : files_) listing.push_back({name, file.contents.size()});
+    callback(std::move(listing));
+  });
+}
+
+void SimulatedDisk::LosePower() {
+  last_completion_time_ = {};
+  std::erase_if(files_, [this](const auto& entry) {
+    return !entry.second.is_entry_synced && random_source_.GenerateBoolean(0.5);
+  });
+  for (auto& [name, file] : files_) {
+    for (auto write = file.unsynced_writes.rbegin(); write != file.unsynced_writes.rend(); ++write) {
+      OverwriteRange(file.contents, write->offset, write->overwritten_data);
+      file.contents.resize(write->previous_file_size);
+    }
+    for (const UnsyncedWrite& write : file.unsynced_writes) {
+      const std::array<size_t, 3> kept_sizes = {0, random_source_.GenerateBelow(write.data.size() + 1),
+                                                write.data.size()};
+      const size_t kept_size = kept_sizes[random_source_.GenerateBelow(kept_sizes.size())];
+      OverwriteRange(file.contents, write.offset, ByteView(write.data).first(kept_size));
+    }
+    file.unsynced_writes.clear();
+    file.is_entry_synced = true;
+  }
+}
+
+void SimulatedDisk::CorruptByte(const std::string& name, uint64_t offset) {
+  files_.at(name).contents.at(offset) ^= 0xff;
+}
+
+void SimulatedDisk::CorruptFiles() {
+  for (const auto& [name, file] : files_) {
+    if (!file.contents.empty()) CorruptByte(name, random_source_.GenerateBelow(file.contents.size()));
+  }
+}
+
+SimulatedDisk::Snapshot SimulatedDisk::TakeSnapshot() const {
+  Snapshot snapshot;
+  for (const auto& [name, file] : files_) snapshot[name] = file.contents;
+  return snapshot;
+}
+
+void SimulatedDisk::RestoreSnapshot(const Snapshot& snapshot) {
+  files_.clear();
+  for (const auto& [name, contents] : snapshot)
+    files_[name] = {.contents = contents, .is_entry_synced = true};
+}
+
+void SimulatedDisk::ScheduleOperation(std::function<void()> operation) {
+  last_completion_time_ = std::max(last_completion_time_, scheduler_.GetNow() + latency_);
+  scheduler_.ScheduleTask(last_completion_time_, std::move(operation));
+}
+
+}  // namespace ronde::simulation

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/io/metadata_store.h"
+#include "testing/simulated_io/random_source.h"
+#include "testing/simulated_io/service_queue.h"
+
+namespace ronde::simulation {
+
+class SimulatedHost;
+class SimulatedWorld;
+
+// The etcd cluster that all hosts share through `SimulatedHost::GetMetadataStore`. Its faults are
+// independent of those of the network. It runs on the serial shard.
+class SimulatedMetadataService {
+ public:
+  // After this time, a transaction without a response fails with kTimeout.
+  static constexpr TimeDelta kTransactionTimeout = 1s;
+
+  // Cumulative, for the transactions of hosts.
+  struct Load {
+    uint64_t read_count = 0;   // Transactions without writes.
+    uint64_t write_count = 0;  // The other transactions.
+    uint64_t watch_event_count = 0;
+    TimeDelta busy_time{};
+  };
+
+  explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}
+
+  // Adds the commit latency and the throughput limit of a real etcd cluster.
+  void LimitThroughput() { is_throughput_limited_ = true; }
+  const Load& GetLoad() const { return load_; }
+  size_t GetKeyCount() const { return entries_.size(); }
+
+  // A request, a response and a watch event each take `latency` plus up to `jitter`. The default is 1 ms.
+  void SetLatency(TimeDelta latency, TimeDelta jitter = {});
+  // During an outage transactions time out and watches stall. A watch that missed changes gets a snapshot.
+  void SetAvailable(bool is_available);
+  void SetReachable(const SimulatedHost& host, bool is_reachable);
+  // The share of transactions that time out. A third of them each are applied at once, applied after the
+  // timeout, and never applied.
+  void SetUnknownOutcomeProbability(double probability) { unknown_outcome_probability_ = probability; }
+
+  // Direct access, without latency or faults.
+  Result<MetadataResponse> ApplyTransaction(const MetadataTransaction& transaction);
+  std::vector<MetadataEntry> ReadRange(const MetadataRange& range) const;
+  uint64_t GetTransactionCount() const { return transaction_count_; }
+
+  std::unique_ptr<MetadataStore> CreateClient(SimulatedHost& host);
+
+ private:
+  class Client;
+  struct Watch {
+    SimulatedHost* host = nullptr;
+    std::string prefix;
+    // Owned and called by the host's thread.
+    std::weak_ptr<std::function<void(const MetadataChanges&)>> callback;
+    bool needs_snapshot = true;
+    Timestamp last_delivery_time;
+  };
+
+  bool IsConnected(const SimulatedHost& host) const;
+  TimeDelta GenerateLatency(RandomSource& random) const { return latency_ + random.GenerateDelay(jitter_); }
+  // Returns when the transaction, which arrives now, is applied.
+  Timestamp QueueTransaction(const MetadataTransaction& transaction);
+  // Returns when a message that the service sends now arrives.
+  Timestamp GenerateArrivalTime();
+  void ApplyWrites(const std::vector<MetadataWrite>& writes);
+  void SendChanges(Watch& watch, MetadataChanges changes);
+  void SendMissingSnapshots();
+
+  SimulatedWorld& world_;
+  TimeDelta latency_ = 1ms;
+  TimeDelta jitter_{};
+  bool is_available_ = true;
+  double unknown_outcome_probability_ = 0;
+  std::set<uint32_t> unreachable_ips_;
+
+  Revision revision_ = 1;
+  uint64_t transaction_count_ = 0;
+  std::map<std::string, MetadataEntry> entries_;
+  // By the host's index and its own count of watches.
+  std::map<std::pair<uint32_t, uint64_t>, Watch> watches_;
+  bool is_throughput_limited_ = false;
+  ServiceQueue log_queue_;
+  Load load_;
+};
+
+}  // namespace ronde::simulation

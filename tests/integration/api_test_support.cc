@@ -1,0 +1,191 @@
+#include "tests/integration/api_test_support.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/auth/tokens.h"
+#include "gateway/webhook/webhook_sender.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+const DtlsContext& GetDtlsContext() {
+  static const DtlsContext kContext;
+  return kContext;
+}
+
+std::vector<OfferedTrack> ListSendingTracks() {
+  return {{MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}},
+          {MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}}};
+}
+
+// A crash of the host drops its tasks, and so the requests and answers in flight.
+class SimulatedWebhookTransport : public WebhookTransport {
+ public:
+  using Receiver = std::function<Status(const std::string& body, const std::string& signature)>;
+
+  SimulatedWebhookTransport(simulation::SimulatedHost& host, Receiver receiver)
+      : host_(host), receiver_(std::move(receiver)) {}
+
+  void PostJson(std::string body, std::string signature, std::function<void(Status)> callback) override {
+    host_.ScheduleTask(host_.GetNow() + 20ms, [=, this] {
+      host_.ScheduleTask(host_.GetNow() + 20ms, std::bind_front(callback, receiver_(body, signature)));
+    });
+  }
+
+ private:
+  simulation::SimulatedHost& host_;
+  const Receiver receiver_;
+};
+
+}  // namespace
+
+std::string CreatePublisherSdp(Scheduler& scheduler) {
+  return ClientOffer(scheduler, GetDtlsContext(), ListSendingTracks()).GetSdp();
+}
+
+ScriptedParticipant::ScriptedParticipant(simulation::SimulatedHost& host, const ClusterEndpoints& endpoints,
+                                         const CallId& call_id, const std::string& identity)
+    : join_token(CreateJoinToken(
+          {.call_id = call_id, .identity = identity, .expiry_time = host.GetWallTime() + 100h},
+          endpoints.keys.token_key)),
+      host_(host),
+      endpoints_(endpoints) {}
+
+void ScriptedParticipant::Connect(int index, bool uses_join_token) {
+  guard_.CancelCallbacks();
+  connection_.reset();
+  web_socket_.reset();
+  last_messages_.clear();
+  node_index = index;
+  is_open = true;
+  host_.ConnectWebSocket(
+      endpoints_.http_addresses.at(index), "/v1/signal", 500ms,
+      guard_.Bind([this, uses_join_token](Result<std::unique_ptr<WebSocket>> web_socket) {
+        is_open = web_socket.IsOk();
+        if (!is_open) return;
+        web_socket_ = *std::move(web_socket);
+        web_socket_->SetCallbacks(
+            {std::bind_front(&ScriptedParticipant::HandleMessage, this), [this] { is_open = false; }});
+        SendJoin(uses_join_token || resume_token_.empty());
+      }));
+}
+
+void ScriptedParticipant::SendJoin(bool uses_join_token) {
+  std::vector<OfferedTrack> tracks = has_sources ? ListSendingTracks() : std::vector<OfferedTrack>();
+  tracks.push_back({MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}});
+  offer_.emplace(host_, GetDtlsContext(), tracks);
+  json::object join = json::parse(R"({"type": "join", "version": 1, "view": {"layout": "main"}, "sources": [
+      {"kind": "microphone", "mid": "0"},
+      {"kind": "camera", "mid": "1", "layers": [{"width": 320, "height": 180, "frame_rate": 15, "bitrate_kbps": 100}]}]})")
+                          .as_object();
+  if (!has_sources) join["sources"] = json::array();
+  join["sdp"] = offer_->GetSdp();
+  if (uses_join_token) {
+    join["token"] = join_token;
+  } else {
+    join["resume"] = {{"token", resume_token_}, {"generation", ++generation_}};
+  }
+  SendMessage(json::serialize(join));
+  if (!pipelined_message.empty()) SendMessage(pipelined_message);
+}
+
+void ScriptedParticipant::HandleMessage(std::string_view text) {
+  const json::value message = json::parse(text);
+  last_messages_[std::string(message.at("type").as_string())] = message;
+  if (const json::value* token = message.as_object().if_contains("resume_token"))
+    resume_token_ = token->as_string();
+  if (message.at("type") != "joined") return;
+  socket_ = host_.BindDatagramSocket();
+  connection_ = *offer_->AcceptAnswer(message.at("sdp").as_string(), *socket_, counters_, {}, {});
+}
+
+json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {
+  const auto entry = last_messages_.find(type);
+  return entry != last_messages_.end() ? entry->second : json::value();
+}
+
+ApiTest::ApiTest(uint64_t seed, int encoder_slots)
+    : world_(seed),
+      cluster_(world_, {.node_count = kNodeCount, .encoder_slots = encoder_slots}, nullptr,
+               [this](simulation::SimulatedHost& host) {
+                 return transports_
+                     .emplace_back(std::make_unique<SimulatedWebhookTransport>(
+                         host, std::bind_front(&ApiTest::ReceiveWebhook, this)))
+                     .get();
+               }),
+      client_host_(cluster_.AddClientHost()) {
+  EXPECT_TRUE(cluster_.WaitUntilReady());
+  world_.RunFor(1s);
+}
+
+Status ApiTest::ReceiveWebhook(const std::string& body, const std::string& signature) {
+  const WallTime time(std::stoll(signature.substr(2)) * 1s);
+  EXPECT_EQ(signature, CreateWebhookSignature(SimulatedCluster::kWebhookSecret, time, body));
+  const json::value request = json::parse(body);
+  checker_.CheckSchema(request, "WebhookRequest");
+  const int status = get_receiver_status_();
+  const Status result =
+      status == 200 ? Status(kOk) : Error{ErrorCode::kUnavailable, fmt::format("status={}", status)};
+  if (status != 200 && status != 0) return result;
+  for (const json::value& event : request.at("events").as_array()) {
+    if (event_ids_.emplace(event.at("id").as_string()).second) {
+      events_.push_back(event);
+    } else {
+      ++repeated_event_count_;
+    }
+  }
+  return result;
+}
+
+HttpResponse ApiTest::SendRequest(const HttpRequest& request) {
+  std::optional<Result<HttpResponse>> response;
+  client_host_.SendHttpRequest(cluster_.GetEndpoints().http_addresses.at(api_node_index_), request, 30s,
+                               [&](Result<HttpResponse> result) { response = std::move(result); });
+  RONDE_CHECK(world_.RunUntil([&] { return response.has_value(); }, 31s));
+  checker_.CheckExchange(request, **response);
+  return **response;
+}
+
+json::value ApiTest::RequestJson(const std::string& method, const std::string& target,
+                                 const std::string& body, int expected_status) {
+  const HttpResponse response =
+      SendRequest({method, target, "Bearer " + cluster_.GetEndpoints().keys.api_key, body});
+  EXPECT_EQ(response.status, expected_status)
+      << method << " " << target << " " << body << ": " << response.body;
+  return json::parse(response.body);
+}
+
+ScriptedParticipant& ApiTest::Join(const std::string& identity, int node_index, const CallId& call_id) {
+  ScriptedParticipant& participant =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id, identity);
+  participant.Connect(node_index);
+  EXPECT_TRUE(world_.RunUntil([&] { return participant.IsInCall(); }, 3s))
+      << participant.FindLastMessage("error");
+  return participant;
+}
+
+std::string ApiTest::WaitForEviction(ScriptedParticipant& participant) {
+  EXPECT_TRUE(world_.RunUntil([&] { return !participant.is_open; }, 3s));
+  json::error_code error;
+  const json::value message = participant.FindLastMessage("error");
+  const json::value* reason = message.find_pointer("/reason", error);
+  return reason != nullptr ? std::string(reason->as_string()) : json::serialize(message);
+}
+
+int ApiTest::FindController(const CallId& call_id) {
+  return RequestJson("GET", "/v1/calls/" + call_id).at("controller_node").to_number<int>();
+}
+
+void ApiTest::RestartAllNodes() {
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  for (int index = 0; index < kNodeCount; ++index)
+    EXPECT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  EXPECT_TRUE(cluster_.WaitUntilReady());
+}
+
+}  // namespace ronde::tools

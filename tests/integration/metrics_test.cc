@@ -1,0 +1,72 @@
+#include <boost/json/value_to.hpp>
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/scripted_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+class MetricsTest : public ApiTest {
+ protected:
+  std::string Scrape(int node_index) {
+    api_node_index_ = node_index;
+    return SendRequest({"GET", "/metrics", "Bearer " + cluster_.GetEndpoints().keys.api_key}).body;
+  }
+
+  // Sums a series over the nodes from `first_node_index` on.
+  double SumSeries(const std::string& series, int first_node_index = 0) {
+    double sum = 0;
+    for (int index = first_node_index; index < kNodeCount; ++index) {
+      const std::string page = Scrape(index);
+      const size_t offset = page.find("\n" + series + " ");
+      if (offset != std::string::npos) sum += std::stod(page.substr(offset + series.size() + 2));
+    }
+    return sum;
+  }
+};
+
+TEST_F(MetricsTest, IdleNodeExportsEveryMetricOfTheAlertRules) {
+  std::stringstream file;
+  file << std::ifstream(RONDE_SOURCE_DIRECTORY "/packaging/alerts.yml").rdbuf();
+  const std::string rules = file.str();
+  const std::regex metric_name("ronde_\\w+");
+  const std::vector<std::string> names(std::sregex_token_iterator(rules.begin(), rules.end(), metric_name),
+                                       {});
+  ASSERT_FALSE(names.empty());
+  const std::string page = Scrape(0);
+  for (const std::string& name : names) EXPECT_THAT(page, testing::HasSubstr("\n" + name + " "));
+}
+
+TEST_F(MetricsTest, FollowsRecordedCallAndItsRepair) {
+  ScriptedRoom room(world_, cluster_,
+                    "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\n"
+                    "a=rtpmap:97 H264/90000\na=fmtp:97 packetization-mode=1\n");
+  ASSERT_EQ(room.Dial(4, "secret-call").status, 200);
+  room.StartCamera();
+  const auto recording_id = boost::json::value_to<std::string>(
+      RequestJson("POST", "/v1/recordings", R"({"call_id": "secret-call"})").at("recording_id"));
+  world_.RunFor(5s);
+  for (const char* series :
+       {"ronde_participants", "ronde_calls", "ronde_encoder_slots_used", "ronde_recorded_calls",
+        R"(ronde_subscriptions{mode="transcode",reason="composite"})"})
+    EXPECT_EQ(SumSeries(series), 1) << series;
+  EXPECT_GE(SumSeries("ronde_recording_segments_saved_total"), 1);
+  EXPECT_THAT(Scrape(4), testing::Not(testing::HasSubstr("secret-call")));
+  RequestJson("POST", "/v1/recordings/" + recording_id + "/stop");
+  EXPECT_EQ(SumSeries("ronde_degraded_recordings"), 0);
+
+  for (int index = 2; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, true));
+  cluster_.KillNode(0);
+  cluster_.KillNode(1);
+  world_.RunFor(10s);
+  EXPECT_GE(SumSeries("ronde_degraded_recordings", 2), 1);
+  for (int index = 2; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, false));
+  world_.RunFor(60s);
+  EXPECT_EQ(SumSeries("ronde_degraded_recordings", 2), 0);
+}
+
+}  // namespace
+}  // namespace ronde::tools

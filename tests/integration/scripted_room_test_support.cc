@@ -1,0 +1,127 @@
+#include "tests/integration/scripted_room_test_support.h"
+
+#include <fmt/format.h>
+
+#include "rtc/sip/room_headers.h"
+#include "rtc/sip/sip_credentials.h"
+
+namespace ronde::tools {
+
+ScriptedRoom::ScriptedRoom(simulation::SimulatedWorld& world, SimulatedCluster& cluster,
+                           std::string sdp_template)
+    : host(cluster.AddClientHost()),
+      sip_socket(host.BindDatagramSocket(kSipPort)),
+      endpoint(host, {.udp = sip_socket.get(), .address = host.GetAddress(kSipPort)}, counters,
+               std::bind_front(&ScriptedRoom::HandleRequest, this)),
+      connection(host, counters, sockets, {.cname = "room"},
+                 {.on_frame = [this](const ReceivedFrame& frame) { frames.push_back(frame); },
+                  .on_keyframe_needed =
+                      [this] {
+                        if (requests_keyframes)
+                          connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0);
+                      },
+                  .on_keyframe_requested = [this] { is_keyframe_requested_ = true; },
+                  .on_estimate_changed = [] {}}),
+      world_(world),
+      endpoints_(cluster.GetEndpoints()),
+      sdp_template_(std::move(sdp_template)) {
+  sockets[MediaKind::kAudio] = {host.BindDatagramSocket(kAudioPort), host.BindDatagramSocket(kAudioPort + 1)};
+  sockets[MediaKind::kVideo] = {host.BindDatagramSocket(kVideoPort), host.BindDatagramSocket(kVideoPort + 1)};
+}
+
+SipMessage ScriptedRoom::CreateInvite(int node_index, const CallId& call_id) {
+  const SocketAddress& node = endpoints_.sip_addresses.at(node_index);
+  const std::string uri = fmt::format(
+      "sip:{}*{}@{}", call_id, CreateSipPin(call_id, host.GetWallTime() + 24h, endpoints_.keys.token_key),
+      node.ToString());
+  dialog = {.call_id = GenerateSipToken(host),
+            .local = {"sip:room@example.com", "room-tag"},
+            .remote = {uri},
+            .remote_target = {uri},
+            .next_hop = {SipProtocol::kUdp, node}};
+  SipMessage invite = CreateRequest("INVITE");
+  invite.SetBody(kSdpContentType, FormatSdp());
+  return invite;
+}
+
+SipMessage ScriptedRoom::Dial(int node_index, const CallId& call_id,
+                              const std::function<void(SipMessage&)>& edit_invite) {
+  SipMessage invite = CreateInvite(node_index, call_id);
+  if (edit_invite) edit_invite(invite);
+  return SendRequest(std::move(invite));
+}
+
+SipMessage ScriptedRoom::CreateRequest(std::string_view method) {
+  SipMessage request = dialog.CreateRequest(method);
+  // As behind a NAT.
+  request.contact = SipUri{"sip:room@192.168.0.2:5070"};
+  return request;
+}
+
+SipMessage ScriptedRoom::SendRequest(SipMessage request) {
+  std::optional<SipMessage> result;
+  endpoint.SendRequest(std::move(request), dialog.next_hop, [&](const SipMessage& response) {
+    result = response;
+    if (!response.IsSuccess() || !response.HasSdp()) return;
+    dialog.remote = response.to;
+    dialog.RefreshTarget(response, dialog.next_hop);
+    ApplyDescription(response);
+  });
+  RONDE_CHECK(world_.RunUntil([&] { return result.has_value(); }, 2 * kSipTransactionTimeout));
+  return *result;
+}
+
+SipMessage ScriptedRoom::SendOffer(std::string sdp_template) {
+  sdp_template_ = std::move(sdp_template);
+  SipMessage invite = CreateRequest("INVITE");
+  invite.SetBody(kSdpContentType, FormatSdp());
+  return SendRequest(std::move(invite));
+}
+
+void ScriptedRoom::StartCamera() {
+  camera_timer_
+      .emplace(host,
+               [this] {
+                 const FrameStamp stamp{.source = {ParticipantId{1}},
+                                        .capture_time = host.GetNow().time_since_epoch()};
+                 const auto frame = std::make_shared<Frame>(
+                     camera_.GenerateFrame(stamp, std::exchange(is_keyframe_requested_, false)));
+                 connection.SendFrame(SipMediaConnection::kVideoSendTrack, 0, frame, rtp_timestamp_ += 3000,
+                                      std::nullopt);
+               })
+      .StartPeriodic(33'333us);
+}
+
+std::string ScriptedRoom::FormatSdp() const {
+  return fmt::format(fmt::runtime(sdp_template_), fmt::arg("ip", host.GetAddress(0).FormatIp()),
+                     fmt::arg("audio", kAudioPort), fmt::arg("video", kVideoPort));
+}
+
+size_t ScriptedRoom::CountRequests(std::string_view method) const {
+  return std::ranges::count(requests, method, &SipMessage::method);
+}
+
+size_t ScriptedRoom::CountKeyframes() const {
+  return std::ranges::count_if(frames,
+                               [](const ReceivedFrame& received) { return received.frame->is_keyframe; });
+}
+
+void ScriptedRoom::HandleRequest(const SipMessage& request, const SipPeer& peer) {
+  if (request.method == "ACK") return;
+  requests.push_back(request);
+  is_keyframe_requested_ |= request.body == kFastUpdateBody;
+  SipMessage response = CreateSipResponse(request, request.method == "INVITE" ? reinvite_status : 200);
+  if (request.method == "INVITE" && response.IsSuccess()) {
+    dialog.RefreshTarget(request, peer);
+    ApplyDescription(request);
+    response.session_expires = request.session_expires;
+    response.SetBody(kSdpContentType, FormatSdp());
+  }
+  endpoint.SendResponse(response, peer);
+}
+
+void ScriptedRoom::ApplyDescription(const SipMessage& message) {
+  connection.Negotiate(*ParseSipDescription(FormatSdp()), *ParseSipDescription(message.body));
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "gateway/sip/room_participant.h"
+#include "media/stamp/synthetic_video_stream.h"
+#include "rtc/sip/sip_dialog.h"
+#include "rtc/sip/sip_endpoint.h"
+#include "rtc/sip/sip_media_connection.h"
+#include "tools/simulator/simulated_cluster.h"
+
+namespace ronde::tools {
+
+// A room system that a test drives message by message. Its SDP is the test's text, in which {ip}, {audio} and
+// {video} stand for its address and RTP ports. RTCP uses the next ports.
+class ScriptedRoom {
+ public:
+  static constexpr uint16_t kSipPort = 5060;
+  static constexpr uint16_t kAudioPort = 6000;
+  static constexpr uint16_t kVideoPort = 6002;
+
+  ScriptedRoom(simulation::SimulatedWorld& world, SimulatedCluster& cluster, std::string sdp_template);
+
+  // Starts a new dialog, with the call's PIN.
+  SipMessage CreateInvite(int node_index, const CallId& call_id);
+  // Returns the final response. `edit_invite` may change the INVITE.
+  SipMessage Dial(int node_index, const CallId& call_id,
+                  const std::function<void(SipMessage&)>& edit_invite = {});
+  SipMessage CreateRequest(std::string_view method);
+  SipMessage SendRequest(SipMessage request);
+  // Replaces the room's SDP, and offers it.
+  SipMessage SendOffer(std::string sdp_template);
+  // Sends 30 frames/s, with keyframes only on request.
+  void StartCamera();
+  std::string FormatSdp() const;
+  size_t CountRequests(std::string_view method) const;
+  size_t CountKeyframes() const;
+
+  simulation::SimulatedHost& host;
+  Counters counters;
+  const std::unique_ptr<DatagramSocket> sip_socket;
+  PerMediaKind<RtpSockets> sockets;
+  SipEndpoint endpoint;
+  SipDialog dialog;
+  SipMediaConnection connection;
+  std::vector<SipMessage> requests;  // From the nodes, without ACKs.
+  std::vector<ReceivedFrame> frames;
+  int reinvite_status = 200;
+  bool requests_keyframes = false;  // After a loss.
+
+ private:
+  void HandleRequest(const SipMessage& request, const SipPeer& peer);
+  void ApplyDescription(const SipMessage& message);
+
+  simulation::SimulatedWorld& world_;
+  const ClusterEndpoints& endpoints_;
+  std::string sdp_template_;
+  bool is_keyframe_requested_ = false;
+  SyntheticVideoStream camera_{Codec::kH264, kRoomCameraFormat, 1};
+  uint32_t rtp_timestamp_ = 0;
+  std::optional<Timer> camera_timer_;
+};
+
+}  // namespace ronde::tools

@@ -1,0 +1,589 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "media/stamp/frame_stamp.h"
+#include "rtc/sip/room_headers.h"
+#include "tests/integration/scripted_room_test_support.h"
+#include "tools/loadgen/emulated_socket.h"
+#include "tools/loadgen/speech_payload.h"
+
+namespace ronde::tools {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ContainsRegex;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::SizeIs;
+
+constexpr std::string_view kMode1 =
+    "a=fmtp:97 profile-level-id=42e01f;packetization-mode=1\na=rtcp-fb:* nack pli\n";
+
+std::string CreateSdp(std::string_view video_attributes = kMode1, std::string_view ip = "{ip}") {
+  return fmt::format(
+      "v=0\nc=IN IP4 {}\nm=audio {{audio}} RTP/AVP 0\nm=video {{video}} RTP/AVP 97\na=rtpmap:97 "
+      "H264/90000\n{}",
+      ip, video_attributes);
+}
+
+class SipRoomTest : public ::testing::Test {
+ protected:
+  explicit SipRoomTest(int encoder_slots = 24)
+      : cluster_(world_, {.node_count = 5, .encoder_slots = encoder_slots}) {
+    EXPECT_TRUE(cluster_.WaitUntilReady());
+    world_.RunFor(1s);
+  }
+
+  ScriptedRoom& AddRoom(std::string sdp = CreateSdp()) {
+    return rooms_.emplace_back(world_, cluster_, std::move(sdp));
+  }
+
+  ScriptedRoom& DialRoom(std::string sdp = CreateSdp()) {
+    ScriptedRoom& room = AddRoom(std::move(sdp));
+    EXPECT_EQ(room.Dial(0, "call").status, 200);
+    room.StartCamera();
+    EXPECT_TRUE(WaitForOwnTile(room));
+    return room;
+  }
+
+  // The room's camera reaches the composite, and that reaches the room.
+  bool WaitForOwnTile(const ScriptedRoom& room, TimeDelta timeout = 3s) {
+    const TimeDelta start_time = world_.GetNow().time_since_epoch();
+    return world_.RunUntil(
+        [&] {
+          if (room.frames.empty()) return false;
+          const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload);
+          return !stamp.tiles.empty() && stamp.tiles.front().capture_time > start_time;
+        },
+        timeout);
+  }
+
+  bool WaitForHeight(const ScriptedRoom& room, int height) {
+    return world_.RunUntil([&] { return !room.frames.empty() && room.frames.back().frame->height == height; },
+                           5s);
+  }
+
+  uint64_t SumCounter(const std::string& name) {
+    uint64_t sum = 0;
+    for (int index = 0; index < 5; ++index) sum += Counters(cluster_.GetNodeCounters(index)).GetCounter(name);
+    return sum;
+  }
+
+  std::vector<MetadataEntry> ListRoomKeys() {
+    std::optional<Result<MetadataResponse>> response;
+    cluster_.AddClientHost().GetMetadataStore().ExecuteTransaction(
+        {.reads = {{"/ronde/room", true}}}, [&](auto result) { response = std::move(result); });
+    RONDE_CHECK(world_.RunUntil([&] { return response.has_value(); }, 2s));
+    return (*response)->reads.front();
+  }
+
+  void RestartAllNodes() {
+    for (int index = 0; index < 5; ++index) cluster_.KillNode(index);
+    for (int index = 0; index < 5; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  }
+
+  // Puts the room's video and its RTCP behind `link_`.
+  ScriptedRoom& DialRoomBehindLink() {
+    ScriptedRoom& room = AddRoom();
+    link_.emplace(LinkModel(room.host, {DataRate::FromKbps(4000), 15ms}),
+                  LinkModel(room.host, {DataRate::FromKbps(4000), 15ms}));
+    for (auto* socket : {&room.sockets[MediaKind::kVideo].rtp, &room.sockets[MediaKind::kVideo].rtcp})
+      *socket = std::make_unique<EmulatedSocket>(room.host, *link_, std::move(*socket));
+    EXPECT_EQ(room.Dial(0, "call").status, 200);
+    room.requests_keyframes = true;
+    room.StartCamera();
+    world_.RunFor(3s);
+    return room;
+  }
+
+  void SetDownlinkRate(int kbps) { link_->downlink.SetConditions({DataRate::FromKbps(kbps), 15ms}); }
+
+  static int GetOwner(const ScriptedRoom& room) {
+    const auto invite =
+        std::ranges::find(room.requests.rbegin(), room.requests.rend(), "INVITE", &SipMessage::method);
+    return std::stoi(std::string(invite->FindHeader(kNodeIdHeader)));
+  }
+
+  simulation::SimulatedWorld world_{1};
+  SimulatedCluster cluster_;
+  std::optional<AccessLink> link_;
+  std::deque<ScriptedRoom> rooms_;
+};
+
+TEST_F(SipRoomTest, KeepsEverySectionOfARoomSystemsOffer) {
+  ScriptedRoom& room = AddRoom(R"(v=0
+o=vendor 2 1 IN IP4 {ip}
+c=IN IP4 {ip}
+b=AS:4096
+a=X-vendor-mux: yes
+m=audio {audio} RTP/AVP 107 104 9 18 8 0 101
+a=rtpmap:107 MP4A-LATM/90000
+a=rtpmap:104 G7221/16000
+a=rtpmap:101 telephone-event/8000
+m=video 7000 RTP/AVP 97
+a=rtpmap:97 H264/90000
+a=content:slides
+m=video {video} RTP/AVP 99 97 126 34
+a=rtpmap:99 H264/90000
+a=fmtp:99 profile-level-id=640028;packetization-mode=1
+a=rtpmap:97 H264/90000
+a=fmtp:97 profile-level-id=428014;max-mbps=245000;max-fs=8160
+a=rtpmap:126 H264/90000
+a=fmtp:126 profile-level-id=428014; packetization-mode=1; max-mbps=245000; max-fs=8160
+a=content:main
+m=application 7002 UDP/BFCP *
+a=floorctrl:c-s
+m=application 7004 RTP/AVP 100
+a=rtpmap:100 H224/4800
+)");
+  EXPECT_THAT(
+      room.Dial(0, "call").body,
+      ContainsRegex("m=audio 1[0-9]{4} RTP/AVP 9\r.*m=video 0 RTP/AVP 97\r\nm=video 1[0-9]{4} RTP/AVP 126\r.*"
+                    "m=application 0 UDP/BFCP \\*\r\nm=application 0 RTP/AVP 100\r\n$"));
+  EXPECT_TRUE(WaitForHeight(room, 720));
+}
+
+TEST_F(SipRoomTest, SendsSingleUnitsInMode0AndUsesInfoForKeyframes) {
+  ScriptedRoom& room = DialRoom(CreateSdp(""));
+  // The standby needs a keyframe from the room.
+  cluster_.KillNode(0);
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_GE(room.CountRequests("INFO"), 1);
+  size_t keyframe_count = 0;
+  room.sockets[MediaKind::kVideo].rtp->SetReceiver(
+      [&](const SocketAddress&, MutableByteView packet, Timestamp) {
+        EXPECT_LE(packet.size(), 12 + RtpSession::kMaxPayloadSize);
+        EXPECT_LT(packet[12] & 0x1f, 24);
+        keyframe_count += (packet[12] & 0x1f) == 7 ? 1 : 0;
+      });
+  for (int index = 0; index < 200; ++index) {
+    SipMessage info = room.CreateRequest("INFO");
+    info.SetBody(kMediaControlContentType, std::string(kFastUpdateBody));
+    ASSERT_EQ(room.SendRequest(info).status, 200);
+    world_.RunFor(100ms);
+  }
+  EXPECT_THAT(keyframe_count, ::testing::AllOf(::testing::Ge(8), ::testing::Le(14)));
+}
+
+TEST_F(SipRoomTest, DefersARateLimitedKeyframeRequest) {
+  ScriptedRoom& room = DialRoom(CreateSdp("a=rtcp-fb:97 ccm fir\n"));
+  for (int index = 0; index < 6; ++index) {
+    const size_t initial_count = room.CountKeyframes();
+    ASSERT_TRUE(room.connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0));
+    ASSERT_TRUE(world_.RunUntil([&] { return room.CountKeyframes() > initial_count; }, 3s));
+  }
+  EXPECT_EQ(room.CountRequests("INFO"), 0);
+}
+
+TEST_F(SipRoomTest, LimitsTheKeyframesThatOneRoomsPliOrFirCausesForAnother) {
+  const ScriptedRoom& other_room = DialRoom();
+  for (const std::string_view feedback : {"a=rtcp-fb:97 nack pli\n", "a=rtcp-fb:97 ccm fir\n"}) {
+    ScriptedRoom& room = DialRoom(CreateSdp(feedback));
+    const size_t initial_count = other_room.CountKeyframes();
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_TRUE(room.connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0));
+      world_.RunFor(100ms);
+    }
+    EXPECT_THAT(other_room.CountKeyframes() - initial_count, AllOf(::testing::Ge(8), ::testing::Le(14)))
+        << feedback;
+  }
+}
+
+TEST_F(SipRoomTest, KeepsOneTileAndTheFrameRateWhileAudioOnlyRoomsJoinAndLeave) {
+  ScriptedRoom& room = DialRoom();
+  room.frames.clear();
+  for (int index = 1; index <= 4; ++index) {
+    ASSERT_EQ(AddRoom("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n").Dial(index, "call").status, 200);
+    world_.RunFor(1s);
+    if (index % 2 == 0) rooms_[index - 1].SendRequest(rooms_[index - 1].CreateRequest("BYE"));
+  }
+  ASSERT_GE(room.frames.size(), 120);
+  std::optional<TimeDelta> previous_time;
+  for (const ReceivedFrame& received : room.frames) {
+    if (received.track_index != SipMediaConnection::kVideoReceiveTrack) continue;
+    const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, received.frame->payload);
+    ASSERT_THAT(stamp.tiles, ElementsAre(Field(&TileStamp::is_late, false)));
+    const TimeDelta interval = stamp.capture_time - previous_time.value_or(stamp.capture_time - 33ms);
+    ASSERT_LT(std::chrono::abs(interval - 33'333us), 1ms);
+    previous_time = stamp.capture_time;
+  }
+}
+
+TEST_F(SipRoomTest, SendsToTheSourceOfARoomBehindNatAndToNoOtherHost) {
+  ScriptedRoom& room = AddRoom(CreateSdp(kMode1, "192.168.0.2"));
+  const SipMessage answer = room.Dial(0, "call");
+  const auto foreign_socket = cluster_.AddClientHost().BindDatagramSocket();
+  foreign_socket->SetReceiver([](const SocketAddress&, MutableByteView, Timestamp) {
+    ADD_FAILURE() << "media went to another host";
+  });
+  foreign_socket->SendDatagram(ParseSipDescription(answer.body)->streams[MediaKind::kVideo]->rtp_address,
+                               Bytes{0x80, 97, 0, 1, 0, 0, 0, 1, 0, 0, 0, 1, 0x41});
+  world_.RunFor(500ms);
+  room.StartCamera();
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(SumCounter("sip_foreign_rtp_packets"), 1);
+  cluster_.KillNode(0);
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+TEST_F(SipRoomTest, SelectsTheRungByBandwidthLevelAndTmmbr) {
+  ScriptedRoom& room = AddRoom(CreateSdp("b=AS:512\n"));
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  EXPECT_TRUE(WaitForHeight(room, 360));
+  room.SendOffer(CreateSdp("b=AS:128\nb=TIAS:1500000\n"));
+  EXPECT_TRUE(WaitForHeight(room, 720));
+  room.SendOffer(CreateSdp("a=fmtp:97 profile-level-id=42801e\n"));
+  EXPECT_TRUE(WaitForHeight(room, 360));
+
+  const SipStream video =
+      *ParseSipDescription(room.SendOffer(CreateSdp("a=rtcp-fb:* ccm tmmbr smaxpr=120\n")).body)
+           ->streams[MediaKind::kVideo];
+  EXPECT_TRUE(video.encoding.has_tmmbr);
+  Bytes tmmbr = {0x83, 205, 0, 4, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0};
+  AppendBigEndian<uint32_t>(tmmbr, 1 << 26 | 64'000 << 9);
+  const RtpSockets& sockets = room.sockets[MediaKind::kVideo];
+  bool is_acknowledged = false;
+  sockets.rtcp->SetReceiver([&](const SocketAddress&, MutableByteView packet, Timestamp) {
+    is_acknowledged |= !std::ranges::search(packet, Bytes{0x84, 205}).empty();
+    if (packet[1] != 200) return;
+    std::copy_n(&packet[4], 4, &tmmbr[12]);  // The SSRC of a sender report.
+    sockets.rtcp->SendDatagram(video.rtcp_address, tmmbr);
+  });
+  EXPECT_TRUE(WaitForHeight(room, 180));
+  EXPECT_TRUE(is_acknowledged);
+}
+
+TEST_F(SipRoomTest, HoldsResumesAndChangesFormats) {
+  ScriptedRoom& room = DialRoom();
+  for (const std::string& hold :
+       {CreateSdp(fmt::format("{}a=sendonly\n", kMode1)), CreateSdp(kMode1, "0.0.0.0")}) {
+    EXPECT_THAT(room.SendOffer(hold).body, ::testing::EndsWith("a=recvonly\r\n"));
+    EXPECT_FALSE(WaitForOwnTile(room));
+    room.SendOffer(CreateSdp());
+    EXPECT_TRUE(WaitForOwnTile(room));
+  }
+  room.SendOffer(CreateSdp("a=crypto:3 AES_CM_128_HMAC_SHA1_80 inline:" + std::string(40, 'A') + "|2^31\n"));
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(room.SendOffer("v=0\nm=audio 5 RTP/AVP 18\n").status, 488);
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+TEST_F(SipRoomTest, OffersToAnInviteWithoutSdp) {
+  ScriptedRoom& room = AddRoom(CreateSdp(""));
+  room.Dial(0, "call", [](SipMessage& invite) { invite.SetBody("", ""); });
+  // The endpoint's ACK has no answer.
+  EXPECT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 1s));
+
+  SipMessage offer;
+  room.sip_socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) {
+    offer = *SipMessage::Parse(AsText(text), source);
+  });
+  SipMessage invite = room.CreateInvite(0, "call");
+  invite.SetBody("", "");
+  room.endpoint.SendRequest(invite, room.dialog.next_hop, [](const SipMessage&) {});
+  ASSERT_TRUE(world_.RunUntil([&] { return offer.IsSuccess(); }, 1s));
+  SipMessage ack = offer;
+  ack.status = 0;
+  ack.method = "ACK";
+  ack.request_uri = *offer.contact;
+  ack.SetBody(kSdpContentType,
+              boost::replace_all_copy(room.FormatSdp(), "97", "96") + "a=fmtp:96 packetization-mode=1\n");
+  room.endpoint.GetTransport().SendText(room.dialog.next_hop, ack.ToString());
+  room.connection.Negotiate(*ParseSipDescription(ack.body), *ParseSipDescription(offer.body));
+  EXPECT_TRUE(WaitForHeight(room, 720));
+}
+
+TEST_F(SipRoomTest, RefusesInvalidRequestsWithTheirStatus) {
+  ScriptedRoom& room = AddRoom();
+  const auto dial = [&](const std::function<void(SipMessage&)>& edit_invite) {
+    return room.Dial(0, "call", edit_invite).status;
+  };
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text = "sip:call@host"; }), 401);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text.insert(4, "other-"); }), 403);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text = "sip:host"; }), 404);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.contact.reset(); }), 400);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.method = "REGISTER"; }), 405);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.content_type = "text/plain"; }), 415);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.AddHeader("Require", "100rel"); }), 420);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.session_expires = {89}; }), 422);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.to.tag = "unknown"; }), 481);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.body = "v=0\r\n"; }), 488);
+}
+
+TEST_F(SipRoomTest, RefreshesOrExpiresTheSession) {
+  const auto dial = [&](ScriptedRoom& room, bool supports_timer) {
+    const SipMessage response = room.Dial(0, "call", [&](SipMessage& invite) {
+      invite.session_expires = {90};
+      if (supports_timer) invite.AddHeader("Supported", "timer");
+    });
+    EXPECT_EQ(response.session_expires->refresher, supports_timer ? "uac" : "uas");
+  };
+  const std::string sdp = CreateSdp("b=AS:40\n");
+  ScriptedRoom& refreshed = AddRoom(sdp);
+  ScriptedRoom& refreshing = AddRoom(sdp);
+  ScriptedRoom& expiring = AddRoom(sdp);
+  for (ScriptedRoom& room : rooms_) dial(room, &room != &refreshed);
+  for (int index = 0; index < 3; ++index) {
+    world_.RunFor(40s);
+    SipMessage update = refreshing.CreateRequest("UPDATE");
+    update.session_expires = {90, "uac"};
+    update.AddHeader("Supported", "timer");
+    EXPECT_EQ(refreshing.SendRequest(update).status, 200);
+  }
+  EXPECT_EQ(refreshed.CountRequests("INVITE"), 2);
+  EXPECT_EQ(refreshed.CountRequests("BYE") + refreshing.CountRequests("BYE"), 0);
+  EXPECT_EQ(expiring.CountRequests("BYE"), 1);
+}
+
+TEST_F(SipRoomTest, ExactlyOneStandbyTakesOverEachTime) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.SetNodePaused(0, true);
+  ASSERT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(2s);
+  SipDialog former_dialog;
+  cluster_.SetNodePaused(0, false);
+  for (size_t takeover_count = 1; takeover_count <= 3; ++takeover_count) {
+    world_.RunFor(2s);
+    ASSERT_EQ(room.requests.size(), takeover_count);
+    ASSERT_EQ(SumCounter("sip_takeovers"), takeover_count);
+    ASSERT_FALSE(room.counters.GetValues().contains("sip_foreign_rtp_packets"))
+        << "a former owner has sent a packet";
+    const int owner = GetOwner(room);
+    former_dialog = room.dialog;
+    cluster_.KillNode(owner);
+    ASSERT_TRUE(WaitForOwnTile(room));
+    ASSERT_TRUE(cluster_.RestartNode(owner, EventDisk::kKept));
+    EXPECT_GT(room.requests.back().sequence_number, room.requests[takeover_count - 1].sequence_number);
+  }
+  // A request that still reaches a former owner, which has registered again, must not end the call.
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  const SipDialog current_dialog = std::exchange(room.dialog, former_dialog);
+  EXPECT_EQ(room.SendRequest(room.CreateRequest("INFO")).status, 500);
+  room.dialog = current_dialog;
+  EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  world_.RunFor(100ms);
+  cluster_.KillNode(GetOwner(room));
+  world_.RunFor(3s);
+  EXPECT_EQ(room.requests.size(), 4);
+}
+
+TEST_F(SipRoomTest, TakeoverReplacesAVideoStatusThatWasNotReplicated) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.KillNode(0);
+  ASSERT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(1s);
+  ASSERT_THAT(room.requests, SizeIs(1));
+  EXPECT_EQ(room.requests.back().FindHeader(kVideoStatusHeader), "transcode composite");
+}
+
+TEST_F(SipRoomTest, SurvivesTheWinnerFailingBeforeItReplicates) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.KillNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return SumCounter("sip_takeovers") == 1; }, 2s));
+  for (int index = 1; index < 5; ++index) {
+    if (cluster_.GetNodeCounters(index).GetValues().contains("sip_takeovers")) cluster_.KillNode(index);
+  }
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(SumCounter("sip_takeovers"), 2);
+}
+
+TEST_F(SipRoomTest, EndsThePreviousOwnersFrameBeforeTheFirstKeyframe) {
+  ScriptedRoom& room = DialRoom();
+  cluster_.KillNode(0);
+  world_.RunFor(100ms);
+  Bytes first_packet;
+  room.sockets[MediaKind::kVideo].rtp->SetReceiver(
+      [&](const SocketAddress&, MutableByteView packet, Timestamp) {
+        if (first_packet.empty()) first_packet.assign(packet.begin(), packet.end());
+      });
+  world_.RunFor(3s);
+  EXPECT_EQ(first_packet.at(1), 0x80 | 97);  // The marker bit.
+  EXPECT_EQ(first_packet.at(12), 9);         // An access unit delimiter.
+}
+
+TEST_F(SipRoomTest, RetriesATakeoverAfterGlare) {
+  ScriptedRoom& room = DialRoom();
+  room.reinvite_status = 491;
+  cluster_.KillNode(0);
+  EXPECT_FALSE(WaitForOwnTile(room));
+  room.reinvite_status = 200;
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+TEST_F(SipRoomTest, ContinuesSrtpAfterTheSequenceNumberHasWrapped) {
+  ScriptedRoom& room = DialRoom(CreateSdp(
+      fmt::format("{}a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:{}\n", kMode1, std::string(40, 'B'))));
+  // Without a picture, these only advance the packet index.
+  const auto filler =
+      std::make_shared<Frame>(Frame{.codec = Codec::kH264, .payload = {0, 0, 0, 1, 12, 0xff}});
+  const auto advance_index = [&] {
+    for (int index = 0; index < 70'000; ++index) {
+      room.connection.SendFrame(SipMediaConnection::kVideoSendTrack, 0, filler, 0, std::nullopt);
+      if (index % 100 == 0) world_.RunFor(1ms);
+    }
+  };
+  advance_index();
+  world_.RunFor(2s);
+  cluster_.KillNode(0);
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(SumCounter("srtp_authentication_failures"), 0);
+  // The archived packet index is now three rollovers old.
+  for (int round = 0; round < 3; ++round) advance_index();
+  RestartAllNodes();
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
+  const std::string key(40, 'B');
+  ScriptedRoom& room =
+      DialRoom(CreateSdp(fmt::format("{}a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:{}\n", kMode1, key)));
+  EXPECT_THAT(ListRoomKeys(), AllOf(SizeIs(2), Each(Field(&MetadataEntry::value, Not(HasSubstr(key))))));
+  for (size_t takeover_count = 1; takeover_count <= 2; ++takeover_count) {
+    RestartAllNodes();
+    ASSERT_TRUE(WaitForOwnTile(room));
+    world_.RunFor(2s);
+    EXPECT_EQ(room.CountRequests("INVITE"), takeover_count);
+  }
+  const auto get_capture_time = [](const ReceivedFrame& received) {
+    return ReadFrameStamp(Codec::kH264, received.frame->payload)->capture_time;
+  };
+  EXPECT_EQ(std::ranges::adjacent_find(room.frames, std::greater_equal(), get_capture_time),
+            room.frames.end());
+
+  // Only the key of the last owner remains, until that is revoked.
+  EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  world_.RunFor(1s);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
+  cluster_.KillNode(GetOwner(room));
+  world_.RunFor(2s);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(0));
+}
+
+TEST_F(SipRoomTest, DeletesTheArchivedRecordOfARoomThatHasVanished) {
+  DialRoom().host.Crash();
+  RestartAllNodes();
+  world_.RunFor(45s);
+  EXPECT_EQ(SumCounter("sip_takeovers"), 1);
+  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
+}
+
+TEST_F(SipRoomTest, KeepsADelayedCameraFlaggedAfterATakeover) {
+  ScriptedRoom& room = DialRoomBehindLink();
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 400ms});
+  world_.RunFor(2s);
+  cluster_.KillNode(0);
+  world_.RunFor(4s);
+  const auto get_tiles = [&] {
+    return ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload)->tiles;
+  };
+  ASSERT_EQ(SumCounter("sip_takeovers"), 1);
+  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, true)));
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 15ms});
+  world_.RunFor(1s);
+  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, false)));
+}
+
+TEST_F(SipRoomTest, RegainsItsRungSoonWithoutTransportFeedback) {
+  ScriptedRoom& room = DialRoomBehindLink();
+  for (const auto& [kbps, height] : {std::pair(700, 360), std::pair(300, 180)}) {
+    SetDownlinkRate(kbps);
+    world_.RunFor(10s);
+    // The room stays on the highest rung that fits, without a freeze.
+    room.frames.clear();
+    world_.RunFor(15s);
+    EXPECT_GE(room.frames.size(), 15 * (height == 360 ? 29 : 14));
+    EXPECT_EQ(
+        std::ranges::count(room.frames, height, [](const auto& received) { return received.frame->height; }),
+        room.frames.size());
+    SetDownlinkRate(4000);
+    const Timestamp recovery_time = world_.GetNow();
+    EXPECT_TRUE(WaitForHeight(room, 720));
+    RecordProperty(fmt::format("recovery_ms_from_{}_kbps", kbps), (world_.GetNow() - recovery_time) / 1ms);
+    world_.RunFor(10s);
+  }
+}
+
+// A speaker's audio and video have the same capture clock, so their offset is the difference of their delays.
+TEST_F(SipRoomTest, MixesAudioWithin80MsOfTheComposite) {
+  const std::string sdp =
+      boost::replace_first_copy(CreateSdp(), "RTP/AVP 0", "RTP/AVP 111\na=rtpmap:111 opus/48000/2");
+  std::deque<Timer> microphones;
+  for (int index = 0; index < 3; ++index) {
+    ScriptedRoom& speaker = AddRoom(sdp);
+    const SipMessage answer = speaker.Dial(index, "call");
+    speaker.StartCamera();
+    const ParticipantId speaker_id{std::stoull(std::string(answer.FindHeader(kParticipantIdHeader)))};
+    microphones
+        .emplace_back(
+            speaker.host,
+            [&speaker, speaker_id] {
+              const auto time_ms = static_cast<uint32_t>(speaker.host.GetNow().time_since_epoch() / 1ms);
+              const Frame packet{.codec = Codec::kOpus, .payload = WriteSpeechPayload({speaker_id, time_ms})};
+              speaker.connection.SendFrame(SipMediaConnection::kAudioSendTrack, 0,
+                                           std::make_shared<Frame>(packet), 48 * time_ms, std::nullopt);
+            })
+        .StartPeriodic(20ms);
+    world_.RunFor(7ms);
+  }
+  ScriptedRoom& listener = AddRoom(sdp);
+  ASSERT_EQ(listener.Dial(3, "call").status, 200);
+  world_.RunFor(2s);
+  listener.frames.clear();
+  world_.RunFor(10s);
+
+  std::map<ParticipantId, TimeDelta> audio_delays;
+  std::vector<TimeDelta> offsets;
+  for (const ReceivedFrame& received : listener.frames) {
+    const TimeDelta now = received.arrival_time.time_since_epoch();
+    if (received.track_index == SipMediaConnection::kAudioReceiveTrack) {
+      for (const SpeechStamp& stamp : ReadSpeechStamps(received.frame->payload))
+        audio_delays[stamp.participant_id] = now - stamp.packet_number * 1ms;
+      continue;
+    }
+    const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, received.frame->payload);
+    for (const TileStamp& tile : stamp.tiles) {
+      if (audio_delays.contains(tile.source.participant_id))
+        offsets.push_back(now - tile.capture_time - audio_delays[tile.source.participant_id]);
+    }
+  }
+  ASSERT_GE(offsets.size(), 3 * 290);
+  const auto [min_offset, max_offset] = std::ranges::minmax(offsets);
+  EXPECT_GE(min_offset, -80ms);
+  EXPECT_LE(max_offset, 80ms);
+  RecordProperty("video_minus_audio_ms", fmt::format("{} to {}", min_offset / 1ms, max_offset / 1ms));
+}
+
+class SipBudgetTest : public SipRoomTest {
+ protected:
+  SipBudgetTest() : SipRoomTest(1) {}
+};
+
+TEST_F(SipBudgetTest, RefusesARoomWithoutASlotAndAdmitsOneThatSharesAComposite) {
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_EQ(AddRoom().Dial(index, fmt::format("call-{}", index)).status, 200);
+    world_.RunFor(1s);
+  }
+  ScriptedRoom& room = AddRoom();
+  const SipMessage refusal = room.Dial(4, "call-4");
+  EXPECT_EQ(refusal.status, 486);
+  EXPECT_EQ(refusal.FindHeader(kVideoStatusHeader), "refuse encoder_budget_exhausted");
+  EXPECT_THAT(refusal.warning, HasSubstr("no encoder slot"));
+  EXPECT_EQ(AddRoom().Dial(4, "call-0").status, 200);
+  rooms_[1].SendRequest(rooms_[1].CreateRequest("BYE"));
+  world_.RunFor(2s);
+  EXPECT_EQ(room.Dial(4, "call-4").status, 200);
+  // A room that vanishes releases its slot too.
+  world_.RunFor(1s);
+  EXPECT_EQ(AddRoom().Dial(4, "call-5").status, 486);
+  room.host.Crash();
+  world_.RunFor(70s);
+  EXPECT_EQ(AddRoom().Dial(4, "call-5").status, 200);
+}
+
+}  // namespace
+}  // namespace ronde::tools

@@ -1,0 +1,213 @@
+#include <fmt/format.h>
+
+#include "gateway/webhook/webhook_sender.h"
+#include "testing/simulated_io/seed_count_test_support.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+using ::testing::ElementsAre;
+
+// For example "participant.left alice removed".
+std::vector<std::string> DescribeEvents(const std::vector<json::value>& events,
+                                        const CallId& call_id = "call") {
+  std::vector<std::string> descriptions;
+  for (const json::value& event : events) {
+    if (event.at("call_id").as_string() != call_id) continue;
+    std::string& description = descriptions.emplace_back(event.at("type").as_string());
+    for (const char* name : {"identity", "reason"}) {
+      if (const json::value* field = event.as_object().if_contains(name))
+        description += " " + std::string(field->as_string());
+    }
+  }
+  return descriptions;
+}
+
+using WebhookTest = ApiTest;
+
+// The expected value is from `printf '1700000000.{}' | openssl dgst -sha256 -hmac secret`.
+TEST(WebhookSignatureTest, SignsTimeAndBody) {
+  EXPECT_EQ(CreateWebhookSignature("secret", WallTime(1'700'000'000s), "{}"),
+            "t=1700000000,v1=b8569b78799ff9e3cbff0fc2d63a33a2b57f3282abd07c37ae5e8e7d79a5f163");
+}
+
+TEST_F(WebhookTest, ReportsEachChangeOnceAndInOrder) {
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  const auto settle = [&] { world_.RunFor(1s); };
+  settle();
+  Join("alice", 0);
+  ScriptedParticipant& bob = Join("bob", 1);
+  Join("carol", 2);
+  settle();
+  bob.Connect(3);
+  settle();
+  bob.SendMessage(R"({"type": "leave"})");
+  settle();
+  RequestJson("POST", "/v1/calls/call/participants/carol/remove");
+  settle();
+  RequestJson("POST", "/v1/calls/call/end");
+  world_.RunFor(30s);
+  ASSERT_EQ(events_.size(), 10);
+  EXPECT_THAT(DescribeEvents(events_), testing::Contains("recording.stopped"));
+  std::erase_if(events_, [](const json::value& event) { return event.at("type") == "recording.stopped"; });
+  EXPECT_THAT(
+      DescribeEvents(events_),
+      ElementsAre("recording.started", "call.started", "participant.joined alice", "participant.joined bob",
+                  "participant.joined carol", "participant.left bob left", "participant.left carol removed",
+                  "participant.left alice call_ended", "call.ended call_ended"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
+  get_receiver_status_ = [] { return 503; };
+  ScriptedParticipant& alice = Join("alice", 0);
+  const int controller_index = FindController();
+  alice.Connect(controller_index);
+  world_.RunFor(1s);
+  cluster_.KillNode(controller_index);
+  world_.RunFor(10s);
+  get_receiver_status_ = [] { return 200; };
+  world_.RunFor(40s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice timeout", "call.ended empty"));
+}
+
+TEST_F(WebhookTest, ReportsStayThatIsShorterThanControllerFailover) {
+  Join("probe", 0);
+  const int controller_index = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  Join("alice", edge_index);
+  world_.RunFor(1s);
+  cluster_.KillNode(controller_index);
+  Join("brief", edge_index).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(5s);
+  EXPECT_THAT(DescribeEvents(events_),
+              testing::IsSupersetOf({"participant.joined brief", "participant.left brief left"}));
+}
+
+TEST_F(WebhookTest, MarksCallAsResumedAfterLossOfEveryCopy) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  world_.RunFor(1s);
+  RestartAllNodes();
+  alice.Connect(1);
+  world_.RunFor(2s);
+  ASSERT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice", "call.started",
+                                                   "participant.joined alice"));
+  EXPECT_EQ(events_[2].at("is_resumed"), true);
+}
+
+// Participants come and go while up to two nodes at a time crash, pause or are cut off, and while the
+// receiver refuses a quarter of the requests and loses the answer to another quarter.
+class WebhookFaultTest : public ApiTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr int kCallCount = 4;
+  struct Stay {
+    ScriptedParticipant& participant;
+    CallId call_id;
+    std::string identity;
+    Timestamp check_time;
+    bool has_left = false;
+  };
+
+  WebhookFaultTest() : ApiTest(GetParam()) {}
+
+  int Draw(int count) { return static_cast<int>(client_host_.GenerateRandom() % count); }
+  int DrawHealthyNode() {
+    int index = Draw(kNodeCount);
+    while (faulty_nodes_.contains(index)) index = Draw(kNodeCount);
+    return index;
+  }
+  void RunClients(TimeDelta duration) {
+    for (const Timestamp end_time = world_.GetNow() + duration; world_.GetNow() < end_time;
+         world_.RunFor(100ms)) {
+      for (Stay& stay : stays_) {
+        const bool needs_move =
+            !stay.participant.is_open || faulty_nodes_.contains(stay.participant.node_index);
+        if (stay.has_left || !needs_move || world_.GetNow() < stay.check_time) continue;
+        stay.check_time = world_.GetNow() + 500ms;
+        stay.participant.Connect(DrawHealthyNode());
+      }
+    }
+  }
+  void AddAndRemoveParticipant() {
+    const CallId call_id = fmt::format("call-{}", Draw(kCallCount));
+    const std::string identity = fmt::format("guest-{}", stays_.size());
+    stays_.push_back({participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id, identity),
+                      call_id, identity});
+    RunClients(100ms);
+    if (Stay& stay = stays_[Draw(static_cast<int>(stays_.size()))]; Draw(2) == 0) Leave(stay);
+  }
+  static void Leave(Stay& stay) {
+    if (stay.has_left || !stay.participant.IsInCall()) return;
+    stay.participant.SendMessage(R"({"type": "leave"})");
+    stay.has_left = true;
+  }
+  void SetFault(int node_index, int kind, bool is_active) {
+    if (kind == 0 && is_active) cluster_.KillNode(node_index);
+    if (kind == 1) cluster_.SetNodePaused(node_index, is_active);
+    EXPECT_TRUE(kind == 0 && !is_active ? cluster_.RestartNode(node_index, EventDisk::kEmpty) : kOk);
+    EXPECT_TRUE(kind == 2 ? cluster_.SetNodePartition(node_index, is_active, is_active) : kOk);
+  }
+
+  std::map<int, int> faulty_nodes_;  // The kind of fault, by node index.
+  std::deque<Stay> stays_;
+};
+
+TEST_P(WebhookFaultTest, EachStayIsOneJoinAndOneLeave) {
+  get_receiver_status_ = [this] { return std::array{200, 200, 503, 0}[Draw(4)]; };
+  for (int round = 0; round < 6; ++round) {
+    for (int count = 0; count < 3; ++count) AddAndRemoveParticipant();
+    RunClients(Draw(4) * 100ms);
+    for (int count = 1 + Draw(2); count > 0; --count) {
+      const auto [node_index, kind] = *faulty_nodes_.emplace(DrawHealthyNode(), Draw(3)).first;
+      SetFault(node_index, kind, true);
+    }
+    for (int count = 0; count < 2; ++count) AddAndRemoveParticipant();
+    RunClients(Draw(40) * 100ms);
+    for (const auto& [node_index, kind] : std::exchange(faulty_nodes_, {})) SetFault(node_index, kind, false);
+    RunClients(3s);
+  }
+  get_receiver_status_ = [] { return 200; };
+  RunClients(kParticipantTimeout + 5s);
+  for (Stay& stay : stays_) {
+    if (stay.has_left) continue;
+    EXPECT_THAT(DescribeEvents(events_, stay.call_id),
+                testing::Not(testing::Contains(
+                    testing::StartsWith(fmt::format("participant.left {} ", stay.identity)))));
+    Leave(stay);
+  }
+  world_.RunFor(70s);
+
+  for (int call_index = 0; call_index < kCallCount; ++call_index) {
+    const CallId call_id = fmt::format("call-{}", call_index);
+    SCOPED_TRACE(testing::PrintToString(DescribeEvents(events_, call_id)));
+    bool has_started = false;
+    std::set<std::string> present_identities;
+    std::multiset<std::string> actual_identities;
+    for (const json::value& event : events_) {
+      if (event.at("call_id").as_string() != call_id) continue;
+      const json::value& type = event.at("type");
+      EXPECT_EQ(std::exchange(has_started, type != "call.ended"), type != "call.started");
+      if (type == "participant.joined")
+        actual_identities.insert(*present_identities.emplace(event.at("identity").as_string()).first);
+      EXPECT_TRUE(type != "participant.left" ||
+                  present_identities.erase(std::string(event.at("identity").as_string())) == 1);
+      EXPECT_TRUE(has_started || present_identities.empty());
+    }
+    std::multiset<std::string> expected_identities;
+    for (const Stay& stay : stays_) {
+      if (stay.call_id == call_id) expected_identities.insert(stay.identity);
+    }
+    EXPECT_EQ(actual_identities, expected_identities);
+    EXPECT_FALSE(has_started);
+  }
+  EXPECT_EQ(RequestJson("GET", "/v1/cluster").at_pointer("/load/pending_webhook_count"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WebhookFaultTest, testing::Range(1, simulation::GetSeedCount(8) + 1));
+
+}  // namespace
+}  // namespace ronde::tools

@@ -1,0 +1,1 @@
+ronde_add_module(bench DEPENDS ronde_local_cluster ronde_loadgen ronde_platform)

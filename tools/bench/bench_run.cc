@@ -1,0 +1,200 @@
+#include "tools/bench/bench_run.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <list>
+#include <random>
+
+#include "platform/signals.h"
+#include "platform/system_client_network.h"
+#include "platform/toml_file.h"
+#include "server/configuration/etcd_certificates.h"
+#include "server/configuration/process_config.h"
+#include "server/local_cluster/cluster_layout.h"
+#include "tools/bench/external_cluster.h"
+#include "tools/bench/local_cluster_driver.h"
+#include "tools/bench/metadata_sampler.h"
+#include "tools/history/external_faults.h"
+#include "tools/history/split_history.h"
+#include "tools/loadgen/media_selection.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr size_t kClientsPerThread = 90;  // See journal/media_threads.md.
+constexpr size_t kThinnedClientsPerThread = 2000;
+// For the threads to start and generate their DTLS keys.
+constexpr TimeDelta kStartDelay = 300ms;
+
+// A killed node's ports are free until its restart. So concurrent runs search from different ports, and all
+// avoid the ephemeral range, from which any connection could take one.
+uint16_t SelectFirstPort(int node_count) {
+  constexpr int kPortsPerNode = 6;
+  constexpr int kPortCount = 11'000;
+  int base_port = 21'000;
+  int min_ephemeral_port = 0;
+  int max_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> min_ephemeral_port >> max_ephemeral_port;
+  if (min_ephemeral_port < base_port + kPortCount && max_ephemeral_port + kPortCount < UINT16_MAX)
+    base_port = std::max(base_port, max_ephemeral_port + 1);
+  const int start_count = std::max(1, (kPortCount - node_count * kPortsPerNode) / 100);
+  return static_cast<uint16_t>(base_port + getpid() % start_count * 100);
+}
+
+LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOptions& options,
+                                         const std::filesystem::path& data_directory) {
+  const bool needs_fault_injection = std::ranges::any_of(workload.events, [](const WorkloadEvent& event) {
+    return event.action == EventAction::kPartitionNode || event.action == EventAction::kFillDisk ||
+           event.action == EventAction::kSkewNodeClock;
+  });
+  return {.data_directory = data_directory,
+          .node_count = workload.cluster.node_count,
+          .zone_count = workload.cluster.zone_count,
+          .encoder_slots = workload.cluster.encoder_slots,
+          .encoder_kind = EncoderKind::kSynthetic,
+          .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
+          .placement = workload.cluster.GetNodePlacement(),
+          .media_threads = options.media_threads,
+          .should_kill_watchdogs = options.should_kill_watchdogs,
+          .enable_fault_injection = needs_fault_injection,
+          .enable_thinned_calls = options.media_share < 1,
+          .enable_etcd_tls = options.enable_etcd_tls,
+          .first_port = SelectFirstPort(workload.cluster.node_count)};
+}
+
+size_t GetDefaultThreadCount(const RunHistory& history) {
+  const size_t media_count = std::ranges::count_if(history.clients, &ClientHistory::has_media);
+  const size_t total_thread_count =
+      media_count / kClientsPerThread + (history.clients.size() - media_count) / kThinnedClientsPerThread;
+  return std::min<size_t>(total_thread_count / history.share.count + 1,
+                          std::max(1U, std::thread::hardware_concurrency() / 2));
+}
+
+// Marks the IDs of the calls without media for the nodes. With a `run_id`, the run joins no call that the
+// cluster already has.
+void PrefixCallIds(std::optional<uint32_t> run_id, RunHistory& history) {
+  for (size_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
+    PlannedCall& call = history.plan.calls[call_index];
+    std::string prefix(history.HasMedia(call) ? "" : kThinnedCallPrefix);
+    if (run_id) prefix += fmt::format("{:08x}.", *run_id);
+    call.call_id = prefix + call.call_id;
+    if (!ValidateCallId(call.call_id)) call.call_id = prefix + std::to_string(call_index);
+  }
+}
+
+struct SignalWatch {
+  EventLoop loop;
+  bool is_interrupted = false;
+  Registration registration = WatchTerminationSignals(loop, [this] { is_interrupted = true; });
+};
+
+// `driver` is null for an external cluster.
+Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndpoints& endpoints,
+                                     ClusterDriver* driver, SignalWatch& signal_watch,
+                                     const BenchOptions& options, const ProgressCallback& on_progress) {
+  EventLoop& loop = signal_watch.loop;
+  const Result<SocketAddress> local_address = FindLocalAddress(endpoints.http_addresses.front());
+  if (!local_address) return local_address.GetError();
+  const Result<std::optional<TlsClient>> etcd_tls = LoadEtcdTls(options.etcd_tls_directory);
+  if (!etcd_tls) return etcd_tls.GetError();
+  BenchResult result{std::move(empty_history)};
+  RunHistory& history = result.history;
+  Timestamp start_time = ReadMonotonicClock() + kStartDelay;
+  if (options.start_unix_s) {
+    history.unix_start_time = FromSeconds(*options.start_unix_s);
+    const Result<Timestamp> local_time = ConvertClusterTime(endpoints, *history.unix_start_time);
+    if (!local_time) return local_time.GetError();
+    start_time = *local_time;
+  } else if (!driver) {
+    history.unix_start_time =
+        std::chrono::floor<TimeDelta>(std::chrono::system_clock::now().time_since_epoch()) + kStartDelay;
+  }
+  const size_t thread_count = options.client_thread_count.value_or(GetDefaultThreadCount(history));
+  std::list<ClientThread> threads;
+  while (threads.size() < thread_count) {
+    threads.emplace_back(start_time, *local_address, endpoints, history, threads.size(), thread_count);
+  }
+  if (!loop.RunUntil([&] { return signal_watch.is_interrupted; }, start_time - ReadMonotonicClock())) {
+    Counters counters;
+    const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop, counters);
+    const std::unique_ptr<ClientNetwork> etcd_network =
+        CreateClientNetwork(loop, counters, *local_address, *etcd_tls);
+    const MetadataSampler metadata_sampler(
+        loop, *etcd_network, start_time,
+        history.share.index == 0 ? endpoints.etcd_addresses : std::vector<SocketAddress>(),
+        history.usage.metadata_samples);
+    const RunCoordinator coordinator =
+        driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
+               : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);
+    while (!loop.RunUntil([&] { return signal_watch.is_interrupted || coordinator.IsFinished(); }, 1h)) {
+    }
+  }
+  for (ClientThread& thread : threads) result.generator_load.Add(thread.Stop());
+  if (signal_watch.is_interrupted)
+    return Error{ErrorCode::kUnavailable, "the run was interrupted by a signal"};
+  history.is_load_generator_saturated = result.generator_load.IsSaturated();
+  return result;
+}
+
+Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& options,
+                                      const ProgressCallback& on_progress) {
+  for (const WorkloadEvent& event : history.plan.workload.events) {
+    if (!NeedsSimulation(event.action)) continue;
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{}: action={} needs `ronde simulate`", event.location, GetName(event.action))};
+  }
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path data_directory = options.data_directory.value_or(temporary_directory.GetPath());
+  if (std::filesystem::exists(data_directory) && !std::filesystem::is_empty(data_directory)) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("data_directory={:?} is not empty: a run starts a new cluster", data_directory.native())};
+  }
+  SignalWatch signal_watch;
+  const Result<std::unique_ptr<LocalCluster>> cluster =
+      LocalCluster::Start(CreateClusterOptions(history.plan.workload, options, data_directory));
+  if (!cluster) return cluster.GetError();
+  LocalClusterDriver driver(**cluster);
+  PrefixCallIds(std::nullopt, history);
+  BenchOptions local_options = options;
+  if (options.enable_etcd_tls)
+    local_options.etcd_tls_directory = data_directory / kEtcdTlsDirectoryName / kEtcdClientDirectoryName;
+  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, signal_watch, local_options,
+                          on_progress);
+}
+
+Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions& options,
+                                         const ProgressCallback& on_progress) {
+  if (options.generator_index >= options.generator_count) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("--generator-index={} is not below --generator-count={}",
+                             options.generator_index, options.generator_count)};
+  }
+  history.share = CreateGeneratorShare(history, options.generator_index, options.generator_count);
+  if (const Status status = ValidateExternalCluster(*options.external_cluster, history); !status)
+    return status.GetError();
+  PrefixCallIds(options.start_unix_s ? FromSeconds(*options.start_unix_s) / 1ms : std::random_device()(),
+                history);
+  SignalWatch signal_watch;
+  Result<BenchResult> result = RunPlanOnCluster(std::move(history), *options.external_cluster, nullptr,
+                                                signal_watch, options, on_progress);
+  if (!result || !options.faults_path) return result;
+  if (const Status status = SetExternalFaults(LoadTomlFile(*options.faults_path), result->history); !status) {
+    result->history.run_errors.push_back(status.GetError().message);
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
+  RunHistory history(std::move(plan), RunMode::kBench);
+  RemoveMediaOutsideSample(options.media_share, history);
+  return options.external_cluster ? RunOnExternalCluster(std::move(history), options, on_progress)
+                                  : RunOnLocalCluster(std::move(history), options, on_progress);
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,41 @@
+#include "tools/bench/local_cluster_driver.h"
+
+namespace ronde::tools {
+
+Status LocalClusterDriver::RestartNode(int node_index, EventDisk disk) {
+  if (disk == EventDisk::kOld) return cluster_.RestartNode(node_index, RestartDisk::kSnapshot);
+  return cluster_.RestartNode(node_index,
+                              disk == EventDisk::kEmpty ? RestartDisk::kEmpty : RestartDisk::kKept);
+}
+
+void LocalClusterDriver::SetNodePaused(int node_index, bool is_paused) {
+  is_paused ? cluster_.PauseNode(node_index) : cluster_.ResumeNode(node_index);
+}
+
+Status LocalClusterDriver::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
+  if (!is_output_blocked) return cluster_.SetNodePartition(node_index, NodePartition::kNone);
+  return cluster_.SetNodePartition(
+      node_index, is_input_blocked ? NodePartition::kBothDirections : NodePartition::kOutgoing);
+}
+
+Status LocalClusterDriver::CorruptNodeDisk(int node_index, uint64_t seed) {
+  const Result<int> file_count = cluster_.CorruptNodeDisk(node_index, seed);
+  return file_count ? Status(kOk) : file_count.GetError();
+}
+
+std::optional<int> LocalClusterDriver::FindMetadataLeader() {
+  const Result<int> host_index = cluster_.FindEtcdLeader();
+  return host_index ? std::optional(*host_index) : std::nullopt;
+}
+
+void LocalClusterDriver::SetControlHostPaused(int host_index, bool is_paused) {
+  is_paused ? cluster_.PauseControlHost(host_index) : cluster_.ResumeControlHost(host_index);
+}
+
+std::optional<ResourceSampleRecord> LocalClusterDriver::MeasureResources() {
+  const ClusterUsage usage = cluster_.MeasureUsage();
+  return ResourceSampleRecord{.cpu_time = usage.node_cpu_time + usage.control_host_cpu_time,
+                              .max_node_resident_bytes = usage.max_node_memory_bytes};
+}
+
+}  // namespace ronde::tools

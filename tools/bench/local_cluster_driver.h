@@ -1,0 +1,43 @@
+#pragma once
+
+#include "server/local_cluster/local_cluster.h"
+#include "tools/loadgen/cluster_driver.h"
+
+namespace ronde::tools {
+
+// Applies a workload's faults to real processes.
+class LocalClusterDriver : public ClusterDriver {
+ public:
+  // `cluster` must outlive this object.
+  explicit LocalClusterDriver(LocalCluster& cluster)
+      : cluster_(cluster),
+        endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys(), cluster.GetSipAddresses(),
+                   cluster.GetEtcdAddresses()} {}
+
+  const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
+  void KillNode(int node_index) override { cluster_.KillNode(node_index); }
+  void DrainNode(int node_index) override { cluster_.DrainNode(node_index); }
+  Status RestartNode(int node_index, EventDisk disk) override;
+  void SetNodePaused(int node_index, bool is_paused) override;
+  Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) override;
+  Status SetNodeDiskFull(int node_index, bool is_full) override {
+    return cluster_.SetNodeDiskFull(node_index, is_full);
+  }
+  Status SetNodeClockOffset(int node_index, TimeDelta offset) override {
+    return cluster_.SetNodeClockOffset(node_index, offset);
+  }
+  Status SnapshotNodeDisk(int node_index) override { return cluster_.SnapshotNodeDisk(node_index); }
+  Status CorruptNodeDisk(int node_index, uint64_t seed) override;
+  std::optional<int> FindMetadataLeader() override;
+  void KillControlHost(int host_index) override { cluster_.KillControlHost(host_index); }
+  Status RestartControlHost(int host_index) override { return cluster_.RestartControlHost(host_index); }
+  void SetControlHostPaused(int host_index, bool is_paused) override;
+  std::optional<ResourceSampleRecord> MeasureResources() override;
+  std::vector<std::string> PollUnexpectedExits() override { return cluster_.PollUnexpectedExits(); }
+
+ private:
+  LocalCluster& cluster_;
+  const ClusterEndpoints endpoints_;
+};
+
+}  // namespace ronde::tools

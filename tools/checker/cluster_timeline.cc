@@ -1,0 +1,184 @@
+#include "tools/checker/cluster_timeline.h"
+
+#include <algorithm>
+#include <set>
+
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+// Nodes are sampled at least once per second; an older sample is from a node that stopped answering.
+constexpr TimeDelta kMaxSampleAge = 2s;
+
+// Restarted control hosts grant no lease until etcd has elected a leader.
+constexpr TimeDelta kElectionAllowance = 1s;
+
+// The failover reserve is at most two nodes' slots, and phone renditions stop up to one node's slots earlier.
+constexpr int kLargeClusterNodeCount = 12;
+constexpr int kReservedNodesInSmallCluster = 2;
+constexpr int kReservedNodesInLargeCluster = 3;
+
+bool IsInEffect(const NodeEventRecord& event, RunTime start, RunTime end) {
+  return event.apply_time <= end && start < event.undo_time.value_or(RunTime::max());
+}
+
+bool RemovesHosts(const WorkloadEvent& event) {
+  const EventAction action = event.action;
+  if (action == EventAction::kPartitionControl) return 2 * event.peer_count > kWorkloadControlHostCount;
+  return action == EventAction::kKillNode || action == EventAction::kPauseNode ||
+         action == EventAction::kPartitionNode || action == EventAction::kDrainNode ||
+         action == EventAction::kKillMetadata || action == EventAction::kPartitionZone;
+}
+
+// Live video depends on no disk and no wall clock.
+bool CanInterruptVideo(EventAction action) {
+  return action != EventAction::kFillDisk && action != EventAction::kCorruptDisk &&
+         action != EventAction::kSlowDisk && action != EventAction::kSkewNodeClock;
+}
+
+// Transactions time out when etcd has no quorum.
+bool RemovesMetadataQuorum(const WorkloadEvent& event) {
+  return event.action == EventAction::kStopMetadata ||
+         (event.action == EventAction::kImpairMetadata && event.loss_percent > 0);
+}
+
+template <typename Id>
+std::set<Id> CollectIds(const std::vector<const NodeEventRecord*>& events,
+                        std::vector<Id> NodeEventRecord::* ids) {
+  std::set<Id> result;
+  for (const NodeEventRecord* event : events) result.insert((event->*ids).begin(), (event->*ids).end());
+  return result;
+}
+
+}  // namespace
+
+ClusterTimeline::ClusterTimeline(const RunHistory& history) : history_(history) {
+  for (const NodeEventRecord& event : history.node_events) {
+    const EventAction action = history.plan.events.at(event.event_index).definition.action;
+    transitions_.push_back({event.apply_time, action});
+    if (event.undo_time) transitions_.push_back({*event.undo_time, action, true});
+  }
+  std::ranges::stable_sort(transitions_, {}, &Transition::time);
+
+  std::map<NodeId, const NodeSampleRecord*> latest_samples;
+  auto sample = history.node_samples.begin();
+  for (RunTime time{}; time <= history.plan.workload.duration; time += kSlotUsageStep) {
+    for (; sample != history.node_samples.end() && sample->time <= time; ++sample) {
+      latest_samples[sample->node.id] = &*sample;
+    }
+    slot_usages_[time] = SumSlotUsage(time, latest_samples);
+  }
+}
+
+std::optional<ClusterTimeline::Transition> ClusterTimeline::FindLatestTransition(RunTime time) const {
+  const auto next = std::ranges::upper_bound(transitions_, time, {}, &Transition::time);
+  return next == transitions_.begin() ? std::nullopt : std::optional(*std::prev(next));
+}
+
+bool ClusterTimeline::HasFault(RunTime start, RunTime end) const {
+  return std::ranges::any_of(history_.node_events,
+                             [&](const NodeEventRecord& event) { return IsInEffect(event, start, end); });
+}
+
+bool ClusterTimeline::HasFault(NodeId node_id, RunTime start, RunTime end) const {
+  return std::ranges::any_of(history_.node_events, [&](const NodeEventRecord& event) {
+    return IsInEffect(event, start, end) && std::ranges::count(event.node_ids, node_id) > 0;
+  });
+}
+
+bool ClusterTimeline::IsFailingOver(RunTime start, RunTime end) const {
+  return IsOutage(start) || std::ranges::any_of(transitions_, [&](const Transition& transition) {
+           return CanInterruptVideo(transition.action) && start - kResumeDeadline <= transition.time &&
+                  transition.time <= end;
+         });
+}
+
+std::vector<const NodeEventRecord*> ClusterTimeline::FindRemovals(RunTime time) const {
+  std::vector<const NodeEventRecord*> events;
+  for (const NodeEventRecord& event : history_.node_events) {
+    if (IsInEffect(event, time, time) && RemovesHosts(history_.plan.events[event.event_index].definition)) {
+      events.push_back(&event);
+    }
+  }
+  return events;
+}
+
+int ClusterTimeline::CountAbsentNodes(RunTime time) const {
+  return CollectIds(FindRemovals(time), &NodeEventRecord::node_ids).size();
+}
+
+bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
+  return 2 * CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size() >
+         kWorkloadControlHostCount;
+}
+
+bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
+  const auto are_both_absent = [&](RunTime time) {
+    return IsControlMajorityAbsent(time) &&
+           2 * CountAbsentNodes(time) >= history_.plan.workload.cluster.node_count;
+  };
+  const auto holds_from = [&](RunTime time) {
+    if (start <= time && time <= end && are_both_absent(time)) return true;
+    const bool have_hosts_restarted = are_both_absent(time - 1us) && !IsControlMajorityAbsent(time);
+    return have_hosts_restarted && time <= end && start < time + kElectionAllowance;
+  };
+  return are_both_absent(start) || std::ranges::any_of(transitions_, holds_from, &Transition::time);
+}
+
+bool ClusterTimeline::IsOutage(RunTime time) const {
+  const auto removes_quorum = [&](const NodeEventRecord& event) {
+    return IsInEffect(event, time, time) &&
+           RemovesMetadataQuorum(history_.plan.events[event.event_index].definition);
+  };
+  return std::ranges::any_of(history_.node_events, removes_quorum) || IsControlMajorityAbsent(time) ||
+         2 * CountAbsentNodes(time) > history_.plan.workload.cluster.node_count;
+}
+
+std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {
+  const TimeDelta duration = end - start;
+  bool is_outage = IsOutage(start);
+  std::optional<RunTime> outage_end;
+  for (const Transition& transition : transitions_) {
+    if (transition.time <= start) continue;
+    if (!is_outage && transition.time > end) break;
+    const bool was_outage = std::exchange(is_outage, IsOutage(transition.time));
+    const bool restarts_deadline =
+        history_.plan.workload.has_overlapping_faults &&
+        (was_outage || (!transition.is_undo && CanInterruptVideo(transition.action)));
+    if (was_outage || restarts_deadline) outage_end = transition.time;
+    if (restarts_deadline) end = transition.time + duration;
+  }
+  return is_outage ? history_.plan.workload.duration : outage_end;
+}
+
+ClusterTimeline::SlotUsage ClusterTimeline::SumSlotUsage(
+    RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const {
+  const std::set<NodeId> absent_nodes = CollectIds(FindRemovals(time), &NodeEventRecord::node_ids);
+  SlotUsage usage;
+  for (const auto& [node_id, sample] : latest_samples) {
+    if (time - sample->time > kMaxSampleAge || absent_nodes.contains(node_id)) continue;
+    usage.used_count += sample->slots_used;
+    usage.total_count += sample->slots_total;
+  }
+  return usage;
+}
+
+ClusterTimeline::SlotUsage ClusterTimeline::GetSlotUsage(RunTime time) const {
+  return std::prev(slot_usages_.upper_bound(std::max(time, RunTime{})))->second;
+}
+
+bool ClusterTimeline::IsBudgetExhausted(RunTime start, RunTime end) const {
+  const WorkloadCluster& cluster = history_.plan.workload.cluster;
+  const int reserved_count =
+      cluster.encoder_slots * (cluster.node_count < kLargeClusterNodeCount ? kReservedNodesInSmallCluster
+                                                                           : kReservedNodesInLargeCluster);
+  for (RunTime time = start; time <= end; time += kSlotUsageStep) {
+    const SlotUsage usage = GetSlotUsage(time);
+    const bool has_samples = usage.total_count > 0 || cluster.encoder_slots == 0;
+    if (has_samples && usage.total_count - usage.used_count <= reserved_count) return true;
+  }
+  return false;
+}
+
+}  // namespace ronde::tools

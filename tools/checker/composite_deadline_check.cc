@@ -1,0 +1,188 @@
+#include <algorithm>
+#include <deque>
+
+#include "tools/checker/promise_checks.h"
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kTransitWindow = 30s;
+// The compositor measures arrival at its own node, and the checker at the cluster's ingress.
+constexpr TimeDelta kTransitTolerance = 50ms;
+
+// Checks the frames of one composite and epoch, in order.
+class CompositeInspector {
+ public:
+  CompositeInspector(const CallRecord& call, Epoch epoch, NodeId writer_node, PromiseFindings& findings)
+      : call_(call), epoch_(epoch), writer_node_(writer_node), findings_(findings) {}
+
+  void InspectFrame(const RenditionFrame& frame) {
+    const RenditionFrame* previous = std::exchange(current_, &frame);
+    const bool is_consecutive = previous && previous->record->frame_number + 1 == frame.record->frame_number;
+    if (is_consecutive) CheckOutputInterval(*previous);
+    CheckTileCount();
+
+    const ClientHistory& viewer = call_.history.clients[frame.viewer_index];
+    for (const TileRecord& tile : GetTiles(viewer, *frame.record)) {
+      const std::optional<PlannedSource> source = call_.ResolveSource(viewer.sources[tile.source_index]);
+      if (source) InspectTile(*source, tile, is_consecutive);
+    }
+  }
+
+ private:
+  struct TileState {
+    TileRecord shown;
+    uint32_t frame_number = 0;
+    const ReceivedFrameRecord* first_showing = nullptr;
+    // Pairs of capture time and transit time, both ascending: the front is the minimum of the window.
+    std::deque<std::pair<RunTime, TimeDelta>> transit_times;
+  };
+
+  template <typename Describe>
+  void CheckFact(bool holds, Describe describe) {
+    findings_.CheckFact(holds, current_->record->exit_time, [&] {
+      return fmt::format("call={} composite on node {} epoch={} frame_number={}: {}", call_.call.call_id,
+                         ToInteger(writer_node_), ToInteger(epoch_), current_->record->frame_number,
+                         describe());
+    });
+  }
+
+  void CheckOutputInterval(const RenditionFrame& previous) {
+    const ReceivedFrameRecord& record = *current_->record;
+    const RunTime start = previous.record->exit_time;
+    if (call_.cluster.HasFault(writer_node_, start, record.exit_time) ||
+        call_.cluster.IsLeaseUnobtainable(start, record.exit_time))
+      return;
+    // With a fault at the viewer's node or a retransmission, the exit time does not show when it was written.
+    const NodeId edge_node =
+        call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;
+    const bool is_exit_time_usable =
+        !record.was_retransmitted && !call_.cluster.HasFault(edge_node, start, record.exit_time);
+    const TimeDelta interval =
+        is_exit_time_usable ? record.exit_time - start : GetElapsedTime(*previous.record, record);
+    CheckFact(interval <= kTileDeadline, [&] {
+      return fmt::format("output {:.0f} ms after the previous frame", ToMilliseconds(interval));
+    });
+  }
+
+  size_t GetExpectedTileCount(RunTime time) const {
+    const CallState& state = *FindCallState(call_.states, time);
+    const auto is_unimpaired = [&](ClientIndex index) {
+      return !call_.links.IsImpaired(index, LinkSide::kUplink, time - kAnswerDeadline, time) &&
+             !call_.links.IsImpaired(index, LinkSide::kDownlink, time - kAnswerDeadline, time);
+    };
+    const size_t source_count = state.cameras.size() + (state.screen ? 1 : 0);
+    const bool has_main_tile =
+        state.screen || call_.plan.GetGroup(call_.call).view == CompositeLayout::kSpeaker;
+    const size_t tile_count = std::min(source_count, has_main_tile ? 1 + kMaxThumbnails : kMaxGridCameras);
+    const size_t impaired_count = source_count - std::ranges::count_if(state.cameras, is_unimpaired) -
+                                  (state.screen && is_unimpaired(*state.screen) ? 1 : 0);
+    return tile_count - std::min(tile_count, impaired_count);
+  }
+
+  // Leaving a tile out would meet the deadline without a flag. A tile may be absent until its first frame.
+  void CheckTileCount() {
+    const ReceivedFrameRecord& record = *current_->record;
+    const size_t expected_count = GetExpectedTileCount(record.exit_time);
+    // A source that joined or left starts the wait again.
+    if (record.tile_count >= expected_count || !complete_time_ ||
+        std::exchange(expected_tile_count_, expected_count) != expected_count) {
+      complete_time_ = record.exit_time;
+    }
+    const TimeDelta duration = record.exit_time - *complete_time_;
+    CheckFact(duration <= kAnswerDeadline ||
+                  call_.cluster.FindOutageEnd(record.exit_time - kAnswerDeadline, record.exit_time),
+              [&] {
+                return fmt::format("{} of {} tiles for {:.0f} ms", record.tile_count, expected_count,
+                                   ToMilliseconds(duration));
+              });
+  }
+
+  void InspectTile(PlannedSource source, const TileRecord& tile, bool is_consecutive) {
+    const ReceivedFrameRecord& record = *current_->record;
+    const auto [iterator, is_first] = tiles_.try_emplace(source);
+    TileState& state = iterator->second;
+    const bool is_new = is_first || tile.capture_time != state.shown.capture_time;
+    const auto describe_tile = [&] { return call_.DescribeSource(source, record.exit_time); };
+    if (is_new) state.first_showing = &record;
+
+    if (tile.is_late) {
+      const bool was_late =
+          is_consecutive && state.shown.is_late && state.frame_number + 1 == record.frame_number;
+      CheckFact(!was_late || !is_new,
+                [&] { return fmt::format("{} is flagged but not frozen", describe_tile()); });
+    } else {
+      // The compositor decides once per output frame.
+      const TimeDelta max_age = kTileDeadline +
+                                GetFrameInterval(GetSourceLayers(call_.plan, source).back().frame_rate) +
+                                GetFrameInterval(kCompositeFrameRate);
+      const TimeDelta age = GetElapsedTime(*state.first_showing, record);
+      CheckFact(age <= max_age, [&] {
+        return fmt::format("{} has been frozen for {:.0f} ms without a flag", describe_tile(),
+                           ToMilliseconds(age));
+      });
+      if (is_new) CheckTransitTime(source, tile, state);
+    }
+    state.shown = tile;
+    state.frame_number = record.frame_number;
+  }
+
+  // A tile does not name its simulcast layer, so this compares its fastest layer with the slowest layers of
+  // the earlier frames.
+  void CheckTransitTime(PlannedSource source, const TileRecord& tile, TileState& state) {
+    TimeDelta fastest = TimeDelta::max();
+    TimeDelta slowest = TimeDelta::min();
+    for (const SentFrameRecord& sent : call_.FindSentFrames(source, tile.capture_time)) {
+      if (!sent.entry_time) continue;
+      fastest = std::min(fastest, *sent.entry_time - sent.capture_time);
+      slowest = std::max(slowest, *sent.entry_time - sent.capture_time);
+    }
+    if (fastest > slowest) return;
+    auto& window = state.transit_times;
+    // The window ends at this frame's arrival. A reconnect starts a new timeline at the cluster, and so a new
+    // window.
+    const RunTime window_start =
+        std::max(tile.capture_time + slowest - kTransitWindow, FindLatestJoinTime(source, tile));
+    while (!window.empty() && window.front().first < window_start) window.pop_front();
+    if (!window.empty()) {
+      const TimeDelta excess = fastest - window.front().second;
+      CheckFact(excess <= kTileDeadline + kTransitTolerance, [&] {
+        return fmt::format("{} arrived {:.0f} ms later than its minimum transit time and has no flag",
+                           call_.DescribeSource(source, tile.capture_time), ToMilliseconds(excess));
+      });
+    }
+    while (!window.empty() && window.back().second >= slowest) window.pop_back();
+    window.emplace_back(tile.capture_time, slowest);
+  }
+
+  RunTime FindLatestJoinTime(PlannedSource source, const TileRecord& tile) const {
+    RunTime time{};
+    for (const ConnectionRecord& connection : call_.history.clients[source.client_index].connections) {
+      if (connection.joined_time && *connection.joined_time <= tile.capture_time)
+        time = *connection.joined_time;
+    }
+    return time;
+  }
+
+  const CallRecord& call_;
+  const Epoch epoch_;
+  const NodeId writer_node_;
+  PromiseFindings& findings_;
+  const RenditionFrame* current_ = nullptr;
+  size_t expected_tile_count_ = 0;
+  std::optional<RunTime> complete_time_;  // The latest time at which no tile was overdue.
+  std::map<PlannedSource, TileState> tiles_;
+};
+
+}  // namespace
+
+void CheckCompositeDeadline(const CallRecord& call, PromiseFindings& findings) {
+  for (const auto& [id, output] : call.GetRenditionOutputs()) {
+    if (!id.first.IsComposite()) continue;
+    CompositeInspector inspector(call, id.second, output.writer.id, findings);
+    for (const auto& [frame_number, frame] : output.frames) inspector.InspectFrame(frame);
+  }
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,35 @@
+#include <gmock/gmock.h>
+
+#include "tools/checker/example_history_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+TEST(PlotDataTest, AttributesADelayToItsSecond) {
+  RunHistory history = CreateExampleHistory();
+  for (ReceivedFrameRecord* frame :
+       SelectFrames(history, kSilentBrowser, GetExampleCamera(kSpeakingBrowser), 7'200ms, 7'300ms))
+    frame->exit_time += 20ms;
+  const boost::json::value plot = CreateRunReport(history).plot;
+  const boost::json::value& intervals = plot.at_pointer("/latencies/forward_delay_ms/intervals");
+  EXPECT_EQ(intervals.at(3).at("count"), 0);  // In the warm-up.
+  EXPECT_EQ(intervals.at(6).at("max"), 2.0);
+  EXPECT_EQ(intervals.at(7).at("p50"), 2.0);
+  EXPECT_EQ(intervals.at(7).at("max"), 22.0);
+  EXPECT_EQ(intervals.at(8).at("max"), 2.0);
+}
+
+TEST(PlotDataTest, ListsTheFaultAndTheTimeOfItsViolations) {
+  const boost::json::value plot = CreateRunReport(CreateExampleHistory(4s)).plot;
+  EXPECT_EQ(plot.at_pointer("/events/0/action"), "kill_node");
+  EXPECT_EQ(plot.at_pointer("/events/0/target"), "node 1");
+  EXPECT_EQ(plot.at_pointer("/events/0/start_s"), ToSeconds(kExampleFaultTime));
+  const boost::json::array& violations = plot.at("violations").as_array();
+  ASSERT_FALSE(violations.empty());
+  for (const boost::json::value& violation : violations) {
+    EXPECT_THAT(violation.at("time_s").as_double(), testing::DoubleNear(12, 2.5));
+  }
+}
+
+}  // namespace
+}  // namespace ronde::tools

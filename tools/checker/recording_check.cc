@@ -1,0 +1,319 @@
+#include <algorithm>
+#include <set>
+
+#include "tools/checker/promise_checks.h"
+#include "tools/checker/stamp_decoder.h"
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr uint32_t kRequiredCopyCount = 3;
+constexpr TimeDelta kRepairDeadline = 10s;
+constexpr TimeDelta kStartDeadline = 2s;
+// A longer interval without a frame is a hole, which needs a gap marker.
+constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
+
+bool IsIntact(const ReadSegmentRecord& segment) {
+  return segment.read_error.empty() && segment.corrupt_frame_count == 0 && !segment.frames.empty() &&
+         segment.frames.size() == segment.listing.frame_count;
+}
+
+class RecordingInspector {
+ public:
+  RecordingInspector(const CallRecord& call, const RecordingHistory& recording, RunFindings& findings)
+      : call_(call), recording_(recording), findings_(findings) {
+    for (const ReadSegmentRecord& segment : recording.segments) {
+      for (const RecordedFrameRecord& frame : segment.frames) {
+        if (!frame.newest_tile_capture_time) continue;
+        const TimeDelta offset = frame.capture_time - *frame.newest_tile_capture_time;
+        TimeDelta& min_offset = clock_offsets_.try_emplace(frame.epoch, offset).first->second;
+        min_offset = std::min(min_offset, offset);
+      }
+    }
+    if (const std::optional<RunTime> time = call.FindFirstCameraTime()) {
+      // During an outage the API refuses the start explicitly, so the recording begins with the accepted
+      // request.
+      expected_start_ = std::max(
+          *time, WasStartDuringOutage() ? recording.start_response_time : recording.start_request_time);
+    }
+  }
+
+  void InspectRecording() {
+    if (recording_.recording_id.empty() && WasStartDuringOutage()) return;
+    CheckFact(recording_.error.empty(), nullptr, [&] { return recording_.error; });
+    CheckDurability();
+    const ReadSegmentRecord* previous = nullptr;
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      if (IsIntact(segment)) CheckFrames(segment);
+      if (previous) CheckAdjacentSegments(*previous, segment);
+      previous = &segment;
+    }
+    CheckCoverage();
+    CheckStart();
+    CheckEnd();
+    MeasureSavedShare();
+  }
+
+ private:
+  bool WasStartDuringOutage() const {
+    const std::optional<RunTime> outage_end = call_.cluster.FindOutageEnd(
+        recording_.start_request_time - kResumeDeadline, recording_.start_request_time + kStartDeadline);
+    return outage_end && recording_.start_response_time <= *outage_end + kResumeDeadline;
+  }
+
+  // Relates the composite's timeline to the run's clock through the senders' capture times in its tiles.
+  std::optional<RunTime> FindRunTime(const RecordedFrameRecord& frame) const {
+    const auto offset = clock_offsets_.find(frame.epoch);
+    return offset == clock_offsets_.end() ? std::nullopt : std::optional(frame.capture_time - offset->second);
+  }
+  std::optional<RunTime> FindStartTime(const ReadSegmentRecord& segment) const {
+    return segment.frames.empty() ? std::nullopt : FindRunTime(segment.frames.front());
+  }
+  std::optional<RunTime> FindEndTime(const ReadSegmentRecord& segment) const {
+    return segment.frames.empty() ? std::nullopt : FindRunTime(segment.frames.back());
+  }
+
+  bool HasGapWithin(TimeDelta start, TimeDelta end) const {
+    return std::ranges::any_of(
+        recording_.gaps, [&](const ListedGapRecord& gap) { return start <= gap.start && gap.end <= end; });
+  }
+
+  template <typename Describe>
+  void CheckFact(bool holds, const ReadSegmentRecord* segment, Describe describe) {
+    const std::optional<RunTime> time = segment ? FindStartTime(*segment) : std::nullopt;
+    findings_.recording.CheckFact(holds, time.value_or(recording_.stop_request_time), [&] {
+      return fmt::format("call={} recording={}{}: {}", call_.call.call_id, recording_.recording_id,
+                         segment ? fmt::format(" segment={}", segment->listing.index) : "", describe());
+    });
+  }
+
+  // Repair needs time and three working nodes, and only a scrub finds corruption.
+  uint32_t GetExpectedCopyCount() const {
+    const RunTime end = call_.plan.workload.duration;
+    const auto transition = call_.cluster.FindLatestTransition(RunTime::max());
+    const bool has_disk_fault =
+        std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
+          const EventAction action = call_.plan.events[event.event_index].definition.action;
+          return action == EventAction::kCorruptDisk ||
+                 (action == EventAction::kFillDisk && !event.undo_time);
+        });
+    const int node_count = call_.plan.workload.cluster.node_count - call_.cluster.CountAbsentNodes(end);
+    const bool is_repair_due = (!transition || transition->time + kRepairDeadline <= end) &&
+                               !has_disk_fault && node_count >= static_cast<int>(kRequiredCopyCount) &&
+                               !call_.cluster.FindOutageEnd(end, end);
+    return is_repair_due ? kRequiredCopyCount : 1;
+  }
+
+  void CheckDurability() {
+    const uint32_t expected_copy_count = GetExpectedCopyCount();
+    std::set<ListedSegmentRecord> listed_segments;
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      listed_segments.insert(segment.listing);
+      CheckFact(IsIntact(segment), &segment, [&] {
+        return fmt::format("{} of {} saved frames are readable {}", segment.frames.size(),
+                           segment.listing.frame_count, segment.read_error);
+      });
+      CheckFact(segment.copy_count.value_or(0) >= expected_copy_count, &segment, [&] {
+        return segment.copy_count
+                   ? fmt::format("{} intact copies, expected {}", *segment.copy_count, expected_copy_count)
+                   : "verify reported no copy count";
+      });
+      findings_.lost_segment_count += IsIntact(segment) ? 0 : 1;
+      const uint32_t copy_count = segment.copy_count.value_or(0);
+      findings_.min_copy_count = std::min(copy_count, findings_.min_copy_count.value_or(copy_count));
+    }
+    findings_.saved_segment_count += recording_.segments.size();
+    for (const ListedSegmentRecord& segment : recording_.polled_segments) {
+      const bool is_kept = listed_segments.contains(segment);
+      CheckFact(is_kept, nullptr, [&] {
+        return fmt::format(
+            "segment={} epoch={} was reported as saved, and is missing or different at the end",
+            segment.index, ToInteger(segment.epoch));
+      });
+      findings_.saved_segment_count += is_kept ? 0 : 1;
+      findings_.lost_segment_count += is_kept ? 0 : 1;
+    }
+  }
+
+  void CheckFrames(const ReadSegmentRecord& segment) {
+    StampDecoder decoder;
+    const RecordedFrameRecord* previous = nullptr;
+    for (const RecordedFrameRecord& frame : segment.frames) {
+      const auto check_frame = [&](bool holds, std::string_view problem) {
+        CheckFact(holds, &segment,
+                  [&] { return fmt::format("frame_number={} {}", frame.frame_number, problem); });
+      };
+      check_frame(decoder.DecodeFrame(ToInteger(frame.epoch), frame.is_keyframe, frame.frame_number,
+                                      frame.reference_frame_number),
+                  "is not decodable from the start of the segment");
+      check_frame(recorded_frames_.emplace(frame.epoch, frame.frame_number).second, "is a duplicate");
+      if (previous) {
+        check_frame(frame.capture_time > previous->capture_time, "does not advance the capture time");
+        check_frame(frame.capture_time - previous->capture_time <= kMaxFrameInterval,
+                    "follows a hole without a gap marker");
+      }
+      previous = &frame;
+    }
+    const TimeDelta listed_duration = segment.listing.end - segment.listing.start;
+    const TimeDelta frame_span = segment.frames.back().capture_time - segment.frames.front().capture_time;
+    CheckFact(frame_span < listed_duration && listed_duration - frame_span <= kMaxFrameInterval, &segment,
+              [&] {
+                return fmt::format("listed as {:.0f} ms, but its frames span {:.0f} ms",
+                                   ToMilliseconds(listed_duration), ToMilliseconds(frame_span));
+              });
+  }
+
+  // True if a drained writer's successor is recorded from its first frame, and no viewer has received a
+  // frame of the drained writer after `last`.
+  bool IsLosslessHandover(const RecordedFrameRecord& last, const RecordedFrameRecord& first) const {
+    const bool was_drained =
+        std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
+          return call_.plan.events[event.event_index].definition.action == EventAction::kDrainNode &&
+                 std::ranges::count(event.node_ids, last.writer.id) > 0;
+        });
+    const auto output = call_.GetRenditionOutputs().find({kMainComposite, last.epoch});
+    const bool is_tail_missing =
+        output != call_.GetRenditionOutputs().end() &&
+        output->second.frames.upper_bound(last.frame_number) != output->second.frames.end();
+    return was_drained && first.frame_number == 1 && !is_tail_missing;
+  }
+
+  // Compares the stamps, so that a timeline without holes cannot hide missing or repeated video.
+  void CheckAdjacentSegments(const ReadSegmentRecord& previous, const ReadSegmentRecord& segment) {
+    CheckFact(segment.listing.index > previous.listing.index && segment.listing.start >= previous.listing.end,
+              &segment, [&] { return fmt::format("does not follow segment={}", previous.listing.index); });
+    if (!IsIntact(previous) || !IsIntact(segment)) return;
+    const RecordedFrameRecord& last = previous.frames.back();
+    const RecordedFrameRecord& first = segment.frames.front();
+    const bool is_same_epoch = first.epoch == last.epoch;
+    std::optional<TimeDelta> interval;
+    if (is_same_epoch) {
+      interval = first.capture_time - last.capture_time;
+    } else if (FindRunTime(first) && FindRunTime(last)) {
+      interval = *FindRunTime(first) - *FindRunTime(last);
+    }
+    CheckFact(!interval || *interval > (is_same_epoch ? 0us : -kMaxFrameInterval), &segment, [&] {
+      return fmt::format("starts {:.0f} ms before the end of the previous segment",
+                         -ToMilliseconds(*interval));
+    });
+    const bool is_continuous =
+        (is_same_epoch ? first.frame_number == last.frame_number + 1 : IsLosslessHandover(last, first)) &&
+        interval <= kMaxFrameInterval;
+    CheckFact(is_continuous || HasGapWithin(previous.listing.end, segment.listing.start), &segment, [&] {
+      return fmt::format("epoch={} frame_number={} follows epoch={} frame_number={} without a gap marker",
+                         ToInteger(first.epoch), first.frame_number, ToInteger(last.epoch),
+                         last.frame_number);
+    });
+  }
+
+  // A simulated call whose media started late was recorded without frames until then.
+  bool PrecedesLateMedia(const ListedGapRecord& gap) const {
+    return recording_.start_request_time < call_.call.start_time && !recording_.segments.empty() &&
+           gap.end <= recording_.segments.front().listing.start;
+  }
+
+  // Segments and gap markers cover the timeline with no hole and no overlap.
+  void CheckCoverage() {
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      intervals_.emplace_back(segment.listing.start, segment.listing.end);
+    }
+    for (const ListedGapRecord& gap : recording_.gaps) {
+      intervals_.emplace_back(gap.start, gap.end);
+      if (PrecedesLateMedia(gap)) continue;
+      ++findings_.gap_count;
+      findings_.gap_duration += gap.end - gap.start;
+      findings_.max_gap_duration = std::max(findings_.max_gap_duration, gap.end - gap.start);
+    }
+    std::ranges::sort(intervals_);
+    for (size_t index = 0; index < intervals_.size(); ++index) {
+      const TimeDelta start = intervals_[index].first;
+      const TimeDelta expected_start = index > 0 ? intervals_[index - 1].second : start;
+      CheckFact(start == expected_start && start <= intervals_[index].second, nullptr, [&] {
+        return fmt::format("the timeline has [{}, {}) after an entry that ends at {}", start.count(),
+                           intervals_[index].second.count(), expected_start.count());
+      });
+    }
+    for (const ListedGapRecord& gap : recording_.gaps) {
+      if (PrecedesLateMedia(gap)) continue;
+      findings_.longest_gaps.AddCase((gap.end - gap.start).count(), [&] {
+        return fmt::format("call={} recording={}: gap of {:.0f} ms at {:.3f} s of {:.3f} s",
+                           call_.call.call_id, recording_.recording_id, ToMilliseconds(gap.end - gap.start),
+                           ToSeconds(gap.start - intervals_.front().first),
+                           ToSeconds(intervals_.back().second - intervals_.front().first));
+      });
+    }
+  }
+
+  void CheckStart() {
+    if (!expected_start_ || *expected_start_ + kStartDeadline >= recording_.stop_request_time) return;
+    const RunTime deadline = *expected_start_ + kStartDeadline;
+    const ReadSegmentRecord* first = recording_.segments.empty() ? nullptr : &recording_.segments.front();
+    const std::optional<RunTime> start_time = first ? FindStartTime(*first) : std::nullopt;
+    const bool is_on_time = start_time && *start_time <= deadline;
+    const bool has_marker =
+        HasGapWithin(TimeDelta::min(), first && start_time ? first->listing.start : TimeDelta::max());
+    // A fault can also lose the first segment, which is saved only once it is complete.
+    const bool is_excused =
+        call_.cluster.HasFault(*expected_start_ - kResumeDeadline, deadline + kResumeDeadline) ||
+        call_.cluster.IsBudgetExhausted(*expected_start_, deadline);
+    CheckFact(is_on_time || (has_marker && is_excused), first, [&] {
+      return fmt::format(
+          "the first camera was on at {:.3f} s, and the video {}, {} a gap marker",
+          ToSeconds(*expected_start_),
+          start_time ? fmt::format("starts at {:.3f} s", ToSeconds(*start_time)) : "has no tile",
+          has_marker ? "after" : "without");
+    });
+  }
+
+  void CheckEnd() {
+    if (recording_.segments.empty()) return;
+    const ReadSegmentRecord& last = recording_.segments.back();
+    const std::optional<RunTime> end_time = FindEndTime(last);
+    if (!end_time) return;
+    const TimeDelta missing = std::min(recording_.stop_request_time, call_.call.end_time) - *end_time;
+    CheckFact(missing <= kMaxFrameInterval || HasGapWithin(last.listing.end, TimeDelta::max()), &last, [&] {
+      return fmt::format("the video ends {:.0f} ms before the stop, without a gap marker",
+                         ToMilliseconds(missing));
+    });
+  }
+
+  void MeasureSavedShare() {
+    TimeDelta saved{};
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      if (IsIntact(segment)) saved += segment.listing.end - segment.listing.start;
+    }
+    std::optional<RunTime> start_time = expected_start_;
+    TimeDelta total = saved;
+    if (!recording_.segments.empty()) {
+      // The first frame can be in a saved segment that the final listing has lost.
+      const ReadSegmentRecord& first = recording_.segments.front();
+      TimeDelta listed_start = first.listing.start;
+      for (const ListedSegmentRecord& segment : recording_.polled_segments)
+        listed_start = std::min(listed_start, segment.start);
+      start_time = FindStartTime(first);
+      if (start_time) *start_time -= first.listing.start - listed_start;
+      total = std::max(total, intervals_.back().second - listed_start);
+    }
+    if (start_time) total = std::max(total, recording_.stop_request_time - *start_time);
+    findings_.saved_microseconds.AddCases(saved.count(), total.count());
+  }
+
+  const CallRecord& call_;
+  const RecordingHistory& recording_;
+  RunFindings& findings_;
+  std::map<Epoch, TimeDelta> clock_offsets_;
+  std::optional<RunTime> expected_start_;
+  std::set<std::pair<Epoch, uint32_t>> recorded_frames_;
+  std::vector<std::pair<TimeDelta, TimeDelta>> intervals_;  // Of segments and gaps, ascending.
+};
+
+}  // namespace
+
+void CheckRecording(const CallRecord& call, const RecordingHistory* recording, RunFindings& findings) {
+  findings.recording.CheckFact(recording != nullptr, call.call.start_time,
+                               [&] { return fmt::format("call={} has no recording", call.call.call_id); });
+  if (recording) RecordingInspector(call, *recording, findings).InspectRecording();
+}
+
+}  // namespace ronde::tools

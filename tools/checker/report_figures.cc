@@ -1,0 +1,229 @@
+#include "tools/checker/report_figures.h"
+
+#include <algorithm>
+#include <boost/json/value.hpp>
+#include <boost/json/value_from.hpp>
+
+#include "tools/checker/placement_figures.h"
+#include "tools/checker/simulation_figures.h"
+#include "tools/checker/usage_figures.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+constexpr int kReportVersion = 1;
+
+json::value ToJson(std::optional<double> number) { return number ? json::value(*number) : json::value(); }
+json::value ToJson(const ShareCounter& counter) { return ToJson(counter.GetShare()); }
+
+void AddServedFigures(const Workload& workload, const RunFindings& findings, json::object& figures) {
+  json::object by_kind;
+  for (const ClientKind kind : kClientKinds) {
+    const ShareCounter& counter = findings.served_by_kind[ToInteger(kind)];
+    if (counter.total > 0) by_kind[GetName(kind)] = ToJson(counter);
+  }
+  json::object by_group;
+  for (size_t index = 0; index < workload.groups.size(); ++index) {
+    by_group[workload.groups[index].name] = ToJson(findings.served_by_group[index]);
+  }
+  json::object by_cause;
+  for (const auto& [cause, unserved] : findings.unserved_by_cause) by_cause[cause] = unserved.second_count;
+
+  figures["served_share"] = ToJson(findings.served);
+  figures["served_share_by_kind"] = std::move(by_kind);
+  figures["served_share_by_group"] = std::move(by_group);
+  figures["demanded_seconds"] = findings.served.total;
+  figures["unserved_seconds_by_cause"] = std::move(by_cause);
+  figures["audio_served_share"] = ToJson(findings.audio_served);
+  figures["frozen_tile_share"] = ToJson(findings.frozen_tiles);
+}
+
+void AddResourceFigures(const RunAnalysis& analysis, json::object& figures) {
+  const ResourceFigures& resources = analysis.resources;
+  std::optional<double> other_cores;
+  if (resources.total_cores && resources.encoder_cores)
+    other_cores = *resources.total_cores - *resources.encoder_cores;
+  const auto divide_by_cores = [](double value, std::optional<double> cores) {
+    return cores > 0 ? json::value(value / *cores) : json::value();
+  };
+  const double participant_count = analysis.population.mean_participant_count;
+
+  figures["cpu"] = json::object{{"total_cores", ToJson(resources.total_cores)},
+                                {"encoder_cores", ToJson(resources.encoder_cores)},
+                                {"other_cores", ToJson(other_cores)}};
+  figures["participants_per_core"] = divide_by_cores(participant_count, resources.total_cores);
+  figures["participants_per_other_core"] = divide_by_cores(participant_count, other_cores);
+  figures["forwarded_packets_per_core_s"] =
+      divide_by_cores(resources.received_packets_per_second, other_cores);
+  figures["memory"].emplace_object()["max_node_mib"] = ToJson(resources.max_node_mib);
+  figures["backbone_mbps"] = ToJson(resources.backbone_mbps);
+}
+
+// A node's counters restart from zero with its process.
+uint64_t SumCounter(const RunHistory& history, uint64_t NodeSampleRecord::* counter) {
+  std::map<NodeId, uint64_t> previous_values;
+  uint64_t sum = 0;
+  for (const NodeSampleRecord& sample : history.node_samples) {
+    const uint64_t previous = std::exchange(previous_values[sample.node.id], sample.*counter);
+    sum += sample.*counter - (sample.*counter >= previous ? previous : 0);
+  }
+  return sum;
+}
+
+json::object CountStaleWrites(const RunHistory& history) {
+  return {{"frames_rejected", SumCounter(history, &NodeSampleRecord::stale_frame_count)},
+          {"segments_rejected", SumCounter(history, &NodeSampleRecord::stale_append_count)}};
+}
+
+// For the clients without media: the time until `joined`, from the first attempt or from the latest fault of
+// the node that the client left.
+json::object MeasureUnsampledClients(const RunHistory& history) {
+  DurationHistogram join_latency;
+  DurationHistogram connect_latency;
+  DurationHistogram rejoin_latency;
+  int64_t client_count = 0;
+  int64_t unjoined_count = 0;
+  int64_t faultless_rejoin_count = 0;
+  for (const ClientHistory& client : history.clients) {
+    if (client.has_media || client.connections.empty()) continue;
+    ++client_count;
+    if (!client.connections.back().joined_time) ++unjoined_count;
+    const ConnectionRecord* previous = nullptr;
+    for (const ConnectionRecord& connection : client.connections) {
+      if (!connection.joined_time) continue;
+      const auto is_cause = [&](const NodeEventRecord& event) {
+        return event.apply_time <= connection.attempt_time &&
+               std::ranges::count(event.node_ids, previous->node_id) > 0;
+      };
+      if (previous == nullptr) {
+        join_latency.AddSample(*connection.joined_time - client.connections.front().attempt_time);
+        if (connection.connected_time)
+          connect_latency.AddSample(*connection.connected_time - client.connections.front().attempt_time);
+      } else if (const auto fault =
+                     std::find_if(history.node_events.rbegin(), history.node_events.rend(), is_cause);
+                 fault != history.node_events.rend()) {
+        rejoin_latency.AddSample(*connection.joined_time - fault->apply_time);
+      } else {
+        ++faultless_rejoin_count;
+      }
+      previous = &connection;
+    }
+  }
+  return {{"clients", client_count},
+          {"ended_unjoined", unjoined_count},
+          {"rejoins_without_fault", faultless_rejoin_count},
+          {"joined_ms", ToJson(join_latency)},
+          {"connected_ms", ToJson(connect_latency)},
+          {"rejoined_ms", ToJson(rejoin_latency)}};
+}
+
+// True if the client had to join or dial again as a new participant, or was not back when it left.
+bool WasDropped(const ClientHistory& client) {
+  const ConnectionRecord* last_joined = nullptr;
+  for (const ConnectionRecord& connection : client.connections) {
+    if (!connection.joined_time) continue;
+    if (last_joined != nullptr && last_joined->participant_id != connection.participant_id) return true;
+    last_joined = &connection;
+  }
+  return last_joined != nullptr && last_joined != &client.connections.back() &&
+         last_joined->end_time < client.connections.back().end_time && last_joined->end_reason != "left";
+}
+
+json::array CreateTimeline(const RunFindings& findings) {
+  json::array timeline;
+  for (const SecondFindings& second : findings.timeline) {
+    timeline.push_back(json::object{{"time_s", timeline.size()},
+                                    {"participants", second.participant_count},
+                                    {"served_share", ToJson(second.served)},
+                                    {"admitted_served_share", ToJson(second.admitted_served)},
+                                    {"slots_used", second.slots_used},
+                                    {"keyframe_requests", second.keyframe_request_count},
+                                    {"late_sources", second.late_source_count}});
+  }
+  return timeline;
+}
+
+}  // namespace
+
+json::object ToJson(const DurationHistogram& histogram) {
+  return {{"p50", ToMilliseconds(histogram.GetPercentile(0.5))},
+          {"p99", ToMilliseconds(histogram.GetPercentile(0.99))},
+          {"p999", ToMilliseconds(histogram.GetPercentile(0.999))},
+          {"max", ToMilliseconds(histogram.GetMax())},
+          {"count", histogram.GetCount()}};
+}
+
+json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& analysis,
+                                 const std::vector<std::string>& gate_failures) {
+  const Workload& workload = history.plan.workload;
+  const RunFindings& findings = analysis.findings;
+  json::object figures{{"report_version", kReportVersion},
+                       {"workload", workload.name},
+                       {"seed", workload.seed},
+                       {"mode", history.mode == RunMode::kBench ? "bench" : "simulate"},
+                       {"nodes", workload.cluster.node_count},
+                       {"calls", analysis.population.peak_call_count},
+                       {"participants", analysis.population.peak_participant_count},
+                       {"burn_ns_per_pixel", workload.cluster.burn_ns_per_pixel},
+                       {"quality_gate", gate_failures.empty()}};
+  figures["quality_gate_failures"] = json::value_from(gate_failures);
+  figures["run_errors"] = json::value_from(analysis.run_errors);
+  AddServedFigures(workload, findings, figures);
+  for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
+  json::object resume_by_action;
+  for (const auto& [action, histogram] : findings.resume_latency_by_action)
+    resume_by_action[GetName(action)] = ToJson(histogram);
+  figures["resume_ms_by_action"] = std::move(resume_by_action);
+  json::object freeze_by_kind;
+  for (const auto& [kind, histogram] : findings.freeze_duration_by_kind)
+    freeze_by_kind[GetName(kind)] = ToJson(histogram);
+  figures["freeze_ms_by_kind"] = std::move(freeze_by_kind);
+  figures["dropped_clients"] = std::ranges::count_if(history.clients, WasDropped);
+  figures["false_failovers"] = findings.false_failover_count;
+  figures["keyframe_requests"] =
+      json::object{{"total", findings.keyframe_request_count},
+                   {"max_per_sender_per_s", findings.max_keyframe_requests_per_second}};
+  figures["encoder"] = json::object{{"slots_total", analysis.slots.total_count},
+                                    {"slots_peak", analysis.slots.peak_count},
+                                    {"slots_mean", analysis.slots.mean_count},
+                                    {"slots_minimum_mean", analysis.slots.minimum_mean_count},
+                                    {"slots_naive_peak", analysis.slots.naive_peak_count},
+                                    {"refused", findings.refused_count},
+                                    {"downgraded", findings.downgraded_count},
+                                    {"denied_in_outage", findings.outage_denial_count}};
+  figures["recording"] = json::object{{"segments_saved", findings.saved_segment_count},
+                                      {"segments_lost", findings.lost_segment_count},
+                                      {"min_copies", findings.min_copy_count.value_or(0)},
+                                      {"gaps", findings.gap_count},
+                                      {"gap_ms", ToMilliseconds(findings.gap_duration)},
+                                      {"max_gap_ms", ToMilliseconds(findings.max_gap_duration)},
+                                      {"saved_share", ToJson(findings.saved_microseconds)}};
+  figures["stale_writes"] = CountStaleWrites(history);
+  AddResourceFigures(analysis, figures);
+  AddUsageFigures(history, figures);
+
+  json::object checked;
+  json::object violations;
+  for (const auto& [key, promise] : kPromiseKeys) {
+    checked[key] = (findings.*promise).checked_count;
+    violations[key] = (findings.*promise).violation_count;
+  }
+  figures["checked"] = std::move(checked);
+  figures["violations"] = std::move(violations);
+  figures["load_generator_saturated"] = history.is_load_generator_saturated;
+  if (history.mode == RunMode::kSimulate ||
+      !std::ranges::all_of(history.clients, &ClientHistory::has_media)) {
+    figures["media_sampled_share"] = ToJson(ShareCounter{
+        std::ranges::count_if(history.clients, &ClientHistory::has_media), std::ssize(history.clients)});
+    if (!std::ranges::all_of(history.clients, &ClientHistory::has_media))
+      figures["without_media"] = MeasureUnsampledClients(history);
+  }
+  figures["placement"] = MeasurePlacement(history, history.plan.workload.warmup);
+  figures["timeline"] = CreateTimeline(findings);
+  AddSimulationFigures(history, findings, figures);
+  return figures;
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,137 @@
+#include <algorithm>
+
+#include "tools/checker/promise_checks.h"
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+// Just after a fault, a gap that exceeds the frame interval by this much is an interruption. Later ones must
+// be freezes, so that an ordinary keyframe on a slow link is not charged to the fault.
+constexpr TimeDelta kShortInterruption = 200ms;
+constexpr TimeDelta kShortInterruptionWindow = 1s;
+
+bool ChangesPath(const FrameGap& gap) {
+  return gap.next_frame &&
+         (gap.next_frame->record->connection_index != gap.previous_frame->record->connection_index ||
+          (gap.next_frame->stream->rendition == gap.previous_frame->stream->rendition &&
+           gap.next_frame->stream->epoch != gap.previous_frame->stream->epoch));
+}
+
+// Where faults may overlap, an impaired link is one more fault. It explains an interval without video only if
+// it began before the resume deadline, and the interval ends within the link's recovery allowance.
+bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
+                       RunTime end) {
+  return viewer.call.plan.workload.has_overlapping_faults &&
+         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, start + kResumeDeadline) &&
+         viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
+}
+
+bool IsExplainedByLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
+  if (OverlapsLinkFault(viewer, source, gap.start, gap.end)) return true;
+  if (!viewer.IsPathImpaired(source, gap.start, gap.end)) return false;
+  const auto is_dropped = [&](ClientIndex index, LinkSide side) {
+    return viewer.call.links.GetMinCapacity(index, side, gap.start, gap.end) == DataRate();
+  };
+  return is_dropped(viewer.client_index, LinkSide::kDownlink) ||
+         (!source.IsComposite() && is_dropped(source.client_index, LinkSide::kUplink)) ||
+         std::ranges::any_of(viewer.FindSlots(source, gap.start, gap.end),
+                             [](const SlotRecord* slot) { return slot->mode == "pause"; });
+}
+
+// If a node fault caused `gap`, returns the time from which its resumption is measured.
+std::optional<RunTime> FindFaultTime(const ViewerRecord& viewer, const DemandedSubscription& subscription,
+                                     const FrameGap& gap) {
+  const TimeDelta frame_interval = GetFrameInterval(subscription.periods.front().frame_rate);
+  const TimeDelta excess = gap.GetDuration() - frame_interval;
+  if (!gap.previous_frame || (excess <= kShortInterruption && !ChangesPath(gap))) return std::nullopt;
+  const auto fault = viewer.call.cluster.FindLatestTransition(
+      std::min(gap.start + frame_interval + kInFlightAllowance, gap.end));
+  if (!fault || IsExplainedByLink(viewer, *subscription.source, gap)) return std::nullopt;
+
+  const bool is_freeze = excess > kFreezeThreshold;
+  const TimeDelta delay = gap.start - fault->time;
+  // A drain moves each subscription at a time of its own choice, and a fault can have a delayed effect.
+  if (delay > kResumeDeadline || (fault->action == EventAction::kDrainNode && delay > 0s)) {
+    const bool is_during_fault = viewer.call.cluster.HasFault(gap.start - kResumeDeadline, gap.start);
+    return is_freeze && is_during_fault ? std::optional(gap.start) : std::nullopt;
+  }
+  const bool is_interruption =
+      is_freeze || delay <= kShortInterruptionWindow || (ChangesPath(gap) && excess > kShortInterruption);
+  return is_interruption ? std::optional(fault->time) : std::nullopt;
+}
+
+// If the view changes during the interruption, the first frame of a subscription that replaces this one ends
+// it.
+std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, const FrameGap& gap) {
+  if (gap.next_frame) return gap.end;
+  for (const DemandedSubscription& successor : viewer.subscriptions) {
+    if (successor.GetStart() != gap.end) continue;
+    if (OverlapsLinkFault(viewer, successor.source, gap.end, gap.end + kResumeDeadline)) break;
+    const std::span<const DecodedFrame> frames =
+        viewer.FindDecodedFrames(successor.source, gap.start, successor.GetEnd());
+    if (!frames.empty()) return std::max(frames.front().delivery_time, gap.end);
+    return FindResumeTime(viewer, {gap.start, successor.GetEnd()}).value_or(successor.GetEnd());
+  }
+  return std::nullopt;
+}
+
+// Returns true if the client was told from `start` to `deadline` that the budget denies it `source`, or a
+// source that replaced it in the view before `gap` had a frame.
+bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource> source, const FrameGap& gap,
+                        RunTime start, RunTime deadline) {
+  if (std::ranges::any_of(viewer.FindSlots(source, start, deadline), IsDeniedForBudget)) return true;
+  if (gap.next_frame || gap.end > deadline) return false;
+  const auto successor = std::ranges::find(viewer.subscriptions, gap.end, &DemandedSubscription::GetStart);
+  if (successor == viewer.subscriptions.end()) return false;
+  const std::span<const DecodedFrame> frames =
+      viewer.FindDecodedFrames(successor->source, gap.start, successor->GetEnd());
+  const FrameGap remaining_gap{.start = gap.start,
+                               .end = successor->GetEnd(),
+                               .next_frame = frames.empty() ? nullptr : &frames.front()};
+  return WasDeniedForBudget(viewer, successor->source, remaining_gap, gap.end, deadline);
+}
+
+void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
+                       RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
+  const ClusterTimeline& cluster = viewer.call.cluster;
+  const RunTime deadline =
+      cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) + kResumeDeadline;
+  const std::optional<RunTime> resume_time = FindResumeTime(viewer, gap);
+  const RunTime end_time = resume_time.value_or(gap.end);
+  // The subscription ended before its deadline, so the outcome is unknown.
+  if (!resume_time && end_time <= deadline) return;
+
+  const auto describe = [&] {
+    return fmt::format("{}: last frame at {:.3f} s, {} {:.0f} ms after the fault",
+                       viewer.DescribeSubscription(subscription.source, std::min(end_time, deadline)),
+                       ToSeconds(gap.start), resume_time ? "resumed" : "not resumed when it ended",
+                       ToMilliseconds(end_time - fault_time));
+  };
+  const auto is_excused = [&] {
+    return WasDeniedForBudget(viewer, subscription.source, gap, fault_time, deadline) &&
+           cluster.IsBudgetExhausted(fault_time, deadline);
+  };
+  findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
+  findings.resume_latency.AddSample(end_time - fault_time, fault_time, describe);
+  findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(end_time -
+                                                                                                fault_time);
+}
+
+}  // namespace
+
+void CheckResume(const ViewerRecord& viewer, RunFindings& findings) {
+  if (viewer.call.history.node_events.empty()) return;
+  for (const DemandedSubscription& subscription : viewer.subscriptions) {
+    // One fault can interrupt a subscription twice, for example at its edge and then at its encoder.
+    std::map<RunTime, FrameGap> last_gaps;
+    for (const FrameGap& gap : viewer.ListGaps(subscription)) {
+      if (const std::optional<RunTime> time = FindFaultTime(viewer, subscription, gap))
+        last_gaps[*time] = gap;
+    }
+    for (const auto& [fault_time, gap] : last_gaps)
+      CheckInterruption(viewer, subscription, fault_time, gap, findings);
+  }
+}
+
+}  // namespace ronde::tools

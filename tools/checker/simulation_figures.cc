@@ -1,0 +1,115 @@
+#include "tools/checker/simulation_figures.h"
+
+#include <boost/json/value_from.hpp>
+#include <set>
+
+#include "tools/checker/sampled_calls.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+template <typename Record>
+struct LoadFigure {
+  std::string_view key;
+  double (*get_value)(const Record&);
+};
+
+double ToMegabits(uint64_t byte_count) { return static_cast<double>(byte_count) * 8e-6; }
+
+constexpr auto kNodeFigures = std::to_array<LoadFigure<NodeLoadRecord>>({
+    {"participants", [](const auto& load) -> double { return load.participant_count; }},
+    {"control_messages_per_s", [](const auto& load) -> double { return load.control_message_count; }},
+    {"main_thread_cores", [](const auto& load) { return ToSeconds(load.main_thread_time); }},
+    {"media_thread_cores", [](const auto& load) { return ToSeconds(load.media_thread_time); }},
+    {"encoder_cores", [](const auto& load) { return ToSeconds(load.encoder_time); }},
+    {"sent_mbps", [](const auto& load) { return ToMegabits(load.sent_bytes); }},
+    {"received_mbps", [](const auto& load) { return ToMegabits(load.received_bytes); }},
+});
+
+constexpr auto kMetadataFigures = std::to_array<LoadFigure<MetadataLoadRecord>>({
+    {"reads_per_s", [](const auto& load) -> double { return load.read_count; }},
+    {"writes_per_s", [](const auto& load) -> double { return load.write_count; }},
+    {"watch_events_per_s", [](const auto& load) -> double { return load.watch_event_count; }},
+    {"busy_share", [](const auto& load) { return ToSeconds(load.busy_time); }},
+    {"keys", [](const auto& load) -> double { return load.key_count; }},
+});
+
+// The mean is that after the warm-up, and the maximum that of any record.
+template <typename Record>
+json::object SummarizeLoads(const Workload& workload, const std::vector<Record>& records,
+                            std::span<const LoadFigure<std::type_identity_t<Record>>> load_figures) {
+  json::object figures;
+  for (const auto& [key, get_value] : load_figures) {
+    double sum = 0;
+    double maximum = 0;
+    int64_t count = 0;
+    for (const Record& record : records) {
+      maximum = std::max(maximum, get_value(record));
+      if (record.time <= workload.warmup) continue;
+      sum += get_value(record);
+      ++count;
+    }
+    figures[key] = json::object{{"mean", sum / std::max<int64_t>(count, 1)}, {"max", maximum}};
+  }
+  return figures;
+}
+
+void AddTimelineLoads(const RunHistory& history, json::array& timeline) {
+  const auto add_count = [&](std::string_view key, RunTime time, uint64_t count) {
+    if (time / 1s >= std::ssize(timeline)) return;
+    json::value& value = timeline[time / 1s].as_object()[key];
+    value = count + (value.is_null() ? 0 : value.as_uint64());
+  };
+  for (const NodeLoadRecord& load : history.simulation.node_loads)
+    add_count("control_messages", load.time - 1s, load.control_message_count);
+  for (const MetadataLoadRecord& load : history.simulation.metadata_loads)
+    add_count("etcd_transactions", load.time - 1s, load.read_count + load.write_count);
+  for (RunTime time{}; time < history.plan.workload.duration; time += 1s) {
+    for (const char* key : {"connection_attempts", "recorded_composites", "other_composites", "transcodes"})
+      add_count(key, time, 0);
+  }
+  std::set<std::string_view> recorded_calls;
+  for (const PlannedCall& call : history.plan.calls) {
+    if (call.is_recorded) recorded_calls.insert(call.call_id);
+  }
+  std::set<std::pair<int64_t, NodeId>> counted_samples;
+  for (const NodeSampleRecord& sample : history.node_samples) {
+    if (!counted_samples.emplace(sample.time / 1s, sample.node.id).second) continue;
+    for (const HostedRenditionRecord& rendition : sample.renditions) {
+      const char* composite_key =
+          recorded_calls.contains(rendition.call_id) ? "recorded_composites" : "other_composites";
+      add_count(rendition.key.starts_with(kCompositeSource.ToString()) ? composite_key : "transcodes",
+                sample.time, 1);
+    }
+  }
+  for (const ClientHistory& client : history.clients) {
+    for (const ConnectionRecord& connection : client.connections)
+      add_count("connection_attempts", connection.attempt_time, 1);
+  }
+}
+
+json::object DescribeSample(const RunHistory& history, const RunFindings& findings) {
+  const std::vector<SampledCall> calls = ListSampledCalls(history);
+  return {{"calls", calls.size()},
+          {"late_calls", history.simulation.late_media_calls.size()},
+          {"faulted_calls", history.simulation.faulted_call_indexes.size()},
+          {"faulted_calls_with_media", std::ranges::count_if(calls, &SampledCall::is_faulted)},
+          {"unweighted_served_share", json::value_from(findings.sample_served.GetShare())},
+          {"faulted_served_share", json::value_from(findings.faulted_served.GetShare())}};
+}
+
+}  // namespace
+
+void AddSimulationFigures(const RunHistory& history, const RunFindings& findings, json::object& figures) {
+  const SimulationHistory& simulation = history.simulation;
+  if (figures.contains("without_media") || !simulation.late_media_calls.empty())
+    figures["media_sample"] = DescribeSample(history, findings);
+  if (simulation.node_loads.empty()) return;
+  figures["node_load"] = SummarizeLoads(history.plan.workload, simulation.node_loads, kNodeFigures);
+  figures["etcd_load"] = SummarizeLoads(history.plan.workload, simulation.metadata_loads, kMetadataFigures);
+  AddTimelineLoads(history, figures.at("timeline").as_array());
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "tools/checker/findings.h"
+#include "tools/history/run_history.h"
+
+namespace ronde::tools {
+
+// Adds `media_sample`, `node_load` and `etcd_load` where the history has their data, and the loads of each
+// second to `timeline`, which must exist. See docs/scaling.md.
+void AddSimulationFigures(const RunHistory& history, const RunFindings& findings,
+                          boost::json::object& figures);
+
+}  // namespace ronde::tools

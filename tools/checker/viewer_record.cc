@@ -1,0 +1,108 @@
+#include "tools/checker/viewer_record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "tools/checker/stamp_decoder.h"
+
+namespace ronde::tools {
+
+ViewerRecord::ViewerRecord(const CallRecord& call_record, ClientIndex viewer_index)
+    : call(call_record),
+      client_index(viewer_index),
+      client(call_record.history.clients[viewer_index]),
+      subscriptions(DeriveDemand(call_record, viewer_index)) {
+  for (const ReceivedStreamRecord& stream : client.streams)
+    stream_sources_.push_back(call.ResolveSource(stream.source));
+  DecodeFrames();
+}
+
+void ViewerRecord::DecodeFrames() {
+  // A composite's timeline is related to the run's clock by its fastest frame.
+  std::vector<TimeDelta> min_transit_times(client.streams.size(), TimeDelta::max());
+  for (const ReceivedFrameRecord& record : client.received_frames) {
+    TimeDelta& transit_time = min_transit_times[record.stream_index];
+    transit_time = std::min(transit_time, record.exit_time - record.capture_time);
+  }
+
+  std::map<std::pair<uint16_t, uint8_t>, StampDecoder> slot_decoders;
+  for (const ReceivedFrameRecord& record : client.received_frames) {
+    const bool is_decodable = slot_decoders[{record.connection_index, record.slot_index}].DecodeFrame(
+        record.stream_index, record.is_keyframe, record.frame_number, record.reference_frame_number);
+    const std::optional<PlannedSource> source = GetSource(record);
+    if (!is_decodable || !source) continue;
+    const RunTime capture_time =
+        record.capture_time + (source->IsComposite() ? min_transit_times[record.stream_index] : 0us);
+    std::vector<DecodedFrame>& frames = decoded_frames_[*source];
+    if (!frames.empty() && capture_time <= frames.back().capture_time) continue;
+    frames.push_back({record.delivery_time, capture_time, &record, &GetStream(record)});
+  }
+}
+
+std::span<const DecodedFrame> ViewerRecord::FindDecodedFrames(std::optional<PlannedSource> source,
+                                                              RunTime start, RunTime end) const {
+  return FindFrames(source, start, end, &DecodedFrame::delivery_time);
+}
+
+std::span<const DecodedFrame> ViewerRecord::FindCapturedFrames(std::optional<PlannedSource> source,
+                                                               RunTime start, RunTime end) const {
+  return FindFrames(source, start, end, &DecodedFrame::capture_time);
+}
+
+std::span<const DecodedFrame> ViewerRecord::FindFrames(std::optional<PlannedSource> source, RunTime start,
+                                                       RunTime end, RunTime DecodedFrame::* time) const {
+  const auto iterator = source ? decoded_frames_.find(*source) : decoded_frames_.end();
+  if (iterator == decoded_frames_.end()) return {};
+  const std::vector<DecodedFrame>& frames = iterator->second;
+  const auto first = std::ranges::lower_bound(frames, start, {}, time);
+  return {first, std::ranges::lower_bound(first, frames.end(), end, {}, time)};
+}
+
+std::vector<FrameGap> ViewerRecord::ListGaps(const DemandedSubscription& subscription) const {
+  std::vector<FrameGap> gaps = {{.start = subscription.GetStart()}};
+  for (const DecodedFrame& frame :
+       FindDecodedFrames(subscription.source, subscription.GetStart(), subscription.GetEnd())) {
+    gaps.back().end = frame.delivery_time;
+    gaps.back().next_frame = &frame;
+    gaps.push_back({.start = frame.delivery_time, .previous_frame = &frame});
+  }
+  gaps.back().end = subscription.GetEnd();
+  return gaps;
+}
+
+std::vector<const SlotRecord*> ViewerRecord::FindSlots(std::optional<PlannedSource> source, RunTime start,
+                                                       RunTime end) const {
+  std::vector<const SlotRecord*> slots;
+  auto message = std::ranges::upper_bound(client.slots_messages, start, {}, &SlotsMessageRecord::time);
+  if (message != client.slots_messages.begin()) --message;
+  for (; source && message != client.slots_messages.end() && message->time <= end; ++message) {
+    for (const SlotRecord& slot : message->slots) {
+      if (call.ResolveSource(slot.source) == source) slots.push_back(&slot);
+    }
+  }
+  return slots;
+}
+
+const SlotRecord* ViewerRecord::FindSlot(std::optional<PlannedSource> source, RunTime time) const {
+  const std::vector<const SlotRecord*> slots = FindSlots(source, time, time);
+  return slots.empty() ? nullptr : slots.front();
+}
+
+bool ViewerRecord::IsPathImpaired(std::optional<PlannedSource> source, RunTime start, RunTime end) const {
+  return call.links.IsImpaired(client_index, LinkSide::kDownlink, start, end) ||
+         call.links.IsImpaired(client_index, LinkSide::kUplink, start, end) ||
+         (source && !source->IsComposite() &&
+          call.links.IsImpaired(source->client_index, LinkSide::kUplink, start, end));
+}
+
+std::string ViewerRecord::DescribeSubscription(std::optional<PlannedSource> source, RunTime time) const {
+  const SlotRecord* slot = FindSlot(source, time);
+  return fmt::format("{} {} slot={}", call.DescribeViewer(client_index, time),
+                     call.DescribeSource(source, time),
+                     slot ? fmt::format("{:?}", slot->mode + "/" + slot->reason) : "none");
+}
+
+bool IsDeniedForBudget(const SlotRecord* slot) { return slot && slot->reason == "encoder_budget_exhausted"; }
+
+}  // namespace ronde::tools

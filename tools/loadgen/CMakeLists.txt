@@ -1,0 +1,2 @@
+ronde_add_module(loadgen DEPENDS ronde_audio ronde_auth ronde_stamp ronde_history ronde_sip ronde_webrtc
+                                 Boost::json TEST_DEPENDS ronde_simulated_io)

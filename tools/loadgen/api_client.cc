@@ -1,0 +1,40 @@
+#include "tools/loadgen/api_client.h"
+
+#include <fmt/format.h>
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kRetryDelay = 100ms;
+
+}  // namespace
+
+const SocketAddress& ApiClient::SelectNode() {
+  const auto& statuses = sampler_.GetStatuses();
+  size_t node_index = scheduler_.GenerateRandom() % statuses.size();
+  for (size_t count = 0; count < statuses.size(); ++count) {
+    if (statuses[node_index] && statuses[node_index]->sample.has_lease) break;
+    node_index = (node_index + 1) % statuses.size();
+  }
+  return endpoints_.http_addresses[node_index];
+}
+
+void ApiClient::SendRequest(const Request& request, const Callback& callback) {
+  network_.SendHttpRequest(
+      SelectNode(), {request.method, request.target, "Bearer " + endpoints_.keys.api_key, request.body},
+      request.attempt_timeout, guard_.Bind([this, request, callback](Result<HttpResponse> response) {
+        if (response && response->status == 200) return callback(std::move(response->body));
+        const Timestamp retry_time = scheduler_.GetNow() + kRetryDelay;
+        if (retry_time < request.deadline) {
+          scheduler_.ScheduleTask(retry_time, guard_.Bind([=, this] { SendRequest(request, callback); }));
+          return;
+        }
+        const std::string cause = response
+                                      ? fmt::format("status={} body={:?}", response->status, response->body)
+                                      : response.GetError().message;
+        callback(
+            Error{ErrorCode::kUnavailable, fmt::format("{} {}: {}", request.method, request.target, cause)});
+      }));
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "base/io/client_network.h"
+#include "base/lifetime.h"
+#include "tools/loadgen/node_sampler.h"
+
+namespace ronde::tools {
+
+// Calls the HTTP API on a random node that answers health checks, as through a load balancer.
+class ApiClient {
+ public:
+  struct Request {
+    std::string method;
+    std::string target;
+    std::string body;
+    TimeDelta attempt_timeout{};
+    Timestamp deadline;  // A failed attempt is repeated until this time.
+  };
+  // Receives the body of a response with status 200, or the error of the last attempt.
+  using Callback = std::function<void(const Result<std::string>& body)>;
+
+  // The references must outlive this object. Its destruction ends the callbacks.
+  ApiClient(Scheduler& scheduler, ClientNetwork& network, const ClusterEndpoints& endpoints,
+            const NodeSampler& sampler)
+      : scheduler_(scheduler), network_(network), endpoints_(endpoints), sampler_(sampler) {}
+
+  void SendRequest(const Request& request, const Callback& callback);
+
+ private:
+  const SocketAddress& SelectNode();
+
+  Scheduler& scheduler_;
+  ClientNetwork& network_;
+  const ClusterEndpoints& endpoints_;
+  const NodeSampler& sampler_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde::tools

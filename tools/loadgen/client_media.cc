@@ -1,0 +1,105 @@
+#include "tools/loadgen/client_media.h"
+
+#include <boost/json/value.hpp>
+
+#include "rtc/sip/sip_media_connection.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr size_t kAudioSlotCount = 3;
+constexpr size_t kBrowserVideoSlotCount = 9;
+constexpr std::array<const char*, kMaxSimulcastLayers> kRids = {"q", "h", "f"};
+
+}  // namespace
+
+boost::json::object DescribeLayer(const VideoFormat& format) {
+  return {{"width", format.width},
+          {"height", format.height},
+          {"frame_rate", format.frame_rate},
+          {"temporal_layers", format.temporal_layer_count},
+          {"bitrate_kbps", format.bitrate.GetKbps()}};
+}
+
+ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex client_index,
+                         ClientHistory& history, bool uses_sip) {
+  const PlannedClient& client = environment.plan.clients[client_index];
+  const ClientProfile& profile = GetClientProfile(client.kind);
+  if (!client.is_muted) AddMicrophone(environment, client_index, history);
+  // The tracks of a SIP call have fixed indexes, and are not offered from `tracks_`.
+  if (uses_sip) tracks_.resize(SipMediaConnection::kVideoSendTrack);
+  if (client.has_camera) {
+    AddVideoSource(environment, history,
+                   {.kind = SourceKind::kCamera, .codec = profile.codec, .formats = profile.camera_layers});
+  }
+  if (client.has_screen) {
+    AddVideoSource(environment, history,
+                   {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {kScreenShareFormat}});
+  }
+  if (uses_sip) return;
+  tracks_.insert(tracks_.end(), client.kind == ClientKind::kRoom ? 1 : kAudioSlotCount,
+                 {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}});
+  OfferedTrack video_slot{MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}};
+  if (client.kind == ClientKind::kRoom) video_slot.codecs = {Codec::kH264};
+  tracks_.insert(tracks_.end(), client.kind == ClientKind::kBrowser ? kBrowserVideoSlotCount : 1, video_slot);
+}
+
+void ClientMedia::AddMicrophone(const ClientEnvironment& environment, ClientIndex client_index,
+                                ClientHistory& history) {
+  const RunPlan& plan = environment.plan;
+  std::deque<SpeakerTurn> turns;
+  for (const SpeakerTurn& turn : plan.calls[plan.clients[client_index].call_index].speaker_turns) {
+    if (turn.client_index == client_index) turns.push_back(turn);
+  }
+  audio_sender_.emplace(environment.scheduler, environment.clock, history, std::ssize(tracks_),
+                        std::move(turns));
+  source_declarations_.push_back(
+      {{"kind", "microphone"}, {"mid", std::to_string(tracks_.size())}, {"enabled", true}});
+  tracks_.push_back({MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}});
+}
+
+void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientHistory& history,
+                                 VideoSender::Config config) {
+  config.track_index = static_cast<int>(tracks_.size());
+  OfferedTrack track{MediaKind::kVideo, TrackDirection::kSend, {config.codec}};
+  boost::json::array layers;
+  for (const VideoFormat& format : config.formats) {
+    boost::json::object layer = DescribeLayer(format);
+    if (config.formats.size() > 1) layer["rid"] = track.rids.emplace_back(kRids.at(layers.size()));
+    layers.emplace_back(std::move(layer));
+  }
+  source_declarations_.push_back({{"kind", GetName(config.kind)},
+                                  {"mid", std::to_string(config.track_index)},
+                                  {"enabled", true},
+                                  {"layers", std::move(layers)}});
+  tracks_.push_back(std::move(track));
+  video_senders_.emplace_back(environment.scheduler, environment.clock, history, std::move(config));
+}
+
+void ClientMedia::StartSending(MediaConnection& connection, ParticipantId participant_id) {
+  if (audio_sender_) audio_sender_->StartSending(connection, participant_id);
+  for (VideoSender& sender : video_senders_) sender.StartSending(connection, participant_id);
+}
+
+void ClientMedia::StopSending() {
+  if (audio_sender_) audio_sender_->StopSending();
+  for (VideoSender& sender : video_senders_) sender.StopSending();
+}
+
+void ClientMedia::SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) {
+  for (VideoSender& sender : video_senders_) {
+    if (sender.GetConfig().kind == kind) sender.SetActiveLayers(active_layers);
+  }
+}
+
+void ClientMedia::HandleKeyframeRequest(int track_index, int layer_index) {
+  for (VideoSender& sender : video_senders_) {
+    if (sender.GetConfig().track_index == track_index) sender.HandleKeyframeRequest(layer_index);
+  }
+}
+
+void ClientMedia::ObserveSentDatagram(ByteView datagram) {
+  for (VideoSender& sender : video_senders_) sender.ObserveSentDatagram(datagram);
+}
+
+}  // namespace ronde::tools

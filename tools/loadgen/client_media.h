@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <boost/json/object.hpp>
+#include <list>
+#include <optional>
+
+#include "rtc/webrtc/client_offer.h"
+#include "tools/loadgen/audio_sender.h"
+#include "tools/loadgen/client_environment.h"
+#include "tools/loadgen/video_sender.h"
+
+namespace ronde::tools {
+
+// Returns an entry of a source's `layers` in a `join` message, without its `rid`.
+boost::json::object DescribeLayer(const VideoFormat& format);
+
+// The tracks of one client and the senders behind them. They are the same on each of its connections.
+class ClientMedia {
+ public:
+  ClientMedia(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history,
+              bool uses_sip = false);
+
+  const std::vector<OfferedTrack>& GetTracks() const { return tracks_; }
+  // The `sources` of a `join` message.
+  const boost::json::array& GetSourceDeclarations() const { return source_declarations_; }
+
+  void StartSending(MediaConnection& connection, ParticipantId participant_id);
+  void StopSending();
+  void SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers);
+  void HandleKeyframeRequest(int track_index, int layer_index);
+  void ObserveSentDatagram(ByteView datagram);
+
+ private:
+  void AddMicrophone(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history);
+  void AddVideoSource(const ClientEnvironment& environment, ClientHistory& history,
+                      VideoSender::Config config);
+
+  std::vector<OfferedTrack> tracks_;
+  boost::json::array source_declarations_;
+  std::optional<AudioSender> audio_sender_;
+  std::list<VideoSender> video_senders_;
+};
+
+}  // namespace ronde::tools

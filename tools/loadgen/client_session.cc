@@ -1,0 +1,279 @@
+#include "tools/loadgen/client_session.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+
+#include "tools/loadgen/client_protocol.h"
+#include "tools/loadgen/frame_recorder.h"
+#include "tools/loadgen/json_fields.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+// Without media, the absence of UDP packets means nothing, and only the WebSocket's own timeouts apply.
+constexpr TimeDelta kThinnedSilenceBeforePing = 2s;
+constexpr TimeDelta kThinnedPongTimeout = 5s;
+// Covers a keyframe from each rate-limited sender.
+constexpr TimeDelta kMaxHandoverDuration = 3s;
+constexpr TimeDelta kHandoverPollInterval = 20ms;
+
+}  // namespace
+
+json::array FormatPositions(const PositionTracker& positions) {
+  json::array entries;
+  for (const auto& [source, position] : positions.GetPositions()) {
+    entries.push_back({{"source", source.ToString()},
+                       {"generation", position.generation},
+                       {"capture_time_us", position.capture_time.time_since_epoch().count()}});
+  }
+  return entries;
+}
+
+ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket,
+                             json::object credentials, TimeDelta join_timeout, bool is_handover,
+                             Callbacks callbacks)
+    : client_(client),
+      callbacks_(std::move(callbacks)),
+      connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
+      offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
+      web_socket_(std::move(web_socket)),
+      handover_timer_(client.environment.scheduler, [this] { CheckHandover(); }),
+      liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
+      probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
+      failure_timer_(client.environment.scheduler,
+                     [this] { std::function(callbacks_.on_failed)(std::string(*error_code_)); }) {
+  web_socket_->SetCallbacks({
+      .on_message =
+          [this](std::string_view text) {
+            const Status status =
+                ReadJson(text, [this](const json::value& message) { HandleMessage(message); });
+            if (!status) Fail(status.GetError().message);
+          },
+      .on_close = [this] { Fail("websocket closed"); },
+  });
+  if (is_handover) {
+    handover_.emplace();
+    credentials.at("resume").as_object()["handover"] = true;
+  }
+  web_socket_->SendMessage(FormatJoin(std::move(credentials), offer_.GetSdp(), client_.media));
+  liveness_timer_.StartAfter(join_timeout);
+}
+
+ClientSession::~ClientSession() { CloseMedia(); }
+
+void ClientSession::CloseMedia() {
+  if (connection_ && !handover_) client_.media.StopSending();
+  handover_timer_.Stop();
+  connection_.reset();
+  socket_.reset();
+  if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
+}
+
+void ClientSession::Leave() {
+  error_code_.emplace();
+  liveness_timer_.Stop();
+  failure_timer_.Stop();
+  if (GetRecord().end_reason.empty()) GetRecord().end_reason = "left";
+  CloseMedia();
+  web_socket_->SetCallbacks({.on_message = [](std::string_view) {}, .on_close = [] {}});
+  web_socket_->SendMessage(R"({"type":"leave"})");
+}
+
+void ClientSession::SendPositions() {
+  web_socket_->SendMessage(json::serialize(
+      json::object{{"type", "positions"}, {"positions", FormatPositions(client_.positions)}}));
+}
+
+void ClientSession::HandleConnected() {
+  GetRecord().connected_time = client_.environment.clock.GetNow();
+  if (handover_) return handover_timer_.StartPeriodic(kHandoverPollInterval);
+  client_.media.StartSending(*connection_, GetRecord().participant_id);
+}
+
+void ClientSession::CheckHandover() {
+  const std::vector<SlotsMessageRecord>& messages = client_.history.slots_messages;
+  const auto is_waiting = [this](const SlotRecord& slot) {
+    return (slot.mode == "forward" || slot.mode == "transcode") &&
+           !client_.video_handover->HasSwitched(slot.source);
+  };
+  const bool is_ready = !client_.history.has_media || messages.empty() ||
+                        std::ranges::none_of(messages.back().slots, is_waiting);
+  if (!error_code_ &&
+      (is_ready || client_.environment.clock.GetNow() - *GetRecord().connected_time >= kMaxHandoverDuration))
+    callbacks_.on_joined();
+}
+
+void ClientSession::CommitHandover() {
+  if (!handover_) return;
+  handover_timer_.Stop();
+  PendingHandover handover = *std::exchange(handover_, std::nullopt);
+  GetRecord().joined_time = client_.environment.clock.GetNow();
+  client_.positions.AdoptConnection(handover.positions);
+  if (handover.slots) {
+    handover.slots->time = client_.environment.clock.GetNow();
+    client_.history.slots_messages.push_back(*std::move(handover.slots));
+  }
+  web_socket_->SendMessage(R"({"type":"commit"})");
+  client_.media.StartSending(*connection_, GetRecord().participant_id);
+}
+
+void ClientSession::RequestKeyframes() {
+  const std::vector<OfferedTrack>& tracks = client_.media.GetTracks();
+  for (int track_index = 0; connection_ && track_index < std::ssize(tracks); ++track_index) {
+    const OfferedTrack& track = tracks[track_index];
+    if (track.kind == MediaKind::kVideo && track.direction == TrackDirection::kReceive) {
+      connection_->RequestKeyframe(track_index, 0);
+    }
+  }
+}
+
+void ClientSession::UpdatePacingRate() {
+  if (connection_) connection_->SetPacingRate(client_.link.GetPacingRate());
+}
+
+void ClientSession::HandleMessage(const json::value& message) {
+  const std::string type = GetString(message, "type");
+  if (type == "error") {
+    const std::string code = GetString(message, "code");
+    Fail(fmt::format("error {}: {}", code, GetString(message, "message")), code);
+  } else if (type == "redirect") {
+    callbacks_.on_resume_token({}, ReadRedirect(message));
+    Fail(type, type);
+  } else if (type == "reconnect" && message.as_object().contains("handover_url")) {
+    if (!error_code_ && !handover_) callbacks_.on_handover_offered(ReadRedirect(message, "handover_url"));
+  } else if (type == "reconnect") {
+    Fail("reconnect: " + GetString(message, "reason"));
+  } else if (!connection_) {
+    if (type == "joined" && !error_code_) HandleJoined(message);
+  } else if (type == "resume_token") {
+    HandleResumeToken(message);
+  } else if (type == "slots") {
+    HandleSlots(message);
+  } else if (type == "slot_timing") {
+    GetPositions().AddTiming(
+        GetSource(message),
+        RequireValue(connection_->GetParameters().FindTrack(GetString(message, "mid")), "mid"),
+        GetInteger<uint32_t>(message, "rtp_timestamp"),
+        {GetInteger<uint32_t>(message, "generation"),
+         CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
+  } else if (type == "layers") {
+    client_.media.SetActiveLayers(RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
+                                  json::value_to<std::vector<bool>>(message.at("active")));
+  } else if (type == "pong") {
+    last_pong_time_ = client_.environment.scheduler.GetNow();
+    if (!error_code_) CheckLiveness();
+  }
+}
+
+void ClientSession::HandleJoined(const json::value& message) {
+  const ClientEnvironment& environment = client_.environment;
+  Result<std::unique_ptr<DatagramSocket>> socket = environment.network.CreateDatagramSocket();
+  if (!socket) return Fail(socket.GetError().message);
+  socket_ = std::make_unique<EmulatedSocket>(environment.scheduler, client_.link, std::move(*socket));
+  socket_->SetSendObserver([this](ByteView datagram) { client_.media.ObserveSentDatagram(datagram); });
+
+  GetRecord().node_id = NodeId{GetInteger<uint32_t>(message, "node_id")};
+  GetRecord().participant_id = ParticipantId{GetInteger<uint64_t>(message, "participant_id")};
+  HandleResumeToken(message);
+  Result<std::unique_ptr<PeerConnection>> connection = offer_.AcceptAnswer(
+      GetString(message, "sdp"), *socket_, environment.counters,
+      {.pacing_rate = client_.link.GetPacingRate()},
+      {.on_connected = [this] { HandleConnected(); },
+       .on_closed = [this](const Error& cause) { Fail(cause.message); },
+       .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
+       .on_keyframe_needed = [this](
+                                 int track_index,
+                                 int layer_index) { connection_->RequestKeyframe(track_index, layer_index); },
+       .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
+  if (!connection) return Fail(connection.GetError().message);
+  connection_ = std::move(*connection);
+  if (!handover_) GetRecord().joined_time = environment.clock.GetNow();
+  GetPositions().ResetTimings();
+  CheckLiveness();
+  client_.video_handover.reset();
+  if (handover_) {
+    client_.video_handover.emplace(client_.history, connection_index_);
+  } else {
+    callbacks_.on_joined();
+  }
+}
+
+void ClientSession::HandleResumeToken(const json::value& message) {
+  const std::vector<SocketAddress> standbys = ReadStandbys(message);
+  first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
+  callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
+}
+
+void ClientSession::HandleSlots(const json::value& message) {
+  SlotsMessageRecord slots = ReadSlotsMessage(message, client_.environment.clock.GetNow());
+  if (handover_) {
+    handover_->slots = std::move(slots);
+  } else {
+    client_.history.slots_messages.push_back(std::move(slots));
+  }
+}
+
+void ClientSession::HandleFrame(const ReceivedFrame& received) {
+  last_frame_time_ = received.arrival_time;
+  if (handover_ && received.frame->codec == Codec::kOpus) return;
+  const RunClock& clock = client_.environment.clock;
+  const Timestamp exit_time =
+      socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);
+  const FrameDelivery delivery{clock.ToRunTime(exit_time), clock.ToRunTime(socket_->GetLastArrivalTime()),
+                               connection_index_};
+  if (const std::optional<SourceId> source = RecordReceivedFrame(received, delivery, client_.history)) {
+    if (client_.video_handover) client_.video_handover->FilterLastFrame();
+    GetPositions().AddFrame(*source, received.track_index, received.rtp_timestamp);
+  }
+}
+
+bool ClientSession::IsPingUnanswered() const {
+  return connection_ && ping_time_ &&
+         std::max(connection_->GetLastReceiveTime(), last_pong_time_) < *ping_time_;
+}
+
+void ClientSession::ProbeStandby() {
+  if (error_code_ || !first_standby_ || !IsPingUnanswered()) return;
+  standby_probe_ = std::make_unique<EmulatedWebSocket>(
+      client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
+      EmulatedWebSocket::Callbacks{.on_open =
+                                       [this] {
+                                         if (IsPingUnanswered()) Fail("no answer to ping");
+                                       },
+                                   .on_message = [](std::string_view) {},
+                                   .on_close = [] {}});
+}
+
+void ClientSession::CheckLiveness() {
+  if (!connection_) return Fail("no answer to join");
+  const Timestamp now = client_.environment.scheduler.GetNow();
+  const Timestamp last_activity_time = std::max(connection_->GetLastReceiveTime(), last_pong_time_);
+  if (IsPingUnanswered()) return Fail("no answer to ping");
+  ping_time_.reset();
+  probe_timer_.Stop();
+  standby_probe_.reset();
+  const bool has_media = client_.history.has_media;
+  const Timestamp next_ping_time =
+      last_activity_time + (has_media ? kSilenceBeforePing : kThinnedSilenceBeforePing);
+  if (now < next_ping_time) return liveness_timer_.StartAt(next_ping_time);
+  ping_time_ = now;
+  web_socket_->SendMessage(R"({"type":"ping"})");
+  liveness_timer_.StartAfter(has_media ? kPongTimeout : kThinnedPongTimeout);
+  // An idle client pings all the time, and on a slow link would probe as often.
+  if (has_media && now - last_frame_time_ < 2 * kSilenceBeforePing)
+    probe_timer_.StartAfter(kStandbyProbeDelay);
+}
+
+void ClientSession::Fail(std::string reason, std::string error_code) {
+  if (error_code_) return;
+  error_code_ = std::move(error_code);
+  GetRecord().end_reason = std::move(reason);
+  liveness_timer_.Stop();
+  failure_timer_.StartAfter({});
+}
+
+}  // namespace ronde::tools

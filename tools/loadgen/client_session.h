@@ -1,0 +1,100 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <functional>
+#include <memory>
+
+#include "tools/loadgen/client_media.h"
+#include "tools/loadgen/emulated_socket.h"
+#include "tools/loadgen/emulated_web_socket.h"
+#include "tools/loadgen/position_tracker.h"
+#include "tools/loadgen/video_handover.h"
+
+namespace ronde::tools {
+
+// One client's signalling and media connection to one node, from its `join` message on. It writes the latest
+// record of `ClientHistory::connections`.
+class ClientSession {
+ public:
+  // The state that survives a reconnect. Everything in it outlives the session.
+  struct Client {
+    const ClientEnvironment& environment;
+    ClientHistory& history;
+    AccessLink& link;
+    ClientMedia& media;
+    PositionTracker& positions;
+    std::optional<VideoHandover>& video_handover;
+  };
+  struct Callbacks {
+    // The node accepted the join, or a handover is ready for its commit. Must destroy the client's previous
+    // session, and not this one.
+    std::function<void()> on_joined;
+    std::function<void(std::string resume_token, const std::vector<SocketAddress>& standbys)> on_resume_token;
+    // Called at most once, from a timer; it may destroy the session. A session that has joined continues to
+    // send and receive. `error_code` is that of an `error` message, or empty.
+    std::function<void(const std::string& error_code)> on_failed;
+    std::function<void(const std::vector<SocketAddress>& targets)> on_handover_offered;
+  };
+
+  // `credentials` has the `token` or `resume` field and the `view` of the `join` message. With `is_handover`,
+  // the session only receives video until `CommitHandover`.
+  ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, boost::json::object credentials,
+                TimeDelta join_timeout, bool is_handover, Callbacks callbacks);
+  ~ClientSession();
+
+  void SendPositions();
+  bool IsConnected() const { return connection_ && connection_->IsConnected(); }
+  // Call after the previous session was destroyed. Does nothing without a handover.
+  void CommitHandover();
+  void RequestKeyframes();
+  void UpdatePacingRate();
+  // Ends the media and sends `leave`, which needs the session for the link's delay.
+  void Leave();
+
+ private:
+  // What replaces the client's state at the commit.
+  struct PendingHandover {
+    PositionTracker positions;
+    std::optional<SlotsMessageRecord> slots;
+  };
+
+  PositionTracker& GetPositions() { return handover_ ? handover_->positions : client_.positions; }
+  void HandleConnected();
+  void CheckHandover();
+  ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
+  void HandleMessage(const boost::json::value& message);
+  void HandleJoined(const boost::json::value& message);
+  void HandleResumeToken(const boost::json::value& message);
+  void HandleSlots(const boost::json::value& message);
+  void HandleFrame(const ReceivedFrame& received);
+  bool IsPingUnanswered() const;
+  void CheckLiveness();
+  // A standby that completes a handshake first shows that the silence is the node's, and not the link's.
+  void ProbeStandby();
+  void Fail(std::string reason, std::string error_code = {});
+  void CloseMedia();
+
+  const Client client_;
+  const Callbacks callbacks_;
+  const uint16_t connection_index_;
+  const ClientOffer offer_;
+  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  std::unique_ptr<EmulatedSocket> socket_;
+  std::unique_ptr<PeerConnection> connection_;
+  Timestamp last_pong_time_;
+  Timestamp last_frame_time_;
+  std::optional<SocketAddress> first_standby_;
+  std::unique_ptr<EmulatedWebSocket> standby_probe_;
+  std::optional<Timestamp> ping_time_;
+  std::optional<std::string> error_code_;  // Set once the session has failed or left.
+  std::optional<PendingHandover> handover_;
+  Timer handover_timer_;
+  Timer liveness_timer_;
+  Timer probe_timer_;
+  Timer failure_timer_;
+};
+
+// Returns the `positions` field of a resume.
+boost::json::array FormatPositions(const PositionTracker& positions);
+
+}  // namespace ronde::tools

@@ -1,0 +1,100 @@
+#include "tools/loadgen/node_connector.h"
+
+#include <algorithm>
+
+#include "tools/loadgen/json_fields.h"
+#include "tools/loadgen/random_draw.h"
+#include "tools/loadgen/reconnect_backoff.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kHandshakeTimeout = 1s;
+constexpr TimeDelta kLookupTimeout = 300ms;
+// Both standbys may have failed with the node. Longer than a phone's handshake.
+constexpr TimeDelta kHedgeDelay = 300ms;
+// After every candidate has refused the connection.
+constexpr TimeDelta kRefusedRoundDelay = 250ms;
+// Bounds a client's memory in a cluster of hundreds of nodes.
+constexpr size_t kMaxCandidateCount = 8;
+
+}  // namespace
+
+NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
+                             const std::vector<SocketAddress>& all_nodes, Callback on_open)
+    : scheduler_(scheduler),
+      network_(network),
+      link_(link),
+      all_nodes_(all_nodes),
+      on_open_(std::move(on_open)),
+      hedge_timer_(scheduler,
+                   [this] {
+                     for (size_t count = 0; count < parallel_count_; ++count) StartAttempt();
+                   }),
+      timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
+
+void NodeConnector::StartFirstConnection(std::optional<HttpRequest> lookup) {
+  if (!lookup) return StartConnecting(1);
+  network_.SendHttpRequest(all_nodes_[scheduler_.GenerateRandom() % all_nodes_.size()], *std::move(lookup),
+                           kLookupTimeout, guard_.Bind([this](const Result<HttpResponse>& response) {
+                             // Without an answer, the client joins on a random node.
+                             if (response && response->status == 200) {
+                               std::ignore =
+                                   ReadJson(response->body, [this](const boost::json::value& placement) {
+                                     const auto node_index = GetInteger<uint32_t>(placement, "node_id");
+                                     if (node_index < all_nodes_.size())
+                                       SetStandbys({all_nodes_[node_index]});
+                                   });
+                             }
+                             StartConnecting(1);
+                           }));
+}
+
+void NodeConnector::StartConnecting(size_t parallel_count) {
+  parallel_count_ = parallel_count;
+  RestartAttempts();
+}
+
+void NodeConnector::RestartAttempts() {
+  attempts_.clear();
+  while (attempts_.size() < parallel_count_) StartAttempt();
+  refusal_count_ = 0;
+  hedge_timer_.StartAfter(kHedgeDelay);
+  timeout_timer_.StartAfter(kHandshakeTimeout);
+}
+
+void NodeConnector::StartAttempt() {
+  if (candidates_.empty()) {
+    std::vector<SocketAddress> nodes = all_nodes_;
+    ShuffleElements(nodes, [this] { return scheduler_.GenerateRandom(); });
+    candidates_.assign(nodes.begin(), nodes.begin() + std::min(nodes.size(), kMaxCandidateCount));
+  }
+  const auto attempt = attempts_.insert(attempts_.end(), {candidates_.front(), nullptr});
+  candidates_.pop_front();
+  attempt->web_socket = std::make_unique<EmulatedWebSocket>(
+      scheduler_, network_, link_, attempt->node, "/v1/signal",
+      EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { CompleteAttempt(attempt); },
+                                   .on_message = [](std::string_view) {},
+                                   .on_close = [this, attempt] { HandleRefusal(attempt); }});
+}
+
+void NodeConnector::HandleRefusal(std::list<Attempt>::iterator attempt) {
+  attempts_.erase(attempt);
+  if (++refusal_count_ < kMaxCandidateCount) return StartAttempt();
+  if (!attempts_.empty()) return;
+  hedge_timer_.Stop();
+  timeout_timer_.StartAfter(AddJitter(kRefusedRoundDelay, scheduler_));
+}
+
+void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
+  Attempt winner = std::move(*attempt);
+  attempts_.erase(attempt);
+  // The nodes that were merely slower remain candidates in case the winner refuses the join.
+  for (const Attempt& loser : attempts_) candidates_.push_front(loser.node);
+  attempts_.clear();
+  hedge_timer_.Stop();
+  timeout_timer_.Stop();
+  on_open_(std::move(winner.web_socket));
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "base/io/client_network.h"
+#include "base/io/timer.h"
+#include "tools/loadgen/emulated_web_socket.h"
+
+namespace ronde::tools {
+
+// Finds a node that completes a WebSocket handshake. It tries the standbys first and then all nodes in random
+// order, as a load balancer would, and never gives up.
+class NodeConnector {
+ public:
+  using Callback = std::function<void(std::unique_ptr<EmulatedWebSocket>)>;
+
+  // The references must outlive this object. `all_nodes` must not be empty.
+  NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
+                const std::vector<SocketAddress>& all_nodes, Callback on_open);
+
+  // Replaces the nodes to try first.
+  void SetStandbys(const std::vector<SocketAddress>& standbys) {
+    candidates_.assign(standbys.begin(), standbys.end());
+  }
+
+  void PrependCandidates(const std::vector<SocketAddress>& nodes) {
+    candidates_.insert(candidates_.begin(), nodes.begin(), nodes.end());
+  }
+
+  // Opens the first connection. With `lookup`, it goes to the node that a random node names in response. The
+  // application server sends that request, so it does not cross the client's link.
+  void StartFirstConnection(std::optional<HttpRequest> lookup);
+
+  // Opens `parallel_count` connections at once, as many again if those are slow, and passes the first that
+  // completes to `on_open`.
+  void StartConnecting(size_t parallel_count);
+
+ private:
+  struct Attempt {
+    SocketAddress node;
+    std::unique_ptr<EmulatedWebSocket> web_socket;
+  };
+
+  void RestartAttempts();
+  void StartAttempt();
+  void HandleRefusal(std::list<Attempt>::iterator attempt);
+  void CompleteAttempt(std::list<Attempt>::iterator attempt);
+
+  Scheduler& scheduler_;
+  ClientNetwork& network_;
+  const AccessLink& link_;
+  const std::vector<SocketAddress>& all_nodes_;
+  Callback on_open_;
+  std::deque<SocketAddress> candidates_;
+  std::list<Attempt> attempts_;
+  size_t parallel_count_ = 1;
+  size_t refusal_count_ = 0;  // Since the last restart of the attempts.
+  Timer hedge_timer_;
+  Timer timeout_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde::tools

@@ -1,0 +1,121 @@
+#include "tools/loadgen/node_sampler.h"
+
+#include <utility>
+
+#include "tools/loadgen/json_fields.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kRequestTimeout = 1s;
+
+// Each answer lists the live nodes, so the samples of one round grow with the square of the node count.
+TimeDelta GetSampleInterval(size_t node_count) { return node_count <= 32 ? 500ms : 1000ms; }
+
+NodeIdentity ReadNodeIdentity(const boost::json::value& object) {
+  return {NodeId{GetInteger<uint32_t>(object, "node_id")},
+          Incarnation{GetInteger<uint64_t>(object, "incarnation")}};
+}
+
+// A counter is absent until its first increment.
+uint64_t ReadCounter(const boost::json::value& object, std::string_view name) {
+  const boost::json::value* counters = object.as_object().if_contains("counters");
+  return counters && counters->as_object().contains(name) ? GetInteger<uint64_t>(*counters, name) : 0;
+}
+
+NodeSampleRecord ReadSample(const boost::json::value& object) {
+  NodeSampleRecord sample{.node = ReadNodeIdentity(object),
+                          .has_lease = object.at("has_lease").as_bool(),
+                          .slots_total = GetInteger<uint32_t>(object, "slots_total"),
+                          .slots_used = GetInteger<uint32_t>(object, "slots_used"),
+                          .encoder_cpu_time = TimeDelta(GetInteger(object, "encoder_cpu_us")),
+                          .backbone_bytes_sent = GetInteger<uint64_t>(object, "backbone_bytes_sent"),
+                          .stale_frame_count = ReadCounter(object, "relay_stale_frames"),
+                          .stale_append_count = ReadCounter(object, "recording_stale_appends")};
+  for (const auto& node : GetArray(object, "live_nodes")) sample.live_nodes.push_back(ReadNodeIdentity(node));
+  for (const auto& rendition : GetArray(object, "renditions")) {
+    sample.renditions.push_back({GetString(rendition, "call_id"), GetString(rendition, "key"),
+                                 Epoch{GetInteger<uint64_t>(rendition, "epoch")}});
+  }
+  return sample;
+}
+
+std::optional<ProcessUsage> ReadProcessUsage(const boost::json::value& object) {
+  const boost::json::value* process = object.as_object().if_contains("process");
+  if (process == nullptr || process->is_null()) return std::nullopt;
+  return ProcessUsage{TimeDelta(GetInteger(*process, "uptime_us")), TimeDelta(GetInteger(*process, "cpu_us")),
+                      GetInteger<uint64_t>(*process, "resident_bytes"),
+                      GetInteger<uint64_t>(*process, "heap_bytes"),
+                      GetInteger<uint32_t>(*process, "file_descriptors")};
+}
+
+}  // namespace
+
+Result<SampledNodeStatus> ParseNodeStatus(std::string_view text) {
+  SampledNodeStatus status;
+  const Status outcome = ReadJson(text, [&](const boost::json::value& object) {
+    status.sample = ReadSample(object);
+    status.process = ReadProcessUsage(object);
+    status.participant_count = GetInteger<int>(object, "participant_count");
+    for (const auto& call_id : GetArray(object, "controlled_calls")) {
+      status.controlled_calls.emplace_back(call_id.as_string());
+    }
+    for (const auto& call : GetArray(object, "calls")) {
+      status.calls.push_back({GetString(call, "call_id"), GetInteger<int>(call, "participant_count"),
+                              GetInteger<int>(call, "sender_count")});
+    }
+  });
+  if (!outcome) return outcome.GetError();
+  return status;
+}
+
+NodeSampler::NodeSampler(Scheduler& scheduler, ClientNetwork& network, const RunClock& clock,
+                         const ClusterEndpoints& endpoints, RunHistory& history)
+    : network_(network),
+      clock_(clock),
+      endpoints_(endpoints),
+      history_(history),
+      statuses_(endpoints.http_addresses.size()),
+      has_pending_request_(statuses_.size()),
+      timer_(scheduler, [this] { SendRequests(); }) {
+  SendRequests();
+  timer_.StartPeriodic(GetSampleInterval(statuses_.size()));
+}
+
+void NodeSampler::SendRequests() {
+  for (size_t node_index = 0; node_index < statuses_.size(); ++node_index) {
+    if (has_pending_request_[node_index] || !history_.share.HasNode(node_index)) continue;
+    has_pending_request_[node_index] = true;
+    network_.SendHttpRequest(endpoints_.http_addresses[node_index],
+                             {"GET", "/v1/node", "Bearer " + endpoints_.keys.api_key, ""}, kRequestTimeout,
+                             guard_.Bind([this, node_index](const Result<HttpResponse>& response) {
+                               HandleResponse(node_index, response);
+                             }));
+  }
+}
+
+void NodeSampler::HandleResponse(size_t node_index, const Result<HttpResponse>& response) {
+  has_pending_request_[node_index] = false;
+  statuses_[node_index].reset();
+  if (!response || response->status != 200) return;
+  Result<SampledNodeStatus> status = ParseNodeStatus(response->body);
+  if (!status) {
+    if (!std::exchange(has_reported_error_, true)) {
+      history_.run_errors.push_back("GET /v1/node: " + status.GetError().message);
+    }
+    return;
+  }
+  status->sample.time = clock_.GetNow();
+  // The round that starts at the end of the run closes its last second.
+  if (status->sample.time < history_.plan.workload.duration + 500ms) {
+    history_.node_samples.push_back(status->sample);
+    if (status->process) {
+      history_.usage.node_samples.push_back({status->sample.time, status->sample.node.id, *status->process,
+                                             static_cast<uint32_t>(status->participant_count),
+                                             status->sample.slots_used});
+    }
+  }
+  statuses_[node_index] = std::move(*status);
+}
+
+}  // namespace ronde::tools

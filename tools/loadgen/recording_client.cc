@@ -1,0 +1,183 @@
+#include "tools/loadgen/recording_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <map>
+
+#include "media/stamp/h264_bitstream.h"
+#include "tools/loadgen/json_fields.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+constexpr TimeDelta kPollInterval = 1s;
+constexpr TimeDelta kStartTimeout = 1s;
+constexpr TimeDelta kReadTimeout = 10s;
+// A node answers a stop request after at most 10 s, and verification reads every copy.
+constexpr TimeDelta kLongRequestTimeout = 15s;
+// How long the stop, the final listing, the segment reads together, and the verification are each retried.
+constexpr TimeDelta kRetryDuration = 20s;
+
+TimeDelta GetMicroseconds(const json::value& object, std::string_view key) {
+  return TimeDelta(GetInteger(object, key));
+}
+
+ListedSegmentRecord ReadListedSegment(const json::value& segment) {
+  return {GetInteger<uint64_t>(segment, "index"),       Epoch{GetInteger<uint64_t>(segment, "epoch")},
+          GetMicroseconds(segment, "start_us"),         GetMicroseconds(segment, "end_us"),
+          GetInteger<uint32_t>(segment, "frame_count"), GetString(segment, "checksum")};
+}
+
+void ReadFrames(ByteView video, ReadSegmentRecord& segment) {
+  for (const ByteView payload : SplitAccessUnits(video)) {
+    const Result<FrameStamp> stamp = ReadFrameStamp(Codec::kH264, payload);
+    if (!stamp) {
+      ++segment.corrupt_frame_count;
+      continue;
+    }
+    std::optional<RunTime> newest_tile_capture_time;
+    if (!stamp->tiles.empty()) {
+      newest_tile_capture_time = std::ranges::max(stamp->tiles, {}, &TileStamp::capture_time).capture_time;
+    }
+    segment.frames.push_back({stamp->capture_time, newest_tile_capture_time, stamp->writer, stamp->epoch,
+                              stamp->frame_number, stamp->reference_frame_number, stamp->is_keyframe});
+  }
+}
+
+Status ReadResponse(const Result<std::string>& body, const std::function<void(const json::value&)>& reader) {
+  return body ? ReadJson(*body, reader) : Status(body.GetError());
+}
+
+}  // namespace
+
+RecordingClient::RecordingClient(Scheduler& scheduler, const RunClock& clock, ApiClient& api_client,
+                                 const RunPlan& plan, RecordingHistory& history, bool has_media)
+    : scheduler_(scheduler),
+      clock_(clock),
+      api_client_(api_client),
+      plan_(plan),
+      call_(plan.calls[history.call_index]),
+      history_(history),
+      has_media_(has_media),
+      start_timer_(scheduler, [this] { StartRecording(); }),
+      poll_timer_(scheduler, [this] { PollListing(); }),
+      stop_timer_(scheduler, [this] { StopRecording(); }),
+      read_timer_(scheduler, [this] { ReadFinalListing(); }) {
+  start_timer_.StartAt(clock.ToTimestamp(call_.start_time));
+}
+
+void RecordingClient::SendRequiredRequest(const ApiClient::Request& request,
+                                          const std::function<void(const json::value&)>& reader) {
+  api_client_.SendRequest(request, [this, reader](const Result<std::string>& body) {
+    if (history_.recording_id.empty()) history_.start_response_time = clock_.GetNow();
+    const Status status = ReadResponse(body, reader);
+    if (status) return;
+    history_.error = status.GetError().message;
+    is_finished_ = true;
+  });
+}
+
+void RecordingClient::StartRecording() {
+  history_.start_request_time = clock_.GetNow();
+  const Timestamp end_time = clock_.ToTimestamp(call_.end_time);
+  SendRequiredRequest({"POST", "/v1/recordings", json::serialize(json::object{{"call_id", call_.call_id}}),
+                       kStartTimeout, end_time},
+                      [this, end_time](const json::value& summary) {
+                        history_.recording_id = GetString(summary, "recording_id");
+                        if (has_media_) poll_timer_.StartPeriodic(kPollInterval);
+                        stop_timer_.StartAt(end_time);
+                      });
+}
+
+void RecordingClient::StartPolling() {
+  has_media_ = true;
+  if (stop_timer_.IsRunning()) poll_timer_.StartPeriodic(kPollInterval);
+}
+
+void RecordingClient::PollListing() {
+  api_client_.SendRequest({"GET", GetPath(), "", kPollInterval}, [this](const Result<std::string>& body) {
+    // A poll may fail during a fault. The final listing reports a response that cannot be parsed.
+    (void)ReadResponse(body, std::bind_front(&RecordingClient::AddPolledListing, this));
+  });
+}
+
+void RecordingClient::AddPolledListing(const json::value& listing) {
+  if (!poll_timer_.IsRunning()) return;
+  replica_indexes_ = json::value_to<std::vector<int>>(listing.at("replicas"));
+  for (const json::value& entry : GetArray(listing, "segments")) {
+    const auto [segment, is_new] = polled_segments_.insert(ReadListedSegment(entry));
+    if (is_new) history_.polled_segments.push_back(*segment);
+  }
+}
+
+void RecordingClient::StopRecording() {
+  poll_timer_.Stop();
+  history_.stop_request_time = clock_.GetNow();
+  RequestStop(scheduler_.GetNow() + kRetryDuration);
+}
+
+void RecordingClient::RequestStop(Timestamp deadline) {
+  SendRequiredRequest({"POST", GetPath() + "/stop", "", kLongRequestTimeout, deadline},
+                      [this, deadline](const json::value& summary) {
+                        const std::string state = GetString(summary, "state");
+                        if (state != "stopped" && scheduler_.GetNow() < deadline)
+                          return RequestStop(deadline);
+                        if (state != "stopped")
+                          history_.error = fmt::format("state={:?} after the stop", state);
+                        // The checker reads only the recordings of calls with media.
+                        is_finished_ = !has_media_;
+                        if (has_media_) read_timer_.StartAt(clock_.ToTimestamp(plan_.workload.duration));
+                      });
+}
+
+void RecordingClient::ReadFinalListing() {
+  SendRequiredRequest(
+      {"GET", GetPath(), "", kReadTimeout, scheduler_.GetNow() + kRetryDuration},
+      [this](const json::value& listing) {
+        for (const json::value& segment : GetArray(listing, "segments")) {
+          history_.segments.push_back({ReadListedSegment(segment)});
+        }
+        for (const json::value& gap : GetArray(listing, "gaps")) {
+          history_.gaps.push_back({GetMicroseconds(gap, "start_us"), GetMicroseconds(gap, "end_us")});
+        }
+        read_deadline_ = scheduler_.GetNow() + kRetryDuration;
+        ReadSegment(0);
+      });
+}
+
+void RecordingClient::ReadSegment(size_t position) {
+  if (position == history_.segments.size()) return VerifyCopies();
+  const std::string target =
+      fmt::format("{}/segments/{}", GetPath(), history_.segments[position].listing.index);
+  api_client_.SendRequest({"GET", target, "", kReadTimeout, read_deadline_},
+                          [this, position](const Result<std::string>& video) {
+                            if (video) {
+                              ReadFrames(AsBytes(*video), history_.segments[position]);
+                            } else {
+                              history_.segments[position].read_error = video.GetError().message;
+                            }
+                            ReadSegment(position + 1);
+                          });
+}
+
+void RecordingClient::VerifyCopies() {
+  SendRequiredRequest(
+      {"POST", GetPath() + "/verify", "", kLongRequestTimeout, scheduler_.GetNow() + kRetryDuration},
+      [this](const json::value& report) {
+        std::map<uint64_t, uint32_t> copy_counts;
+        for (const json::value& entry : GetArray(report, "copy_counts")) {
+          copy_counts[GetInteger<uint64_t>(entry, "index")] = GetInteger<uint32_t>(entry, "intact_copies");
+        }
+        for (ReadSegmentRecord& segment : history_.segments) {
+          segment.copy_count = copy_counts[segment.listing.index];
+        }
+        is_finished_ = true;
+      });
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,87 @@
+#include "tools/loadgen/run_coordinator.h"
+
+#include <algorithm>
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kProcessSampleInterval = 500ms;
+constexpr TimeDelta kProgressInterval = 5s;
+// For the last samples and the clients' `leave` messages.
+constexpr TimeDelta kFinalDelay = 500ms;
+
+}  // namespace
+
+RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
+                               ClusterDriver& driver, RunHistory& history, ProgressCallback on_progress)
+    : RunCoordinator(scheduler, network, start_time, driver.GetEndpoints(), history, std::move(on_progress)) {
+  event_runner_.emplace(
+      scheduler, clock_, driver, history,
+      NodeEventRunner::Callbacks{
+          .get_node_statuses = std::bind_front(&NodeSampler::GetStatuses, &sampler_),
+          .get_recording_replicas = std::bind_front(&RunCoordinator::GetRecordingReplicas, this)});
+  SampleProcesses(driver);
+  process_timer_.emplace(scheduler, [this, &driver] { SampleProcesses(driver); })
+      .StartPeriodic(kProcessSampleInterval);
+}
+
+RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
+                               const ClusterEndpoints& endpoints, RunHistory& history,
+                               ProgressCallback on_progress)
+    : history_(history),
+      clock_(scheduler, start_time),
+      sampler_(scheduler, network, clock_, endpoints, history),
+      api_client_(scheduler, network, endpoints, sampler_),
+      on_progress_(std::move(on_progress)),
+      progress_timer_(scheduler, [this] { on_progress_(GetProgress()); }) {
+  for (uint32_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
+    if (history.plan.calls[call_index].is_recorded && history.share.HasCall(call_index))
+      history.recordings.push_back({.call_index = call_index});
+  }
+  for (RecordingHistory& recording : history.recordings) {
+    recordings_by_call_.try_emplace(recording.call_index, scheduler, clock_, api_client_, history.plan,
+                                    recording, history.HasMedia(history.plan.calls[recording.call_index]));
+  }
+  if (on_progress_) progress_timer_.StartPeriodic(kProgressInterval);
+}
+
+bool RunCoordinator::IsFinished() const {
+  return clock_.GetNow() >= history_.plan.workload.duration + kFinalDelay &&
+         std::ranges::all_of(recordings_by_call_,
+                             [](const auto& entry) { return entry.second.IsFinished(); });
+}
+
+void RunCoordinator::HandleMediaStart(uint32_t call_index) {
+  const auto entry = recordings_by_call_.find(call_index);
+  if (entry != recordings_by_call_.end()) entry->second.StartPolling();
+}
+
+void RunCoordinator::SampleProcesses(ClusterDriver& driver) {
+  for (std::string& description : driver.PollUnexpectedExits()) {
+    history_.run_errors.push_back(std::move(description));
+  }
+  const RunTime now = clock_.GetNow();
+  if (now >= history_.plan.workload.duration + kFinalDelay) return;
+  if (std::optional<ResourceSampleRecord> sample = driver.MeasureResources()) {
+    sample->time = now;
+    history_.resource_samples.push_back(*sample);
+  }
+}
+
+RunProgress RunCoordinator::GetProgress() const {
+  RunProgress progress{clock_.GetNow()};
+  for (const std::optional<SampledNodeStatus>& status : sampler_.GetStatuses()) {
+    if (!status) continue;
+    ++progress.node_count;
+    progress.participant_count += status->participant_count;
+    progress.slots_used += status->sample.slots_used;
+  }
+  return progress;
+}
+
+std::vector<int> RunCoordinator::GetRecordingReplicas(uint32_t call_index) const {
+  const auto entry = recordings_by_call_.find(call_index);
+  return entry == recordings_by_call_.end() ? std::vector<int>() : entry->second.GetReplicaIndexes();
+}
+
+}  // namespace ronde::tools

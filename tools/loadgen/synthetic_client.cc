@@ -1,0 +1,164 @@
+#include "tools/loadgen/synthetic_client.h"
+
+#include "tools/loadgen/client_conditions.h"
+#include "tools/loadgen/client_protocol.h"
+
+namespace ronde::tools {
+
+SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
+                                 std::vector<const WorkloadEvent*> events, ClientHistory& history,
+                                 const std::optional<ClientHandover>& handover)
+    : scheduler_(environment.scheduler),
+      environment_{scheduler_,           environment.network,   environment.clock, environment.dtls_context,
+                   environment.counters, environment.endpoints, environment.plan},
+      client_index_(client_index),
+      planned_client_(environment.plan.clients[client_index]),
+      events_(std::move(events)),
+      history_(history),
+      link_{{scheduler_, {}}, {scheduler_, {}}},
+      media_(environment_, client_index, history, /*uses_sip=*/planned_client_.kind == ClientKind::kRoom),
+      event_timer_(scheduler_, [this] { ApplyEvents(); }),
+      keyframe_request_timer_(scheduler_,
+                              [this] {
+                                if (session_) session_->RequestKeyframes();
+                                if (room_call_) room_call_->RequestKeyframe();
+                              }),
+      retry_timer_(scheduler_, [this] { StartConnecting(kParallelReconnectCount); }) {
+  ApplyEvents();
+  if (planned_client_.kind == ClientKind::kRoom) {
+    DialRoomCall(handover ? std::optional(handover->node_id) : std::nullopt);
+    return;
+  }
+  connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses,
+                     std::bind_front(&SyntheticClient::SendJoin, this));
+  if (handover) {
+    resume_token_ = handover->resume_token;
+    generation_ = handover->generation;
+    connector_->SetStandbys({environment_.endpoints.http_addresses.at(ToInteger(handover->node_id))});
+    StartConnecting(1);
+    return;
+  }
+  history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
+  connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
+}
+
+void SyntheticClient::Leave() {
+  event_timer_.Stop();
+  keyframe_request_timer_.Stop();
+  retry_timer_.Stop();
+  connector_.reset();
+  if (room_call_) room_call_->Leave();
+  if (session_) session_->Leave();
+  if (joining_session_) joining_session_->Leave();
+  ConnectionRecord& last_attempt = history_.connections.back();
+  if (!last_attempt.end_time) last_attempt.end_time = environment_.clock.GetNow();
+}
+
+void SyntheticClient::ApplyEvents() {
+  const RunTime now = environment_.clock.GetNow();
+  const ClientConditions conditions =
+      ComputeClientConditions(GetClientProfile(planned_client_.kind), events_, now);
+  link_.uplink.SetConditions(conditions.uplink);
+  link_.downlink.SetConditions(conditions.downlink);
+  scheduler_.SetWallClockOffset(conditions.wall_clock_offset);
+  if (session_) session_->UpdatePacingRate();
+  if (joining_session_) joining_session_->UpdatePacingRate();
+  if (room_call_) room_call_->UpdatePacingRate();
+  keyframe_request_timer_.Stop();
+  if (conditions.keyframe_requests_per_second > 0) {
+    keyframe_request_timer_.StartPeriodic(FromSeconds(1 / conditions.keyframe_requests_per_second));
+  }
+  for (const WorkloadEvent* event : events_) {
+    for (const RunTime time : {event->time, event->time + event->duration.value_or(0s)}) {
+      if (time > now) event_timer_.StartNoLaterThan(environment_.clock.ToTimestamp(time));
+    }
+  }
+}
+
+void SyntheticClient::StartConnecting(size_t parallel_count) {
+  history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
+  connector_->StartConnecting(parallel_count);
+}
+
+void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
+  room_call_.reset();
+  // As with DNS SRV records (RFC 3263, section 4.3), a room starts at a random address and then takes the
+  // next.
+  const std::vector<SocketAddress>& nodes = environment_.endpoints.sip_addresses;
+  if (node_id) {
+    dialled_node_index_ = ToInteger(*node_id);
+  } else {
+    dialled_node_index_ =
+        (dialled_node_index_ ? *dialled_node_index_ + 1 : scheduler_.GenerateRandom()) % nodes.size();
+  }
+  room_call_ = std::make_unique<RoomCall>(
+      RoomCall::Room{environment_, planned_client_, history_, link_, media_,
+                     *CreateSipCredentials(CreateJoinClaims(environment_, client_index_),
+                                           environment_.endpoints.keys.token_key),
+                     nodes[*dialled_node_index_]},
+      [this] { DialRoomCall(); });
+}
+
+void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
+  boost::json::object credentials = CreateJoinCredentials(environment_, client_index_, resume_token_,
+                                                          ++generation_, FormatPositions(positions_));
+  joining_session_ = std::make_unique<ClientSession>(
+      ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
+      std::move(web_socket), std::move(credentials), backoff_.GetJoinTimeout(), is_handing_over_,
+      ClientSession::Callbacks{
+          .on_joined = [this] { HandleJoined(); },
+          .on_resume_token =
+              [this](std::string resume_token, const std::vector<SocketAddress>& standbys) {
+                resume_token_ = std::move(resume_token);
+                connector_->SetStandbys(standbys);
+              },
+          .on_failed =
+              [this, generation = generation_](const std::string& error_code) {
+                is_handing_over_ ? HandleHandoverFailure(generation == session_generation_, error_code)
+                                 : HandleFailure(error_code);
+              },
+          .on_handover_offered = std::bind_front(&SyntheticClient::StartHandover, this)});
+}
+
+void SyntheticClient::HandleJoined() {
+  const bool is_resumed = session_ != nullptr;
+  session_ = std::move(joining_session_);
+  backoff_.RecordJoin();
+  if (is_resumed && !is_handing_over_) session_->SendPositions();
+  session_generation_ = generation_;
+  is_handing_over_ = false;
+  session_->CommitHandover();
+}
+
+void SyntheticClient::StartHandover(const std::vector<SocketAddress>& targets) {
+  if (std::exchange(is_handing_over_, true)) return;
+  connector_->PrependCandidates(targets);
+  StartConnecting(1);
+}
+
+// If the new session has failed, the client stays where it is, and the node repeats its offer.
+void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code) {
+  if (has_old_session_failed && joining_session_ && joining_session_->IsConnected()) return HandleJoined();
+  is_handing_over_ = false;
+  // After a commit, `video_handover_` still describes that earlier handover.
+  if (video_handover_ && video_handover_->GetNewConnectionIndex() + 1u == history_.connections.size())
+    video_handover_->RestoreOldFrames();
+  joining_session_.reset();
+  video_handover_.reset();
+  if (has_old_session_failed) HandleFailure(error_code);
+}
+
+// A session fails only once, so a failure while a join is in progress is that of the joining session.
+TimeDelta SyntheticClient::ComputeRetryDelay(const std::string& error_code) {
+  return joining_session_ ? backoff_.RecordFailedJoin(error_code) : backoff_.RecordLostSession();
+}
+
+void SyntheticClient::HandleFailure(const std::string& error_code) {
+  const TimeDelta delay = ComputeRetryDelay(error_code);
+  joining_session_.reset();
+  if (error_code == "unauthenticated") resume_token_.clear();
+  if (delay > 0us) return retry_timer_.StartAfter(delay);
+  StartConnecting(error_code == "redirect" ? 1 : kParallelReconnectCount);
+}
+
+}  // namespace ronde::tools

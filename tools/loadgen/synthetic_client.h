@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "tools/loadgen/client_scheduler.h"
+#include "tools/loadgen/client_session.h"
+#include "tools/loadgen/node_connector.h"
+#include "tools/loadgen/reconnect_backoff.h"
+#include "tools/loadgen/room_call.h"
+
+namespace ronde::tools {
+
+// The session that a simulated client without media passes on to its successor with media.
+struct ClientHandover {
+  NodeId node_id{};
+  std::string resume_token;
+  uint32_t generation = 0;
+};
+
+// One participant of a run. It joins when it is constructed, applies its client actions, and fails over as
+// docs/integrate/protocol.md describes. A room uses SIP.
+class SyntheticClient {
+ public:
+  // `events` are the client actions that select this client. `history` must outlive this object.
+  SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
+                  std::vector<const WorkloadEvent*> events, ClientHistory& history,
+                  const std::optional<ClientHandover>& handover = std::nullopt);
+
+  // Ends the client's activity. Its `leave` message takes the uplink's delay, so destroy it later.
+  void Leave();
+
+ private:
+  void ApplyEvents();
+  void StartConnecting(size_t parallel_count);
+  void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
+  void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
+  void HandleJoined();
+  void StartHandover(const std::vector<SocketAddress>& targets);
+  void HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code);
+  TimeDelta ComputeRetryDelay(const std::string& error_code);
+  void HandleFailure(const std::string& error_code);
+
+  ClientScheduler scheduler_;
+  const ClientEnvironment environment_;
+  const ClientIndex client_index_;
+  const PlannedClient& planned_client_;
+  const std::vector<const WorkloadEvent*> events_;
+  ClientHistory& history_;
+  AccessLink link_;
+  ClientMedia media_;
+  PositionTracker positions_;
+  std::optional<NodeConnector> connector_;  // Absent after `Leave`.
+  ReconnectBackoff backoff_{scheduler_};
+  std::string resume_token_;
+  uint32_t generation_ = 0;
+  std::optional<VideoHandover> video_handover_;
+  bool is_handing_over_ = false;
+  uint32_t session_generation_ = 0;  // Of `session_`.
+  std::unique_ptr<ClientSession> session_;
+  std::unique_ptr<ClientSession> joining_session_;
+  std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.
+  std::optional<size_t> dialled_node_index_;
+  Timer event_timer_;
+  Timer keyframe_request_timer_;
+  Timer retry_timer_;
+};
+
+}  // namespace ronde::tools

@@ -1,0 +1,1 @@
+ronde_add_module(simulator DEPENDS ronde_loadgen ronde_node ronde_simulated_io TEST_DEPENDS ronde_checker)

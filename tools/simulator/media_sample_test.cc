@@ -1,0 +1,129 @@
+#include "tools/simulator/media_sample.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/json/parse.hpp>
+#include <sstream>
+
+#include "tools/checker/run_report.h"
+#include "tools/history/history_file.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr std::string_view kWorkload = R"(
+name = "test"
+duration_s = 10
+warmup_s = 4
+[cluster]
+nodes = 5
+placement = "random"
+[[calls]]
+name = "hybrid"
+count = 8
+members = { browser = 2, room = 1 }
+recorded_share = 1.0
+join_spread_s = 1
+)";
+
+RunPlan CreatePlan(std::string_view events) {
+  const Result<Workload> workload = ParseWorkload(std::string(kWorkload).append(events), "test.toml", {});
+  if (!workload) throw std::invalid_argument(workload.GetError().message);
+  return *CreateRunPlan(*workload);
+}
+
+boost::json::value SimulateSample(std::string_view events, size_t max_added_client_count = 100) {
+  const RunReport report = CreateRunReport(*RunConfiguredSimulation(
+      {.media_share = 0.125, .max_added_client_count = max_added_client_count}, CreatePlan(events)));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  return boost::json::parse(FormatReportJson(report));
+}
+
+double GetFigure(const boost::json::value& figures, std::string_view pointer) {
+  return figures.at_pointer(pointer).to_number<double>();
+}
+
+TEST(MediaSampleTest, RoundsShareUpAndKeepsCallsThatEventsSelect) {
+  RunHistory history(CreatePlan(""), RunMode::kSimulate);
+  EXPECT_THAT(SelectMediaSample(1, history).calls_without_media, testing::IsEmpty());
+  EXPECT_THAT(SelectMediaSample(0.3, history).calls_without_media, testing::SizeIs(5));
+  EXPECT_EQ(std::ranges::count_if(history.clients, &ClientHistory::has_media), 9);
+
+  RunHistory faulty_history(CreatePlan("[[events]]\nat_s = 5\naction = \"drop_link\"\ncount = 1"),
+                            RunMode::kSimulate);
+  EXPECT_THAT(SelectMediaSample(0, faulty_history).calls_without_media, testing::SizeIs(7));
+  EXPECT_TRUE(faulty_history.clients[faulty_history.plan.events[0].client_indexes[0]].has_media);
+}
+
+TEST(MediaSampleTest, CallsWithoutMediaJoinAndHoldEncoderSlots) {
+  const boost::json::value figures = SimulateSample("");
+  EXPECT_EQ(GetFigure(figures, "/media_sampled_share"), 0.125);
+  EXPECT_EQ(GetFigure(figures, "/participants"), 24);
+  EXPECT_EQ(GetFigure(figures, "/encoder/slots_mean"), 8);
+  EXPECT_EQ(GetFigure(figures, "/served_share"), 1);
+  EXPECT_EQ(GetFigure(figures, "/without_media/joined_ms/count"), 21);
+  EXPECT_EQ(GetFigure(figures, "/without_media/rejoins_without_fault"), 0);
+}
+
+TEST(MediaSampleTest, ClientsWithoutMediaFailOver) {
+  for (const std::string action : {"kill_node", "pause_node", "partition_node"}) {
+    SCOPED_TRACE(action);
+    const boost::json::value figures = SimulateSample(
+        "[[events]]\nat_s = 5\ntarget = \"most_participants\"\naction = \"" + action + "\"", 0);
+    EXPECT_LT(GetFigure(figures, "/media_sample/faulted_calls_with_media"),
+              GetFigure(figures, "/media_sample/faulted_calls"));
+    EXPECT_GT(GetFigure(figures, "/without_media/rejoined_ms/count"), 0);
+    EXPECT_LT(GetFigure(figures, "/without_media/rejoined_ms/max"), 3000);
+    EXPECT_EQ(GetFigure(figures, "/without_media/ended_unjoined"), 0);
+    EXPECT_EQ(GetFigure(figures, "/timeline/9/slots_used"), 8);
+  }
+}
+
+TEST(MediaSampleTest, CallsThatFaultTouchesGetMediaBeforeIt) {
+  const boost::json::value figures =
+      SimulateSample("[[events]]\nat_s = 6\ntarget = \"most_participants\"\naction = \"kill_node\"");
+  EXPECT_GT(GetFigure(figures, "/media_sample/late_calls"), 2);
+  EXPECT_EQ(GetFigure(figures, "/media_sample/faulted_calls_with_media"),
+            GetFigure(figures, "/media_sample/faulted_calls"));
+  EXPECT_GT(GetFigure(figures, "/resume_ms/count"), 5);
+  EXPECT_EQ(GetFigure(figures, "/participants"), 24);
+  EXPECT_EQ(GetFigure(figures, "/join_ms/count"), 3) << "only the first call has joined as users do";
+}
+
+// 20 nodes make the world sharded.
+RunHistory SimulateLargeCluster(const SimulationOptions& options, std::string_view events = "") {
+  std::string workload = boost::replace_first_copy(std::string(kWorkload), "nodes = 5", "nodes = 20");
+  return *RunConfiguredSimulation(options,
+                                  *CreateRunPlan(*ParseWorkload(workload.append(events), "test.toml")));
+}
+
+TEST(MediaSampleTest, HistoryDoesNotDependOnThreadCount) {
+  const auto write_history = [](size_t thread_count) {
+    std::ostringstream output;
+    const RunHistory history =
+        SimulateLargeCluster({.media_share = 0.125, .thread_count = thread_count},
+                             "[[events]]\nat_s = 5\nfor_s = 2\naction = \"kill_node\"");
+    EXPECT_TRUE(CreateRunReport(history).is_successful);
+    EXPECT_TRUE(WriteHistory(history, output));
+    return output.str();
+  };
+  EXPECT_TRUE(write_history(1) == write_history(3));
+}
+
+TEST(MediaSampleTest, EstimatedLoadOfCallsWithoutMediaMatchesTheirSimulatedLoad) {
+  const auto simulate = [](double media_share) {
+    return boost::json::parse(FormatReportJson(CreateRunReport(SimulateLargeCluster({media_share}))));
+  };
+  const boost::json::value estimated = simulate(0);
+  const boost::json::value simulated = simulate(1);
+  for (const std::string key : {"sent_mbps", "received_mbps", "main_thread_cores", "media_thread_cores"}) {
+    const std::string pointer = "/node_load/" + key + "/mean";
+    EXPECT_NEAR(GetFigure(estimated, pointer) / GetFigure(simulated, pointer), 1, 0.25) << key;
+  }
+}
+
+}  // namespace
+}  // namespace ronde::tools

@@ -1,0 +1,245 @@
+#include "tools/simulator/random_workload.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "testing/simulated_io/random_source.h"
+#include "tools/workload/workload.h"
+
+namespace ronde::tools {
+namespace {
+
+// Times are in milliseconds.
+constexpr int kLastFaultTime = 9000;
+constexpr int kMaxFaultDuration = 7000;
+// Quality may take 5 s to return after a client's link recovers.
+constexpr int kRecoveryDuration = 7000;
+// The checker expects three copies of each segment 10 s after the last fault.
+constexpr int kQuietDuration = 10'500;
+// Saved segments are promised to survive two failed disks.
+constexpr int kMaxLostDiskCount = 2;
+
+// Each statement draws at most one value, since the order of evaluation of arguments is unspecified.
+class WorkloadGenerator {
+ public:
+  explicit WorkloadGenerator(uint64_t seed) : seed_(seed), random_(seed) {}
+
+  std::string GenerateText() {
+    AddCluster();
+    AddCalls();
+    const bool is_staggered = random_.GenerateBoolean(0.6);
+    AddFaults(is_staggered);
+    // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
+    const bool has_overlapping_faults = is_staggered || has_link_fault_;
+    return fmt::format(
+        "name = \"random\"\nseed = {}\nduration_s = {}\nwarmup_s = 4\nrecovered_by_s = "
+        "{}\noverlapping_faults = {}\n{}",
+        seed_, ToFileSeconds(fault_end_time_ + kQuietDuration),
+        ToFileSeconds(fault_end_time_ + kRecoveryDuration), has_overlapping_faults, text_);
+  }
+
+ private:
+  static double ToFileSeconds(int milliseconds) { return milliseconds / 1000.0; }
+
+  int DrawInteger(int min, int max) { return min + static_cast<int>(random_.GenerateBelow(max - min + 1)); }
+  template <typename Value>
+  Value DrawChoice(std::initializer_list<Value> choices) {
+    return choices.begin()[random_.GenerateBelow(choices.size())];
+  }
+  template <typename Value>
+  void AddKey(std::string_view key, const Value& value) {
+    text_ += fmt::format("{} = {}\n", key, value);
+  }
+  void AddString(std::string_view key, std::string_view value) { AddKey(key, fmt::format("{:?}", value)); }
+
+  void AddCluster() {
+    text_ += "\n[cluster]\n";
+    node_count_ = DrawChoice({5, 5, 6, 7});
+    AddKey("nodes", node_count_);
+    AddKey("encoder_slots", DrawChoice({24, 24, 24, 1}));
+    // The calls are small, so only this puts them across nodes.
+    AddString("placement", "random");
+  }
+
+  void AddCalls() {
+    text_ += "\n[[calls]]\nname = \"main\"\n";
+    AddKey("members", DrawChoice({"{ browser = 1, phone = 1, room = 1 }", "{ phone = 2, room = 1 }",
+                                  "{ phone = 1, room = 2 }", "{ browser = 2, phone = 1, room = 1 }",
+                                  "{ browser = 1, phone = 2 }", "{ phone = 3, room = 1 }"}));
+    if (random_.GenerateBoolean(0.1)) AddKey("screen_share", 1);
+    AddKey("recorded_share", DrawChoice({1, 1, 1, 1, 0}));
+    AddString("view", DrawChoice({"grid", "speaker"}));
+    AddKey("speaker_change_s", DrawChoice({4, 8, 30}));
+    AddKey("join_spread_s", 1);
+    if (!random_.GenerateBoolean(0.3)) return;
+
+    // Starts, and may end, during the faults.
+    text_ += "\n[[calls]]\nname = \"late\"\n";
+    AddKey("members", DrawChoice({"{ phone = 2 }", "{ phone = 1, room = 1 }"}));
+    AddKey("recorded_share", DrawChoice({0, 1}));
+    AddKey("start_s", "[1, 8]");
+    AddKey("join_spread_s", 2);
+    if (random_.GenerateBoolean(0.5)) AddKey("length_s", "[6, 10]");
+  }
+
+  // Faults that are not staggered start together, so that the deadline of each recovery applies as
+  // stated.
+  void AddFaults(bool is_staggered) {
+    // A few actions per seed, repeated, reach states that a uniform mix of all actions rarely does.
+    std::vector<EventAction> actions(DrawInteger(1, 5));
+    std::ranges::generate(actions, [this] { return DrawAction(); });
+    const int fault_count = is_staggered ? DrawInteger(2, 8) : DrawInteger(1, 2);
+    int time = DrawInteger(is_staggered ? 100 : 1500, 6000);
+    for (int index = 0; index < fault_count && time <= kLastFaultTime; ++index) {
+      AddFault(actions[random_.GenerateBelow(actions.size())], time);
+      if (is_staggered) time += DrawInteger(0, DrawChoice({0, 100, 1000, 3000}));
+    }
+  }
+
+  EventAction DrawAction() {
+    if (random_.GenerateBoolean(0.15)) return EventAction::kKillNode;
+    if (random_.GenerateBoolean(0.1)) return EventAction::kPartitionLink;
+    return static_cast<EventAction>(random_.GenerateBelow(kEventActionNames.size()));
+  }
+
+  void AddFault(EventAction action, int time) {
+    if (action == EventAction::kCorruptDisk && !ReserveLostDisks(1)) return;
+    // Clients can be selected once all have joined.
+    if (IsClientAction(action)) time = std::max(time, 1500);
+    const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
+    has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
+    fault_end_time_ = std::max(fault_end_time_, time + duration);
+    text_ += "\n[[events]]\n";
+    AddKey("at_s", ToFileSeconds(time));
+    AddKey("for_s", ToFileSeconds(duration));
+    AddString("action", GetName(action));
+    if (IsClientAction(action)) {
+      AddString("calls", "main");
+      AddKey("count", 1);
+      AddClientParameters(action);
+    } else {
+      AddKey("optional", true);
+      AddNodeParameters(action);
+    }
+  }
+
+  bool ReserveLostDisks(int disk_count) {
+    if (lost_disk_count_ + disk_count > kMaxLostDiskCount) return false;
+    lost_disk_count_ += disk_count;
+    return true;
+  }
+
+  std::string_view DrawRole() {
+    return DrawChoice({"encoder", "encoder", "controller", "source", "relay", "replica"});
+  }
+
+  void AddRole(std::string_view role) {
+    AddString("calls", "main");
+    AddString("target", role);
+  }
+
+  // Returns the most nodes that the event can select.
+  int AddTargets() {
+    const int choice = DrawInteger(0, 9);
+    if (choice < 6) {
+      AddRole(DrawRole());
+      return 1;
+    }
+    if (choice == 6) {
+      AddString("target", "zone");
+      return (node_count_ + 2) / 3;
+    }
+    const int count = DrawChoice({1, 2, 2, 3, node_count_});
+    AddString("target", DrawChoice({"random", "most_participants", "most_encodes"}));
+    AddKey("count", count);
+    return count;
+  }
+
+  void AddClockOffset() {
+    AddKey("offset_ms", DrawChoice({-86'400'000, -5000, -300, 300, 5000, 86'400'000}));
+  }
+
+  void AddClientParameters(EventAction action) {
+    if (action == EventAction::kLimitLink) {
+      const std::string_view key = DrawChoice({"downlink_kbps", "uplink_kbps"});
+      AddKey(key, DrawChoice({140, 250}));
+    } else if (action == EventAction::kImpairLink) {
+      AddString("direction", DrawChoice({"up", "down", "both"}));
+      AddKey("jitter_ms", DrawChoice({0, 50, 400}));
+      AddKey("loss_percent", DrawChoice({0, 2, 5}));
+      AddKey("reorder_percent", DrawChoice({0, 5}));
+    } else if (action == EventAction::kSkewClock) {
+      AddClockOffset();
+    } else if (action == EventAction::kRequestKeyframes) {
+      AddKey("per_second", 20);
+    }
+  }
+
+  void AddNodeParameters(EventAction action) {
+    switch (action) {
+      case EventAction::kKillNode: {
+        const int node_count = AddTargets();
+        if (random_.GenerateBoolean(0.6) && ReserveLostDisks(node_count))
+          AddString("disk", DrawChoice({"empty", "old"}));
+        return;
+      }
+      case EventAction::kCorruptDisk:
+        return AddRole("replica");
+      case EventAction::kSkewNodeClock:
+        AddTargets();
+        return AddClockOffset();
+      case EventAction::kKillMetadata:
+        return AddKey("count", DrawInteger(1, kWorkloadControlHostCount));
+      case EventAction::kStopMetadata:
+        return;
+      case EventAction::kImpairMetadata:
+        AddKey("delay_ms", DrawChoice({1, 20, 50}));
+        AddKey("jitter_ms", DrawChoice({0, 50}));
+        return AddKey("loss_percent", DrawChoice({0, 20, 60}));
+      case EventAction::kImpairNetwork:
+        AddTargets();
+        AddKey("delay_ms", DrawChoice({0, 5, 30}));
+        AddKey("jitter_ms", DrawChoice({0, 5, 20}));
+        AddKey("loss_percent", DrawChoice({0, 1, 5, 10}));
+        AddKey("duplicate_percent", DrawChoice({0, 20}));
+        return AddKey("reorder_percent", DrawChoice({0, 20}));
+      case EventAction::kSlowDisk:
+        AddTargets();
+        return AddKey("delay_ms", DrawChoice({20, 200, 1000, 3000}));
+      case EventAction::kPartitionNode:
+        AddTargets();
+        break;
+      case EventAction::kPartitionLink:
+        AddRole(DrawRole());
+        AddString("peer", DrawRole());
+        AddKey("peer_count", DrawChoice({1, 1, 2}));
+        break;
+      case EventAction::kPartitionControl:
+        AddRole(DrawRole());
+        AddKey("control_hosts", DrawInteger(1, kWorkloadControlHostCount));
+        break;
+      case EventAction::kPartitionZone:
+        break;
+      default:
+        AddTargets();
+        return;
+    }
+    AddKey("one_way", random_.GenerateBoolean(0.3));
+  }
+
+  const uint64_t seed_;
+  simulation::RandomSource random_;
+  std::string text_;
+  int node_count_ = 0;
+  int lost_disk_count_ = 0;
+  int fault_end_time_ = 0;
+  bool has_link_fault_ = false;
+};
+
+}  // namespace
+
+std::string GenerateRandomWorkload(uint64_t seed) { return WorkloadGenerator(seed).GenerateText(); }
+
+}  // namespace ronde::tools

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ronde::tools {
+
+// Returns the text of a workload file that depends on `seed` only: small calls, a phase of random faults, and
+// a phase without faults in which the cluster must recover. See docs/develop/simulation.md.
+std::string GenerateRandomWorkload(uint64_t seed);
+
+}  // namespace ronde::tools

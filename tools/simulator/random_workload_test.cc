@@ -1,0 +1,46 @@
+#include "tools/simulator/random_workload.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <sstream>
+
+#include "tools/history/history_file.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
+
+namespace ronde::tools {
+namespace {
+
+std::string SimulateSeed(uint64_t seed) {
+  std::ostringstream output;
+  const RunHistory history =
+      *RunSimulation(*CreateRunPlan(*ParseWorkload(GenerateRandomWorkload(seed), "random")));
+  EXPECT_TRUE(WriteHistory(history, output));
+  return output.str();
+}
+
+TEST(RandomWorkloadTest, DrawsEachActionAndUndoesItBeforeTheRecoveryDeadline) {
+  std::set<EventAction> actions;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    const Result<Workload> workload = ParseWorkload(GenerateRandomWorkload(seed), "random");
+    ASSERT_TRUE(workload) << workload.GetError().message;
+    for (const WorkloadEvent& event : workload->events) {
+      actions.insert(event.action);
+      EXPECT_LT(event.time + event.duration.value(), workload->recovery_deadline);
+    }
+  }
+  EXPECT_EQ(actions.size(), kEventActionNames.size());
+}
+
+TEST(RandomWorkloadTest, SeedDeterminesHistoryByteForByte) {
+  std::set<std::string> histories;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const std::string history = SimulateSeed(seed);
+    EXPECT_TRUE(history == SimulateSeed(seed)) << "seed=" << seed;
+    EXPECT_TRUE(histories.insert(history).second);
+  }
+}
+
+}  // namespace
+}  // namespace ronde::tools

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+
+#include "tools/loadgen/client_environment.h"
+#include "tools/loadgen/node_connector.h"
+#include "tools/loadgen/reconnect_backoff.h"
+#include "tools/loadgen/synthetic_client.h"
+#include "tools/simulator/media_sample.h"
+
+namespace ronde::tools {
+
+// A participant outside the media sample. It joins, fails over and leaves with the signalling of a
+// SyntheticClient. Its node gives it a PacketlessConnection.
+class SignallingClient {
+ public:
+  // The references must outlive this object.
+  SignallingClient(const ClientEnvironment& environment, ClientIndex client_index,
+                   PacketlessClient& packetless, ClientHistory& history);
+  ~SignallingClient() { packetless_.on_silence = nullptr; }
+
+  // Stops this client, which writes no more history, and returns its session if it has one.
+  std::optional<ClientHandover> HandOver();
+
+ private:
+  const PlannedClient& GetPlan() const { return environment_.plan.clients[client_index_]; }
+  void Join();
+  void Leave();
+  void StartConnecting(size_t parallel_count);
+  void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
+  void HandleMessage(const boost::json::value& message);
+  void HandleSilence();
+  void HandleTimeout();
+  void Fail(std::string reason, const std::string& error_code = {});
+
+  enum class State : uint8_t { kWaiting, kConnecting, kJoining, kJoined, kSilent, kPinging, kFailed, kLeft };
+
+  const ClientEnvironment& environment_;
+  const ClientIndex client_index_;
+  PacketlessClient& packetless_;
+  ClientHistory& history_;
+  AccessLink access_link_;
+  ReconnectBackoff backoff_;
+  std::optional<NodeConnector> connector_;
+  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  // Stays open until another node has accepted the resume, so that the participant remains in the call.
+  std::unique_ptr<EmulatedWebSocket> previous_web_socket_;
+  std::string resume_token_;
+  uint32_t generation_ = 0;
+  State state_ = State::kWaiting;
+  bool was_silent_while_joining_ = false;
+  Timer plan_timer_;
+  Timer state_timer_;
+};
+
+}  // namespace ronde::tools

@@ -1,0 +1,102 @@
+#include "tools/simulator/simulation_run.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "tools/simulator/fault_sampler.h"
+#include "tools/simulator/hosted_clients.h"
+#include "tools/simulator/load_model.h"
+
+namespace ronde::tools {
+namespace {
+
+// A smaller run has too few tasks in a window to gain from threads.
+constexpr size_t kMinShardedClientCount = 300;
+constexpr int kMinShardedNodeCount = 20;
+// A sharded run spreads its clients over many hosts, so that the threads get equal work. Each host
+// costs some time in each window.
+constexpr size_t kMinClientsPerHost = 16;
+constexpr size_t kMaxClientHostCount = 64;
+constexpr size_t kNodesPerExtraClientHost = 4;
+constexpr TimeDelta kStepDuration = 100ms;
+
+class RunTimeFormatter : public spdlog::custom_flag_formatter {
+ public:
+  explicit RunTimeFormatter(const RunClock& clock) : clock_(clock) {}
+
+  void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& output) override {
+    fmt::format_to(std::back_inserter(output), "{:.3f}s", ToSeconds(clock_.GetNow()));
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<RunTimeFormatter>(clock_);
+  }
+
+ private:
+  const RunClock& clock_;
+};
+
+// Until the registration is destroyed, log lines carry the virtual time that the report uses.
+Registration LogWithRunTime(const RunClock& clock) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>();
+  formatter->add_flag<RunTimeFormatter>('*', clock).set_pattern("%* %l %v");
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  auto logger =
+      std::make_shared<spdlog::logger>("simulation", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_formatter(std::move(formatter));
+  logger->set_level(previous_logger->level());
+  spdlog::set_default_logger(std::move(logger));
+  return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
+}
+
+Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
+                      const ProgressCallback& on_progress) {
+  const Workload& workload = history.plan.workload;
+  MediaSample sample =
+      SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)), history);
+  const bool is_sharded =
+      history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
+  simulation::SimulatedWorld world(workload.seed,
+                                   is_sharded ? std::optional(options.thread_count) : std::nullopt);
+  SimulatedCluster cluster(world, workload.cluster, &sample);
+  if (const Status status = cluster.WaitUntilReady(); !status) return status;
+
+  sample.start_time = world.GetNow();
+  const size_t host_count =
+      is_sharded
+          ? std::clamp<size_t>(history.clients.size() / kMinClientsPerHost, 1,
+                               kMaxClientHostCount + workload.cluster.node_count / kNodesPerExtraClientHost)
+          : 1;
+  std::deque<HostedClients> clients;
+  for (size_t host_index = 0; host_index < host_count; ++host_index)
+    clients.emplace_back(cluster.AddClientHost(), cluster.GetEndpoints(), sample, history, host_index,
+                         host_count);
+  simulation::SimulatedHost& host = world.AddSerialHost();
+  const RunClock clock(host, world.GetNow());
+  const Registration logging = LogWithRunTime(clock);
+  RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
+  FaultSampler fault_sampler(host, cluster, coordinator, sample, history,
+                             options.media_share == 0 ? 0 : options.max_added_client_count,
+                             [&](ClientIndex index) { clients[index % host_count].StartMedia(index); });
+  std::optional<LoadModel> load_model;
+  if (is_sharded) load_model.emplace(world, cluster, sample, history);
+  while (!coordinator.IsFinished()) world.RunFor(kStepDuration);
+  return kOk;
+}
+
+}  // namespace
+
+Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress) {
+  return RunConfiguredSimulation({}, std::move(plan), on_progress);
+}
+
+Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, RunPlan plan,
+                                           const ProgressCallback& on_progress) {
+  RunHistory history(std::move(plan), RunMode::kSimulate);
+  if (const Status status = RunPlanInWorld(history, options, on_progress); !status) return status.GetError();
+  return history;
+}
+
+}  // namespace ronde::tools

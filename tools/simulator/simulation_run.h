@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tools/loadgen/run_coordinator.h"
+
+namespace ronde::tools {
+
+struct SimulationOptions {
+  // The control plane of every call is simulated, and media in this share of them; see `SelectMediaSample`.
+  // With 0, a fault adds no call either.
+  std::optional<double> media_share;
+  size_t thread_count = 1;  // Has no effect on the history.
+  // Bounds the clients that get media because a fault touches their call. Each takes about 1 MiB.
+  size_t max_added_client_count = 20'000;
+};
+
+// Runs `plan` on a SimulatedCluster in virtual time. The plan and its workload's seed determine the history.
+Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progress = {});
+Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, RunPlan plan,
+                                           const ProgressCallback& on_progress = {});
+
+}  // namespace ronde::tools

@@ -1,0 +1,209 @@
+#pragma once
+
+// A validated workload file; see docs/develop/workloads.md. Times count from the start of the run.
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "media/model/rendition.h"
+#include "media/policy/placement_strategy.h"
+#include "tools/workload/client_profile.h"
+
+namespace ronde::tools {
+
+inline constexpr int kWorkloadControlHostCount = 5;
+
+// The nodes' placement strategy, and how a client finds its node.
+enum class WorkloadPlacement : uint8_t {
+  kTogether,  // The application server looks the node up.
+  kRedirect,  // As kTogether, but a random node redirects the client.
+  kSpread,    // The application server looks the node up.
+  kRandom,    // As kSpread, but the client stays on a random node.
+};
+inline constexpr std::array<std::string_view, 4> kWorkloadPlacementNames = {"together", "redirect", "spread",
+                                                                            "random"};
+
+struct WorkloadCluster {
+  int node_count = 0;
+  int zone_count = 3;
+  int encoder_slots = 24;  // Per node.
+  double burn_ns_per_pixel = 9.5;
+  // Not serialized: no check of a history depends on it.
+  WorkloadPlacement placement = WorkloadPlacement::kTogether;
+
+  PlacementStrategy GetNodePlacement() const {
+    return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
+  }
+
+  RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel)
+};
+
+struct TimeDeltaRange {
+  TimeDelta min{};
+  TimeDelta max{};
+
+  RONDE_SERIALIZE(min, max)
+};
+
+// Indexed by ClientKind.
+using MemberCounts = std::array<int, kClientKinds.size()>;
+
+struct CallGroup {
+  std::string name;
+  int call_count = 1;
+  // If absent, the size is drawn with P(n) ~ n^-size_exponent and each member's kind from `mix`.
+  std::optional<MemberCounts> members;
+  int min_size = 0;
+  int max_size = 0;
+  double size_exponent = 0;
+  std::array<double, kClientKinds.size()> mix = {1, 0, 0};
+  std::optional<MemberCounts> senders;
+  double camera_share = 1;
+  double screen_share = 0;
+  double recorded_share = 0;
+  CompositeLayout view = CompositeLayout::kGrid;
+  TimeDelta mean_speaker_turn = 8s;
+  TimeDeltaRange start;
+  TimeDelta join_spread = 5s;
+  std::optional<TimeDeltaRange> length;
+  double churn_per_minute = 0;
+  std::optional<int> encoder_node;  // An index below `node_count`.
+
+  RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
+                  screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
+                  churn_per_minute, encoder_node)
+};
+
+enum class EventAction : uint8_t {
+  kLimitLink,
+  kImpairLink,
+  kDropLink,
+  kSkewClock,
+  kRequestKeyframes,
+  kKillNode,
+  kPauseNode,
+  kPartitionNode,
+  kDrainNode,
+  kFillDisk,
+  kCorruptDisk,
+  kSkewNodeClock,
+  kKillMetadata,
+  // Only in a simulation.
+  kStopMetadata,
+  kImpairMetadata,
+  kImpairNetwork,
+  kPartitionLink,
+  kPartitionControl,
+  kPartitionZone,
+  kSlowDisk,
+};
+
+enum class EventTarget : uint8_t {
+  kRandom,
+  kMostEncodes,
+  kMostParticipants,
+  kZone,
+  // Roles in the first call of the event's group.
+  kEncoder,
+  kController,
+  kSource,
+  kRelay,
+  kReplica,
+  kOldest,  // The node that registered first.
+};
+
+enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
+enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
+
+// The names of the file format, indexed by the enums above.
+inline constexpr std::array<std::string_view, 20> kEventActionNames = {
+    "limit_link",     "impair_link",     "drop_link",         "skew_clock",     "request_keyframes",
+    "kill_node",      "pause_node",      "partition_node",    "drain_node",     "fill_disk",
+    "corrupt_disk",   "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
+    "impair_network", "partition_link",  "partition_control", "partition_zone", "slow_disk"};
+inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
+    "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
+    "source", "relay",        "replica",           "oldest"};
+
+inline std::string_view GetName(EventAction action) { return kEventActionNames.at(ToInteger(action)); }
+inline std::string_view GetName(EventTarget target) { return kEventTargetNames.at(ToInteger(target)); }
+constexpr bool IsClientAction(EventAction action) { return action < EventAction::kKillNode; }
+constexpr bool NeedsSimulation(EventAction action) { return action > EventAction::kKillMetadata; }
+constexpr bool SelectsNoHost(EventAction action) {
+  return action == EventAction::kStopMetadata || action == EventAction::kImpairMetadata;
+}
+
+struct WorkloadEvent {
+  std::string location;  // "FILE:LINE", for error messages.
+  TimeDelta time{};
+  std::optional<TimeDelta> duration;  // Absent: never undone.
+  EventAction action{};
+  std::optional<uint32_t> group_index;
+  // Clients, nodes or control hosts to select. Always set for a node action.
+  std::optional<int> count;
+
+  // Selection of clients.
+  std::optional<ClientKind> kind;
+  double share = 1;
+  bool senders_only = false;
+
+  // Parameters of client actions.
+  std::optional<DataRate> downlink_rate;
+  std::optional<DataRate> uplink_rate;
+  ImpairedDirection direction = ImpairedDirection::kBoth;
+  TimeDelta jitter{};
+  double loss_percent = 0;
+  double reorder_percent = 0;
+  double requests_per_second = 0;
+
+  TimeDelta clock_offset{};  // Of kSkewClock and kSkewNodeClock.
+
+  // Parameters of node actions.
+  EventTarget target = EventTarget::kRandom;
+  EventDisk disk = EventDisk::kKept;
+  bool is_one_way = false;
+  bool is_optional = false;  // The event is skipped if it selects nothing.
+
+  // Parameters of the actions that need a simulation, which also use `jitter` and the percentages above.
+  TimeDelta delay{};
+  double duplicate_percent = 0;
+  EventTarget peer_target = EventTarget::kRandom;
+  int peer_count = 1;  // Nodes for kPartitionLink, control hosts for kPartitionControl.
+
+  RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
+                  downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
+                  requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
+                  duplicate_percent, peer_target, peer_count)
+};
+
+// Bounds on a figure of the report. A run that misses them fails.
+struct FigureExpectation {
+  std::string location;  // "FILE:LINE", for error messages.
+  std::string figure;    // Keys of the report, joined by dots.
+  std::optional<double> minimum;
+  std::optional<double> maximum;
+  // If set, `figure` is a column of the timeline, and the bounds apply to each second in [min, max).
+  std::optional<TimeDeltaRange> interval;
+
+  RONDE_SERIALIZE(location, figure, minimum, maximum, interval)
+};
+
+struct Workload {
+  std::string name;
+  uint64_t seed = 1;
+  TimeDelta duration{};
+  TimeDelta warmup{};
+  std::optional<TimeDelta> recovery_deadline;  // From this time on, the cluster must work in full.
+  bool has_overlapping_faults = false;  // A fault during a recovery restarts the deadline of that recovery.
+  WorkloadCluster cluster;
+  std::vector<CallGroup> groups;
+  std::vector<WorkloadEvent> events;  // In file order.
+  std::vector<FigureExpectation> expectations;
+
+  RONDE_SERIALIZE(name, seed, duration, warmup, recovery_deadline, has_overlapping_faults, cluster, groups,
+                  events, expectations)
+};
+
+}  // namespace ronde::tools
