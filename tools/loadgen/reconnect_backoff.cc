@@ -28,10 +28,6 @@ TimeDelta DoubleRepeatedly(TimeDelta value, int count, TimeDelta max_value) {
 
 }  // namespace
 
-TimeDelta AddJitter(TimeDelta max_delay, Scheduler& scheduler) {
-  return max_delay - TimeDelta(scheduler.GenerateRandom() % (max_delay.count() / 2 + 1));
-}
-
 void ReconnectBackoff::RecordJoin() {
   join_time_ = scheduler_.GetNow();
   refusal_count_ = 0;

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "base/io/scheduler.h"
+#include "base/io/backoff.h"
 
 namespace ronde::tools {
 
@@ -32,8 +32,5 @@ class ReconnectBackoff {
   // Lost sessions and unanswered joins since the last stable session.
   int failure_count_ = 0;
 };
-
-// Returns a random delay between half of `max_delay` and `max_delay`.
-TimeDelta AddJitter(TimeDelta max_delay, Scheduler& scheduler);
 
 }  // namespace ronde::tools
