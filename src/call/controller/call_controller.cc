@@ -11,14 +11,11 @@ namespace {
 
 // An edge that is live but cannot reach this node loses its participants after this long.
 constexpr TimeDelta kSilentEdgeTimeout = 10s;
-// A recording survives this long without participants, so that one who rejoins continues it.
-constexpr TimeDelta kEmptyRecordedCallTimeout = 10s;
 // A longer hold prevents more flapping when people interrupt each other.
 constexpr TimeDelta kMinSpeakerHold = 400ms;
 // Together these bound the cost of a large call's updates, each of which goes to every edge.
 constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
 constexpr TimeDelta kCountUpdateSpacing = 250ms;
-constexpr TimeDelta kRecordingRetryInterval = 250ms;
 constexpr size_t kTimelineCapacityPerType = 100;
 
 }  // namespace
@@ -26,12 +23,12 @@ constexpr size_t kTimelineCapacityPerType = 100;
 CallController::CallController(const ControllerContext& context, RecordingService& recording_service,
                                SettingsStore& settings_store, CallObserver* observer, CallId call_id)
     : context_(context),
-      recording_service_(recording_service),
       observer_(observer),
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
-      recording_timer_(context.scheduler, [this] { RefreshRecording(); }),
+      recording_(context, recording_service, call_id_,
+                 std::bind_front(&CallController::HandleRecordingRefresh, this)),
       last_occupied_time_(creation_time_),
       update_timer_(context.scheduler, [this] { UpdateState(); }),
       settings_loader_(context.scheduler, settings_store, call_id_,
@@ -155,10 +152,7 @@ void CallController::AdoptState(const CallState& state) {
   }
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   renditions_.AdoptRenditions(state.renditions);
-  if (recording_knowledge_ != RecordingKnowledge::kRead) {
-    recording_id_ = state.recording_id;
-    recording_knowledge_ = RecordingKnowledge::kPresumed;
-  }
+  recording_.AdoptState(state);
 }
 
 void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
@@ -185,23 +179,9 @@ void CallController::HandleNodeRevoked(NodeIdentity node) {
   }
 }
 
-void CallController::RefreshRecording() {
-  recording_timer_.Stop();
-  recording_guard_.CancelCallbacks();
-  recording_service_.FindActiveRecording(
-      call_id_, recording_guard_.Bind([this](const Result<std::optional<RecordingId>>& id) {
-        if (id) {
-          if (std::exchange(recording_id_, *id) != *id && observer_ != nullptr)
-            observer_->HandleRecordingChange(call_id_);
-          recording_knowledge_ = RecordingKnowledge::kRead;
-        } else {
-          recording_knowledge_ = std::max(recording_knowledge_, RecordingKnowledge::kPresumed);
-          recording_timer_.StartAfter(
-              kRecordingRetryInterval +
-              TimeDelta(context_.scheduler.GenerateRandom() % kRecordingRetryInterval.count()));
-        }
-        ScheduleUpdate();
-      }));
+void CallController::HandleRecordingRefresh(bool has_changed) {
+  if (has_changed && observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
+  ScheduleUpdate();
 }
 
 RosterPage CallController::GetRosterPage(uint32_t offset) const {
@@ -214,7 +194,7 @@ CallSummary CallController::GetSummary() const {
                       .controller_node = state_.controller.id,
                       .participant_count = static_cast<uint32_t>(roster_.GetParticipantCount()),
                       .edge_count = static_cast<uint32_t>(edges_.size()),
-                      .recording_id = recording_id_};
+                      .recording_id = recording_.GetRecordingId()};
   for (const RenditionStatus& status : state_.renditions) {
     ++(status.location ? summary.rendition_count : summary.refused_rendition_count);
     if (status.location && status.key == kMainComposite) summary.composite_node = status.location->origin.id;
@@ -247,15 +227,14 @@ bool CallController::RunMaintenance() {
     return true;
   });
   if (!edges_.empty()) last_occupied_time_ = now;
-  if (!edges_.empty() || (recording_id_ && now - last_occupied_time_ < kEmptyRecordedCallTimeout))
-    return true;
+  if (!edges_.empty() || recording_.IsAwaitingParticipants(now - last_occupied_time_)) return true;
   EndCall();
   return false;
 }
 
 void CallController::EndCall() {
   renditions_.StopAllRenditions();
-  if (recording_id_) recording_service_.StopRecording(*recording_id_, [](const Result<RecordingSummary>&) {});
+  recording_.HandleCallEnd();
 }
 
 void CallController::ScheduleUpdate() {
@@ -272,17 +251,11 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
-  if (recording_knowledge_ != RecordingKnowledge::kUnknown && context_.membership.HasLease()) {
+  if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }
-  if (recording_id_ && !state.publishers.empty())
-    ReportVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
-  const bool is_encoder_missing = recording_id_ && renditions_.IsRefused(kMainComposite);
-  if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing) {
-    recording_service_.ReportMissingEncoder(*recording_id_);
-  }
+  recording_.FillState(state, renditions_.IsRefused(kMainComposite));
   state.renditions = renditions_.ListStatuses();
-  state.recording_id = recording_id_;
   state.settings_version = settings_.version;
 
   const bool has_urgent_change = state != state_;
@@ -295,19 +268,9 @@ void CallController::UpdateState() {
   }
 }
 
-// After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
-void CallController::ReportVideoStart(const Participant& earliest_publisher) {
-  const WallTime time = earliest_publisher.join_time;
-  const bool is_first = std::exchange(recording_id_with_video_, recording_id_) != recording_id_;
-  if (!is_first && !(IsYoung() && earliest_publisher.generation > 1 && time < video_start_time_)) return;
-  recording_service_.ReportVideoStart(*recording_id_, time,
-                                      is_first ? std::nullopt : std::optional(video_start_time_));
-  video_start_time_ = time;
-}
-
 RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   RenditionDemand demand{.sources = state.ListSources(),
-                         .recording_id = recording_id_,
+                         .recording_id = recording_.GetRecordingId(),
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
                          .is_recovering = has_resumed_participant_ && IsYoung()};
@@ -316,7 +279,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   for (const Participant& publisher : state.publishers) {
     demand.names[publisher.id] = publisher.name.empty() ? publisher.identity : publisher.name;
   }
-  if (recording_id_) demand.keys.insert(kMainComposite);
+  if (demand.recording_id) demand.keys.insert(kMainComposite);
   if (const Participant* earliest = roster_.FindEarliestParticipant()) {
     demand.layout = earliest->composite_layout;
     demand.preferred_node = earliest->encoder_node_hint;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "call/controller/recording_supervisor.h"
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
 #include "call/controller/settings_confirmations.h"
@@ -10,7 +11,6 @@
 #include "call/protocol/call_messages.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
-#include "recording/service/recording_service.h"
 
 namespace ronde {
 
@@ -48,7 +48,7 @@ class CallController {
   void HandleNodeRevoked(NodeIdentity node);
   void HandleLeaseChange() { ScheduleUpdate(); }
   // Reads the call's active recording from the metadata store, until that succeeds.
-  void RefreshRecording();
+  void RefreshRecording() { recording_.RefreshRecording(); }
   RosterPage GetRosterPage(uint32_t offset) const;
   std::map<NodeId, int> CountParticipantsByEdge() const;
 
@@ -74,14 +74,13 @@ class CallController {
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
   void UpdateState();
-  void ReportVideoStart(const Participant& earliest_publisher);
+  void HandleRecordingRefresh(bool has_changed);
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
   std::vector<NodeId> ListReportingEdges() const;
   void EndCall();
 
   const ControllerContext& context_;
-  RecordingService& recording_service_;
   CallObserver* const observer_;  // May be null.
   const CallId call_id_;
   const Timestamp creation_time_;
@@ -94,19 +93,7 @@ class CallController {
   // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
   bool is_adoption_pending_ = false;
   DataLimiter data_limiter_;
-
-  std::optional<std::string> recording_id_;
-  // Renditions are left alone while kUnknown, because a request without the recording would end its writer.
-  enum class RecordingKnowledge {
-    kUnknown,
-    kPresumed,
-    kRead
-  } recording_knowledge_ = RecordingKnowledge::kUnknown;
-  std::optional<std::string> recording_id_with_video_;
-  WallTime video_start_time_;  // As last reported.
-  bool has_reported_missing_encoder_ = false;
-  Timer recording_timer_;
-  CallbackGuard recording_guard_;
+  RecordingSupervisor recording_;
 
   Timestamp speaker_change_time_;
   Timestamp publish_time_;
