@@ -34,6 +34,12 @@ class ClusterDriver {
   virtual Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) = 0;
   virtual Status SetNodeDiskFull(int node_index, bool is_full) = 0;
   virtual Status SetNodeClockOffset(int node_index, TimeDelta offset) = 0;
+  // These also stay in effect across restarts.
+  virtual Status SetNodeMetadataPartition(int /*node_index*/, bool /*is_partitioned*/) {
+    return MakeUnsupportedError();
+  }
+  // `factor` is 1 for the normal speed.
+  virtual Status SetNodeSlowdown(int /*node_index*/, double /*factor*/) { return MakeUnsupportedError(); }
   // Saves the disk that EventDisk::kOld restores.
   virtual Status SnapshotNodeDisk(int node_index) = 0;
   virtual Status CorruptNodeDisk(int node_index, uint64_t seed) = 0;
@@ -54,6 +60,11 @@ class ClusterDriver {
   virtual std::optional<ResourceSampleRecord> MeasureResources() = 0;
   // Describes each process that exited by itself since the last call.
   virtual std::vector<std::string> PollUnexpectedExits() = 0;
+
+ private:
+  static Error MakeUnsupportedError() {
+    return {ErrorCode::kInvalidArgument, "this kind of cluster does not support the action"};
+  }
 };
 
 }  // namespace ronde::tools

@@ -188,11 +188,13 @@ Status NodeEventRunner::UpdateNode(const WorkloadEvent& event, int node_index, b
   bool is_any_active = false;
   bool is_any_two_way = false;
   TimeDelta total_clock_offset{};
+  double max_slowdown_factor = 1;
   for (const WorkloadEvent* other : active_events) {
     if (other->action != event.action) continue;
     is_any_active = true;
     is_any_two_way |= !other->is_one_way;
     total_clock_offset += other->clock_offset;
+    max_slowdown_factor = std::max(max_slowdown_factor, other->slowdown_factor);
   }
 
   switch (event.action) {
@@ -209,6 +211,10 @@ Status NodeEventRunner::UpdateNode(const WorkloadEvent& event, int node_index, b
       return kOk;
     case EventAction::kPartitionNode:
       return driver_.SetNodePartition(node_index, is_any_active, is_any_two_way);
+    case EventAction::kPartitionMetadata:
+      return driver_.SetNodeMetadataPartition(node_index, is_any_active);
+    case EventAction::kSlowNode:
+      return driver_.SetNodeSlowdown(node_index, max_slowdown_factor);
     case EventAction::kFillDisk:
       return driver_.SetNodeDiskFull(node_index, is_any_active);
     case EventAction::kSkewNodeClock:

@@ -42,7 +42,13 @@ size_t ClusterConditions::GetZone(size_t host_index) const {
 }
 
 void ClusterConditions::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
-  partitions_.at(node_index) = {is_output_blocked, is_input_blocked};
+  partitions_.at(node_index).is_output_blocked = is_output_blocked;
+  partitions_.at(node_index).is_input_blocked = is_input_blocked;
+  ApplyConditions();
+}
+
+void ClusterConditions::SetMetadataPartition(int node_index, bool is_partitioned) {
+  partitions_.at(node_index).is_metadata_blocked = is_partitioned;
   ApplyConditions();
 }
 
@@ -119,6 +125,7 @@ simulation::LinkConditions ClusterConditions::GetLinkConditions(size_t source, s
 
 // An etcd client uses any member that it reaches and that belongs to the majority.
 bool ClusterConditions::CanReachMetadata(size_t node_index) const {
+  if (partitions_[node_index].is_metadata_blocked) return false;
   for (int index = 0; index < kWorkloadControlHostCount; ++index) {
     const size_t member = node_count_ + index;
     if (!IsBlocked(node_index, member) && !IsBlocked(member, node_index) && !IsControlHostCutOff(index))

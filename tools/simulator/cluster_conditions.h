@@ -20,6 +20,7 @@ class ClusterConditions {
   ~ClusterConditions();
 
   void SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked);
+  void SetMetadataPartition(int node_index, bool is_partitioned);
   // See ClusterDriver::SetSimulatedFault.
   void SetFault(const WorkloadEvent& event, const NodeEventRecord& targets, bool is_active);
 
@@ -39,6 +40,7 @@ class ClusterConditions {
   struct NodePartition {
     bool is_output_blocked = false;
     bool is_input_blocked = false;
+    bool is_metadata_blocked = false;
   };
 
   // Returns an index of `hosts_`.

@@ -101,7 +101,7 @@ class WorkloadGenerator {
   EventAction DrawAction() {
     if (random_.GenerateBoolean(0.15)) return EventAction::kKillNode;
     if (random_.GenerateBoolean(0.1)) return EventAction::kPartitionLink;
-    return static_cast<EventAction>(random_.GenerateBelow(kEventActionNames.size()));
+    return static_cast<EventAction>(random_.GenerateBelow(ToInteger(EventAction::kPartitionMetadata)));
   }
 
   void AddFault(EventAction action, int time) {

@@ -30,7 +30,7 @@ TEST(RandomWorkloadTest, DrawsEachActionAndUndoesItBeforeTheRecoveryDeadline) {
       EXPECT_LT(event.time + event.duration.value(), workload->recovery_deadline);
     }
   }
-  EXPECT_EQ(actions.size(), kEventActionNames.size());
+  EXPECT_EQ(actions.size(), ToInteger(EventAction::kPartitionMetadata));
 }
 
 TEST(RandomWorkloadTest, SeedDeterminesHistoryByteForByte) {

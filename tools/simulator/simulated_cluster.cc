@@ -173,6 +173,11 @@ Status SimulatedCluster::SetNodePartition(int node_index, bool is_output_blocked
   return kOk;
 }
 
+Status SimulatedCluster::SetNodeMetadataPartition(int node_index, bool is_partitioned) {
+  conditions_->SetMetadataPartition(node_index, is_partitioned);
+  return kOk;
+}
+
 Status SimulatedCluster::SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                                            bool is_active) {
   conditions_->SetFault(event, targets, is_active);

@@ -49,6 +49,7 @@ class SimulatedCluster : public ClusterDriver {
   Status RestartNode(int node_index, EventDisk disk) override;
   void SetNodePaused(int node_index, bool is_paused) override;
   Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) override;
+  Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override;
   Status SetNodeDiskFull(int node_index, bool is_full) override;
   Status SetNodeClockOffset(int node_index, TimeDelta offset) override;
   Status SnapshotNodeDisk(int node_index) override;

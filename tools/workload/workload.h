@@ -25,6 +25,11 @@ enum class WorkloadPlacement : uint8_t {
 inline constexpr std::array<std::string_view, 4> kWorkloadPlacementNames = {"together", "redirect", "spread",
                                                                             "random"};
 
+enum class WorkloadEncoder : uint8_t {
+  kSynthetic,
+  kSoftware,  // Senders replay encoded footage, and nodes decode, compose and encode real pixels.
+};
+
 struct WorkloadCluster {
   int node_count = 0;
   int zone_count = 3;
@@ -32,12 +37,17 @@ struct WorkloadCluster {
   double burn_ns_per_pixel = 9.5;
   // Not serialized: no check of a history depends on it.
   WorkloadPlacement placement = WorkloadPlacement::kTogether;
+  std::optional<int> node_core_count;      // Absent: the nodes share the machine's cores.
+  std::optional<DataRate> node_link_rate;  // Limits each node's output.
+  WorkloadEncoder encoder = WorkloadEncoder::kSynthetic;
+  bool has_explicit_encoder_slots = false;  // The file sets `encoder_slots`.
 
   PlacementStrategy GetNodePlacement() const {
     return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
   }
 
-  RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel)
+  RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel, node_core_count, node_link_rate,
+                  encoder, has_explicit_encoder_slots)
 };
 
 struct TimeDeltaRange {
@@ -70,10 +80,12 @@ struct CallGroup {
   std::optional<TimeDeltaRange> length;
   double churn_per_minute = 0;
   std::optional<int> encoder_node;  // An index below `node_count`.
+  int screen_layer_count = 1;       // With 2, a screen share also has the SDK's low-rate layer.
+  bool stops_recordings = true;     // If false, the cluster must stop each recording when its call ends.
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
-                  churn_per_minute, encoder_node)
+                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings)
 };
 
 enum class EventAction : uint8_t {
@@ -90,7 +102,6 @@ enum class EventAction : uint8_t {
   kCorruptDisk,
   kSkewNodeClock,
   kKillMetadata,
-  // Only in a simulation.
   kStopMetadata,
   kImpairMetadata,
   kImpairNetwork,
@@ -98,6 +109,8 @@ enum class EventAction : uint8_t {
   kPartitionControl,
   kPartitionZone,
   kSlowDisk,
+  kPartitionMetadata,
+  kSlowNode,
 };
 
 enum class EventTarget : uint8_t {
@@ -118,11 +131,12 @@ enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
 enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
-inline constexpr std::array<std::string_view, 20> kEventActionNames = {
-    "limit_link",     "impair_link",     "drop_link",         "skew_clock",     "request_keyframes",
-    "kill_node",      "pause_node",      "partition_node",    "drain_node",     "fill_disk",
-    "corrupt_disk",   "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
-    "impair_network", "partition_link",  "partition_control", "partition_zone", "slow_disk"};
+inline constexpr std::array<std::string_view, 22> kEventActionNames = {
+    "limit_link",         "impair_link",     "drop_link",         "skew_clock",     "request_keyframes",
+    "kill_node",          "pause_node",      "partition_node",    "drain_node",     "fill_disk",
+    "corrupt_disk",       "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
+    "impair_network",     "partition_link",  "partition_control", "partition_zone", "slow_disk",
+    "partition_metadata", "slow_node"};
 inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
     "source", "relay",        "replica",           "oldest"};
@@ -130,7 +144,9 @@ inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
 inline std::string_view GetName(EventAction action) { return kEventActionNames.at(ToInteger(action)); }
 inline std::string_view GetName(EventTarget target) { return kEventTargetNames.at(ToInteger(target)); }
 constexpr bool IsClientAction(EventAction action) { return action < EventAction::kKillNode; }
-constexpr bool NeedsSimulation(EventAction action) { return action > EventAction::kKillMetadata; }
+constexpr bool NeedsSimulation(EventAction action) {
+  return action >= EventAction::kStopMetadata && action <= EventAction::kSlowDisk;
+}
 constexpr bool SelectsNoHost(EventAction action) {
   return action == EventAction::kStopMetadata || action == EventAction::kImpairMetadata;
 }
@@ -172,10 +188,12 @@ struct WorkloadEvent {
   EventTarget peer_target = EventTarget::kRandom;
   int peer_count = 1;  // Nodes for kPartitionLink, control hosts for kPartitionControl.
 
+  double slowdown_factor = 1;  // Of kSlowNode.
+
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
-                  duplicate_percent, peer_target, peer_count)
+                  duplicate_percent, peer_target, peer_count, slowdown_factor)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

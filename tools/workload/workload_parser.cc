@@ -74,6 +74,14 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
   cluster.burn_ns_per_pixel = table.ReadNumber("burn_ns_per_pixel", 0, 1000, cluster.burn_ns_per_pixel);
   cluster.placement =
       ReadEnum<WorkloadPlacement>(table, "placement", kWorkloadPlacementNames, ToInteger(cluster.placement));
+  cluster.has_explicit_encoder_slots |= table.HasKey("encoder_slots");
+  if (table.HasKey("node_cores")) cluster.node_core_count = table.ReadInteger("node_cores", 1, 1024);
+  if (table.HasKey("node_link_mbps")) {
+    cluster.node_link_rate =
+        DataRate::FromBitsPerSecond(std::llround(table.ReadNumber("node_link_mbps", 0.1, 1e6) * 1e6));
+  }
+  cluster.encoder = static_cast<WorkloadEncoder>(
+      table.ReadChoice("encoder", {"synthetic", "software"}, ToInteger(cluster.encoder)));
   // Only the missing key is reported.
   if (!table.HasKey("nodes") && !base_node_count) cluster.node_count = kMaxNodeCount;
   return cluster;
@@ -129,6 +137,8 @@ CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   ReadMembership(table, group);
   group.camera_share = table.ReadNumber("camera_share", 0, 1, 1);
   group.screen_share = table.ReadNumber("screen_share", 0, 1, 0);
+  group.screen_layer_count = table.ReadInteger("screen_layers", 1, 2, group.screen_layer_count);
+  group.stops_recordings = table.ReadBoolean("stop_recordings", group.stops_recordings);
   group.recorded_share = table.ReadNumber("recorded_share", 0, 1, 0);
   group.view = static_cast<CompositeLayout>(table.ReadChoice("view", {"grid", "speaker"}, 0));
   group.mean_speaker_turn = ReadSeconds(table, "speaker_change_s", 0.1, ToSeconds(group.mean_speaker_turn));
@@ -251,6 +261,9 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.delay = ReadDelay(table, "delay_ms", 0);
       event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
+      break;
+    case EventAction::kSlowNode:
+      event.slowdown_factor = table.ReadNumber("factor", 1, 1000);
       break;
     case EventAction::kSlowDisk:
       event.delay = ReadDelay(table, "delay_ms", std::nullopt);

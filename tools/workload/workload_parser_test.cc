@@ -69,6 +69,23 @@ TEST(WorkloadParserTest, ReadsValuesAndDefaults) {
   EXPECT_EQ(workload.events[1].duration, std::nullopt);
 }
 
+TEST(WorkloadParserTest, ReadsNodeLimitsEncoderAndRecordingKeys) {
+  const Workload workload = *ParseWorkload(R"(duration_s = 60
+cluster = { nodes = 3, node_cores = 2, node_link_mbps = 2.5, encoder = "software" }
+calls = [{ size = 2, screen_layers = 2, stop_recordings = false }]
+events = [{ at_s = 1, action = "slow_node", factor = 3 }, { at_s = 2, action = "partition_metadata" }]
+)",
+                                           "w.toml");
+  EXPECT_EQ(workload.cluster.node_core_count, 2);
+  EXPECT_EQ(workload.cluster.node_link_rate, DataRate::FromKbps(2500));
+  EXPECT_EQ(workload.cluster.encoder, WorkloadEncoder::kSoftware);
+  EXPECT_FALSE(workload.cluster.has_explicit_encoder_slots);
+  EXPECT_EQ(workload.groups[0].screen_layer_count, 2);
+  EXPECT_FALSE(workload.groups[0].stops_recordings);
+  EXPECT_EQ(workload.events[0].slowdown_factor, 3);
+  EXPECT_EQ(workload.events[1].action, EventAction::kPartitionMetadata);
+}
+
 TEST(WorkloadParserTest, IgnoresByteOrderMarkAndCrlf) {
   const std::string text = "\xEF\xBB\xBF" + boost::replace_all_copy(std::string(kExample), "\n", "\r\n");
   EXPECT_EQ(Serialize(*ParseWorkload(text, "w.toml")), Serialize(*ParseWorkload(kExample, "w.toml")));
