@@ -23,3 +23,11 @@ first frame arrives, and SDP does not state it.
   accepted when a section offers nothing else. Accepting it always would make browsers use their `42001f` format, which they list first.
 - It prints "Failed to read response from DELETE". The first guess, an empty response body, was wrong: a body changed nothing. Its
   trace shows that it gives up without reading any response header. The session does end.
+
+## Later: a typed session
+
+The adapter first impersonated a WebSocket: it wrote a `join` message for the edge to parse, parsed the edge's JSON, and found an error code
+by comparing names. SIP discarded the same JSON and had its own copy of the ingress, without the frame rate limit. Now `ParticipantSession`
+is the one ingress and egress of all three protocols and reports to a typed `ParticipantObserver`; `ClientConnection` adds WebRTC's admission
+and offer for WebSocket and WHIP. The one thing that JSON strings gave for free was encoding a call's broadcast once for all local
+participants. `Broadcast<T>` keeps that: the first observer that needs the text caches it in the value, and a call of rooms encodes nothing.

@@ -1,4 +1,3 @@
-#include "call/signalling/client_messages.h"
 #include "fuzz_input.h"
 #include "gateway/whip/join_request.h"
 
@@ -9,12 +8,10 @@ void RunFuzzInput(ByteView input) {
   const std::string_view text = AsText(input);
   const std::string_view rids = text.substr(0, text.find('\n'));
   const std::string offer(text.substr(rids.size()));
-  for (const Result<std::string>& join_message :
-       {CreateWhipJoinMessage({.query_parameters = {{"rids", std::string(rids)}}, .body = offer}),
-        CreateWhepJoinMessage({.body = offer})}) {
-    const Result<ClientMessage> message =
-        join_message ? ParseClientMessage(*join_message) : join_message.GetError();
-    RONDE_CHECK(message || !message.GetError().message.empty());
+  for (const Result<JoinRequest>& join :
+       {CreateWhipJoinRequest({.query_parameters = {{"rids", std::string(rids)}}, .body = offer}),
+        CreateWhepJoinRequest({.body = offer})}) {
+    RONDE_CHECK(join ? join->sources.size() <= 2 : !join.GetError().message.empty());
   }
 }
 

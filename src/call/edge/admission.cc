@@ -151,7 +151,7 @@ bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
   return true;
 }
 
-Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context) {
+Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context) {
   Result<Admission> admission =
       join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
                   : AdmitNewClient(join.token, token_key, context.scheduler);

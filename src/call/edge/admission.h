@@ -2,9 +2,8 @@
 
 #include "base/auth/tokens.h"
 #include "call/edge/edge_context.h"
+#include "call/edge/join_request.h"
 #include "call/protocol/call_state.h"
-#include "call/signalling/client_messages.h"
-#include "call/signalling/node_messages.h"
 
 namespace ronde {
 
@@ -19,6 +18,11 @@ struct Admission {
   bool can_publish = true;
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record)
+};
+
+struct ResumeInfo {
+  std::string token;
+  std::vector<std::string> standbys;  // WebSocket URLs.
 };
 
 Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler);
@@ -40,7 +44,7 @@ SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
 bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
 
 // Verifies the join token or the resume token of `join`.
-Result<Admission> AdmitClient(const JoinMessage& join, const KeyRing& token_key, const EdgeContext& context);
+Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context);
 
 // Returns a new resume token, and standby nodes that start with one of each other zone.
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,

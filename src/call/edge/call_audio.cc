@@ -1,6 +1,6 @@
 #include "call/edge/call_audio.h"
 
-#include "call/signalling/client_messages.h"
+#include "call/edge/join_request.h"
 #include "rtc/rtp/rtp_time.h"
 
 namespace ronde {
@@ -51,7 +51,8 @@ Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnectio
   Listener listener{participant_id, connection};
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && listener.track_indexes.size() < kMaxAudioSlots; ++index) {
-    if (tracks[index].kind == MediaKind::kAudio && tracks[index].direction == TrackDirection::kSend) {
+    if (tracks[index].kind == MediaKind::kAudio && tracks[index].direction == TrackDirection::kSend &&
+        !tracks[index].formats.empty()) {
       listener.track_indexes.push_back(index);
     }
   }

@@ -8,31 +8,48 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kJoinTimeout = 10s;
-constexpr TimeDelta kMessageInterval = 20ms;
-constexpr int kMaxMessageBurst = 100;
+
+// Returns the index of the track that carries the source, and orders its layers as declared.
+Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
+  const std::optional<int> track_index = parameters.FindTrack(declaration.mid);
+  TrackParameters* track = track_index ? &parameters.tracks[*track_index] : nullptr;
+  const bool is_audio = declaration.kind == SourceKind::kMicrophone;
+  if (track == nullptr || track->direction != TrackDirection::kReceive ||
+      is_audio != (track->kind == MediaKind::kAudio)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the {} has mid={:?}, which is not a sending media section with {}",
+                             GetName(declaration.kind), declaration.mid,
+                             is_audio ? "Opus" : "VP8, VP9, AV1 or H.264")};
+  }
+  if (declaration.rids.size() > 1 || (!is_audio && !declaration.rids.front().empty())) {
+    if (const Status status = track->OrderLayers(declaration.rids); !status) return status.GetError();
+  }
+  return *track_index;
+}
 
 }  // namespace
 
-ClientConnection::ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket,
+ClientConnection::ClientConnection(const Host& host, const ObserverFactory& create_observer,
                                    std::function<void()> on_closed)
     : host_(host),
-      web_socket_(std::move(web_socket)),
       join_timer_(host.context.scheduler,
                   [this] {
-                    CloseWithError({ErrorCode::kTimeout, "no join, or no commit of a handover, within 10 s"});
+                    CloseWithError(
+                        {ErrorCode::kTimeout,
+                         fmt::format("no join, or no commit of a handover, within {} s", kJoinTimeout / 1s)});
                   }),
-      close_timer_(host.context.scheduler, std::move(on_closed)) {
-  web_socket_->SetCallbacks({[this](std::string_view text) { HandleText(text); }, [this] { Close(); }});
+      close_timer_(host.context.scheduler, std::move(on_closed)),
+      observer_(create_observer(*this)) {
   join_timer_.StartAfter(kJoinTimeout);
 }
 
 void ClientConnection::AdviseReconnect(std::string_view reason) {
-  if (session_) web_socket_->SendMessage(FormatReconnect(reason));
+  if (session_) observer_->HandleReconnectAdvice(reason);
 }
 
 void ClientConnection::OfferHandover(const NodeRecord& target) {
-  web_socket_->SendMessage(FormatHandover(GetSignallingUrl(target)));
-  if (session_) session_->GetEgress().SuspendVideoOnSlowLink();
+  observer_->HandleHandoverOffer(GetSignallingUrl(target));
+  session_->GetEgress().SuspendVideoOnSlowLink();
 }
 
 void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
@@ -45,62 +62,10 @@ void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
   standbys_ = resume.standbys;
   token_time_ = now;
   token_key_version_ = host_.token_key.GetVersion();
-  web_socket_->SendMessage(FormatResumeToken(resume));
+  observer_->HandleResumeInfo(resume);
 }
 
-bool ClientConnection::ConsumeRateLimit() {
-  const Timestamp now = host_.context.scheduler.GetNow();
-  conforming_time_ = std::max(conforming_time_, now) + kMessageInterval;
-  return conforming_time_ - now <= kMaxMessageBurst * kMessageInterval;
-}
-
-void ClientConnection::HandleText(std::string_view text) {
-  if (close_timer_.IsRunning()) return;
-  if (!ConsumeRateLimit()) {
-    return CloseWithError(
-        {ErrorCode::kResourceExhausted, "more than 50 messages per second, or 100 in a burst"});
-  }
-  const Result<ClientMessage> message = ParseClientMessage(text);
-  const Status status = message ? DispatchMessage(*message) : message.GetError();
-  if (status) return;
-  host_.context.counters.Increment("edge_rejected_messages");
-  if (!session_) return CloseWithError(status.GetError());
-  web_socket_->SendMessage(FormatError(status.GetError()));
-}
-
-Status ClientConnection::DispatchMessage(const ClientMessage& message) {
-  if (std::holds_alternative<PingMessage>(message)) {
-    web_socket_->SendMessage(FormatPong());
-    return kOk;
-  }
-  if (const auto* join = std::get_if<JoinMessage>(&message)) return Join(*join);
-  if (!session_) return Error{ErrorCode::kInvalidArgument, "the first message must be join"};
-
-  if (const auto* source = std::get_if<SourceMessage>(&message))
-    return session_->SetSourceEnabled(source->kind, source->is_enabled);
-  if (const auto* view = std::get_if<ViewMessage>(&message)) {
-    session_->GetEgress().SetView(view->view);
-  } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
-    AdvancePositions(positions->positions);
-    session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
-  } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
-    session_->SendRosterPage(*roster);
-  } else if (const auto* data = std::get_if<PublishDataMessage>(&message)) {
-    session_->PublishData(*data);
-  } else if (const auto* recording = std::get_if<RecordingMessage>(&message)) {
-    SetRecording(*recording);
-  } else if (std::holds_alternative<CommitMessage>(message)) {
-    join_timer_.Stop();
-    session_->CommitHandover();
-    session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
-  } else if (std::holds_alternative<LeaveMessage>(message)) {
-    session_->MarkAsLeft();
-    Close();
-  }
-  return kOk;
-}
-
-Status ClientConnection::Join(const JoinMessage& join) {
+Status ClientConnection::Join(const JoinRequest& join) {
   if (session_ || is_placing_)
     return Error{ErrorCode::kConflict, "this connection has already joined a call"};
   const EdgeContext& context = host_.context;
@@ -121,12 +86,12 @@ Status ClientConnection::Join(const JoinMessage& join) {
   return kOk;
 }
 
-void ClientConnection::HandlePlacement(JoinMessage join, const NodeRecord& node) {
-  if (close_timer_.IsRunning()) return;
+void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node) {
+  if (IsClosing()) return;
   is_placing_ = false;
   if (node.identity != host_.context.membership.GetSelf().identity) {
     host_.context.counters.Increment("edge_redirects");
-    web_socket_->SendMessage(FormatRedirect(GetSignallingUrl(node)));
+    observer_->HandleRedirect(GetSignallingUrl(node));
     return Close();
   }
   // The lease and the admission may have changed meanwhile.
@@ -134,7 +99,7 @@ void ClientConnection::HandlePlacement(JoinMessage join, const NodeRecord& node)
   if (const Status status = Join(join); !status) CloseWithError(status.GetError());
 }
 
-Status ClientConnection::StartSession(const JoinMessage& join) {
+Status ClientConnection::StartSession(const JoinRequest& join) {
   const EdgeContext& context = host_.context;
   standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
                                       host_.get_call(admission_.call_id).CountMembers());
@@ -146,41 +111,94 @@ Status ClientConnection::StartSession(const JoinMessage& join) {
     Evict(*reason);
     return kOk;
   }
-  auto session = std::make_unique<ParticipantSession>(
-      context, call, admission_.participant,
-      [this](std::string message) { web_socket_->SendMessage(std::move(message)); },
-      [this](const Error& error) { CloseWithError(error); }, std::bind_front(&ClientConnection::Evict, this));
-  const Result<std::string> answer_sdp = session->AcceptOffer(join, host_.transport);
+  Result<std::string> answer_sdp = AcceptOffer(join, call);
   if (!answer_sdp) return answer_sdp.GetError();
 
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
   standbys_ = resume.standbys;
   token_time_ = context.scheduler.GetNow();
   token_key_version_ = host_.token_key.GetVersion();
-  const std::vector<IceServer> ice_servers = CreateIceServers(
-      host_.turn, std::to_string(ToInteger(admission_.participant.id)), context.scheduler.GetWallTime());
-  web_socket_->SendMessage(
-      FormatJoined(admission_.participant, admission_.can_record, *answer_sdp, resume, ice_servers));
-  if (!session->IsHandoverPending()) join_timer_.Stop();
-  session_ = std::move(session);
+  observer_->HandleJoined({admission_, *std::move(answer_sdp), resume,
+                           CreateIceServers(host_.turn, std::to_string(ToInteger(admission_.participant.id)),
+                                            context.scheduler.GetWallTime())});
+  if (!session_->IsHandoverPending()) join_timer_.Stop();
   session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
   if (join.resume) {
     AdvancePositions(join.resume->positions);
     // Until `positions` or `commit` shows that the client has left its previous connection.
     session_->GetEgress().SetMinReplayTime(Timestamp::max());
   }
-  session_->StartReceiving(join);
+  session_->Start();
+  session_->GetEgress().SetView(join.view);
   context.counters.Increment(join.resume ? "edge_resumes" : "edge_joins");
   spdlog::debug("participant joined call_id={} participant_id={} generation={}", admission_.call_id,
                 ToInteger(admission_.participant.id), admission_.participant.generation);
   return kOk;
 }
 
-void ClientConnection::SetRecording(const RecordingMessage& request) {
-  if (admission_.can_record) return session_->SetRecording(request);
-  web_socket_->SendMessage(FormatResponse(
-      request.request_id,
-      Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"}));
+Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeCall& call) {
+  Result<AnsweredOffer> offer = host_.transport.AnswerOffer(join.sdp, join.has_video_orientation);
+  if (!offer) return offer.GetError();
+  std::vector<int> track_indexes;
+  for (const SourceDeclaration& declaration : join.sources) {
+    const Result<int> track_index = PrepareSourceTrack(declaration, offer->session.rtp_parameters);
+    if (!track_index) return track_index.GetError();
+    track_indexes.push_back(*track_index);
+  }
+  std::string answer_sdp = std::move(offer->answer_sdp);
+  const auto handle_superseded = [this] {
+    CloseWithError(
+        {ErrorCode::kConflict, "a newer connection of this participant or identity has joined the call"});
+  };
+  session_ = std::make_unique<ParticipantSession>(
+      host_.context, call, admission_.participant, *observer_,
+      ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this)});
+  // The callbacks hold the session's address, so that a frame causes no cache miss on this object.
+  ParticipantSession* session = session_.get();
+  media_connection_ = host_.transport.CreateConnection(
+      *std::move(offer),
+      {.on_connected = [session] { session->HandleConnected(); },
+       .on_closed = std::bind_front(&ClientConnection::CloseWithError, this),
+       .on_frame = [session](const ReceivedFrame& received) { session->HandleFrame(received); },
+       .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, session),
+       .on_keyframe_requested = [session](int track_index,
+                                          int) { session->GetEgress().HandleKeyframeRequest(track_index); },
+       .on_estimate_changed = [session](DataRate) { session->GetEgress().HandleEstimateChange(); }});
+  if (const Status status = session->EnterCall(*media_connection_, join.resume && join.resume->is_handover);
+      !status) {
+    session_.reset();
+    media_connection_.reset();
+    return status.GetError();
+  }
+  for (size_t index = 0; index < track_indexes.size(); ++index) {
+    const SourceDeclaration& source = join.sources[index];
+    const int track_index = track_indexes[index];
+    if (source.kind == SourceKind::kMicrophone) {
+      session->AddMicrophone(track_index, source.is_enabled);
+      continue;
+    }
+    const Codec codec = media_connection_->GetParameters().tracks[track_index].formats.front().codec;
+    VideoIngress& ingress =
+        session->AddVideoSource(track_index, source.kind, codec, source.formats, source.is_enabled);
+    if (source.is_measured) ingress.MeasureFormats();
+  }
+  return answer_sdp;
+}
+
+void ClientConnection::ReportPositions(const SourcePositions& positions) {
+  AdvancePositions(positions);
+  session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
+}
+
+void ClientConnection::CommitHandover() {
+  join_timer_.Stop();
+  session_->CommitHandover();
+  session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
+}
+
+void ClientConnection::SetRecording(bool is_enabled, std::function<void(const Status&)> callback) {
+  if (admission_.can_record) return session_->SetRecording(is_enabled, std::move(callback));
+  callback(Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"});
 }
 
 void ClientConnection::AdvancePositions(const SourcePositions& positions) {
@@ -189,18 +207,22 @@ void ClientConnection::AdvancePositions(const SourcePositions& positions) {
 
 void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
   if (!RaiseCompositeTimeLimit(admission_, capture_time)) return;
-  web_socket_->SendMessage(
-      FormatResumeToken(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context)));
+  observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
+}
+
+void ClientConnection::Leave() {
+  if (session_) session_->MarkAsLeft();
+  Close();
 }
 
 void ClientConnection::CloseWithError(const Error& error) {
-  if (close_timer_.IsRunning()) return;
-  web_socket_->SendMessage(FormatError(error));
+  if (IsClosing()) return;
+  observer_->HandleFailure(error);
   Close();
 }
 
 void ClientConnection::Evict(DepartureReason reason) {
-  web_socket_->SendMessage(FormatEviction(reason));
+  observer_->HandleEviction(reason);
   Close();
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
-#include "base/io/http.h"
+#include "call/edge/client_observer.h"
 #include "call/edge/participant_session.h"
+#include "rtc/webrtc/webrtc_transport.h"
 
 namespace ronde {
 
-// The signalling connection of one client: limits, parses and dispatches its messages.
+// One connection of a WebRTC client, over WebSocket or WHIP: admits and places it, answers its offer, and
+// keeps its resume token current.
 class ClientConnection {
  public:
   // What the connections of one node share.
@@ -17,46 +19,60 @@ class ClientConnection {
     std::function<EdgeCall&(const CallId&)> get_call;
   };
 
+  // Returns the protocol's side of a connection, which the connection owns.
+  using ObserverFactory = std::function<std::unique_ptr<ClientObserver>(ClientConnection& connection)>;
+
   // `on_closed` runs from a task of its own, and destroys this object.
-  ClientConnection(const Host& host, std::unique_ptr<WebSocket> web_socket, std::function<void()> on_closed);
+  ClientConnection(const Host& host, const ObserverFactory& create_observer, std::function<void()> on_closed);
+
+  // An error leaves the connection open. A failure after the placement goes to the observer.
+  Status Join(const JoinRequest& join);
+  // These are null until the client has joined.
+  ParticipantSession* FindSession() { return session_.get(); }
+  const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
+
+  // These four need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
+  // previous connection.
+  void ReportPositions(const SourcePositions& positions);
+  void CommitHandover();
+  void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
+  void OfferHandover(const NodeRecord& target);
 
   void AdviseReconnect(std::string_view reason);
-  void OfferHandover(const NodeRecord& target);
-  // Null until the client has joined.
-  const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
-  // Sends a new resume token if the standbys have changed or the token or its key is old.
+  // Issues a new resume token if the standbys have changed or the token or its key is old.
   void RefreshResumeInfo(bool has_membership_changed);
 
+  // Unlike `Close`, it removes the participant from the call at once.
+  void Leave();
+  void CloseWithError(const Error& error);
+  void Close();
+  bool IsClosing() const { return close_timer_.IsRunning(); }
+
  private:
-  void HandleText(std::string_view text);
-  bool ConsumeRateLimit();
-  Status Join(const JoinMessage& join);
-  void HandlePlacement(JoinMessage join, const NodeRecord& node);
-  Status StartSession(const JoinMessage& join);
-  Status DispatchMessage(const ClientMessage& message);
-  void SetRecording(const RecordingMessage& request);
+  void HandlePlacement(JoinRequest join, const NodeRecord& node);
+  Status StartSession(const JoinRequest& join);
+  // Creates the media connection and the session, and returns the SDP answer.
+  Result<std::string> AcceptOffer(const JoinRequest& join, EdgeCall& call);
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
-  void CloseWithError(const Error& error);
   void Evict(DepartureReason reason);
-  void Close();
 
   const Host& host_;
-  std::unique_ptr<WebSocket> web_socket_;
   Admission admission_;
   // Of the frames of earlier connections. It is fixed, so that repeated reports cannot move a timeline
   // further.
   CaptureTime resumed_time_limit_;
-  std::unique_ptr<ParticipantSession> session_;
   bool is_placing_ = false;
   std::string standby_group_;
   std::vector<std::string> standbys_;
   Timestamp token_time_;
   uint32_t token_key_version_ = 0;
-  // When the client's messages so far conform to the sustained rate.
-  Timestamp conforming_time_;
   Timer join_timer_;
   Timer close_timer_;
+  // Each of these three outlives the next.
+  const std::unique_ptr<ClientObserver> observer_;
+  std::unique_ptr<MediaConnection> media_connection_;
+  std::unique_ptr<ParticipantSession> session_;
   CallbackGuard guard_;
 };
 

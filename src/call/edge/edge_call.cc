@@ -1,7 +1,5 @@
 #include "call/edge/edge_call.h"
 
-#include "call/signalling/node_messages.h"
-
 namespace ronde {
 namespace {
 
@@ -26,7 +24,7 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
                context_.messenger.Send(controller_link_.GetControllerId(),
                                        SpeakerClaim{call_id_, participant_id});
              }),
-      call_message_timer_(context.scheduler, [this] { BroadcastCallMessage(); }),
+      overview_timer_(context.scheduler, [this] { BroadcastOverview(); }),
       settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
 bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is_handover) {
@@ -150,13 +148,13 @@ void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)
 }
 
 void EdgeCall::DeliverData(const DataMessage& message) {
-  const std::string text = FormatData(message);
+  const Broadcast<DataMessage> broadcast(message);
   for (const auto& [participant_id, local] : participants_) {
     const bool is_recipient =
         message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
     if (is_recipient && local.member != nullptr && !local.is_handover_pending &&
         participant_id != message.sender_id)
-      local.member->SendMessage(text);
+      local.member->GetObserver().HandleData(broadcast);
   }
 }
 
@@ -178,13 +176,13 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   const bool has_media_changed =
       state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
   if (state.publishers != previous_state.publishers || state.attendees != previous_state.attendees)
-    BroadcastParticipantsMessage();
+    BroadcastParticipantList();
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
       state.recording_id != previous_state.recording_id) {
-    BroadcastCallMessage();
+    BroadcastOverview();
   } else {
-    call_message_timer_.StartNoLaterThan(
+    overview_timer_.StartNoLaterThan(
         context_.scheduler.GetNow() +
         std::min(kCountDelayPerParticipant * state.participant_count, kMaxCountDelay));
   }
@@ -195,23 +193,25 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   }
 }
 
-void EdgeCall::BroadcastCallMessage() {
-  call_message_timer_.Stop();
-  std::string message = FormatCall(controller_link_.GetState());
-  if (message == call_message_) return;
-  call_message_ = std::move(message);
+void EdgeCall::BroadcastOverview() {
+  overview_timer_.Stop();
+  CallOverview overview = CreateCallOverview(controller_link_.GetState());
+  if (overview_ && overview_->GetValue() == overview) return;
+  const Broadcast<CallOverview>& broadcast = overview_.emplace(std::move(overview));
   for (const auto& [participant_id, local] : participants_) {
-    if (local.member != nullptr) local.member->SendMessage(call_message_);
+    if (local.member != nullptr) local.member->HandleCallOverview(broadcast);
   }
 }
 
-void EdgeCall::BroadcastParticipantsMessage() {
+void EdgeCall::BroadcastParticipantList() {
   const CallState& state = controller_link_.GetState();
-  std::string message = state.attendees ? FormatParticipants(state) : "";
-  if (std::exchange(participants_message_, message) == message || message.empty()) return;
+  if (!state.attendees) return participant_list_.reset();
+  ParticipantList list = CreateParticipantList(state);
+  if (participant_list_ && participant_list_->GetValue() == list) return;
+  const Broadcast<ParticipantList>& broadcast = participant_list_.emplace(std::move(list));
   for (const auto& [participant_id, local] : participants_) {
     if (local.member != nullptr && local.participant.needs_participant_list)
-      local.member->SendMessage(message);
+      local.member->GetObserver().HandleParticipantList(broadcast);
   }
 }
 

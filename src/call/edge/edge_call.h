@@ -4,6 +4,7 @@
 
 #include "call/edge/call_audio.h"
 #include "call/edge/edge_context.h"
+#include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
@@ -20,13 +21,14 @@ class EdgeCall {
    public:
     virtual ~Member() = default;
     virtual void HandleMediaChange() = 0;
-    virtual void SendMessage(std::string message) = 0;
+    virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     // A newer connection of the participant or of its identity exists.
     virtual void HandleSuperseded() = 0;
     // The participant was removed, or the call was ended. The member is no longer in the call.
     virtual void HandleEviction(DepartureReason reason) = 0;
     // The result of `GetMutedKinds` may have changed.
     virtual void HandleSettingsChange() = 0;
+    virtual ParticipantObserver& GetObserver() = 0;
     virtual SubscriberDescription DescribeDelivery() const = 0;
   };
 
@@ -65,10 +67,10 @@ class EdgeCall {
   const CallId& GetCallId() const { return call_id_; }
   const CallState& GetState() const { return controller_link_.GetState(); }
   CallMedia GetMedia() const { return {sources_, controller_link_.GetState().renditions}; }
-  // The latest `call` message; empty until the controller has answered.
-  const std::string& GetCallMessage() const { return call_message_; }
-  // Likewise for `participants`.
-  const std::string& GetParticipantsMessage() const { return participants_message_; }
+  // Empty until the controller has answered.
+  const std::optional<Broadcast<CallOverview>>& GetOverview() const { return overview_; }
+  // Also empty while no participant of the call needs the list.
+  const std::optional<Broadcast<ParticipantList>>& GetParticipantList() const { return participant_list_; }
   CallAudio& GetAudio() { return audio_; }
   ControllerLink& GetControllerLink() { return controller_link_; }
   // Parses each frame's stamp once for all local viewers.
@@ -93,8 +95,8 @@ class EdgeCall {
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
-  void BroadcastCallMessage();
-  void BroadcastParticipantsMessage();
+  void BroadcastOverview();
+  void BroadcastParticipantList();
 
   const EdgeContext& context_;
   const CallId call_id_;
@@ -103,9 +105,9 @@ class EdgeCall {
   ControllerLink controller_link_;
   CallAudio audio_;
   std::vector<VideoSource> sources_;
-  std::string call_message_;
-  std::string participants_message_;
-  Timer call_message_timer_;
+  std::optional<Broadcast<CallOverview>> overview_;
+  std::optional<Broadcast<ParticipantList>> participant_list_;
+  Timer overview_timer_;
   Timer settings_timer_;
   std::vector<SourceId> late_tiles_;
   DataLimiter data_limiter_;

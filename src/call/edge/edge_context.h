@@ -1,8 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <string>
-
 #include "cluster/membership/messenger.h"
 #include "media/policy/placement_strategy.h"
 #include "pipeline/relay/stream_router.h"
@@ -18,8 +15,5 @@ struct EdgeContext {
   Counters& counters;
   PlacementStrategy placement = PlacementStrategy::kTogether;
 };
-
-// Sends one signalling message to a client.
-using ClientSender = std::function<void(std::string message)>;
 
 }  // namespace ronde

@@ -37,10 +37,10 @@ EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport,
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
-void EdgeService::AcceptWebSocket(std::unique_ptr<WebSocket> web_socket) {
+ClientConnection& EdgeService::AcceptClient(const ClientConnection::ObserverFactory& create_observer) {
   const uint64_t connection_id = next_connection_id_++;
-  connections_.try_emplace(connection_id, host_, std::move(web_socket),
-                           [this, connection_id] { connections_.erase(connection_id); });
+  const auto erase_connection = [this, connection_id] { connections_.erase(connection_id); };
+  return connections_.try_emplace(connection_id, host_, create_observer, erase_connection).first->second;
 }
 
 EdgeCall& EdgeService::GetCall(const CallId& call_id) {

@@ -12,7 +12,8 @@ class EdgeService {
  public:
   EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key, TurnConfig turn);
 
-  void AcceptWebSocket(std::unique_ptr<WebSocket> web_socket);
+  // The connection lasts until a task after its `Close`.
+  ClientConnection& AcceptClient(const ClientConnection::ObserverFactory& create_observer);
 
   // Creates the call if necessary. It lasts while it has members.
   EdgeCall& GetCall(const CallId& call_id);

@@ -2,83 +2,104 @@
 
 #include <map>
 
-#include "call/edge/admission.h"
 #include "call/edge/frame_rate_limiter.h"
 #include "call/edge/video_egress.h"
 #include "call/edge/video_ingress.h"
 #include "pipeline/audio/audio_ingress.h"
-#include "rtc/webrtc/webrtc_transport.h"
+#include "rtc/rtp/received_frame.h"
 
 namespace ronde {
 
-// One admitted connection of a participant: ties its peer connection to its call.
-class ParticipantSession : public EdgeCall::Member {
+// One connection generation of a participant in its call, whichever protocol serves it: WebSocket, WHIP or
+// SIP. It publishes the participant's sources, applies moderation to them, and sends it the call's media.
+//
+// The owner calls `EnterCall`, adds the sources, and calls `Start`. The observer hears nothing before
+// `Start`.
+class ParticipantSession final : private EdgeCall::Member {
  public:
-  // `close` and `evict` ask the owner to destroy the session from a later task.
+  // They may run inside any method, and must not destroy the session.
+  struct Callbacks {
+    // A newer connection of the participant or of its identity exists.
+    std::function<void()> on_superseded;
+    // The participant was removed, or the call was ended.
+    std::function<void(DepartureReason)> on_evicted;
+  };
+
+  // `observer` must outlive the session.
   ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
-                     ClientSender send_to_client, std::function<void(const Error&)> close,
-                     std::function<void(DepartureReason)> evict);
+                     ParticipantObserver& observer, Callbacks callbacks);
   ~ParticipantSession() override;
 
-  // Negotiates the connection and enters the call. Returns the SDP answer and sends no message.
-  Result<std::string> AcceptOffer(const JoinMessage& join, WebRtcTransport& transport);
-  // Call once the client has the answer.
-  void StartReceiving(const JoinMessage& join);
+  // `connection` must outlive the session. With `is_handover`, the previous connection remains the
+  // participant's until `CommitHandover`. Fails with kConflict if this node serves the same or a later
+  // connection generation; the session then has no effect on the call.
+  Status EnterCall(MediaConnection& connection, bool is_handover = false);
+  void AddMicrophone(int track_index, bool is_enabled);
+  // `formats` has the smallest layer first.
+  VideoIngress& AddVideoSource(int track_index, SourceKind kind, Codec codec,
+                               std::span<const VideoFormat> formats, bool is_enabled);
+  // Tells the observer the call's current state.
+  void Start();
 
   // Makes this connection the participant's, and publishes its sources. Does nothing without a handover.
   void CommitHandover();
   bool IsHandoverPending() const { return is_handover_pending_; }
+  // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
+  void MarkAsLeft() { has_left_ = true; }
 
   VideoEgress& GetEgress() { return *egress_; }
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
-  // Each of these answers the client later.
-  void SendRosterPage(const RosterMessage& request);
-  void PublishData(const PublishDataMessage& request);
-  void SetRecording(const RecordingMessage& request);
-  void MarkAsLeft() { has_left_ = true; }
+  // While the sources are hidden, nobody is told of them. Video still reaches the keyframe cache.
+  void SetSourcesHidden(bool is_hidden);
 
-  void HandleMediaChange() override { egress_->UpdateSlots(); }
-  void SendMessage(std::string message) override;
-  void HandleSuperseded() override;
-  void HandleEviction(DepartureReason reason) override { evict_(reason); }
-  void HandleSettingsChange() override;
-  SubscriberDescription DescribeDelivery() const override { return egress_->DescribeDelivery(); }
+  // The callbacks of these three do not run after the session's end.
+  void FetchRosterPage(uint32_t offset, std::function<void(const Result<RosterPage>&)> callback);
+  void PublishData(DataMessage message, std::function<void(const Status&)> callback);
+  void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
+
+  // The events of the connection.
+  void HandleConnected();
+  void HandleFrame(const ReceivedFrame& received);
+  void HandleKeyframeNeeded(int track_index, int layer_index);
 
  private:
   struct Source {
     SourceKind kind = SourceKind::kCamera;
     bool is_enabled = true;
-    std::unique_ptr<VideoIngress> ingress;        // Null for the microphone.
+    std::unique_ptr<VideoIngress> video_ingress;  // Null for the microphone.
     std::unique_ptr<AudioIngress> audio_ingress;  // Null for video.
   };
 
-  void AddSource(const SourceDeclaration& declaration, int track_index);
-  std::function<void(Status)> CreateResponder(uint32_t request_id);
+  void HandleMediaChange() override { egress_->UpdateSlots(); }
+  void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
+  void HandleSuperseded() override;
+  void HandleEviction(DepartureReason reason) override { callbacks_.on_evicted(reason); }
+  void HandleSettingsChange() override;
+  ParticipantObserver& GetObserver() override { return observer_; }
+  SubscriberDescription DescribeDelivery() const override { return egress_->DescribeDelivery(); }
+
   bool IsPublished(const Source& source) const {
     return source.is_enabled && !muted_kinds_.contains(source.kind);
   }
   // Until the call's state arrives, this node may not know that the participant was removed.
-  void RunWhenAdmitted(uint32_t request_id, std::function<void()> request);
-  void ConfirmAdmission();
+  Status RunWhenAdmitted(std::function<void()> request);
   void AnnounceSources();
-  void HandleConnected();
   void StartIngress();
-  void HandleFrame(const ReceivedFrame& received);
-  void HandleKeyframeNeeded(int track_index, int layer_index);
 
   const EdgeContext& context_;
   EdgeCall& call_;
   Participant participant_;
-  ClientSender send_to_client_;
-  std::function<void(const Error&)> close_;
-  std::function<void(DepartureReason)> evict_;
+  ParticipantObserver& observer_;
+  const Callbacks callbacks_;
   std::set<SourceKind> muted_kinds_;
   std::vector<std::function<void()>> waiting_requests_;
   // A client that resumes may have missed the end of a mute.
-  bool needs_muted_message_ = false;
+  bool needs_unmute_notice_ = false;
+  bool is_member_ = false;
   bool has_left_ = false;
   bool is_handover_pending_ = false;
-  std::unique_ptr<MediaConnection> connection_;
+  bool are_sources_hidden_ = false;
+  MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
   FrameRateLimiter frame_limiter_;
   std::unique_ptr<VideoEgress> egress_;

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "call/signalling/node_messages.h"
-
 namespace ronde {
 namespace {
 
@@ -40,12 +38,12 @@ bool IsDegraded(const DeliveryDecision& decision) {
 }  // namespace
 
 VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
-                         MediaConnection& connection, ClientSender send_to_client)
+                         MediaConnection& connection, ParticipantObserver& observer)
     : context_(context),
       call_(call),
       viewer_(viewer),
       client_{connection,
-              std::move(send_to_client),
+              observer,
               {},
               [this](const FramePointer& frame) {
                 if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
@@ -67,11 +65,6 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
 
 VideoEgress::~VideoEgress() {
   for (const VideoSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
-}
-
-void VideoEgress::ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer) {
-  composite_observer_ = std::move(observer);
-  link_.accepts_substitute = false;
 }
 
 void VideoEgress::SetView(View view) {
@@ -235,12 +228,11 @@ SubscriberDescription VideoEgress::DescribeDelivery() const {
 }
 
 void VideoEgress::SendSlots() {
-  if (composite_observer_) return composite_observer_(slots_.front().GetDecision());
   std::vector<SlotAssignment> assignments;
   for (const VideoSlot& slot : slots_) {
     if (slot.GetDecision()) assignments.push_back({slot.GetMid(), &*slot.GetDecision()});
   }
-  client_.send_message(FormatSlots(assignments));
+  client_.observer.HandleSlots(assignments);
 }
 
 void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles) {
@@ -248,7 +240,7 @@ void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTile
   if (tiles->late_sources == late_tiles_) return;
   late_tiles_ = tiles->late_sources;
   call_.RecordLateTiles(late_tiles_);
-  client_.send_message(FormatLateTiles(late_tiles_));
+  client_.observer.HandleLateTiles(late_tiles_);
 }
 
 }  // namespace ronde

@@ -17,12 +17,11 @@ inline constexpr DataRate kNonVideoRate = DataRate::FromKbps(66);
 class VideoEgress {
  public:
   VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer, MediaConnection& connection,
-              ClientSender send_to_client);
+              ParticipantObserver& observer);
   ~VideoEgress();
 
-  // For a client without the signalling protocol: `observer` gets each new decision of the first slot, and no
-  // camera replaces a refused composite.
-  void ObserveComposite(std::function<void(const std::optional<DeliveryDecision>&)> observer);
+  // No camera replaces a refused composite.
+  void RefuseSubstitutes() { link_.accepts_substitute = false; }
   // `observer` gets the capture time of each composite frame before the client does.
   void ObserveCompositeTime(std::function<void(CaptureTime)> observer) {
     composite_time_observer_ = std::move(observer);
@@ -68,7 +67,6 @@ class VideoEgress {
   std::optional<Timestamp> connect_time_;
   bool has_estimate_ = false;
   std::vector<SourceId> late_tiles_;
-  std::function<void(const std::optional<DeliveryDecision>&)> composite_observer_;
   std::function<void(CaptureTime)> composite_time_observer_;
   Timestamp suspension_end_time_ = Timestamp::min();
   Timer update_timer_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "call/signalling/node_messages.h"
-
 namespace ronde {
 namespace {
 
@@ -22,14 +20,14 @@ constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
 }  // namespace
 
 VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection,
-                           int track_index, ClientSender send_to_client,
+                           int track_index, ParticipantObserver& observer,
                            std::function<void()> on_source_changed)
     : context_(context),
       source_(std::move(source)),
       connection_(connection),
       track_index_(track_index),
       has_spatial_layers_(connection.GetParameters().tracks[track_index].spatial_layer_count > 1),
-      send_to_client_(std::move(send_to_client)),
+      observer_(observer),
       on_source_changed_(std::move(on_source_changed)),
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
@@ -167,7 +165,7 @@ void VideoIngress::UpdateLayerStates() {
   std::vector<bool> active_layers;
   active_layers.reserve(layers_.size());
   for (const Layer& layer : layers_) active_layers.push_back(layer.is_active);
-  send_to_client_(FormatLayers(source_.id.kind, active_layers));
+  observer_.HandleActiveLayers(source_.id.kind, active_layers);
 }
 
 void VideoIngress::SetLayerAvailable(int layer_index, bool is_available) {

@@ -4,6 +4,7 @@
 
 #include "base/io/timer.h"
 #include "call/edge/edge_context.h"
+#include "call/edge/participant_observer.h"
 #include "media/model/transit_window.h"
 #include "pipeline/forwarding/format_meter.h"
 #include "pipeline/relay/keyframe_request_limiter.h"
@@ -18,7 +19,7 @@ class VideoIngress {
  public:
   // `on_source_changed` runs when `GetSource` has changed.
   VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection, int track_index,
-               ClientSender send_to_client, std::function<void()> on_source_changed);
+               ParticipantObserver& observer, std::function<void()> on_source_changed);
 
   void HandleConnected();
   // For the frames that precede `HandleConnected` in a handover, which are not published.
@@ -61,7 +62,7 @@ class VideoIngress {
   MediaConnection& connection_;
   const int track_index_;
   const bool has_spatial_layers_;
-  ClientSender send_to_client_;
+  ParticipantObserver& observer_;
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
   uint8_t requested_keyframe_layers_ = 0;

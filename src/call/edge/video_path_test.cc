@@ -44,6 +44,14 @@ class RecordingConnection : public MediaConnection {
   unsigned requested_layers = 0;
 };
 
+struct RecordingObserver : ParticipantObserver {
+  void HandleActiveLayers(SourceKind, const std::vector<bool>& active_layers) override {
+    layer_states.push_back(active_layers);
+  }
+
+  std::vector<std::vector<bool>> layer_states;
+};
+
 struct Viewer {
   Viewer(const EdgeContext& context, uint16_t height) : slot(context, client, 0), requested_height(height) {}
   int GetHeight() const {
@@ -51,7 +59,8 @@ struct Viewer {
   }
 
   RecordingConnection connection;
-  VideoSlot::Client client{connection, [](const std::string&) {}};
+  ParticipantObserver observer;
+  VideoSlot::Client client{connection, observer};
   VideoSlot slot;
   uint16_t requested_height;
 };
@@ -71,13 +80,10 @@ class VideoPathTest : public testing::Test {
         {ParticipantId{1}, kind}, Codec::kVp8, routers_[0].Publish({}, {}, {})->GetLocation().origin, 1};
     for (const uint16_t height : {180, 360, 720})
       source.layers.push_back({{height, height, 30, 1, DataRate::FromKbps(height)}});
-    ingress_.emplace(
-        contexts_[0], source, sender_, 0,
-        [this](std::string message) { layer_messages_.push_back(std::move(message)); },
-        [this] {
-          ++source_change_count_;
-          for (Viewer& viewer : viewers_) ApplyPolicy(viewer);
-        });
+    ingress_.emplace(contexts_[0], source, sender_, 0, sender_observer_, [this] {
+      ++source_change_count_;
+      for (Viewer& viewer : viewers_) ApplyPolicy(viewer);
+    });
     ingress_->HandleConnected();
   }
 
@@ -138,12 +144,12 @@ class VideoPathTest : public testing::Test {
   std::deque<StreamRouter> routers_;
   std::deque<EdgeContext> contexts_;
   RecordingConnection sender_;
+  RecordingObserver sender_observer_;
   std::optional<VideoIngress> ingress_;
   std::deque<Viewer> viewers_;
   std::array<ReferenceChain, kMaxSimulcastLayers> chains_;
   unsigned sent_layers_ = 0;
   TimeDelta top_layer_lag_{};
-  std::vector<std::string> layer_messages_;
   int source_change_count_ = 0;
 };
 
@@ -220,7 +226,7 @@ TEST_F(VideoPathTest, SharesOneKeyframeLimitAndKeepsLowerLayersActiveForSpatialL
   AddViewer(360);
   world_.RunFor(3s);
   EXPECT_EQ(sender_.requested_layers, 0b001);
-  EXPECT_THAT(layer_messages_, testing::ElementsAre(testing::HasSubstr("[true,true,false]")));
+  EXPECT_THAT(sender_observer_.layer_states, testing::ElementsAre(testing::ElementsAre(true, true, false)));
 }
 
 TEST_F(VideoPathTest, StartsLateViewerFromCachedFramesWithCompressedTimestamps) {
@@ -286,11 +292,11 @@ TEST_F(VideoPathTest, PrefetchesKeyframeToViewersNodeAndThenUnsubscribes) {
   StreamPrefetcher prefetcher(contexts_[1].scheduler, routers_[1]);
   prefetcher.AddStream(ingress_->GetSource().GetLayerLocation(1), 1s);
   SendPictures(3);
-  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,true,false]"));
+  EXPECT_THAT(sender_observer_.layer_states.back(), testing::ElementsAre(false, true, false));
   EXPECT_EQ(AddViewer(360, 1, DataRate::FromKbps(2000)).GetHeight(), 360);
   viewers_.clear();
   SendPictures(120);
-  EXPECT_THAT(layer_messages_.back(), testing::HasSubstr("[false,false,false]"));
+  EXPECT_THAT(sender_observer_.layer_states.back(), testing::ElementsAre(false, false, false));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "call/edge/video_slot.h"
 
-#include "call/signalling/node_messages.h"
 #include "pipeline/encoding/rendition_messages.h"
 
 namespace ronde {
@@ -107,7 +106,7 @@ void VideoSlot::SendFrame(const FramePointer& frame) {
                                         frame->position.capture_time + switcher_->GetReplayShift()};
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, context_.scheduler.GetNow());
   if (tick.has_new_offset)
-    client_.send_message(FormatSlotTiming(GetMid(), source_, playback_position, tick.rtp_timestamp));
+    client_.observer.HandleSlotTiming({GetMid(), source_, playback_position, tick.rtp_timestamp});
   if (position_ == nullptr) position_ = &client_.positions[source_];
   // Both are cache misses, which overlap in this order.
   __builtin_prefetch(position_);

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "call/edge/edge_context.h"
+#include "call/edge/join_request.h"
+#include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
-#include "call/signalling/client_messages.h"
 #include "media/policy/delivery_decision.h"
 #include "pipeline/forwarding/slot_clock.h"
 #include "pipeline/forwarding/stream_switcher.h"
@@ -16,7 +17,7 @@ class VideoSlot {
   // What the slots of one client share.
   struct Client {
     MediaConnection& connection;
-    ClientSender send_message;
+    ParticipantObserver& observer;
     // The last frame that the client was sent from each source, on any slot or earlier connection. Erasing
     // an entry must be followed by `ApplyDecision` on each slot.
     SourcePositions positions;

@@ -32,13 +32,12 @@ SourceKind ReadSourceKind(const JsonReader& reader) {
 }
 
 View ReadView(const JsonReader& reader) {
-  constexpr std::array<std::string_view, 5> kLayoutNames = {"grid", "speaker", "main", "composite", "manual"};
-  const auto name = std::ranges::find(kLayoutNames, reader.ReadString("layout"));
-  if (name == kLayoutNames.end()) {
-    reader.RejectField("layout", fmt::format("one of {}", fmt::join(kLayoutNames, ", ")));
+  const std::optional<ViewLayout> layout = ParseViewLayout(reader.ReadString("layout"));
+  if (!layout) {
+    reader.RejectField("layout", fmt::format("one of {}", fmt::join(kViewLayoutNames, ", ")));
     return {};
   }
-  View view{static_cast<ViewLayout>(name - kLayoutNames.begin())};
+  View view{*layout};
   for (const JsonReader& subscription : reader.ReadObjects("subscriptions", kMaxVideoSlots)) {
     view.subscriptions.push_back(
         {ReadSourceId(subscription),
@@ -81,11 +80,11 @@ SourcePositions ReadPositions(const JsonReader& reader) {
   return positions;
 }
 
-JoinMessage ReadJoin(const JsonReader& reader) {
+JoinRequest ReadJoin(const JsonReader& reader) {
   if (reader.ReadInteger("version", 0, INT32_MAX) != kSignallingVersion) {
     reader.RejectField("version", fmt::to_string(kSignallingVersion));
   }
-  JoinMessage join;
+  JoinRequest join;
   if (reader.HasField("resume")) {
     const JsonReader resume = reader.ReadObject("resume");
     join.resume = {resume.ReadString("token"),

@@ -15,7 +15,7 @@ constexpr std::string_view kJoin =
 TEST(ClientMessagesTest, ParsesJoinWithUnknownFieldsAndFractionalFrameRate) {
   const Result<ClientMessage> message = ParseClientMessage(kJoin);
   ASSERT_TRUE(message) << message.GetError().message;
-  const auto& join = std::get<JoinMessage>(*message);
+  const auto& join = std::get<JoinRequest>(*message);
   EXPECT_THAT(join.sources.at(0).formats,
               testing::ElementsAre(VideoFormat{320, 180, 30, 3, DataRate::FromKbps(150)}));
   EXPECT_THAT(join.view.subscriptions, testing::ElementsAre(SubscriptionRequest{
@@ -49,7 +49,7 @@ RC_GTEST_PROP(ClientMessagesTest, CorruptedJoinIsValidOrRejectedWithCause, (char
     RC_ASSERT(message.GetError().code == ErrorCode::kInvalidArgument);
     return;
   }
-  for (const SourceDeclaration& source : std::get<JoinMessage>(*message).sources) {
+  for (const SourceDeclaration& source : std::get<JoinRequest>(*message).sources) {
     RC_ASSERT(source.formats.size() == source.rids.size());
     RC_ASSERT(source.formats.front().frame_rate > 0);
   }

@@ -37,13 +37,16 @@ json::object ConvertParticipant(const Participant& participant) {
           {"name", participant.name}};
 }
 
-json::object ConvertListedParticipant(const Participant* participant) {
-  json::array kinds =
-      ConvertToArray(participant->sources, [](const VideoSource& source) { return GetName(source.id.kind); });
-  if (participant->has_microphone) kinds.emplace_back(GetName(SourceKind::kMicrophone));
-  json::object fields = ConvertParticipant(*participant);
-  fields["sources"] = std::move(kinds);
-  return fields;
+json::object ConvertListedParticipant(const ListedParticipant& participant) {
+  return {
+      {"participant_id", ToInteger(participant.id)},
+      {"identity", participant.identity},
+      {"name", participant.name},
+      {"sources", ConvertToArray(participant.source_kinds, [](SourceKind kind) { return GetName(kind); })}};
+}
+
+json::object ConvertSource(const CallOverview::Source& source) {
+  return {{"source", source.id.ToString()}, {"identity", source.identity}, {"name", source.name}};
 }
 
 json::object ConvertError(const Error& error) {
@@ -68,14 +71,14 @@ json::object ConvertSlot(const SlotAssignment& slot) {
 
 }  // namespace
 
-std::string FormatJoined(const Participant& participant, bool can_record, std::string_view sdp,
-                         const ResumeInfo& resume, std::span<const IceServer> ice_servers) {
-  json::object fields = ConvertResumeInfo(resume);
+std::string FormatJoined(const JoinResponse& response) {
+  const Participant& participant = response.admission.participant;
+  json::object fields = ConvertResumeInfo(response.resume);
   for (const auto& [key, value] : ConvertParticipant(participant)) fields[key] = value;
   fields["node_id"] = ToInteger(participant.edge_node.id);
-  fields["can_record"] = can_record;
-  fields["sdp"] = sdp;
-  fields["ice_servers"] = ConvertToArray(ice_servers, ConvertIceServer);
+  fields["can_record"] = response.admission.can_record;
+  fields["sdp"] = response.answer_sdp;
+  fields["ice_servers"] = ConvertToArray(response.ice_servers, ConvertIceServer);
   return FormatMessage("joined", std::move(fields));
 }
 
@@ -83,25 +86,17 @@ std::string FormatResumeToken(const ResumeInfo& resume) {
   return FormatMessage("resume_token", ConvertResumeInfo(resume));
 }
 
-std::string FormatCall(const CallState& state) {
-  json::array sources;
-  for (const Participant& publisher : state.publishers) {
-    for (const VideoSource& source : publisher.sources) {
-      sources.push_back(
-          {{"source", source.id.ToString()}, {"identity", publisher.identity}, {"name", publisher.name}});
-    }
-  }
+std::string FormatCall(const CallOverview& overview) {
   json::value active_speaker;
-  if (state.active_speaker) active_speaker = ToInteger(*state.active_speaker);
-  return FormatMessage("call", {{"participant_count", state.participant_count},
+  if (overview.active_speaker) active_speaker = ToInteger(*overview.active_speaker);
+  return FormatMessage("call", {{"participant_count", overview.participant_count},
                                 {"active_speaker", active_speaker},
-                                {"recording", state.recording_id.has_value()},
-                                {"sources", std::move(sources)}});
+                                {"recording", overview.is_recording},
+                                {"sources", ConvertToArray(overview.sources, ConvertSource)}});
 }
 
-std::string FormatParticipants(const CallState& state) {
-  return FormatMessage(
-      "participants", {{"participants", ConvertToArray(state.ListParticipants(), ConvertListedParticipant)}});
+std::string FormatParticipants(const ParticipantList& list) {
+  return FormatMessage("participants", {{"participants", ConvertToArray(list, ConvertListedParticipant)}});
 }
 
 std::string FormatData(const DataMessage& message) {
@@ -129,14 +124,13 @@ std::string FormatSlots(std::span<const SlotAssignment> slots) {
   return FormatMessage("slots", {{"slots", ConvertToArray(slots, ConvertSlot)}});
 }
 
-std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
-                             uint32_t rtp_timestamp) {
+std::string FormatSlotTiming(const SlotTiming& timing) {
   return FormatMessage("slot_timing",
-                       {{"mid", mid},
-                        {"source", source.ToString()},
-                        {"generation", position.generation},
-                        {"rtp_timestamp", rtp_timestamp},
-                        {"capture_time_us", position.capture_time.time_since_epoch().count()}});
+                       {{"mid", timing.mid},
+                        {"source", timing.source.ToString()},
+                        {"generation", timing.position.generation},
+                        {"rtp_timestamp", timing.rtp_timestamp},
+                        {"capture_time_us", timing.position.capture_time.time_since_epoch().count()}});
 }
 
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers) {

@@ -6,34 +6,20 @@
 #include <string>
 #include <vector>
 
-#include "base/auth/turn_credentials.h"
-#include "call/protocol/call_messages.h"
-#include "call/protocol/data_message.h"
+#include "call/edge/client_observer.h"
 
 namespace ronde {
 
-struct ResumeInfo {
-  std::string token;
-  std::vector<std::string> standbys;  // WebSocket URLs.
-};
-
-struct SlotAssignment {
-  std::string_view mid;
-  const DeliveryDecision* decision = nullptr;
-};
-
-std::string FormatJoined(const Participant& participant, bool can_record, std::string_view sdp,
-                         const ResumeInfo& resume, std::span<const IceServer> ice_servers);
+std::string FormatJoined(const JoinResponse& response);
 std::string FormatResumeToken(const ResumeInfo& resume);
-std::string FormatCall(const CallState& state);
-std::string FormatParticipants(const CallState& state);
+std::string FormatCall(const CallOverview& overview);
+std::string FormatParticipants(const ParticipantList& list);
 std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page);
 std::string FormatData(const DataMessage& message);
 // Returns a `done` or an `error` message.
 std::string FormatResponse(uint32_t request_id, const Status& status);
 std::string FormatSlots(std::span<const SlotAssignment> slots);
-std::string FormatSlotTiming(std::string_view mid, SourceId source, FramePosition position,
-                             uint32_t rtp_timestamp);
+std::string FormatSlotTiming(const SlotTiming& timing);
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
 std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);

@@ -16,57 +16,53 @@ constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
 // Adds the headers of 30 frames/s in packets of up to 1,200 bytes.
 DataRate AddPacketOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
 
-void DiscardMessage(const std::string& /*message*/) {}
-
 }  // namespace
 
 RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& admission,
                                  RoomConnection& connection, std::optional<CaptureTime> composite_time,
                                  Callbacks callbacks)
     : context_(context),
-      call_(context.edge.GetCall(admission.call_id)),
-      participant_(admission.participant),
+      is_resumed_(admission.participant.generation > 1),
       connection_(connection),
       callbacks_(std::move(callbacks)),
       composite_time_(composite_time),
-      camera_(context,
-              {{participant_.id, SourceKind::kCamera},
-               Codec::kH264,
-               participant_.edge_node,
-               participant_.generation,
-               {{kRoomCameraFormat}}},
-              *this, SipMediaConnection::kVideoReceiveTrack, DiscardMessage, [this] { AnnounceSources(); }),
-      microphone_(
-          GetParameters().tracks[SipMediaConnection::kAudioReceiveTrack].extension_ids.audio_level != 0,
-          context.scheduler, context.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio())),
-      egress_(context, call_, participant_.id, *this, DiscardMessage),
+      session_(context, context.edge.GetCall(admission.call_id), admission.participant, *this,
+               {callbacks_.on_superseded, std::bind_front(&RoomParticipant::HandleEviction, this)}),
+      camera_(EnterCall()),
       keyframe_timer_(context.scheduler, [this] { HandleKeyframeRequest(); }) {
-  egress_.ObserveComposite(callbacks_.on_decision);
-  if (composite_time) egress_.AdvancePositions({{kCompositeSource, {0, *composite_time}}});
-  if (!call_.AddMember(participant_, *this)) callbacks_.on_superseded();
+  session_.GetEgress().RefuseSubstitutes();
+  if (composite_time) session_.GetEgress().AdvancePositions({{kCompositeSource, {0, *composite_time}}});
+  session_.Start();
 }
 
-RoomParticipant::~RoomParticipant() { call_.RemoveMember(participant_, true); }
+VideoIngress& RoomParticipant::EnterCall() {
+  // A room does not resume by itself, so it leaves with its session.
+  session_.MarkAsLeft();
+  if (!session_.EnterCall(*this)) callbacks_.on_superseded();
+  session_.AddMicrophone(SipMediaConnection::kAudioReceiveTrack, false);
+  return session_.AddVideoSource(SipMediaConnection::kVideoReceiveTrack, SourceKind::kCamera, Codec::kH264,
+                                 {&kRoomCameraFormat, 1}, false);
+}
 
 void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_started) {
   if (is_evicted_) return;
   const std::optional<SipStream>& audio = remote.streams[MediaKind::kAudio];
   const std::optional<SipStream>& video = remote.streams[MediaKind::kVideo];
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
-  const bool is_announced = is_started || participant_.generation > 1;
-  is_camera_enabled_ = is_announced && video && video->is_sending;
-  is_microphone_enabled_ = is_announced && audio && audio->is_sending;
-  AnnounceSources();
+  const bool is_hidden = !is_started && !is_resumed_;
+  session_.SetSourcesHidden(is_hidden);
+  RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
+  RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending));
+  is_camera_enabled_ = !is_hidden && video && video->is_sending;
 
   const bool is_starting = !std::exchange(is_started_, is_started) && is_started;
-  if (is_starting) camera_.HandleConnected();
+  if (is_starting) session_.HandleConnected();
   // After a takeover, the room continues its stream, possibly within a frame, and sends no keyframe
   // unrequested.
-  if (is_starting && participant_.generation > 1) {
+  if (is_starting && is_resumed_) {
     has_received_video_ = true;
     camera_.ScheduleFirstKeyframeRequest(kResumedPacketDelay);
   }
-  if (is_starting && audio) audio_listener_ = call_.GetAudio().AddListener(participant_.id, *this);
   View view{ViewLayout::kManual};
   if (video && video->is_receiving) {
     const VideoFormat format = kMainComposite.GetFormat();
@@ -75,15 +71,11 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   } else {
     keyframe_timer_.Stop();
   }
-  egress_.SetView(std::move(view));
+  session_.GetEgress().SetView(std::move(view));
 }
 
-void RoomParticipant::AnnounceSources() {
-  const std::set<SourceKind> muted_kinds = call_.GetMutedKinds(participant_);
-  participant_.has_microphone = is_microphone_enabled_ && !muted_kinds.contains(SourceKind::kMicrophone);
-  participant_.sources.assign(is_camera_enabled_ && !muted_kinds.contains(SourceKind::kCamera) ? 1 : 0,
-                              camera_.GetSource());
-  call_.UpdateMember(participant_);
+void RoomParticipant::HandleSlots(std::span<const SlotAssignment> slots) {
+  callbacks_.on_decision(slots.empty() ? std::nullopt : std::optional(*slots.front().decision));
 }
 
 void RoomParticipant::HandleEviction(DepartureReason reason) {
@@ -92,18 +84,11 @@ void RoomParticipant::HandleEviction(DepartureReason reason) {
 }
 
 void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
-  Frame& frame = *received.frame;
-  frame.participant_id = participant_.id;
-  frame.position.generation = participant_.generation;
-  frame.epoch = Epoch{participant_.generation};
-  if (received.track_index == SipMediaConnection::kAudioReceiveTrack) {
-    if (participant_.has_microphone) microphone_.AddPacket(received.frame);
-    return;
+  if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
+    has_received_video_ = true;
+    if (received.frame->is_keyframe) camera_.SetLayerSize(0, received.frame->width, received.frame->height);
   }
-  has_received_video_ = true;
-  if (frame.is_keyframe) camera_.SetLayerSize(0, frame.width, frame.height);
-  if (is_camera_enabled_ && participant_.sources.empty()) return;
-  camera_.HandleFrame(0, received.frame, received.arrival_time, received.initial_delay);
+  session_.HandleFrame(received);
 }
 
 void RoomParticipant::HandleKeyframeNeeded() {
@@ -113,7 +98,7 @@ void RoomParticipant::HandleKeyframeNeeded() {
 
 void RoomParticipant::HandleKeyframeRequest() {
   keyframe_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kKeyframeRetryInterval);
-  egress_.HandleKeyframeRequest(SipMediaConnection::kVideoSendTrack);
+  session_.GetEgress().HandleKeyframeRequest(SipMediaConnection::kVideoSendTrack);
 }
 
 void RoomParticipant::HandleFrameDropped() {

@@ -1,18 +1,17 @@
 #pragma once
 
-#include "call/edge/video_egress.h"
-#include "call/edge/video_ingress.h"
+#include "call/edge/participant_session.h"
 #include "gateway/sip/room_connection.h"
-#include "pipeline/audio/audio_ingress.h"
 
 namespace ronde {
 
 // What a room is asked to send, and is assumed to send until its first keyframe.
 inline constexpr VideoFormat kRoomCameraFormat{1280, 720, 30, 1, DataRate::FromKbps(1500)};
 
-// One generation of a room in its call: publishes its camera and microphone, and sends it the composite and
-// a mix. It is the connection that the edge sees, and adds to the SIP media what only a room needs.
-class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
+// Adapts one connection generation of a room to a ParticipantSession, which publishes its camera and
+// microphone and sends it the composite and a mix. It is the connection that the edge sees, and adds to the
+// SIP media what only a room needs.
+class RoomParticipant final : private ParticipantObserver, private MediaConnection {
  public:
   // They may run inside any method, and must not destroy the participant.
   struct Callbacks {
@@ -29,7 +28,6 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   // sent.
   RoomParticipant(const RoomContext& context, const Admission& admission, RoomConnection& connection,
                   std::optional<CaptureTime> composite_time, Callbacks callbacks);
-  ~RoomParticipant() override;
 
   // Follows the room's directions and limits. Until `is_started`, the composite is reserved but nothing is
   // sent.
@@ -39,17 +37,12 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   // The request is repeated, under the rate limit, until a keyframe is sent: a room may ask only once.
   void HandleKeyframeRequest();
   void HandleFrameDropped();
-  void HandleEstimateChange() { egress_.UpdateSlots(); }
+  void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
-  void HandleMediaChange() override { egress_.UpdateSlots(); }
-  void SendMessage(std::string /*message*/) override {}
-  void HandleSuperseded() override { callbacks_.on_superseded(); }
-  void HandleEviction(DepartureReason reason) override;
-  void HandleSettingsChange() override { AnnounceSources(); }
-  SubscriberDescription DescribeDelivery() const override { return egress_.DescribeDelivery(); }
-
  private:
+  void HandleSlots(std::span<const SlotAssignment> slots) override;
+
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }
   bool IsConnected() const override { return is_started_; }
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
@@ -60,26 +53,23 @@ class RoomParticipant final : public EdgeCall::Member, private MediaConnection {
   bool IsBandwidthSignalled() const override { return true; }
   void SetDesiredRate(DataRate rate) override { connection_.SetDesiredRate(rate); }
 
-  void AnnounceSources();
+  VideoIngress& EnterCall();
+  void HandleEviction(DepartureReason reason);
 
   const RoomContext& context_;
-  EdgeCall& call_;
-  Participant participant_;
+  const bool is_resumed_;
   RoomConnection& connection_;
   const Callbacks callbacks_;
   bool is_started_ = false;
   bool is_camera_enabled_ = false;
-  bool is_microphone_enabled_ = false;
   bool is_evicted_ = false;
   bool has_received_video_ = false;
   // After a dropped frame, nothing is decodable before the next keyframe.
   bool is_awaiting_keyframe_ = false;
   std::optional<CaptureTime> composite_time_;
   Epoch composite_epoch_{};
-  VideoIngress camera_;
-  AudioIngress microphone_;
-  VideoEgress egress_;
-  Registration audio_listener_;
+  ParticipantSession session_;
+  VideoIngress& camera_;
   Timer keyframe_timer_;
 };
 

@@ -1,1 +1,1 @@
-ronde_add_module(whip DEPENDS ronde_api ronde_sdp ronde_signalling)
+ronde_add_module(whip DEPENDS ronde_api ronde_sdp ronde_edge)

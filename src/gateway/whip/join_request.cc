@@ -4,17 +4,13 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
-#include <boost/json/serialize.hpp>
 #include <ranges>
 
-#include "call/signalling/client_messages.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sdp/session_description.h"
 
 namespace ronde {
 namespace {
-
-namespace json = boost::json;
 
 using Parameters = std::map<std::string, std::string>;
 
@@ -43,29 +39,26 @@ Result<std::vector<std::string_view>> ReadRids(const TrackParameters& track, std
 }
 
 // The formats apply until the edge has measured the first frames.
-Result<json::array> DescribeLayers(const TrackParameters& track, std::string_view rids_text) {
-  const Result<std::vector<std::string_view>> rids = ReadRids(track, rids_text);
-  if (!rids) return rids.GetError();
-  json::array layers;
-  for (const std::string_view rid : *rids) {
-    const size_t scale = size_t{1} << (rids->size() - 1 - layers.size());
-    layers.push_back(json::object{{"rid", rid},
-                                  {"width", 1280 / scale},
-                                  {"height", 720 / scale},
-                                  {"frame_rate", 30},
-                                  {"bitrate_kbps", 1500 / scale / scale}});
+Result<SourceDeclaration> DeclareVideoSource(const TrackParameters& track, const Parameters& parameters) {
+  const std::optional<SourceKind> kind = ParseSourceKind(boost::to_lower_copy(parameters.at("kind")));
+  if (kind != SourceKind::kCamera && kind != SourceKind::kScreen) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("query parameter kind={:?}: expected camera or screen", parameters.at("kind"))};
   }
-  return layers;
-}
-
-std::string FormatJoin(const ApiRequest& request, std::string_view sdp, json::array sources,
-                       std::string_view layout) {
-  return json::serialize(json::object{{"type", "join"},
-                                      {"version", kSignallingVersion},
-                                      {"token", request.bearer_credential},
-                                      {"sdp", sdp},
-                                      {"sources", std::move(sources)},
-                                      {"view", json::object{{"layout", layout}}}});
+  const Result<std::vector<std::string_view>> rids = ReadRids(track, parameters.at("rids"));
+  if (!rids) return rids.GetError();
+  if (rids->size() > kMaxSimulcastLayers) {
+    return MakeSdpError(fmt::format("section mid={} has {} simulcast layers, more than the limit of {}",
+                                    QuoteSdpText(track.mid), rids->size(), kMaxSimulcastLayers));
+  }
+  SourceDeclaration source{.kind = *kind, .mid = track.mid, .is_measured = true};
+  for (const std::string_view rid : *rids) {
+    const int scale = 1 << (rids->size() - 1 - source.rids.size());
+    source.rids.emplace_back(rid);
+    source.formats.push_back({static_cast<uint16_t>(1280 / scale), static_cast<uint16_t>(720 / scale), 30, 1,
+                              DataRate::FromKbps(1500 / scale / scale)});
+  }
+  return source;
 }
 
 // Fails unless each accepted section has the direction `expected_direction`.
@@ -91,33 +84,37 @@ Result<std::vector<TrackParameters>> ParseTracks(std::string_view sdp, TrackDire
 
 }  // namespace
 
-Result<std::string> CreateWhipJoinMessage(const ApiRequest& request) {
+Result<JoinRequest> CreateWhipJoinRequest(const ApiRequest& request) {
   const Result<Parameters> parameters = ReadParameters(request, {{"kind", "camera"}, {"rids", ""}});
   if (!parameters) return parameters.GetError();
   const auto tracks = ParseTracks(request.body, TrackDirection::kSend);
   if (!tracks) return tracks.GetError();
-  json::array sources;
+  JoinRequest join{.token = request.bearer_credential, .sdp = request.body, .view = {ViewLayout::kManual}};
   for (const TrackParameters& track : *tracks) {
-    json::object source = {{"kind", "microphone"}, {"mid", track.mid}};
-    if (track.kind == MediaKind::kVideo) {
-      Result<json::array> layers = DescribeLayers(track, parameters->at("rids"));
-      if (!layers) return layers.GetError();
-      source["kind"] = boost::to_lower_copy(parameters->at("kind"));
-      source["measure"] = true;
-      source["layers"] = *std::move(layers);
-    }
-    sources.push_back(std::move(source));
+    if (std::ranges::count(*tracks, track.kind, &TrackParameters::kind) > 1)
+      return MakeSdpError("expected at most one audio section and one video section");
+    Result<SourceDeclaration> source = track.kind == MediaKind::kVideo
+                                           ? DeclareVideoSource(track, *parameters)
+                                           : SourceDeclaration{SourceKind::kMicrophone, track.mid};
+    if (!source) return source.GetError();
+    join.sources.push_back(*std::move(source));
   }
-  return FormatJoin(request, request.body, std::move(sources), "manual");
+  return join;
 }
 
-Result<std::string> CreateWhepJoinMessage(const ApiRequest& request) {
+Result<JoinRequest> CreateWhepJoinRequest(const ApiRequest& request) {
   const Result<Parameters> parameters = ReadParameters(request, {{"layout", "speaker"}});
   if (!parameters) return parameters.GetError();
   // Players may offer sendrecv, which the edge would take for a source.
   const std::string sdp = boost::ireplace_all_copy(request.body, "a=sendrecv", "a=recvonly");
   if (const auto tracks = ParseTracks(sdp, TrackDirection::kReceive); !tracks) return tracks.GetError();
-  return FormatJoin(request, sdp, {}, boost::to_lower_copy(parameters->at("layout")));
+  const std::optional<ViewLayout> layout = ParseViewLayout(boost::to_lower_copy(parameters->at("layout")));
+  if (!layout) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("query parameter layout={:?}: expected one of {}", parameters->at("layout"),
+                             fmt::join(kViewLayoutNames, ", "))};
+  }
+  return JoinRequest{.token = request.bearer_credential, .sdp = sdp, .view = {*layout}};
 }
 
 }  // namespace ronde

@@ -3,8 +3,6 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
-#include "call/signalling/client_messages.h"
-
 namespace ronde {
 namespace {
 
@@ -34,13 +32,9 @@ a=ssrc:100002 cname:a
                      profile_level_id);
 }
 
-JoinMessage ParseJoin(const Result<std::string>& text) {
-  return std::get<JoinMessage>(*ParseClientMessage(*text));
-}
-
 TEST(JoinRequestTest, PublishesMicrophoneAndMeasuredVideo) {
-  const JoinMessage join = ParseJoin(CreateWhipJoinMessage(
-      {.query_parameters = {{"kind", "Screen"}}, .body = CreateOffer("sendonly"), .bearer_credential = "a"}));
+  const JoinRequest join = *CreateWhipJoinRequest(
+      {.query_parameters = {{"kind", "Screen"}}, .body = CreateOffer("sendonly"), .bearer_credential = "a"});
   EXPECT_EQ(join.token, "a");
   ASSERT_EQ(join.sources.size(), 2);
   EXPECT_EQ(join.sources[0].kind, SourceKind::kMicrophone);
@@ -49,17 +43,30 @@ TEST(JoinRequestTest, PublishesMicrophoneAndMeasuredVideo) {
 }
 
 TEST(JoinRequestTest, RefusesWholeOfferWithUnusableSection) {
-  EXPECT_THAT(CreateWhipJoinMessage({.body = CreateOffer("sendonly", "64001f")}).GetError().message,
+  EXPECT_THAT(CreateWhipJoinRequest({.body = CreateOffer("sendonly", "64001f")}).GetError().message,
               HasSubstr("no supported codec"));
-  EXPECT_THAT(CreateWhipJoinMessage({.body = CreateOffer("recvonly")}).GetError().message,
+  EXPECT_THAT(CreateWhipJoinRequest({.body = CreateOffer("recvonly")}).GetError().message,
               HasSubstr("must be sendonly"));
-  EXPECT_THAT(CreateWhepJoinMessage({.body = CreateOffer("sendonly")}).GetError().message,
+  EXPECT_THAT(CreateWhepJoinRequest({.body = CreateOffer("sendonly")}).GetError().message,
               HasSubstr("must be recvonly"));
 }
 
+TEST(JoinRequestTest, NamesInvalidQueryParameter) {
+  EXPECT_THAT(
+      CreateWhipJoinRequest({.query_parameters = {{"kind", "microphone"}}, .body = CreateOffer("sendonly")})
+          .GetError()
+          .message,
+      HasSubstr(R"(kind="microphone")"));
+  EXPECT_THAT(
+      CreateWhepJoinRequest({.query_parameters = {{"layout", "tiles"}}, .body = CreateOffer("recvonly")})
+          .GetError()
+          .message,
+      HasSubstr(R"(layout="tiles")"));
+}
+
 TEST(JoinRequestTest, TreatsSendrecvOfPlayerAsRecvonly) {
-  const JoinMessage join =
-      ParseJoin(CreateWhepJoinMessage({.body = CreateOffer("sendrecv"), .bearer_credential = "a"}));
+  const JoinRequest join =
+      *CreateWhepJoinRequest({.body = CreateOffer("sendrecv"), .bearer_credential = "a"});
   EXPECT_EQ(join.sdp, CreateOffer("recvonly"));
   EXPECT_TRUE(join.sources.empty());
 }

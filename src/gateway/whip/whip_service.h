@@ -2,17 +2,18 @@
 
 #include <map>
 
+#include "call/edge/client_connection.h"
 #include "gateway/api/http_router.h"
 
 namespace ronde {
 
-// WHIP (RFC 9725) and WHEP. To the edge, each session is a signalling connection that sends only `join` and
-// `leave`, so it has the same admission, limits and media path as any other client.
+// WHIP (RFC 9725) and WHEP. Each session is a ClientConnection that only joins and leaves, so it has
+// the same admission, limits and media path as any other client.
 class WhipService {
  public:
-  using ConnectionAcceptor = std::function<void(std::unique_ptr<WebSocket> web_socket)>;
+  using ConnectionAcceptor = std::function<ClientConnection&(const ClientConnection::ObserverFactory&)>;
 
-  // The service must outlive the connections that it passes to `accept_connection`.
+  // The service must outlive the connections that `accept_connection` returns.
   WhipService(std::string public_url, ConnectionAcceptor accept_connection)
       : public_url_(std::move(public_url)), accept_connection_(std::move(accept_connection)) {}
   WhipService(const WhipService&) = delete;
@@ -22,16 +23,16 @@ class WhipService {
 
  private:
   class Session;
-  using JoinMessageFactory = Result<std::string> (*)(const ApiRequest&);
+  using JoinRequestFactory = Result<JoinRequest> (*)(const ApiRequest&);
 
-  void AddEndpoint(HttpRouter& router, const std::string& path, JoinMessageFactory create_join_message);
-  void StartSession(const std::string& path, const std::string& join_message, HttpResponder responder);
+  void AddEndpoint(HttpRouter& router, const std::string& path, JoinRequestFactory create_join_request);
+  void StartSession(const std::string& path, const JoinRequest& join, HttpResponder responder);
   HttpResponse EndSession(const std::string& session_id);
 
   const std::string public_url_;
   const ConnectionAcceptor accept_connection_;
   // The ID is random, and is the credential for ending the session: the join token may have expired by then.
-  std::map<std::string, Session*> sessions_by_id_;
+  std::map<std::string, ClientConnection*> connections_by_session_id_;
 };
 
 }  // namespace ronde

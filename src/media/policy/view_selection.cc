@@ -60,6 +60,12 @@ std::vector<SubscriptionRequest> SelectExistingSources(std::span<const Subscript
 
 }  // namespace
 
+std::optional<ViewLayout> ParseViewLayout(std::string_view name) {
+  const auto entry = std::ranges::find(kViewLayoutNames, name);
+  if (entry == kViewLayoutNames.end()) return std::nullopt;
+  return static_cast<ViewLayout>(entry - kViewLayoutNames.begin());
+}
+
 const VideoSource* FindMainSource(std::span<const VideoSource> sources, ParticipantId viewer) {
   for (const SourceKind kind : {SourceKind::kScreen, SourceKind::kCamera}) {
     for (const VideoSource& source : sources) {

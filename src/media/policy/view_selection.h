@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -18,6 +19,12 @@ struct SubscriptionRequest {
 };
 
 enum class ViewLayout : uint8_t { kGrid, kSpeaker, kMain, kComposite, kManual };
+
+// In the order of ViewLayout.
+inline constexpr std::array<std::string_view, 5> kViewLayoutNames = {"grid", "speaker", "main", "composite",
+                                                                     "manual"};
+
+std::optional<ViewLayout> ParseViewLayout(std::string_view name);
 
 struct View {
   ViewLayout layout = ViewLayout::kGrid;

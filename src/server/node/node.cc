@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "call/signalling/node_messages.h"
+#include "call/signalling/web_socket_client.h"
 #include "server/node/node_incarnation.h"
 
 namespace ronde {
@@ -84,7 +85,8 @@ std::vector<std::string> Node::ListRoutes() const {
 
 void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> web_socket) {
   const bool is_signalling = GetPath(target) == "/v1/signal";
-  if (is_signalling && incarnation_) return incarnation_->GetEdge().AcceptWebSocket(std::move(web_socket));
+  if (is_signalling && incarnation_)
+    return AcceptSignallingClient(incarnation_->GetEdge(), std::move(web_socket));
   web_socket->SetCallbacks({[](std::string_view) {}, [] {}});
   web_socket->SendMessage(
       FormatError(is_signalling ? MakeUnregisteredError()

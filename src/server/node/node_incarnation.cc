@@ -60,9 +60,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
       controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
                           metadata_limiter_.GetUrgentStore(), webhooks_.get()),
-      whip_service_(
-          config.public_url,
-          [this](std::unique_ptr<WebSocket> web_socket) { edge_.AcceptWebSocket(std::move(web_socket)); }),
+      whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
             environment.webrtc_transport, keys.token_key, config.turn),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},

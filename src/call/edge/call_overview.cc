@@ -1,0 +1,24 @@
+#include "call/edge/call_overview.h"
+
+namespace ronde {
+
+CallOverview CreateCallOverview(const CallState& state) {
+  CallOverview overview{state.participant_count, state.active_speaker, state.recording_id.has_value()};
+  for (const Participant& publisher : state.publishers) {
+    for (const VideoSource& source : publisher.sources)
+      overview.sources.push_back({source.id, publisher.identity, publisher.name});
+  }
+  return overview;
+}
+
+ParticipantList CreateParticipantList(const CallState& state) {
+  ParticipantList list;
+  for (const Participant* participant : state.ListParticipants()) {
+    list.push_back({participant->id, participant->identity, participant->name});
+    for (const VideoSource& source : participant->sources) list.back().source_kinds.push_back(source.id.kind);
+    if (participant->has_microphone) list.back().source_kinds.push_back(SourceKind::kMicrophone);
+  }
+  return list;
+}
+
+}  // namespace ronde

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "call/edge/call_overview.h"
+#include "call/protocol/data_message.h"
+
+namespace ronde {
+
+// A value that all of a call's participants on this node are told. It is encoded once, however many they are.
+template <typename Value>
+class Broadcast {
+ public:
+  explicit Broadcast(Value value) : value_(std::move(value)) {}
+
+  const Value& GetValue() const { return value_; }
+  const std::string& GetEncoding(std::string (*encode)(const Value&)) const {
+    if (std::exchange(encode_, encode) != encode) encoding_ = encode(value_);
+    return encoding_;
+  }
+
+ private:
+  Value value_;
+  mutable std::string (*encode_)(const Value&) = nullptr;
+  mutable std::string encoding_;
+};
+
+struct SlotAssignment {
+  std::string_view mid;
+  const DeliveryDecision* decision = nullptr;
+};
+
+// A receive slot's frame with `rtp_timestamp` has `position`. Later frames keep that offset.
+struct SlotTiming {
+  std::string_view mid;
+  SourceId source;
+  FramePosition position;
+  uint32_t rtp_timestamp = 0;
+};
+
+// What a ParticipantSession tells its client. A protocol overrides the events that it can express. No method
+// may destroy the session.
+class ParticipantObserver {
+ public:
+  virtual ~ParticipantObserver() = default;
+
+  // The first one also shows that the participant is admitted: this node knows the call's settings.
+  virtual void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) {}
+  virtual void HandleParticipantList(const Broadcast<ParticipantList>& /*list*/) {}
+  virtual void HandleData(const Broadcast<DataMessage>& /*message*/) {}
+  virtual void HandleMutedKinds(const std::set<SourceKind>& /*kinds*/) {}
+
+  // `slots` has the receive slots that are in use.
+  virtual void HandleSlots(std::span<const SlotAssignment> /*slots*/) {}
+  virtual void HandleSlotTiming(const SlotTiming& /*timing*/) {}
+  virtual void HandleLateTiles(std::span<const SourceId> /*sources*/) {}
+  // The client may stop sending the layers that are not active.
+  virtual void HandleActiveLayers(SourceKind /*kind*/, const std::vector<bool>& /*active_layers*/) {}
+};
+
+}  // namespace ronde

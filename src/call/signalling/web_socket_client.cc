@@ -1,0 +1,125 @@
+#include "call/signalling/web_socket_client.h"
+
+#include <fmt/format.h>
+
+#include "call/signalling/client_messages.h"
+#include "call/signalling/node_messages.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMessageInterval = 20ms;
+constexpr int kMaxMessageBurst = 100;
+
+// Translates between JSON messages and a ClientConnection, and limits the client's message rate.
+class WebSocketClient final : public ClientObserver {
+ public:
+  WebSocketClient(const EdgeContext& context, ClientConnection& connection,
+                  std::unique_ptr<WebSocket> web_socket)
+      : context_(context), connection_(connection), web_socket_(std::move(web_socket)) {
+    web_socket_->SetCallbacks(
+        {[this](std::string_view text) { HandleText(text); }, [this] { connection_.Close(); }});
+  }
+
+  void HandleJoined(const JoinResponse& response) override { SendMessage(FormatJoined(response)); }
+  void HandleResumeInfo(const ResumeInfo& resume) override { SendMessage(FormatResumeToken(resume)); }
+  void HandleReconnectAdvice(std::string_view reason) override { SendMessage(FormatReconnect(reason)); }
+  void HandleHandoverOffer(std::string_view url) override { SendMessage(FormatHandover(url)); }
+  void HandleFailure(const Error& error) override { SendMessage(FormatError(error)); }
+  void HandleEviction(DepartureReason reason) override { SendMessage(FormatEviction(reason)); }
+  void HandleRedirect(std::string_view url) override { SendMessage(FormatRedirect(url)); }
+  void HandleCallOverview(const Broadcast<CallOverview>& overview) override {
+    SendMessage(overview.GetEncoding(FormatCall));
+  }
+  void HandleParticipantList(const Broadcast<ParticipantList>& list) override {
+    SendMessage(list.GetEncoding(FormatParticipants));
+  }
+  void HandleData(const Broadcast<DataMessage>& message) override {
+    SendMessage(message.GetEncoding(FormatData));
+  }
+  void HandleMutedKinds(const std::set<SourceKind>& kinds) override { SendMessage(FormatMuted(kinds)); }
+  void HandleSlots(std::span<const SlotAssignment> slots) override { SendMessage(FormatSlots(slots)); }
+  void HandleSlotTiming(const SlotTiming& timing) override { SendMessage(FormatSlotTiming(timing)); }
+  void HandleLateTiles(std::span<const SourceId> sources) override { SendMessage(FormatLateTiles(sources)); }
+  void HandleActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) override {
+    SendMessage(FormatLayers(kind, active_layers));
+  }
+
+ private:
+  void SendMessage(std::string text) { web_socket_->SendMessage(std::move(text)); }
+  void HandleText(std::string_view text);
+  bool ConsumeRateLimit();
+  Status DispatchMessage(const ClientMessage& message);
+  std::function<void(const Status&)> CreateResponder(uint32_t request_id) {
+    return [this, request_id](const Status& status) { SendMessage(FormatResponse(request_id, status)); };
+  }
+
+  const EdgeContext& context_;
+  ClientConnection& connection_;
+  const std::unique_ptr<WebSocket> web_socket_;
+  // When the client's messages so far conform to the sustained rate.
+  Timestamp conforming_time_;
+};
+
+bool WebSocketClient::ConsumeRateLimit() {
+  const Timestamp now = context_.scheduler.GetNow();
+  conforming_time_ = std::max(conforming_time_, now) + kMessageInterval;
+  return conforming_time_ - now <= kMaxMessageBurst * kMessageInterval;
+}
+
+void WebSocketClient::HandleText(std::string_view text) {
+  if (connection_.IsClosing()) return;
+  if (!ConsumeRateLimit()) {
+    return connection_.CloseWithError(
+        {ErrorCode::kResourceExhausted, fmt::format("more than {} messages per second, or {} in a burst",
+                                                    1s / kMessageInterval, kMaxMessageBurst)});
+  }
+  const Result<ClientMessage> message = ParseClientMessage(text);
+  const Status status = message ? DispatchMessage(*message) : message.GetError();
+  if (status) return;
+  context_.counters.Increment("edge_rejected_messages");
+  if (connection_.FindSession() == nullptr) return connection_.CloseWithError(status.GetError());
+  SendMessage(FormatError(status.GetError()));
+}
+
+Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
+  if (std::holds_alternative<PingMessage>(message)) {
+    SendMessage(FormatPong());
+    return kOk;
+  }
+  if (const auto* join = std::get_if<JoinRequest>(&message)) return connection_.Join(*join);
+  ParticipantSession* session = connection_.FindSession();
+  if (session == nullptr) return Error{ErrorCode::kInvalidArgument, "the first message must be join"};
+
+  if (const auto* source = std::get_if<SourceMessage>(&message))
+    return session->SetSourceEnabled(source->kind, source->is_enabled);
+  if (const auto* view = std::get_if<ViewMessage>(&message)) {
+    session->GetEgress().SetView(view->view);
+  } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
+    connection_.ReportPositions(positions->positions);
+  } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
+    session->FetchRosterPage(roster->offset, [this, request = *roster](const Result<RosterPage>& page) {
+      SendMessage(page ? FormatRoster(request.request_id, request.offset, *page)
+                       : FormatResponse(request.request_id, page.GetError()));
+    });
+  } else if (const auto* data = std::get_if<PublishDataMessage>(&message)) {
+    session->PublishData(data->data, CreateResponder(data->request_id));
+  } else if (const auto* recording = std::get_if<RecordingMessage>(&message)) {
+    connection_.SetRecording(recording->is_enabled, CreateResponder(recording->request_id));
+  } else if (std::holds_alternative<CommitMessage>(message)) {
+    connection_.CommitHandover();
+  } else if (std::holds_alternative<LeaveMessage>(message)) {
+    connection_.Leave();
+  }
+  return kOk;
+}
+
+}  // namespace
+
+void AcceptSignallingClient(EdgeService& edge, std::unique_ptr<WebSocket> web_socket) {
+  edge.AcceptClient([&](ClientConnection& connection) {
+    return std::make_unique<WebSocketClient>(edge.GetContext(), connection, std::move(web_socket));
+  });
+}
+
+}  // namespace ronde
