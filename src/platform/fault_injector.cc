@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/inotify.h>
 
+#include <map>
+
 #include "base/io/timer.h"
 #include "platform/toml_file.h"
 
@@ -69,7 +71,8 @@ class PartitionedStore final : public MetadataStore {
                           [this, &owner, prefix = std::move(prefix), callback = std::move(callback)] {
                             registration = owner.store_->WatchPrefix(
                                 prefix, [this, &owner, callback](const MetadataChanges& changes) {
-                                  if (!owner.IsPartitioned()) return callback(changes);
+                                  if (!owner.IsPartitioned() && !owner.settings_.is_watch_stalled)
+                                    return callback(changes);
                                   registration = {};
                                   reconnect_timer.StartAfter(kReconnectInterval);
                                 });
@@ -81,7 +84,9 @@ class PartitionedStore final : public MetadataStore {
     Timer reconnect_timer;
   };
 
-  bool IsPartitioned() const { return settings_.drop_outgoing || settings_.drop_incoming; }
+  bool IsPartitioned() const {
+    return settings_.drop_outgoing || settings_.drop_incoming || settings_.is_metadata_cut;
+  }
 
   Scheduler& scheduler_;
   const FaultSettings& settings_;
@@ -89,12 +94,14 @@ class PartitionedStore final : public MetadataStore {
   CallbackGuard guard_;
 };
 
-class FillableDisk final : public Disk {
+class FaultyDisk final : public Disk {
  public:
-  FillableDisk(const FaultSettings& settings, std::unique_ptr<Disk> disk)
+  FaultyDisk(const FaultSettings& settings, std::unique_ptr<Disk> disk)
       : settings_(settings), disk_(std::move(disk)) {}
 
   void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) override {
+    if (settings_.is_sync_failing && !settings_.is_disk_full)
+      failing_ranges_.emplace(name, std::pair(offset, data.size()));
     if (!settings_.is_disk_full) {
       return disk_->WriteFile(std::move(name), offset, std::move(data), std::move(callback));
     }
@@ -105,13 +112,23 @@ class FillableDisk final : public Disk {
     });
   }
   void SyncFile(std::string name, StatusCallback callback) override {
-    disk_->SyncFile(std::move(name), std::move(callback));
+    const auto [first, last] = failing_ranges_.equal_range(name);
+    if (first == last) return disk_->SyncFile(std::move(name), std::move(callback));
+    // Linux reports a failed writeback once, and drops its data.
+    for (auto range = first; range != last; ++range)
+      disk_->WriteFile(name, range->second.first, Bytes(range->second.second), [](const Status&) {});
+    failing_ranges_.erase(first, last);
+    disk_->SyncFile(name, [name, callback = std::move(callback)](const Status&) {
+      errno = EIO;
+      callback(MakeSystemError("fdatasync", name));
+    });
   }
   void ReadFile(std::string name, uint64_t offset, size_t size,
                 std::function<void(Result<Bytes>)> callback) override {
     disk_->ReadFile(std::move(name), offset, size, std::move(callback));
   }
   void RemoveFile(std::string name, StatusCallback callback) override {
+    failing_ranges_.erase(name);
     disk_->RemoveFile(std::move(name), std::move(callback));
   }
   void ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) override {
@@ -121,14 +138,17 @@ class FillableDisk final : public Disk {
  private:
   const FaultSettings& settings_;
   const std::unique_ptr<Disk> disk_;
+  std::multimap<std::string, std::pair<uint64_t, size_t>> failing_ranges_;  // Offset and size, by file name.
 };
 
 }  // namespace
 
 std::string FormatFaultSettings(const FaultSettings& settings) {
-  return fmt::format("drop_outgoing = {}\ndrop_incoming = {}\ndisk_full = {}\nclock_offset_us = {}\n",
-                     settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full,
-                     settings.clock_offset.count());
+  return fmt::format(
+      "drop_outgoing = {}\ndrop_incoming = {}\ndisk_full = {}\nclock_offset_us = {}\n"
+      "metadata_cut = {}\nwatch_stalled = {}\nsync_fails = {}\n",
+      settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full, settings.clock_offset.count(),
+      settings.is_metadata_cut, settings.is_watch_stalled, settings.is_sync_failing);
 }
 
 FaultInjector::FaultInjector(EventLoop& loop, std::filesystem::path fault_file)
@@ -160,13 +180,14 @@ Status FaultInjector::LoadSettings() {
       .drop_outgoing = reader->ReadBoolean("drop_outgoing", false),
       .drop_incoming = reader->ReadBoolean("drop_incoming", false),
       .is_disk_full = reader->ReadBoolean("disk_full", false),
-      .clock_offset = TimeDelta(reader->ReadInteger("clock_offset_us", -kMaxOffset, kMaxOffset, 0))};
+      .clock_offset = TimeDelta(reader->ReadInteger("clock_offset_us", -kMaxOffset, kMaxOffset, 0)),
+      .is_metadata_cut = reader->ReadBoolean("metadata_cut", false),
+      .is_watch_stalled = reader->ReadBoolean("watch_stalled", false),
+      .is_sync_failing = reader->ReadBoolean("sync_fails", false)};
   if (Status status = reader->Finish(); !status) return status;
   settings_ = settings;
   loop_.SetWallClockOffset(settings.clock_offset);
-  spdlog::info("fault injection drop_outgoing={} drop_incoming={} disk_full={} clock_offset_us={}",
-               settings.drop_outgoing, settings.drop_incoming, settings.is_disk_full,
-               settings.clock_offset.count());
+  spdlog::info("fault injection settings={:?}", FormatFaultSettings(settings));
   return kOk;
 }
 
@@ -179,7 +200,7 @@ std::unique_ptr<MetadataStore> FaultInjector::WrapMetadataStore(std::unique_ptr<
 }
 
 std::unique_ptr<Disk> FaultInjector::WrapDisk(std::unique_ptr<Disk> disk) const {
-  return std::make_unique<FillableDisk>(settings_, std::move(disk));
+  return std::make_unique<FaultyDisk>(settings_, std::move(disk));
 }
 
 }  // namespace ronde

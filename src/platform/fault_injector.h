@@ -17,6 +17,9 @@ struct FaultSettings {
   bool drop_incoming = false;
   bool is_disk_full = false;
   TimeDelta clock_offset{};
+  bool is_metadata_cut = false;
+  bool is_watch_stalled = false;  // Transactions are still answered.
+  bool is_sync_failing = false;
 };
 
 std::string FormatFaultSettings(const FaultSettings& settings);

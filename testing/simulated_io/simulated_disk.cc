@@ -22,6 +22,11 @@ void OverwriteRange(Bytes& contents, uint64_t offset, ByteView data) {
   std::ranges::copy(data, contents.begin() + offset);
 }
 
+void SetRange(std::vector<bool>& flags, uint64_t offset, size_t size, bool value) {
+  for (uint64_t index = offset; index < std::min<uint64_t>(offset + size, flags.size()); ++index)
+    flags[index] = value;
+}
+
 }  // namespace
 
 void SimulatedDisk::WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) {
@@ -33,6 +38,7 @@ void SimulatedDisk::WriteFile(std::string name, uint64_t offset, Bytes data, Sta
     file.unsynced_writes.push_back(
         {offset, std::move(data), std::move(overwritten_data), file.contents.size()});
     OverwriteRange(file.contents, offset, file.unsynced_writes.back().data);
+    SetRange(file.is_byte_lost, offset, file.unsynced_writes.back().data.size(), false);
     if (!is_full_) return callback(kOk);
     callback(Error{ErrorCode::kResourceExhausted, fmt::format("no space left for file name={}", name)});
   });
@@ -42,10 +48,31 @@ void SimulatedDisk::SyncFile(std::string name, StatusCallback callback) {
   ScheduleOperation([this, name = std::move(name), callback = std::move(callback)] {
     const auto iterator = files_.find(name);
     if (iterator == files_.end()) return callback(MakeNotFoundError(name));
-    iterator->second.is_entry_synced = true;
-    iterator->second.unsynced_writes.clear();
-    callback(kOk);
+    File& file = iterator->second;
+    const std::vector<UnsyncedWrite> writes = std::exchange(file.unsynced_writes, {});
+    if (!is_sync_failing_ || writes.empty()) {
+      file.is_entry_synced = true;
+      return callback(kOk);
+    }
+    file.is_byte_lost.resize(file.contents.size());
+    for (const UnsyncedWrite& write : writes)
+      SetRange(file.is_byte_lost, write.offset, write.data.size(), true);
+    callback(Error{ErrorCode::kUnavailable, fmt::format("sync of file name={}: Input/output error", name)});
   });
+}
+
+void SimulatedDisk::SetSyncFailing(bool is_failing) {
+  is_sync_failing_ = is_failing;
+  if (!is_failing) EraseLostBytes();
+}
+
+void SimulatedDisk::EraseLostBytes() {
+  for (auto& [name, file] : files_) {
+    const std::vector<bool> is_byte_lost = std::exchange(file.is_byte_lost, {});
+    for (size_t offset = 0; offset < std::min(is_byte_lost.size(), file.contents.size()); ++offset) {
+      if (is_byte_lost[offset]) file.contents[offset] = 0;
+    }
+  }
 }
 
 void SimulatedDisk::ReadFile(std::string name, uint64_t offset, size_t size,
@@ -74,6 +101,7 @@ void SimulatedDisk::ListFiles(std::function<void(Result<std::vector<FileInfo>>)>
 
 void SimulatedDisk::LosePower() {
   last_completion_time_ = {};
+  EraseLostBytes();
   std::erase_if(files_, [this](const auto& entry) {
     return !entry.second.is_entry_synced && random_source_.GenerateBoolean(0.5);
   });

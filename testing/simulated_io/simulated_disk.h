@@ -27,6 +27,9 @@ class SimulatedDisk : public Disk {
   void SetLatency(TimeDelta latency) { latency_ = latency; }
   // While full, a write stores a random prefix of its data and fails.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // While failing, the sync of a file with unsynced writes fails once, as on Linux. Those writes stay
+  // readable until the fault ends or the power is lost, and are then zeros, unless they were written again.
+  void SetSyncFailing(bool is_failing);
   // Each unsynced write is kept, lost or torn, independently, and a file that was never synced may vanish.
   // `SimulatedHost::Crash` calls this.
   void LosePower();
@@ -51,15 +54,18 @@ class SimulatedDisk : public Disk {
     Bytes contents;
     bool is_entry_synced = false;
     std::vector<UnsyncedWrite> unsynced_writes;
+    std::vector<bool> is_byte_lost;  // Empty unless a sync has failed.
   };
 
   void ScheduleOperation(std::function<void()> operation);
+  void EraseLostBytes();
 
   Scheduler& scheduler_;
   RandomSource& random_source_;
   TimeDelta latency_ = 1ms;
   Timestamp last_completion_time_;
   bool is_full_ = false;
+  bool is_sync_failing_ = false;
   std::map<std::string, File> files_;
 };
 

@@ -22,6 +22,20 @@ TEST(SimulatedDiskTest, CrashKeepsSyncedDataAndKeepsTearsOrLosesTheRest) {
   EXPECT_THAT(outcomes, testing::ElementsAre(Bytes{1, 2}, Bytes{1, 8}, Bytes{1, 8, 9}));
 }
 
+TEST(SimulatedDiskTest, FailedSyncIsReportedOnceAndLosesWhatIsNotWrittenAgain) {
+  SimulatedWorld world;
+  SimulatedDisk& disk = world.AddHost().GetDisk();
+  disk.SetSyncFailing(true);
+  disk.WriteFile("file", 0, {1, 2}, ExpectSuccess);
+  disk.SyncFile("file", [](const Status& status) { EXPECT_FALSE(status.IsOk()); });
+  disk.SyncFile("file", ExpectSuccess);
+  disk.WriteFile("file", 1, {3}, ExpectSuccess);
+  world.RunFor(1s);
+  EXPECT_EQ(disk.TakeSnapshot().at("file"), (Bytes{1, 3}));
+  disk.SetSyncFailing(false);
+  EXPECT_EQ(disk.TakeSnapshot().at("file"), (Bytes{0, 3}));
+}
+
 TEST(SimulatedDiskTest, ReportsFullDiskAndMissingFile) {
   SimulatedWorld world;
   SimulatedDisk& disk = world.AddHost().GetDisk();

@@ -134,6 +134,15 @@ void SimulatedMetadataService::SetReachable(const SimulatedHost& host, bool is_r
   SendMissingSnapshots();
 }
 
+void SimulatedMetadataService::SetWatchesStalled(const SimulatedHost& host, bool is_stalled) {
+  if (is_stalled) {
+    stalled_watch_ips_.insert(host.GetIp());
+  } else {
+    stalled_watch_ips_.erase(host.GetIp());
+  }
+  SendMissingSnapshots();
+}
+
 Result<MetadataResponse> SimulatedMetadataService::ApplyTransaction(const MetadataTransaction& transaction) {
   if (const Status status = ValidateTransaction(transaction); !status) return status.GetError();
   ++transaction_count_;
@@ -168,6 +177,10 @@ std::unique_ptr<MetadataStore> SimulatedMetadataService::CreateClient(SimulatedH
 
 bool SimulatedMetadataService::IsConnected(const SimulatedHost& host) const {
   return is_available_ && !unreachable_ips_.contains(host.GetIp());
+}
+
+bool SimulatedMetadataService::CanDeliverChanges(const SimulatedHost& host) const {
+  return IsConnected(host) && !stalled_watch_ips_.contains(host.GetIp());
 }
 
 Timestamp SimulatedMetadataService::QueueTransaction(const MetadataTransaction& transaction) {
@@ -206,7 +219,7 @@ void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& wri
       }
     }
     if (changes.updated.empty() && changes.deleted_keys.empty()) continue;
-    watch.needs_snapshot = !IsConnected(*watch.host);
+    watch.needs_snapshot = !CanDeliverChanges(*watch.host);
     if (!watch.needs_snapshot) SendChanges(watch, std::move(changes));
   }
 }
@@ -222,7 +235,7 @@ void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes
 
 void SimulatedMetadataService::SendMissingSnapshots() {
   for (auto& [watch_id, watch] : watches_) {
-    if (!watch.needs_snapshot || !IsConnected(*watch.host)) continue;
+    if (!watch.needs_snapshot || !CanDeliverChanges(*watch.host)) continue;
     watch.needs_snapshot = false;
     SendChanges(watch, {.is_snapshot = true,
                         .revision = revision_,

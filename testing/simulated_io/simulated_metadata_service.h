@@ -40,6 +40,8 @@ class SimulatedMetadataService {
   // During an outage transactions time out and watches stall. A watch that missed changes gets a snapshot.
   void SetAvailable(bool is_available);
   void SetReachable(const SimulatedHost& host, bool is_reachable);
+  // The host's watches deliver nothing, while its transactions are answered.
+  void SetWatchesStalled(const SimulatedHost& host, bool is_stalled);
   // The share of transactions that time out. A third of them each are applied at once, applied after the
   // timeout, and never applied.
   void SetUnknownOutcomeProbability(double probability) { unknown_outcome_probability_ = probability; }
@@ -63,6 +65,7 @@ class SimulatedMetadataService {
   };
 
   bool IsConnected(const SimulatedHost& host) const;
+  bool CanDeliverChanges(const SimulatedHost& host) const;
   TimeDelta GenerateLatency(RandomSource& random) const { return latency_ + random.GenerateDelay(jitter_); }
   // Returns when the transaction, which arrives now, is applied.
   Timestamp QueueTransaction(const MetadataTransaction& transaction);
@@ -78,6 +81,7 @@ class SimulatedMetadataService {
   bool is_available_ = true;
   double unknown_outcome_probability_ = 0;
   std::set<uint32_t> unreachable_ips_;
+  std::set<uint32_t> stalled_watch_ips_;
 
   Revision revision_ = 1;
   uint64_t transaction_count_ = 0;

@@ -95,3 +95,22 @@ add_test(NAME mutation.stale_writes.no_lease_check COMMAND mutant_no_lease_check
                                                            ${CMAKE_CURRENT_SOURCE_DIR}/revoked_writer.toml)
 set_tests_properties(mutation.stale_writes.delayed mutation.stale_writes.no_lease_check PROPERTIES LABELS
                                                                                                    mutation)
+
+# Faults that only a whole run shows. `ronde simulate <name>.toml` must pass, and violate `promise` in the mutant.
+function(add_checker_test name promise file original replacement)
+  add_mutated_source(${name} ${file} "${original}" "${replacement}")
+  add_mutant(${name} ronde ${name}.cc)
+  set(arguments simulate ${CMAKE_CURRENT_SOURCE_DIR}/${name}.toml)
+  add_test(NAME mutation.${name}.original_passes COMMAND ronde ${arguments})
+  add_test(NAME mutation.${name}.mutant_fails COMMAND mutant_${name} ${arguments})
+  set_tests_properties(mutation.${name}.original_passes PROPERTIES LABELS mutation)
+  set_tests_properties(mutation.${name}.mutant_fails PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION
+                                                                "VIOLATED: ${promise} ")
+endfunction()
+
+add_checker_test(recording_failover recording pipeline/encoding/rendition_host.cc "output->SetRecording("
+                 "if (request.admission_class != AdmissionClass::kFailover) output->SetRecording(")
+add_checker_test(failover_admission resume media/policy/placement.cc "return slots_free > reserve"
+                 "return priority != AdmissionPriority::kFailover && slots_free > reserve")
+add_checker_test(composite_stall composite_deadline pipeline/encoding/compositor.cc "!output_.CheckLease()"
+                 "!output_.CheckLease() || environment_.scheduler.GetNow().time_since_epoch() % 2s < 400ms")

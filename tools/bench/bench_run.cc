@@ -48,7 +48,8 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
                                          const std::filesystem::path& data_directory) {
   const bool needs_fault_injection = std::ranges::any_of(workload.events, [](const WorkloadEvent& event) {
     return event.action == EventAction::kPartitionNode || event.action == EventAction::kFillDisk ||
-           event.action == EventAction::kSkewNodeClock;
+           event.action == EventAction::kSkewNodeClock || event.action == EventAction::kPartitionMetadata ||
+           event.action == EventAction::kStallWatch || event.action == EventAction::kFailSync;
   });
   return {.data_directory = data_directory,
           .node_count = workload.cluster.node_count,

@@ -26,12 +26,24 @@ class LocalClusterDriver : public ClusterDriver {
   Status SetNodeClockOffset(int node_index, TimeDelta offset) override {
     return cluster_.SetNodeClockOffset(node_index, offset);
   }
+  Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override {
+    return cluster_.SetNodeMetadataPartition(node_index, is_partitioned);
+  }
+  Status SetNodeWatchStalled(int node_index, bool is_stalled) override {
+    return cluster_.SetNodeWatchStalled(node_index, is_stalled);
+  }
+  Status SetNodeSyncFailing(int node_index, bool is_failing) override {
+    return cluster_.SetNodeSyncFailing(node_index, is_failing);
+  }
   Status SnapshotNodeDisk(int node_index) override { return cluster_.SnapshotNodeDisk(node_index); }
   Status CorruptNodeDisk(int node_index, uint64_t seed) override;
   std::optional<int> FindMetadataLeader() override;
   void KillControlHost(int host_index) override { cluster_.KillControlHost(host_index); }
   Status RestartControlHost(int host_index) override { return cluster_.RestartControlHost(host_index); }
   void SetControlHostPaused(int host_index, bool is_paused) override;
+  void SetMetadataMemberStalled(int host_index, bool is_stalled) override {
+    cluster_.SetEtcdMemberPaused(host_index, is_stalled);
+  }
   std::optional<ResourceSampleRecord> MeasureResources() override;
   std::vector<std::string> PollUnexpectedExits() override { return cluster_.PollUnexpectedExits(); }
 

@@ -20,7 +20,7 @@ void CheckFrameRate(const CallRecord& call, Rung rung, Epoch epoch, const Rendit
     const TimeDelta elapsed = GetElapsedTime(*first, *frame.record);
     if (elapsed < kFrameRateWindow) continue;
     const double frame_rate = (frame_number - first->frame_number) / ToSeconds(elapsed);
-    if (!call.cluster.HasFault(output.writer.id, first->exit_time, frame.record->exit_time) &&
+    if (!call.cluster.CanStopNode(output.writer.id, first->exit_time, frame.record->exit_time) &&
         !call.cluster.IsLeaseUnobtainable(first->exit_time, frame.record->exit_time)) {
       findings.CheckFact(
           frame_rate >= kMinFrameShare * kRungFrameRates.at(ToInteger(rung)), first->exit_time, [&] {
@@ -79,6 +79,33 @@ void CheckAnswered(const ViewerRecord& viewer, const DemandedSubscription& subsc
   });
 }
 
+// A refusal or downgrade states a cause, which must be true, and ends within the resume deadline of that
+// cause.
+void CheckDenialCauses(const ViewerRecord& viewer, const DemandedSubscription& subscription,
+                       PromiseFindings& findings) {
+  const ClusterTimeline& cluster = viewer.call.cluster;
+  const std::optional<PlannedSource> source = subscription.source;
+  for (RunTime end = subscription.GetStart() + kResumeDeadline; end < subscription.GetEnd(); end += 1s) {
+    const RunTime start = end - kResumeDeadline;
+    const SlotRecord* slot = viewer.FindSlot(source, end);
+    const bool is_for_budget = IsDeniedForBudget(slot);
+    if (!is_for_budget && (slot == nullptr || slot->reason != "control_plane_unavailable")) continue;
+    const std::vector<const SlotRecord*> slots = viewer.FindSlots(source, start, end);
+    const bool has_lasted =
+        viewer.FindSlot(source, start) != nullptr &&
+        std::ranges::all_of(slots, [&](const SlotRecord* other) { return other->reason == slot->reason; });
+    if (!has_lasted || viewer.IsPathImpaired(std::nullopt, start, end)) continue;
+    const bool has_cause =
+        cluster.IsFailingOver(end, end) || cluster.FindOutageEnd(start, end) ||
+        (is_for_budget && cluster.IsBudgetExhausted(GetSlotRequestClass(source), start, end));
+    findings.CheckFact(has_cause, end, [&] {
+      const ClusterTimeline::SlotUsage usage = cluster.GetSlotUsage(end);
+      return fmt::format("{}: denied for 3 s with {} of {} slots in use, and no outage",
+                         viewer.DescribeSubscription(source, end), usage.used_count, usage.total_count);
+    });
+  }
+}
+
 }  // namespace
 
 void CheckBudget(const RunHistory& history, PromiseFindings& findings) {
@@ -103,6 +130,7 @@ void CheckBudget(const ViewerRecord& viewer, PromiseFindings& findings) {
   CheckResolutions(viewer, findings);
   for (const DemandedSubscription& subscription : viewer.subscriptions) {
     CheckAnswered(viewer, subscription, findings);
+    CheckDenialCauses(viewer, subscription, findings);
   }
 }
 

@@ -8,7 +8,19 @@
 namespace ronde::tools {
 namespace {
 
-enum class ChangeType : uint8_t { kJoin, kForgetSpeakers, kForgetPreviousSpeaker, kSpeak, kLeave };
+// A request that succeeds within this time counts as applied when it was sent.
+constexpr TimeDelta kShortModeration = 200ms;
+
+enum class ChangeType : uint8_t {
+  kJoin,
+  kForgetSpeakers,
+  kForgetPreviousSpeaker,
+  kSpeak,
+  kLeave,
+  kMuteCamera,
+  kBeginModeration,
+  kEndModeration
+};
 
 struct CallChange {
   RunTime time{};
@@ -40,6 +52,15 @@ void ApplyChange(const CallChange& change, const PlannedClient& client, CallStat
       std::erase(state.cameras, index);
       if (state.screen == index) state.screen.reset();
       break;
+    case ChangeType::kMuteCamera:
+      std::erase(state.cameras, index);
+      break;
+    case ChangeType::kBeginModeration:
+      ++state.pending_moderation_count;
+      break;
+    case ChangeType::kEndModeration:
+      --state.pending_moderation_count;
+      break;
   }
 }
 
@@ -54,11 +75,17 @@ std::vector<CallState> CreateCallStates(
     if (!(client.has_camera || client.has_screen) || !join_time || *join_time >= client.leave_time) continue;
     changes.push_back({*join_time, ChangeType::kJoin, index});
     changes.push_back({client.leave_time, ChangeType::kLeave, index});
+    if (client.camera_mute_time)
+      changes.push_back({std::max(*join_time, *client.camera_mute_time), ChangeType::kMuteCamera, index});
   }
   for (const SpeakerTurn& turn : call.speaker_turns) {
     const std::optional<RunTime> start_time = find_turn_start(turn);
     if (start_time && plan.clients[turn.client_index].has_camera) {
-      changes.push_back({*start_time, ChangeType::kSpeak, turn.client_index});
+      // The cluster may or may not hear a turn that is muted.
+      const bool is_muted =
+          plan.clients[turn.client_index].microphone_mute_time.value_or(RunTime::max()) < turn.end_time;
+      changes.push_back(
+          {*start_time, is_muted ? ChangeType::kForgetSpeakers : ChangeType::kSpeak, turn.client_index});
     }
   }
   std::ranges::sort(changes);
@@ -79,7 +106,7 @@ bool HasUndisturbedEdge(const ClientHistory& client, const ClusterTimeline& clus
   return std::ranges::any_of(client.connections, [&](const ConnectionRecord& connection) {
     return connection.joined_time && *connection.joined_time <= time &&
            time <= connection.end_time.value_or(time) &&
-           !cluster.HasFault(connection.node_id, time - kResumeDeadline, time);
+           !cluster.CanDelayPackets(connection.node_id, time - kResumeDeadline, time);
   });
 }
 
@@ -158,6 +185,14 @@ std::optional<RunTime> FindFirstJoinTime(const ClientHistory& client) {
   return std::nullopt;
 }
 
+std::vector<const ModerationRecord*> ListModerations(const RunHistory& history, const PlannedCall& call) {
+  std::vector<const ModerationRecord*> records;
+  for (const ModerationRecord& record : history.moderations) {
+    if (std::ranges::binary_search(call.client_indexes, record.client_index)) records.push_back(&record);
+  }
+  return records;
+}
+
 std::vector<CallState> CreatePlannedCallStates(const RunPlan& plan, const PlannedCall& call) {
   return CreateCallStates(
       plan, call, [&](ClientIndex index) { return plan.clients[index].join_time; },
@@ -174,8 +209,15 @@ std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const
     if (packet == packets.end() || packet->capture_time >= turn.end_time) return std::nullopt;
     return packet->capture_time;
   };
-  return CreateCallStates(history.plan, call, find_join_time, find_turn_start,
-                          ListLostSpeakerOrders(history, links, cluster, call));
+  std::vector<CallChange> changes = ListLostSpeakerOrders(history, links, cluster, call);
+  for (const ModerationRecord* record : ListModerations(history, call)) {
+    const RunTime request_time = history.plan.events[record->event_index].definition.time;
+    const RunTime success_time = record->success_time.value_or(history.plan.workload.duration);
+    if (success_time - request_time <= kShortModeration) continue;
+    changes.push_back({request_time, ChangeType::kBeginModeration});
+    changes.push_back({success_time, ChangeType::kEndModeration});
+  }
+  return CreateCallStates(history.plan, call, find_join_time, find_turn_start, std::move(changes));
 }
 
 std::vector<CallState>::const_iterator FindCallState(const std::vector<CallState>& states, RunTime time) {

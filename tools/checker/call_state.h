@@ -32,9 +32,12 @@ struct CallState {
   std::optional<ClientIndex> screen;
   // The latest two distinct speakers that have a camera, latest first. They may have left.
   std::vector<ClientIndex> recent_speakers;
+  // Moderation requests whose outcome is unknown. Nobody's view is defined while there are any.
+  int pending_moderation_count = 0;
 };
 
 std::optional<RunTime> FindFirstJoinTime(const ClientHistory& client);
+std::vector<const ModerationRecord*> ListModerations(const RunHistory& history, const PlannedCall& call);
 
 // Both return the states in time order; the first is the empty call at time zero. In the observed states, a
 // source is on from its sender's first accepted join, and a turn starts with its first packet.

@@ -14,10 +14,18 @@ constexpr TimeDelta kMaxSampleAge = 2s;
 // Restarted control hosts grant no lease until etcd has elected a leader.
 constexpr TimeDelta kElectionAllowance = 1s;
 
-// The failover reserve is at most two nodes' slots, and phone renditions stop up to one node's slots earlier.
+// The failover reserve is one node's slots, or two from this size on.
 constexpr int kLargeClusterNodeCount = 12;
-constexpr int kReservedNodesInSmallCluster = 2;
-constexpr int kReservedNodesInLargeCluster = 3;
+// The nodes are sampled at different times, so the sum can miss this share of the slots in use. Phone
+// renditions stop that much before composites.
+constexpr int kSlotsPerMarginSlot = 50;
+
+constexpr int kReplicaCount = 3;
+// An append is a write and a sync, which together must take less than the writer's timeout.
+constexpr TimeDelta kMinFailingDiskDelay = 200ms;
+// A lease lasts about 500 ms, and the answers of three of the five monitors renew it.
+constexpr TimeDelta kMinLeaseBreakingDelay = 100ms;
+constexpr double kMinLeaseBreakingLossPercent = 20;
 
 bool IsInEffect(const NodeEventRecord& event, RunTime start, RunTime end) {
   return event.apply_time <= end && start < event.undo_time.value_or(RunTime::max());
@@ -31,10 +39,42 @@ bool RemovesHosts(const WorkloadEvent& event) {
          action == EventAction::kKillMetadata || action == EventAction::kPartitionZone;
 }
 
+// The node takes no new work.
+bool RemovesHostsFromMetadata(const WorkloadEvent& event) {
+  return RemovesHosts(event) || event.action == EventAction::kPartitionMetadata ||
+         event.action == EventAction::kStallWatch || event.action == EventAction::kStallMetadata;
+}
+
+bool PreventsAppends(const WorkloadEvent& event) {
+  return RemovesHostsFromMetadata(event) || event.action == EventAction::kFillDisk ||
+         event.action == EventAction::kFailSync ||
+         (event.action == EventAction::kSlowDisk && event.delay >= kMinFailingDiskDelay);
+}
+
+// A draining node writes until its successor has taken over.
+bool CanStopWriter(const WorkloadEvent& event) {
+  if (event.action == EventAction::kImpairNetwork) {
+    // `ronde check --faults` does not know the parameters.
+    const bool is_unspecified = event.delay + event.jitter == 0us &&
+                                event.loss_percent + event.duplicate_percent + event.reorder_percent == 0;
+    return is_unspecified || event.delay + event.jitter >= kMinLeaseBreakingDelay ||
+           event.loss_percent >= kMinLeaseBreakingLossPercent;
+  }
+  return (RemovesHosts(event) && event.action != EventAction::kDrainNode) ||
+         event.action == EventAction::kSlowNode;
+}
+
+bool AffectsPackets(const WorkloadEvent& event) {
+  return RemovesHosts(event) || event.action == EventAction::kSlowNode ||
+         event.action == EventAction::kImpairNetwork || event.action == EventAction::kPartitionLink ||
+         event.action == EventAction::kPartitionControl;
+}
+
 // Live video depends on no disk and no wall clock.
 bool CanInterruptVideo(EventAction action) {
   return action != EventAction::kFillDisk && action != EventAction::kCorruptDisk &&
-         action != EventAction::kSlowDisk && action != EventAction::kSkewNodeClock;
+         action != EventAction::kFailSync && action != EventAction::kSlowDisk &&
+         action != EventAction::kSkewNodeClock;
 }
 
 // Transactions time out when etcd has no quorum.
@@ -49,6 +89,10 @@ std::set<Id> CollectIds(const std::vector<const NodeEventRecord*>& events,
   std::set<Id> result;
   for (const NodeEventRecord* event : events) result.insert((event->*ids).begin(), (event->*ids).end());
   return result;
+}
+
+bool IsControlMajority(const std::vector<const NodeEventRecord*>& events) {
+  return 2 * CollectIds(events, &NodeEventRecord::control_host_indexes).size() > kWorkloadControlHostCount;
 }
 
 }  // namespace
@@ -94,23 +138,48 @@ bool ClusterTimeline::IsFailingOver(RunTime start, RunTime end) const {
          });
 }
 
-std::vector<const NodeEventRecord*> ClusterTimeline::FindRemovals(RunTime time) const {
+std::vector<const NodeEventRecord*> ClusterTimeline::FindEvents(EventFilter filter, RunTime start,
+                                                                RunTime end) const {
   std::vector<const NodeEventRecord*> events;
   for (const NodeEventRecord& event : history_.node_events) {
-    if (IsInEffect(event, time, time) && RemovesHosts(history_.plan.events[event.event_index].definition)) {
+    if (IsInEffect(event, start, end) && filter(history_.plan.events[event.event_index].definition))
       events.push_back(&event);
-    }
   }
   return events;
 }
 
+std::set<NodeId> ClusterTimeline::FindNodes(EventFilter filter, RunTime start, RunTime end) const {
+  return CollectIds(FindEvents(filter, start, end), &NodeEventRecord::node_ids);
+}
+
+bool ClusterTimeline::CanStopNode(NodeId node_id, RunTime start, RunTime end) const {
+  return FindNodes(CanStopWriter, start, end).contains(node_id);
+}
+
+bool ClusterTimeline::CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const {
+  return FindNodes(AffectsPackets, start, end).contains(node_id);
+}
+
+int ClusterTimeline::CountWritableNodes(RunTime time) const {
+  return history_.plan.workload.cluster.node_count - std::ssize(FindNodes(PreventsAppends, time, time));
+}
+
+bool ClusterTimeline::CanInterruptSaving(RunTime start, RunTime end) const {
+  return IsOutage(start) || CountWritableNodes(start) < kReplicaCount ||
+         std::ranges::any_of(
+             transitions_,
+             [&](const Transition& transition) {
+               return !transition.is_undo && transition.action != EventAction::kSkewNodeClock &&
+                      start <= transition.time && transition.time <= end;
+             });
+}
+
 int ClusterTimeline::CountAbsentNodes(RunTime time) const {
-  return CollectIds(FindRemovals(time), &NodeEventRecord::node_ids).size();
+  return FindNodes(RemovesHosts, time, time).size();
 }
 
 bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
-  return 2 * CollectIds(FindRemovals(time), &NodeEventRecord::control_host_indexes).size() >
-         kWorkloadControlHostCount;
+  return IsControlMajority(FindEvents(RemovesHosts, time, time));
 }
 
 bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
@@ -127,12 +196,10 @@ bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
 }
 
 bool ClusterTimeline::IsOutage(RunTime time) const {
-  const auto removes_quorum = [&](const NodeEventRecord& event) {
-    return IsInEffect(event, time, time) &&
-           RemovesMetadataQuorum(history_.plan.events[event.event_index].definition);
-  };
-  return std::ranges::any_of(history_.node_events, removes_quorum) || IsControlMajorityAbsent(time) ||
-         2 * CountAbsentNodes(time) > history_.plan.workload.cluster.node_count;
+  return !FindEvents(RemovesMetadataQuorum, time, time).empty() ||
+         IsControlMajority(FindEvents(RemovesHostsFromMetadata, time, time)) ||
+         2 * std::ssize(FindNodes(RemovesHostsFromMetadata, time, time)) >
+             history_.plan.workload.cluster.node_count;
 }
 
 std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {
@@ -154,12 +221,13 @@ std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end
 
 ClusterTimeline::SlotUsage ClusterTimeline::SumSlotUsage(
     RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const {
-  const std::set<NodeId> absent_nodes = CollectIds(FindRemovals(time), &NodeEventRecord::node_ids);
+  const std::set<NodeId> absent_nodes = FindNodes(RemovesHostsFromMetadata, time, time);
   SlotUsage usage;
   for (const auto& [node_id, sample] : latest_samples) {
     if (time - sample->time > kMaxSampleAge || absent_nodes.contains(node_id)) continue;
     usage.used_count += sample->slots_used;
     usage.total_count += sample->slots_total;
+    usage.largest_node_count = std::max<int64_t>(usage.largest_node_count, sample->slots_total);
   }
   return usage;
 }
@@ -168,15 +236,18 @@ ClusterTimeline::SlotUsage ClusterTimeline::GetSlotUsage(RunTime time) const {
   return std::prev(slot_usages_.upper_bound(std::max(time, RunTime{})))->second;
 }
 
-bool ClusterTimeline::IsBudgetExhausted(RunTime start, RunTime end) const {
+bool ClusterTimeline::IsBudgetExhausted(SlotRequestClass request_class, RunTime start, RunTime end) const {
   const WorkloadCluster& cluster = history_.plan.workload.cluster;
-  const int reserved_count =
-      cluster.encoder_slots * (cluster.node_count < kLargeClusterNodeCount ? kReservedNodesInSmallCluster
-                                                                           : kReservedNodesInLargeCluster);
+  const int reserved_node_count = request_class == SlotRequestClass::kFailover  ? 0
+                                  : cluster.node_count < kLargeClusterNodeCount ? 1
+                                                                                : 2;
   for (RunTime time = start; time <= end; time += kSlotUsageStep) {
     const SlotUsage usage = GetSlotUsage(time);
+    const int64_t withheld_count =
+        reserved_node_count * usage.largest_node_count +
+        (request_class == SlotRequestClass::kTranscode ? 2 : 1) * (usage.total_count / kSlotsPerMarginSlot);
     const bool has_samples = usage.total_count > 0 || cluster.encoder_slots == 0;
-    if (has_samples && usage.total_count - usage.used_count <= reserved_count) return true;
+    if (has_samples && usage.total_count - usage.used_count <= withheld_count) return true;
   }
   return false;
 }

@@ -2,11 +2,15 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "tools/history/run_history.h"
 
 namespace ronde::tools {
+
+// Decides how many of the free slots admission may withhold from a request.
+enum class SlotRequestClass : uint8_t { kFailover, kComposite, kTranscode };
 
 // The applied node events and the node samples of a run, by time. Intervals are closed.
 class ClusterTimeline {
@@ -14,6 +18,7 @@ class ClusterTimeline {
   struct SlotUsage {
     int64_t used_count = 0;
     int64_t total_count = 0;
+    int64_t largest_node_count = 0;  // The most slots of one node.
   };
 
   // The application or the undo of a node event.
@@ -29,6 +34,15 @@ class ClusterTimeline {
   // Return true if an event is in effect at some time of the interval, on any host or on `node_id`.
   bool HasFault(RunTime start, RunTime end) const;
   bool HasFault(NodeId node_id, RunTime start, RunTime end) const;
+  // Like the latter, but only for the events that can stop the node or take its lease, and for those that can
+  // delay or drop its packets.
+  bool CanStopNode(NodeId node_id, RunTime start, RunTime end) const;
+  bool CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const;
+  // Returns true if a fault starts in the interval that can cost a recording its writer or a replica, or if
+  // at some time of the interval there is an outage, or fewer than three nodes can store a segment.
+  bool CanInterruptSaving(RunTime start, RunTime end) const;
+  // Counts the nodes that are present, reach etcd and have a working disk.
+  int CountWritableNodes(RunTime time) const;
   // Returns true if the interval overlaps an outage, or the resume deadline of an event that can interrupt
   // video.
   bool IsFailingOver(RunTime start, RunTime end) const;
@@ -43,13 +57,16 @@ class ClusterTimeline {
   // beyond the monitors' return.
   bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
 
-  // Sums the latest samples of the nodes that are not absent.
+  // Sums the latest samples of the nodes that are present and reach etcd.
   SlotUsage GetSlotUsage(RunTime time) const;
-  // Returns true if, at some time of the interval, no more slots are free than admission may hold in reserve.
-  bool IsBudgetExhausted(RunTime start, RunTime end) const;
+  // Returns true if, at some time of the interval, no more slots are free than admission may withhold.
+  bool IsBudgetExhausted(SlotRequestClass request_class, RunTime start, RunTime end) const;
 
  private:
-  std::vector<const NodeEventRecord*> FindRemovals(RunTime time) const;
+  using EventFilter = bool (*)(const WorkloadEvent&);
+
+  std::vector<const NodeEventRecord*> FindEvents(EventFilter filter, RunTime start, RunTime end) const;
+  std::set<NodeId> FindNodes(EventFilter filter, RunTime start, RunTime end) const;
   bool IsControlMajorityAbsent(RunTime time) const;
   bool IsOutage(RunTime time) const;
   SlotUsage SumSlotUsage(RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const;

@@ -26,6 +26,7 @@ class ViewBuilder {
       : call_(call), state_(state), viewer_index_(viewer_index), slots_(slots) {}
 
   std::vector<ViewEntry> BuildView() && {
+    if (state_.pending_moderation_count > 0) return {};
     const ClientKind kind = call_.plan.clients[viewer_index_].kind;
     const size_t camera_count = state_.cameras.size() - (state_.HasCamera(viewer_index_) ? 1 : 0);
     const bool shows_screen = state_.screen && state_.screen != viewer_index_;

@@ -110,6 +110,7 @@ struct RunFindings {
   PromiseFindings shared_encode;
   PromiseFindings checksum;
   PromiseFindings liveness;
+  PromiseFindings moderation;
 
   LatencyFindings forward_delay;
   LatencyFindings composite_delay;
@@ -157,7 +158,7 @@ template <typename Findings>
 using NamedFindings = std::pair<std::string_view, Findings RunFindings::*>;
 
 // The keys of the report.
-inline constexpr std::array<NamedFindings<PromiseFindings>, 9> kPromiseKeys = {{
+inline constexpr std::array<NamedFindings<PromiseFindings>, 10> kPromiseKeys = {{
     {"recording", &RunFindings::recording},
     {"single_writer", &RunFindings::single_writer},
     {"order", &RunFindings::order},
@@ -167,6 +168,7 @@ inline constexpr std::array<NamedFindings<PromiseFindings>, 9> kPromiseKeys = {{
     {"shared_encode", &RunFindings::shared_encode},
     {"checksum", &RunFindings::checksum},
     {"liveness", &RunFindings::liveness},
+    {"moderation", &RunFindings::moderation},
 }};
 inline constexpr std::array<NamedFindings<LatencyFindings>, 6> kLatencyKeys = {{
     {"forward_delay_ms", &RunFindings::forward_delay},

@@ -16,7 +16,7 @@ void CheckRecordingContinues(const CallRecord& call, const RecordingHistory& rec
                              PromiseFindings& findings) {
   const std::optional<RunTime> camera_time = call.FindFirstCameraTime();
   const RunTime end = recording.stop_request_time;
-  if (!camera_time || call.cluster.IsBudgetExhausted(start, end)) return;
+  if (!camera_time || call.cluster.IsBudgetExhausted(SlotRequestClass::kComposite, start, end)) return;
   RunTime covered_time = std::max(start, *camera_time + kStartupAllowance);
   const auto advance = [&](RunTime time) {
     if (time <= covered_time) return;

@@ -28,7 +28,9 @@ void MeasureAudio(const ViewerRecord& viewer, RunFindings& findings) {
   for (const SpeakerTurn& turn : call.call.speaker_turns) {
     if (turn.client_index == viewer.client_index) continue;
     RunTime start = std::max(turn.start_time, call.plan.workload.warmup);
-    RunTime end = turn.end_time;
+    RunTime end = std::min(
+        turn.end_time, call.plan.clients[turn.client_index].microphone_mute_time.value_or(RunTime::max()) -
+                           kInFlightAllowance);
     for (const ClientIndex index : {viewer.client_index, turn.client_index}) {
       start = std::max(start, GetFirstAttemptTime(call.history, index) + kStartupAllowance);
       end = std::min(end, call.plan.clients[index].leave_time - kInFlightAllowance);

@@ -31,6 +31,9 @@ void CheckSharedEncode(const ViewerRecord& viewer, PromiseFindings& findings);
 void CheckChecksums(const ViewerRecord& viewer, PromiseFindings& findings);
 void CheckChecksums(const RecordingHistory& recording, PromiseFindings& findings);
 
+// After a removal, a mute or an end has succeeded, nothing that it forbids is captured and received.
+void CheckModeration(const CallRecord& call, const RecordingHistory* recording, PromiseFindings& findings);
+
 // From the workload's `recovery_deadline` on. MeasureServedSeconds and MeasureAudio check the subscriptions.
 void CheckLiveness(const RunHistory& history, PromiseFindings& findings);
 void CheckLiveness(const CallRecord& call, const RecordingHistory* recording, PromiseFindings& findings);

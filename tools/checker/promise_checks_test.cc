@@ -71,6 +71,8 @@ TEST_F(PromiseCheckTest, AcceptsCorrectFailoverAndChecksEveryPromise) {
   history_ = CreateExampleHistory(1500ms);
   history_.node_events.front().undo_time = 13s;
   RequireRecovery(14s);
+  history_.plan.events.push_back({{.time = 15s, .action = EventAction::kMuteParticipant}, {kSilentBrowser}});
+  history_.moderations.push_back({1, kSilentBrowser, 15'010ms});
   const RunReport report = CreateRunReport(history_);
   EXPECT_TRUE(report.is_successful) << report.summary;
   for (const auto& promise : report.figures.at("checked").as_object()) {
@@ -201,6 +203,7 @@ TEST_F(PromiseCheckTest, RejectsEarlyEndUnlessAGapMarkerCoversIt) {
   GetRecording().segments.pop_back();
   ExpectViolation("recording", "before the stop, without a gap marker");
   GetRecording().gaps.push_back({listing.start, listing.end});
+  AddNodeEvent(history_, EventAction::kFillDisk, {.apply_time = 19s, .node_ids = {NodeId{3}}});
   ExpectNoViolation();
 }
 
@@ -441,6 +444,7 @@ TEST_F(PromiseCheckTest, RejectsMissingCompositeUnlessItIsRefused) {
   history_.clients[kFirstRoom].received_frames.clear();
   ExpectViolation("budget", "no refusal or downgrade");
   RefuseComposite(1s);
+  ExhaustBudget();
   ExpectNoViolation();
 }
 

@@ -8,9 +8,13 @@
 namespace ronde::tools {
 namespace {
 
-constexpr uint32_t kRequiredCopyCount = 3;
+constexpr int kRequiredCopyCount = 3;
 constexpr TimeDelta kRepairDeadline = 10s;
 constexpr TimeDelta kStartDeadline = 2s;
+// What a failed writer may not have saved: the open segment, and the one that is being appended.
+constexpr TimeDelta kMaxUnsavedDuration = 2500ms;
+// A recording outlasts its call for as long as a participant can resume.
+constexpr TimeDelta kAutomaticStopDeadline = 90s;
 // A longer interval without a frame is a hole, which needs a gap marker.
 constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
 
@@ -52,6 +56,8 @@ class RecordingInspector {
     CheckCoverage();
     CheckStart();
     CheckEnd();
+    CheckHoleCauses();
+    CheckStop();
     MeasureSavedShare();
   }
 
@@ -92,17 +98,15 @@ class RecordingInspector {
   uint32_t GetExpectedCopyCount() const {
     const RunTime end = call_.plan.workload.duration;
     const auto transition = call_.cluster.FindLatestTransition(RunTime::max());
-    const bool has_disk_fault =
-        std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
-          const EventAction action = call_.plan.events[event.event_index].definition.action;
-          return action == EventAction::kCorruptDisk ||
-                 (action == EventAction::kFillDisk && !event.undo_time);
-        });
-    const int node_count = call_.plan.workload.cluster.node_count - call_.cluster.CountAbsentNodes(end);
-    const bool is_repair_due = (!transition || transition->time + kRepairDeadline <= end) &&
-                               !has_disk_fault && node_count >= static_cast<int>(kRequiredCopyCount) &&
-                               !call_.cluster.FindOutageEnd(end, end);
-    return is_repair_due ? kRequiredCopyCount : 1;
+    if ((transition && transition->time + kRepairDeadline > end) || call_.cluster.FindOutageEnd(end, end) ||
+        call_.cluster.CountWritableNodes(end) < kRequiredCopyCount)
+      return 1;
+    std::set<NodeId> corrupted_nodes;
+    for (const NodeEventRecord& event : call_.history.node_events) {
+      if (call_.plan.events[event.event_index].definition.action == EventAction::kCorruptDisk)
+        corrupted_nodes.insert(event.node_ids.begin(), event.node_ids.end());
+    }
+    return std::max<int>(1, kRequiredCopyCount - std::ssize(corrupted_nodes));
   }
 
   void CheckDurability() {
@@ -255,8 +259,8 @@ class RecordingInspector {
         HasGapWithin(TimeDelta::min(), first && start_time ? first->listing.start : TimeDelta::max());
     // A fault can also lose the first segment, which is saved only once it is complete.
     const bool is_excused =
-        call_.cluster.HasFault(*expected_start_ - kResumeDeadline, deadline + kResumeDeadline) ||
-        call_.cluster.IsBudgetExhausted(*expected_start_, deadline);
+        call_.cluster.CanInterruptSaving(*expected_start_ - kResumeDeadline, deadline + kResumeDeadline) ||
+        call_.cluster.IsBudgetExhausted(SlotRequestClass::kComposite, *expected_start_, deadline);
     CheckFact(is_on_time || (has_marker && is_excused), first, [&] {
       return fmt::format(
           "the first camera was on at {:.3f} s, and the video {}, {} a gap marker",
@@ -276,6 +280,70 @@ class RecordingInspector {
       return fmt::format("the video ends {:.0f} ms before the stop, without a gap marker",
                          ToMilliseconds(missing));
     });
+  }
+
+  // True if something explains that the video of `time` is not saved.
+  bool HasHoleCause(RunTime time, SlotRequestClass request_class) const {
+    const RunTime start = time - kAnswerDeadline;
+    const CallState& earlier = *FindCallState(call_.states, start);
+    const bool has_steady_camera =
+        std::ranges::any_of(FindCallState(call_.states, time)->cameras, [&](ClientIndex index) {
+          return earlier.HasCamera(index) && !call_.links.IsImpaired(index, LinkSide::kUplink, start, time) &&
+                 !call_.links.IsImpaired(index, LinkSide::kDownlink, start, time);
+        });
+    return !has_steady_camera || call_.cluster.CanInterruptSaving(start, time + kMaxUnsavedDuration) ||
+           call_.cluster.IsBudgetExhausted(request_class, start, time);
+  }
+
+  // A gap marker makes a hole explicit, not acceptable. A frame without a tile saves no video either.
+  void CheckHoleCauses() {
+    if (!expected_start_) return;
+    RunTime saved_time = std::max(*expected_start_, call_.call.start_time);
+    SlotRequestClass request_class = SlotRequestClass::kComposite;
+    const RunTime end = std::min(recording_.stop_request_time, call_.call.end_time);
+    const auto check_hole = [&](RunTime hole_end) {
+      RunTime time = saved_time + kMaxFrameInterval;
+      if (time >= hole_end) return;
+      while (time < hole_end && HasHoleCause(time, request_class)) time += kSlotUsageStep;
+      findings_.recording.CheckFact(time >= hole_end, time, [&] {
+        return fmt::format(
+            "call={} recording={}: no video is saved from {:.3f} s to {:.3f} s, and no fault explains it at "
+            "this time",
+            call_.call.call_id, recording_.recording_id, ToSeconds(saved_time), ToSeconds(hole_end));
+      });
+    };
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      for (const RecordedFrameRecord& frame : segment.frames) {
+        if (!frame.newest_tile_capture_time) continue;
+        const RunTime time = std::min(*FindRunTime(frame), end);
+        check_hole(time);
+        saved_time = std::max(saved_time, time);
+        request_class = SlotRequestClass::kFailover;
+      }
+    }
+    check_hole(end);
+  }
+
+  // A recording lasts as long as its call, and shows nothing of a later meeting under the same call ID.
+  void CheckStop() {
+    const RunTime end = call_.call.end_time;
+    for (const ReadSegmentRecord& segment : recording_.segments) {
+      const auto is_later = [&](const RecordedFrameRecord& frame) {
+        return frame.newest_tile_capture_time > end;
+      };
+      // The members of a call that the API ends go on sending, which CheckModeration covers.
+      CheckFact(call_.call.is_ended_by_api || std::ranges::none_of(segment.frames, is_later), &segment, [&] {
+        return fmt::format("shows video from after the call's end at {:.3f} s", ToSeconds(end));
+      });
+    }
+    if (!recording_.stopped_time) return;
+    const RunTime fault_end = call_.cluster.FindOutageEnd(end, end + kAutomaticStopDeadline).value_or(end);
+    CheckFact(
+        end <= *recording_.stopped_time && *recording_.stopped_time <= fault_end + kAutomaticStopDeadline,
+        nullptr, [&] {
+          return fmt::format("stopped at {:.3f} s, and the call ended at {:.3f} s",
+                             ToSeconds(*recording_.stopped_time), ToSeconds(end));
+        });
   }
 
   void MeasureSavedShare() {

@@ -109,8 +109,12 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                        ToMilliseconds(end_time - fault_time));
   };
   const auto is_excused = [&] {
+    // A subscription that ended may have been replaced by one that needs a new rendition.
+    const bool is_failover = gap.previous_frame->stream->rendition && (gap.next_frame || gap.end > deadline);
     return WasDeniedForBudget(viewer, subscription.source, gap, fault_time, deadline) &&
-           cluster.IsBudgetExhausted(fault_time, deadline);
+           cluster.IsBudgetExhausted(
+               is_failover ? SlotRequestClass::kFailover : GetSlotRequestClass(subscription.source),
+               fault_time, deadline);
   };
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
   findings.resume_latency.AddSample(end_time - fault_time, fault_time, describe);

@@ -31,6 +31,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   CheckCompositeDeadline(call, findings.composite_deadline);
   CheckBudget(call, findings.budget);
   CheckLiveness(call, recording, findings.liveness);
+  CheckModeration(call, recording, findings.moderation);
   MeasureFrozenTiles(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
   if (recording) {

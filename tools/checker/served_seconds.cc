@@ -98,8 +98,8 @@ class SubscriptionInspector {
 
   void CheckLiveness(std::string_view cause, RunTime time) {
     if (time < viewer_.call.plan.workload.recovery_deadline.value_or(RunTime::max())) return;
-    const bool is_excused =
-        cause == "encoder_budget" && viewer_.call.cluster.IsBudgetExhausted(time, time + 1s);
+    const bool is_excused = cause == "encoder_budget" && viewer_.call.cluster.IsBudgetExhausted(
+                                                             GetSlotRequestClass(source_), time, time + 1s);
     findings_.liveness.CheckFact(cause.empty() || is_excused, time, [&] {
       return fmt::format("{}: {}{}", viewer_.DescribeSubscription(source_, time), cause,
                          DescribeFrames(time, time + 1s));

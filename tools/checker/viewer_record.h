@@ -70,6 +70,11 @@ class ViewerRecord {
   std::map<PlannedSource, std::vector<DecodedFrame>> decoded_frames_;
 };
 
+// Returns the class of a new request for a rendition of `source`.
+inline SlotRequestClass GetSlotRequestClass(std::optional<PlannedSource> source) {
+  return source && source->IsComposite() ? SlotRequestClass::kComposite : SlotRequestClass::kTranscode;
+}
+
 // Returns true if `slot` reports a refusal or a downgrade for lack of an encoder slot.
 bool IsDeniedForBudget(const SlotRecord* slot);
 

@@ -30,11 +30,12 @@ RunTime ReadRunTime(TomlReader& table, std::string_view key, TimeDelta unix_star
 
 ExternalFault ReadFault(TomlReader& table, const Workload& workload, TimeDelta unix_start_time) {
   // The other node actions have parameters that the checker reads.
-  constexpr std::array kActions = {EventAction::kKillNode,      EventAction::kPauseNode,
-                                   EventAction::kPartitionNode, EventAction::kDrainNode,
-                                   EventAction::kFillDisk,      EventAction::kCorruptDisk,
-                                   EventAction::kSkewNodeClock, EventAction::kKillMetadata,
-                                   EventAction::kPartitionLink, EventAction::kImpairNetwork};
+  constexpr std::array kActions = {
+      EventAction::kKillNode,      EventAction::kPauseNode,         EventAction::kPartitionNode,
+      EventAction::kDrainNode,     EventAction::kFillDisk,          EventAction::kCorruptDisk,
+      EventAction::kSkewNodeClock, EventAction::kKillMetadata,      EventAction::kPartitionLink,
+      EventAction::kImpairNetwork, EventAction::kPartitionMetadata, EventAction::kStallWatch,
+      EventAction::kStallMetadata, EventAction::kFailSync,          EventAction::kSlowNode};
   std::vector<std::string_view> action_names;
   action_names.reserve(kActions.size());
   for (const EventAction action : kActions) action_names.push_back(GetName(action));

@@ -61,17 +61,19 @@ struct RecordingHistory {
   uint32_t call_index = 0;
   std::string recording_id;
   RunTime start_request_time{};  // Of the first attempt.
-  RunTime stop_request_time{};   // Of the first attempt.
-  std::string error;             // Why the start, the stop or the final listing never succeeded.
+  RunTime
+      stop_request_time{};  // Of the first attempt, or the end of a call whose recording the cluster stops.
+  std::string error;        // Why the start, the stop or the final listing never succeeded.
   // Each distinct segment that any listing showed before the final one.
   std::vector<ListedSegmentRecord> polled_segments;
   // The final listing, after the stop, in the order of the API.
   std::vector<ReadSegmentRecord> segments;
   std::vector<ListedGapRecord> gaps;
-  RunTime start_response_time{};  // Of the attempt that succeeded, or of the last one.
+  RunTime start_response_time{};        // Of the attempt that succeeded, or of the last one.
+  std::optional<RunTime> stopped_time;  // When the API first reported the state "stopped".
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
-                  segments, gaps, start_response_time)
+                  segments, gaps, start_response_time, stopped_time)
 };
 
 }  // namespace ronde::tools

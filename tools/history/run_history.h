@@ -27,6 +27,16 @@ struct NodeEventRecord {
   RONDE_SERIALIZE(event_index, apply_time, undo_time, node_ids, control_host_indexes)
 };
 
+// One request of a moderation action.
+struct ModerationRecord {
+  uint32_t event_index = 0;             // Into `RunPlan::events`.
+  ClientIndex client_index = 0;         // For kEndCall, one of the call's members.
+  std::optional<RunTime> success_time;  // When a node answered with status 200.
+  std::string error;                    // Of the last attempt, if none succeeded.
+
+  RONDE_SERIALIZE(event_index, client_index, success_time, error)
+};
+
 struct HostedRenditionRecord {
   CallId call_id;
   std::string key;
@@ -78,6 +88,7 @@ struct RunHistory {
   std::vector<ClientHistory> clients;        // Indexed by ClientIndex.
   std::vector<RecordingHistory> recordings;  // One per recorded call.
   std::vector<NodeEventRecord> node_events;
+  std::vector<ModerationRecord> moderations;
   // In time order, from time zero to the end of the run; at least one per second and answering node.
   std::vector<NodeSampleRecord> node_samples;
   std::vector<ResourceSampleRecord> resource_samples;  // In time order. Empty in a simulation.
@@ -92,7 +103,7 @@ struct RunHistory {
 
   // `clients`, `usage` and `share` are stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
-                  is_load_generator_saturated, unix_start_time, run_errors)
+                  is_load_generator_saturated, unix_start_time, run_errors, moderations)
 };
 
 }  // namespace ronde::tools

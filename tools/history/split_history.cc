@@ -32,6 +32,7 @@ void MergePart(RunHistory& part, RunHistory& history) {
       history.clients[index] = std::move(part.clients[index]);
   }
   AppendMoved(part.recordings, history.recordings);
+  AppendMoved(part.moderations, history.moderations);
   AppendMoved(part.node_samples, history.node_samples);
   AppendMoved(part.usage.node_samples, history.usage.node_samples);
   AppendMoved(part.usage.metadata_samples, history.usage.metadata_samples);

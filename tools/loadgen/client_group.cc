@@ -34,12 +34,13 @@ void ClientGroup::AdvanceMember(Member& member) {
   }
   std::vector<const WorkloadEvent*> events;
   for (const PlannedEvent& event : history_.plan.events) {
-    if (std::ranges::binary_search(event.client_indexes, member.client_index))
+    if (!IsModeration(event.definition.action) &&
+        std::ranges::binary_search(event.client_indexes, member.client_index))
       events.push_back(&event.definition);
   }
   member.client = std::make_unique<SyntheticClient>(environment_, member.client_index, std::move(events),
                                                     history_.clients[member.client_index], member.handover);
-  member.timer->StartAt(clock_.ToTimestamp(history_.plan.clients[member.client_index].leave_time));
+  member.timer->StartAt(clock_.ToTimestamp(history_.plan.clients[member.client_index].GetDisconnectTime()));
 }
 
 }  // namespace ronde::tools

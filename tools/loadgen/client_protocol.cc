@@ -42,7 +42,7 @@ JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex cl
   const PlannedCall& call = environment.plan.calls[client.call_index];
   const CallGroup& group = environment.plan.GetGroup(call);
   JoinClaims claims{.call_id = call.call_id,
-                    .identity = fmt::format("{}-{}", GetName(client.kind), client_index),
+                    .identity = environment.plan.GetIdentity(client_index),
                     .layout = std::string(GetLayoutName(group.view)),
                     .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime};
   if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);

@@ -35,9 +35,9 @@ class ClusterDriver {
   virtual Status SetNodeDiskFull(int node_index, bool is_full) = 0;
   virtual Status SetNodeClockOffset(int node_index, TimeDelta offset) = 0;
   // These also stay in effect across restarts.
-  virtual Status SetNodeMetadataPartition(int /*node_index*/, bool /*is_partitioned*/) {
-    return MakeUnsupportedError();
-  }
+  virtual Status SetNodeMetadataPartition(int node_index, bool is_partitioned) = 0;
+  virtual Status SetNodeWatchStalled(int node_index, bool is_stalled) = 0;
+  virtual Status SetNodeSyncFailing(int node_index, bool is_failing) = 0;
   // `factor` is 1 for the normal speed.
   virtual Status SetNodeSlowdown(int /*node_index*/, double /*factor*/) { return MakeUnsupportedError(); }
   // Saves the disk that EventDisk::kOld restores.
@@ -49,6 +49,8 @@ class ClusterDriver {
   virtual void KillControlHost(int host_index) = 0;
   virtual Status RestartControlHost(int host_index) = 0;
   virtual void SetControlHostPaused(int host_index, bool is_paused) = 0;
+  // The etcd member keeps its connections open and answers nothing. The monitor runs.
+  virtual void SetMetadataMemberStalled(int host_index, bool is_stalled) = 0;
 
   // Applies or undoes an action for which NeedsSimulation is true. `event` stays valid while it is active.
   virtual Status SetSimulatedFault(const WorkloadEvent& /*event*/, const NodeEventRecord& /*targets*/,

@@ -96,10 +96,14 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
       CreateRandomOrder(kWorkloadControlHostCount, plan.workload.seed, event_index);
   std::erase_if(host_indexes, [&](int host_index) { return !is_control_host_up_[host_index]; });
 
-  if (event.action == EventAction::kKillMetadata) {
+  if (SelectsControlHosts(event.action)) {
     const std::optional<int> leader_index = driver_.FindMetadataLeader();
     const auto leader = std::ranges::find(host_indexes, leader_index.value_or(-1));
-    if (leader != host_indexes.end()) std::iter_swap(host_indexes.begin(), leader);
+    // An election replaces a stalled leader, so a stalled follower is the harder case.
+    if (leader != host_indexes.end())
+      std::iter_swap(
+          event.action == EventAction::kKillMetadata ? host_indexes.begin() : std::prev(host_indexes.end()),
+          leader);
     host_indexes.resize(std::min<size_t>(host_indexes.size(), *event.count));
     record.control_host_indexes.assign(host_indexes.begin(), host_indexes.end());
     return record;
@@ -213,6 +217,10 @@ Status NodeEventRunner::UpdateNode(const WorkloadEvent& event, int node_index, b
       return driver_.SetNodePartition(node_index, is_any_active, is_any_two_way);
     case EventAction::kPartitionMetadata:
       return driver_.SetNodeMetadataPartition(node_index, is_any_active);
+    case EventAction::kStallWatch:
+      return driver_.SetNodeWatchStalled(node_index, is_any_active);
+    case EventAction::kFailSync:
+      return driver_.SetNodeSyncFailing(node_index, is_any_active);
     case EventAction::kSlowNode:
       return driver_.SetNodeSlowdown(node_index, max_slowdown_factor);
     case EventAction::kFillDisk:
@@ -228,6 +236,10 @@ Status NodeEventRunner::UpdateNode(const WorkloadEvent& event, int node_index, b
 
 Status NodeEventRunner::UpdateControlHost(const WorkloadEvent& event, int host_index, bool is_active) {
   is_control_host_up_[host_index] = !is_active;
+  if (event.action == EventAction::kStallMetadata) {
+    driver_.SetMetadataMemberStalled(host_index, is_active);
+    return kOk;
+  }
   // To the rest of the cluster, a control host that is cut off is the same as one that is paused.
   if (event.action == EventAction::kPauseNode || event.action == EventAction::kPartitionNode) {
     driver_.SetControlHostPaused(host_index, is_active);

@@ -21,6 +21,10 @@ class MockClusterDriver : public ClusterDriver {
   MOCK_METHOD(Status, SetNodePartition, (int, bool, bool), (override));
   MOCK_METHOD(Status, SetNodeDiskFull, (int, bool), (override));
   MOCK_METHOD(Status, SetNodeClockOffset, (int, TimeDelta), (override));
+  MOCK_METHOD(Status, SetNodeMetadataPartition, (int, bool), (override));
+  MOCK_METHOD(Status, SetNodeWatchStalled, (int, bool), (override));
+  MOCK_METHOD(Status, SetNodeSyncFailing, (int, bool), (override));
+  MOCK_METHOD(void, SetMetadataMemberStalled, (int, bool), (override));
   MOCK_METHOD(Status, SnapshotNodeDisk, (int), (override));
   MOCK_METHOD(Status, CorruptNodeDisk, (int, uint64_t), (override));
   MOCK_METHOD(std::optional<int>, FindMetadataLeader, (), (override));

@@ -22,6 +22,11 @@ constexpr TimeDelta kReadTimeout = 10s;
 constexpr TimeDelta kLongRequestTimeout = 15s;
 // How long the stop, the final listing, the segment reads together, and the verification are each retried.
 constexpr TimeDelta kRetryDuration = 20s;
+// How long after its call a recording that the cluster must stop is polled. The checker has the deadline.
+constexpr TimeDelta kAutomaticStopTimeout = 150s;
+
+// The polls are not part of the workload, so the thousands of calls outside a media sample send few.
+TimeDelta GetStatePollInterval(bool has_media) { return has_media ? kPollInterval : 30s; }
 
 TimeDelta GetMicroseconds(const json::value& object, std::string_view key) {
   return TimeDelta(GetInteger(object, key));
@@ -108,6 +113,8 @@ void RecordingClient::PollListing() {
 
 void RecordingClient::AddPolledListing(const json::value& listing) {
   if (!poll_timer_.IsRunning()) return;
+  if (GetString(listing, "state") == "stopped" && !history_.stopped_time)
+    history_.stopped_time = clock_.GetNow();
   replica_indexes_ = json::value_to<std::vector<int>>(listing.at("replicas"));
   for (const json::value& entry : GetArray(listing, "segments")) {
     const auto [segment, is_new] = polled_segments_.insert(ReadListedSegment(entry));
@@ -118,7 +125,12 @@ void RecordingClient::AddPolledListing(const json::value& listing) {
 void RecordingClient::StopRecording() {
   poll_timer_.Stop();
   history_.stop_request_time = clock_.GetNow();
-  RequestStop(scheduler_.GetNow() + kRetryDuration);
+  if (plan_.GetGroup(call_).stops_recordings && !call_.is_ended_by_api)
+    return RequestStop(scheduler_.GetNow() + kRetryDuration);
+  state_timer_
+      .emplace(scheduler_, std::bind_front(&RecordingClient::PollState, this,
+                                           scheduler_.GetNow() + kAutomaticStopTimeout))
+      .StartAfter(GetStatePollInterval(has_media_));
 }
 
 void RecordingClient::RequestStop(Timestamp deadline) {
@@ -127,12 +139,30 @@ void RecordingClient::RequestStop(Timestamp deadline) {
                         const std::string state = GetString(summary, "state");
                         if (state != "stopped" && scheduler_.GetNow() < deadline)
                           return RequestStop(deadline);
-                        if (state != "stopped")
-                          history_.error = fmt::format("state={:?} after the stop", state);
-                        // The checker reads only the recordings of calls with media.
-                        is_finished_ = !has_media_;
-                        if (has_media_) read_timer_.StartAt(clock_.ToTimestamp(plan_.workload.duration));
+                        HandleStopOutcome(state);
                       });
+}
+
+void RecordingClient::PollState(Timestamp deadline) {
+  SendRequiredRequest({"GET", GetPath(), "", kPollInterval, deadline},
+                      [this, deadline](const json::value& listing) {
+                        const std::string state = GetString(listing, "state");
+                        if (state != "stopped" && scheduler_.GetNow() < deadline)
+                          return state_timer_->StartAfter(GetStatePollInterval(has_media_));
+                        HandleStopOutcome(state);
+                      });
+}
+
+void RecordingClient::HandleStopOutcome(const std::string& state) {
+  if (state != "stopped") {
+    history_.error = fmt::format("state={:?} at {:.1f} s after the end of the call", state,
+                                 ToSeconds(clock_.GetNow() - call_.end_time));
+  } else if (!history_.stopped_time) {
+    history_.stopped_time = clock_.GetNow();
+  }
+  // The checker reads only the recordings of calls with media.
+  is_finished_ = !has_media_;
+  if (has_media_) read_timer_.StartAt(clock_.ToTimestamp(plan_.workload.duration));
 }
 
 void RecordingClient::ReadFinalListing() {

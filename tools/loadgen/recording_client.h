@@ -9,7 +9,7 @@
 namespace ronde::tools {
 
 // Records one call through the HTTP API: starts with the call, lists the segments while it runs, stops with
-// the call, and reads everything back at the end of the run.
+// the call or waits until the cluster does, and reads everything back at the end of the run.
 class RecordingClient {
  public:
   // `history.call_index` must be set. The references must outlive this object, and `api_client` must not
@@ -33,6 +33,8 @@ class RecordingClient {
   void AddPolledListing(const boost::json::value& listing);
   void StopRecording();
   void RequestStop(Timestamp deadline);
+  void PollState(Timestamp deadline);
+  void HandleStopOutcome(const std::string& state);
   void ReadFinalListing();
   void ReadSegment(size_t position);
   void VerifyCopies();
@@ -51,6 +53,7 @@ class RecordingClient {
   Timer start_timer_;
   Timer poll_timer_;
   Timer stop_timer_;
+  std::optional<Timer> state_timer_;
   Timer read_timer_;
 };
 

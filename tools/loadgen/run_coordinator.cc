@@ -32,6 +32,7 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
       clock_(scheduler, start_time),
       sampler_(scheduler, network, clock_, endpoints, history),
       api_client_(scheduler, network, endpoints, sampler_),
+      moderation_client_(scheduler, clock_, api_client_, history),
       on_progress_(std::move(on_progress)),
       progress_timer_(scheduler, [this] { on_progress_(GetProgress()); }) {
   for (uint32_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
@@ -47,8 +48,9 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
 
 bool RunCoordinator::IsFinished() const {
   return clock_.GetNow() >= history_.plan.workload.duration + kFinalDelay &&
-         std::ranges::all_of(recordings_by_call_,
-                             [](const auto& entry) { return entry.second.IsFinished(); });
+         moderation_client_.IsFinished() && std::ranges::all_of(recordings_by_call_, [](const auto& entry) {
+           return entry.second.IsFinished();
+         });
 }
 
 void RunCoordinator::HandleMediaStart(uint32_t call_index) {

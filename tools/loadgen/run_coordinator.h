@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "tools/loadgen/moderation_client.h"
 #include "tools/loadgen/node_event_runner.h"
 #include "tools/loadgen/recording_client.h"
 
@@ -16,8 +17,8 @@ struct RunProgress {
 };
 using ProgressCallback = std::function<void(const RunProgress&)>;
 
-// Everything in a run except its clients: node actions, recordings, and samples of the nodes. It writes all
-// of the history except `clients` and `is_load_generator_saturated`.
+// Everything in a run except its clients: node actions, moderation, recordings, and samples of the nodes. It
+// writes all of the history except `clients` and `is_load_generator_saturated`.
 class RunCoordinator {
  public:
   // The references must outlive this object. `on_progress`, if set, is called every 5 s.
@@ -45,6 +46,7 @@ class RunCoordinator {
   const RunClock clock_;
   NodeSampler sampler_;
   ApiClient api_client_;
+  ModerationClient moderation_client_;
   std::map<uint32_t, RecordingClient> recordings_by_call_;
   std::optional<NodeEventRunner> event_runner_;
   const ProgressCallback on_progress_;

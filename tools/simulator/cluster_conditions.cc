@@ -9,6 +9,8 @@ constexpr TimeDelta kIntraZoneDelay = 250us;
 constexpr TimeDelta kInterZoneDelay = 1ms;
 constexpr TimeDelta kDiskLatency = 1ms;
 constexpr TimeDelta kMetadataLatency = 1ms;
+// An etcd client changes its member when a request has timed out.
+constexpr TimeDelta kMemberChangeDelay = simulation::SimulatedMetadataService::kTransactionTimeout;
 
 }  // namespace
 
@@ -50,6 +52,22 @@ void ClusterConditions::SetNodePartition(int node_index, bool is_output_blocked,
 void ClusterConditions::SetMetadataPartition(int node_index, bool is_partitioned) {
   partitions_.at(node_index).is_metadata_blocked = is_partitioned;
   ApplyConditions();
+}
+
+void ClusterConditions::SetMemberStalled(int control_host_index, bool is_stalled) {
+  member_change_timers_.erase(control_host_index);
+  if (is_stalled) {
+    if (timer_host_ == nullptr) timer_host_ = &world_.AddSerialHost();
+    member_change_timers_.try_emplace(control_host_index, *timer_host_, [this] { ApplyConditions(); })
+        .first->second.StartAfter(kMemberChangeDelay);
+  }
+  ApplyConditions();
+}
+
+bool ClusterConditions::IsUsingStalledMember(size_t host_index) const {
+  const auto timer = member_change_timers_.find(
+      (host_index < node_count_ ? host_index : host_index - node_count_) % kWorkloadControlHostCount);
+  return timer != member_change_timers_.end() && timer->second.IsRunning();
 }
 
 void ClusterConditions::SetFault(const WorkloadEvent& event, const NodeEventRecord& targets, bool is_active) {
@@ -148,7 +166,9 @@ void ClusterConditions::ApplyConditions() {
   for (size_t source = 0; source < hosts_.size(); ++source) {
     simulation::SimulatedHost& host = *hosts_[source];
     metadata_service.SetReachable(
-        host, source < node_count_ ? CanReachMetadata(source) : !IsControlHostCutOff(source - node_count_));
+        host,
+        !IsUsingStalledMember(source) &&
+            (source < node_count_ ? CanReachMetadata(source) : !IsControlHostCutOff(source - node_count_)));
     TimeDelta disk_latency = kDiskLatency;
     for (const auto& [event_index, fault] : faults_) {
       if (fault.event->action == EventAction::kSlowDisk && fault.is_target[source])

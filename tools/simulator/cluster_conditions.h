@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/io/timer.h"
 #include "testing/simulated_io/simulated_world.h"
 #include "tools/history/run_history.h"
 
@@ -21,6 +22,8 @@ class ClusterConditions {
 
   void SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked);
   void SetMetadataPartition(int node_index, bool is_partitioned);
+  // Its monitor and every fifth node use the member, and get no answer until they have changed to another.
+  void SetMemberStalled(int control_host_index, bool is_stalled);
   // See ClusterDriver::SetSimulatedFault.
   void SetFault(const WorkloadEvent& event, const NodeEventRecord& targets, bool is_active);
 
@@ -49,6 +52,7 @@ class ClusterConditions {
   Fault CreateFault(const WorkloadEvent& event, const NodeEventRecord& targets) const;
   bool IsBlocked(size_t source, size_t destination) const;
   simulation::LinkConditions GetLinkConditions(size_t source, size_t destination) const;
+  bool IsUsingStalledMember(size_t host_index) const;
   bool CanReachMetadata(size_t node_index) const;
   void ApplyConditions();
 
@@ -59,6 +63,9 @@ class ClusterConditions {
   std::vector<std::optional<size_t>> indexes_by_host_;  // By `SimulatedHost::GetIndex`.
   std::vector<NodePartition> partitions_;               // Indexed like `hosts_`.
   std::map<uint32_t, Fault> faults_;                    // By event index.
+  // By control host. Each runs until the clients of a stalled member have changed to another.
+  std::map<size_t, Timer> member_change_timers_;
+  simulation::SimulatedHost* timer_host_ = nullptr;
 };
 
 }  // namespace ronde::tools

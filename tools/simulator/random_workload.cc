@@ -59,8 +59,6 @@ class WorkloadGenerator {
     node_count_ = DrawChoice({5, 5, 6, 7});
     AddKey("nodes", node_count_);
     AddKey("encoder_slots", DrawChoice({24, 24, 24, 1}));
-    // The calls are small, so only this puts them across nodes.
-    AddString("placement", "random");
   }
 
   void AddCalls() {
@@ -101,7 +99,11 @@ class WorkloadGenerator {
   EventAction DrawAction() {
     if (random_.GenerateBoolean(0.15)) return EventAction::kKillNode;
     if (random_.GenerateBoolean(0.1)) return EventAction::kPartitionLink;
-    return static_cast<EventAction>(random_.GenerateBelow(ToInteger(EventAction::kPartitionMetadata)));
+    EventAction action{};
+    do {
+      action = static_cast<EventAction>(random_.GenerateBelow(kEventActionNames.size()));
+    } while (!IsDrawnAtRandom(action));
+    return action;
   }
 
   void AddFault(EventAction action, int time) {
@@ -113,7 +115,7 @@ class WorkloadGenerator {
     fault_end_time_ = std::max(fault_end_time_, time + duration);
     text_ += "\n[[events]]\n";
     AddKey("at_s", ToFileSeconds(time));
-    AddKey("for_s", ToFileSeconds(duration));
+    if (!IsModeration(action)) AddKey("for_s", ToFileSeconds(duration));
     AddString("action", GetName(action));
     if (IsClientAction(action)) {
       AddString("calls", "main");
@@ -174,6 +176,8 @@ class WorkloadGenerator {
       AddClockOffset();
     } else if (action == EventAction::kRequestKeyframes) {
       AddKey("per_second", 20);
+    } else if (action == EventAction::kMuteParticipant) {
+      AddString("source", DrawChoice({"microphone", "camera"}));
     }
   }
 
@@ -190,6 +194,8 @@ class WorkloadGenerator {
       case EventAction::kSkewNodeClock:
         AddTargets();
         return AddClockOffset();
+      case EventAction::kStallMetadata:
+        return AddKey("count", DrawChoice({1, 1, 2}));
       case EventAction::kKillMetadata:
         return AddKey("count", DrawInteger(1, kWorkloadControlHostCount));
       case EventAction::kStopMetadata:
@@ -239,6 +245,8 @@ class WorkloadGenerator {
 };
 
 }  // namespace
+
+bool IsDrawnAtRandom(EventAction action) { return action < EventAction::kPartitionMetadata; }
 
 std::string GenerateRandomWorkload(uint64_t seed) { return WorkloadGenerator(seed).GenerateText(); }
 

@@ -3,10 +3,15 @@
 #include <cstdint>
 #include <string>
 
+#include "tools/workload/workload.h"
+
 namespace ronde::tools {
 
 // Returns the text of a workload file that depends on `seed` only: small calls, a phase of random faults, and
 // a phase without faults in which the cluster must recover. See docs/develop/simulation.md.
 std::string GenerateRandomWorkload(uint64_t seed);
+
+// False for the actions that take CPU time away, which a run of this size does not model.
+bool IsDrawnAtRandom(EventAction action);
 
 }  // namespace ronde::tools

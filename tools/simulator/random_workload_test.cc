@@ -27,10 +27,14 @@ TEST(RandomWorkloadTest, DrawsEachActionAndUndoesItBeforeTheRecoveryDeadline) {
     ASSERT_TRUE(workload) << workload.GetError().message;
     for (const WorkloadEvent& event : workload->events) {
       actions.insert(event.action);
-      EXPECT_LT(event.time + event.duration.value(), workload->recovery_deadline);
+      EXPECT_NE(event.duration.has_value(), IsModeration(event.action));
+      EXPECT_LT(event.time + event.duration.value_or(0s), workload->recovery_deadline);
     }
   }
-  EXPECT_EQ(actions.size(), ToInteger(EventAction::kPartitionMetadata));
+  for (size_t index = 0; index < kEventActionNames.size(); ++index) {
+    const auto action = static_cast<EventAction>(index);
+    EXPECT_EQ(actions.contains(action), IsDrawnAtRandom(action)) << GetName(action);
+  }
 }
 
 TEST(RandomWorkloadTest, SeedDeterminesHistoryByteForByte) {

@@ -178,6 +178,16 @@ Status SimulatedCluster::SetNodeMetadataPartition(int node_index, bool is_partit
   return kOk;
 }
 
+Status SimulatedCluster::SetNodeWatchStalled(int node_index, bool is_stalled) {
+  world_.GetMetadataService().SetWatchesStalled(GetNodeHost(node_index), is_stalled);
+  return kOk;
+}
+
+Status SimulatedCluster::SetNodeSyncFailing(int node_index, bool is_failing) {
+  GetNodeHost(node_index).GetDisk().SetSyncFailing(is_failing);
+  return kOk;
+}
+
 Status SimulatedCluster::SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                                            bool is_active) {
   conditions_->SetFault(event, targets, is_active);
@@ -249,6 +259,12 @@ void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
   ControlHost& control_host = control_hosts_.at(host_index);
   control_host.is_paused = is_paused;
   is_paused ? control_host.host.Pause() : control_host.host.Resume();
+  UpdateMetadataAvailability();
+}
+
+void SimulatedCluster::SetMetadataMemberStalled(int host_index, bool is_stalled) {
+  control_hosts_.at(host_index).is_member_stalled = is_stalled;
+  conditions_->SetMemberStalled(host_index, is_stalled);
   UpdateMetadataAvailability();
 }
 

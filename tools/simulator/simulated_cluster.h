@@ -50,6 +50,8 @@ class SimulatedCluster : public ClusterDriver {
   void SetNodePaused(int node_index, bool is_paused) override;
   Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) override;
   Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override;
+  Status SetNodeWatchStalled(int node_index, bool is_stalled) override;
+  Status SetNodeSyncFailing(int node_index, bool is_failing) override;
   Status SetNodeDiskFull(int node_index, bool is_full) override;
   Status SetNodeClockOffset(int node_index, TimeDelta offset) override;
   Status SnapshotNodeDisk(int node_index) override;
@@ -58,6 +60,7 @@ class SimulatedCluster : public ClusterDriver {
   void KillControlHost(int host_index) override;
   Status RestartControlHost(int host_index) override;
   void SetControlHostPaused(int host_index, bool is_paused) override;
+  void SetMetadataMemberStalled(int host_index, bool is_stalled) override;
   Status SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                            bool is_active) override;
   std::optional<ResourceSampleRecord> MeasureResources() override { return std::nullopt; }
@@ -93,8 +96,9 @@ class SimulatedCluster : public ClusterDriver {
     std::unique_ptr<MonitorProcess> process;
     bool is_paused = false;
     bool is_cut_off = false;
+    bool is_member_stalled = false;
 
-    bool IsVoting() const { return process && !is_paused && !is_cut_off; }
+    bool IsVoting() const { return process && !is_paused && !is_cut_off && !is_member_stalled; }
   };
 
   void StartNode(int node_index);

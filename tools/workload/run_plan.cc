@@ -158,7 +158,7 @@ Status AppendCalls(uint32_t group_index, size_t& speaker_turn_count, RunPlan& pl
   for (int call_number = 0; call_number < group.call_count; ++call_number) {
     PlanRandom random(workload.seed, fmt::format("call/{}/{}", group_index, call_number));
     PlannedCall& call = plan.calls.emplace_back();
-    call.call_id = CreateCallId(workload, group_index, call_number);
+    call.call_id = CreateCallId(workload, group.repeated_group_index.value_or(group_index), call_number);
     call.group_index = group_index;
     call.is_recorded = random.DrawBernoulli(group.recorded_share);
     call.start_time = random.DrawUniform(group.start);
@@ -235,7 +235,36 @@ Result<PlannedEvent> PlanEvent(const RunPlan& plan, size_t event_index) {
   return event;
 }
 
+void ExpelClient(RunTime time, PlannedClient& client) {
+  client.disconnect_time = client.GetDisconnectTime();
+  client.leave_time = std::clamp(time, client.join_time, client.leave_time);
+}
+
+void ApplyModeration(const PlannedEvent& event, RunPlan& plan) {
+  const RunTime time = event.definition.time;
+  for (const ClientIndex index : event.client_indexes) {
+    PlannedClient& client = plan.clients[index];
+    if (event.definition.action == EventAction::kRemoveParticipant) {
+      ExpelClient(time, client);
+    } else if (event.definition.action == EventAction::kMuteParticipant) {
+      std::optional<RunTime>& mute_time = event.definition.muted_source == SourceKind::kCamera
+                                              ? client.camera_mute_time
+                                              : client.microphone_mute_time;
+      mute_time = mute_time.value_or(time);
+    } else if (PlannedCall& call = plan.calls[client.call_index];
+               !std::exchange(call.is_ended_by_api, true)) {
+      call.end_time = time;
+      for (const ClientIndex member_index : call.client_indexes)
+        ExpelClient(time, plan.clients[member_index]);
+    }
+  }
+}
+
 }  // namespace
+
+std::string RunPlan::GetIdentity(ClientIndex client_index) const {
+  return fmt::format("{}-{}", GetName(clients[client_index].kind), client_index);
+}
 
 std::set<uint32_t> ListCallsNamedByEvents(const RunPlan& plan) {
   std::set<uint32_t> call_indexes;
@@ -258,6 +287,9 @@ Result<RunPlan> CreateRunPlan(const Workload& workload) {
     plan.events.push_back(*std::move(event));
   }
   std::ranges::stable_sort(plan.events, {}, [](const PlannedEvent& event) { return event.definition.time; });
+  for (const PlannedEvent& event : plan.events) {
+    if (IsModeration(event.definition.action)) ApplyModeration(event, plan);
+  }
   return plan;
 }
 

@@ -26,8 +26,16 @@ struct PlannedClient {
   bool is_muted = false;  // Sends no audio. The others send DTX outside their speaker turns.
   RunTime join_time{};
   RunTime leave_time{};  // The call's `end_time` for a client that stays.
+  // A client that moderation expels at `leave_time` tries to stay in the call until this time.
+  std::optional<RunTime> disconnect_time;
+  // When the API is asked to mute the source. The client goes on sending it.
+  std::optional<RunTime> microphone_mute_time;
+  std::optional<RunTime> camera_mute_time;
 
-  RONDE_SERIALIZE(call_index, kind, has_camera, has_screen, is_muted, join_time, leave_time)
+  RunTime GetDisconnectTime() const { return disconnect_time.value_or(leave_time); }
+
+  RONDE_SERIALIZE(call_index, kind, has_camera, has_screen, is_muted, join_time, leave_time, disconnect_time,
+                  microphone_mute_time, camera_mute_time)
 };
 
 struct SpeakerTurn {
@@ -39,15 +47,17 @@ struct SpeakerTurn {
 };
 
 struct PlannedCall {
-  CallId call_id;  // Valid and unique within the run.
+  CallId call_id;  // Valid. Only a later meeting of `CallGroup::repeated_group_index` shares it.
   uint32_t group_index = 0;
   bool is_recorded = false;  // From `start_time` to `end_time`.
   RunTime start_time{};
   RunTime end_time{};                       // At most the workload's duration.
   std::vector<ClientIndex> client_indexes;  // Ascending, and by join time.
   std::vector<SpeakerTurn> speaker_turns;   // Ordered and disjoint.
+  bool is_ended_by_api = false;             // At `end_time`.
 
-  RONDE_SERIALIZE(call_id, group_index, is_recorded, start_time, end_time, client_indexes, speaker_turns)
+  RONDE_SERIALIZE(call_id, group_index, is_recorded, start_time, end_time, client_indexes, speaker_turns,
+                  is_ended_by_api)
 };
 
 struct PlannedEvent {
@@ -67,6 +77,8 @@ struct RunPlan {
   std::vector<PlannedEvent> events;  // By time, then in file order.
 
   const CallGroup& GetGroup(const PlannedCall& call) const { return workload.groups[call.group_index]; }
+  // The subject of the client's join token.
+  std::string GetIdentity(ClientIndex client_index) const;
 
   RONDE_SERIALIZE(workload, calls, clients, events)
 };

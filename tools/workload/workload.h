@@ -82,10 +82,12 @@ struct CallGroup {
   std::optional<int> encoder_node;  // An index below `node_count`.
   int screen_layer_count = 1;       // With 2, a screen share also has the SDK's low-rate layer.
   bool stops_recordings = true;     // If false, the cluster must stop each recording when its call ends.
+  // An earlier group. Each call is a later meeting under the ID of that group's call with the same number.
+  std::optional<uint32_t> repeated_group_index;
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
-                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings)
+                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index)
 };
 
 enum class EventAction : uint8_t {
@@ -111,6 +113,12 @@ enum class EventAction : uint8_t {
   kSlowDisk,
   kPartitionMetadata,
   kSlowNode,
+  kStallWatch,
+  kStallMetadata,
+  kFailSync,
+  kRemoveParticipant,
+  kMuteParticipant,
+  kEndCall,
 };
 
 enum class EventTarget : uint8_t {
@@ -131,19 +139,30 @@ enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
 enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
-inline constexpr std::array<std::string_view, 22> kEventActionNames = {
-    "limit_link",         "impair_link",     "drop_link",         "skew_clock",     "request_keyframes",
-    "kill_node",          "pause_node",      "partition_node",    "drain_node",     "fill_disk",
-    "corrupt_disk",       "skew_node_clock", "kill_metadata",     "stop_metadata",  "impair_metadata",
-    "impair_network",     "partition_link",  "partition_control", "partition_zone", "slow_disk",
-    "partition_metadata", "slow_node"};
+inline constexpr std::array<std::string_view, 28> kEventActionNames = {
+    "limit_link",         "impair_link",      "drop_link",         "skew_clock",     "request_keyframes",
+    "kill_node",          "pause_node",       "partition_node",    "drain_node",     "fill_disk",
+    "corrupt_disk",       "skew_node_clock",  "kill_metadata",     "stop_metadata",  "impair_metadata",
+    "impair_network",     "partition_link",   "partition_control", "partition_zone", "slow_disk",
+    "partition_metadata", "slow_node",        "stall_watch",       "stall_metadata", "fail_sync",
+    "remove_participant", "mute_participant", "end_call"};
 inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
     "source", "relay",        "replica",           "oldest"};
 
 inline std::string_view GetName(EventAction action) { return kEventActionNames.at(ToInteger(action)); }
 inline std::string_view GetName(EventTarget target) { return kEventTargetNames.at(ToInteger(target)); }
-constexpr bool IsClientAction(EventAction action) { return action < EventAction::kKillNode; }
+// A request to the server API about the selected clients, or their calls.
+constexpr bool IsModeration(EventAction action) {
+  return action >= EventAction::kRemoveParticipant && action <= EventAction::kEndCall;
+}
+// True for each action that selects clients.
+constexpr bool IsClientAction(EventAction action) {
+  return action < EventAction::kKillNode || IsModeration(action);
+}
+constexpr bool SelectsControlHosts(EventAction action) {
+  return action == EventAction::kKillMetadata || action == EventAction::kStallMetadata;
+}
 constexpr bool NeedsSimulation(EventAction action) {
   return action >= EventAction::kStopMetadata && action <= EventAction::kSlowDisk;
 }
@@ -188,12 +207,13 @@ struct WorkloadEvent {
   EventTarget peer_target = EventTarget::kRandom;
   int peer_count = 1;  // Nodes for kPartitionLink, control hosts for kPartitionControl.
 
-  double slowdown_factor = 1;  // Of kSlowNode.
+  double slowdown_factor = 1;                         // Of kSlowNode.
+  SourceKind muted_source = SourceKind::kMicrophone;  // Of kMuteParticipant.
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
-                  duplicate_percent, peer_target, peer_count, slowdown_factor)
+                  duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

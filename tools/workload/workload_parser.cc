@@ -127,6 +127,19 @@ void ReadMembership(TomlReader& table, CallGroup& group) {
   }
 }
 
+void ReadRepeatedGroup(TomlReader& table, const Workload& workload, CallGroup& group) {
+  const std::string name = table.ReadString("repeats");
+  const auto earlier = std::ranges::find(workload.groups, name, &CallGroup::name);
+  if (earlier == workload.groups.end())
+    return table.ReportError("repeats", fmt::format("no earlier group is named {:?}", name));
+  group.repeated_group_index = earlier - workload.groups.begin();
+  if (earlier->repeated_group_index ||
+      std::ranges::count(workload.groups, group.repeated_group_index, &CallGroup::repeated_group_index) > 0)
+    table.ReportError("repeats", "a call ID can have only two meetings");
+  if (!earlier->length || earlier->start.max + earlier->length->max > group.start.min)
+    table.ReportError("repeats", fmt::format("a call of the group {:?} can end after start_s", name));
+}
+
 CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   CallGroup group;
   group.name = table.ReadString("name", fmt::format("group{}", workload.groups.size() + 1));
@@ -147,6 +160,7 @@ CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   group.join_spread = ReadSeconds(table, "join_spread_s", 0, ToSeconds(group.join_spread));
   if (table.HasKey("length_s")) group.length = ReadSecondsRange(table, "length_s", 0.001);
   group.churn_per_minute = table.ReadNumber("churn_per_minute", 0, 60, 0);
+  if (table.HasKey("repeats")) ReadRepeatedGroup(table, workload, group);
   if (table.HasKey("encoder_node")) {
     group.encoder_node = table.ReadInteger("encoder_node", 0, workload.cluster.node_count - 1);
   }
@@ -179,7 +193,7 @@ void ReadNodeSelection(TomlReader& table, const Workload& workload, WorkloadEven
     event.target = EventTarget::kZone;
     return;
   }
-  if (event.action == EventAction::kKillMetadata) {
+  if (SelectsControlHosts(event.action)) {
     event.count = table.ReadInteger("count", 1, kWorkloadControlHostCount, 1);
     return;
   }
@@ -262,6 +276,10 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
       break;
+    case EventAction::kMuteParticipant:
+      if (table.ReadChoice("source", {"microphone", "camera"}, 0) == 1)
+        event.muted_source = SourceKind::kCamera;
+      break;
     case EventAction::kSlowNode:
       event.slowdown_factor = table.ReadNumber("factor", 1, 1000);
       break;
@@ -288,6 +306,7 @@ WorkloadEvent ReadEvent(TomlReader& table, const Workload& workload) {
     ReadNodeSelection(table, workload, event);
   }
   ReadActionParameters(table, event);
+  if (IsModeration(event.action) && event.duration) table.ReportError("for_s", "the action has no undo");
   return event;
 }
 

@@ -173,6 +173,21 @@ class ProcessCluster final : public LocalCluster {
     return WriteFaultFile(node_index);
   }
 
+  Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override {
+    faults_.at(node_index).is_metadata_cut = is_partitioned;
+    return WriteFaultFile(node_index);
+  }
+
+  Status SetNodeWatchStalled(int node_index, bool is_stalled) override {
+    faults_.at(node_index).is_watch_stalled = is_stalled;
+    return WriteFaultFile(node_index);
+  }
+
+  Status SetNodeSyncFailing(int node_index, bool is_failing) override {
+    faults_.at(node_index).is_sync_failing = is_failing;
+    return WriteFaultFile(node_index);
+  }
+
   Status SnapshotNodeDisk(int node_index) override {
     return ReplaceDirectory(GetSnapshotPath(node_index), directory_ / GetNodeDiskPath(node_index));
   }
@@ -192,6 +207,9 @@ class ProcessCluster final : public LocalCluster {
   void KillControlHost(int host_index) override { SignalControlHost(host_index, SIGKILL); }
   void PauseControlHost(int host_index) override { SignalControlHost(host_index, SIGSTOP); }
   void ResumeControlHost(int host_index) override { SignalControlHost(host_index, SIGCONT); }
+  void SetEtcdMemberPaused(int host_index, bool is_paused) override {
+    etcd_members_.at(host_index).SendSignal(is_paused ? SIGSTOP : SIGCONT);
+  }
 
   Status RestartControlHost(int host_index) override {
     const Status status = etcd_members_.at(host_index).Start();

@@ -43,7 +43,7 @@ struct LocalClusterOptions {
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   // A killed node then falls silent, as if its machine had failed.
   bool should_kill_watchdogs = false;
-  // Required by `SetNodePartition`, `SetNodeDiskFull` and `SetNodeClockOffset`.
+  // Required by the `SetNode...` methods.
   bool enable_fault_injection = false;
   bool enable_thinned_calls = false;  // See NodeProcessConfig.
   // Without it, every user of this machine can read and change the cluster's metadata.
@@ -97,11 +97,14 @@ class LocalCluster {
   // Kills the node if it still runs, and starts it without waiting until it is ready.
   virtual Status RestartNode(int node_index, RestartDisk disk = RestartDisk::kKept) = 0;
 
-  // These three stay in effect across restarts. A partition cuts the node from other nodes and from the
+  // These stay in effect across restarts. A partition cuts the node from other nodes and from the
   // control hosts, not from clients.
   virtual Status SetNodePartition(int node_index, NodePartition partition) = 0;
   virtual Status SetNodeDiskFull(int node_index, bool is_full) = 0;
   virtual Status SetNodeClockOffset(int node_index, TimeDelta offset) = 0;
+  virtual Status SetNodeMetadataPartition(int node_index, bool is_partitioned) = 0;
+  virtual Status SetNodeWatchStalled(int node_index, bool is_stalled) = 0;
+  virtual Status SetNodeSyncFailing(int node_index, bool is_failing) = 0;
 
   // Copies the node's disk for RestartDisk::kSnapshot. Takes time in proportion to the stored data.
   virtual Status SnapshotNodeDisk(int node_index) = 0;
@@ -113,6 +116,7 @@ class LocalCluster {
   virtual void KillControlHost(int host_index) = 0;
   virtual void PauseControlHost(int host_index) = 0;
   virtual void ResumeControlHost(int host_index) = 0;
+  virtual void SetEtcdMemberPaused(int host_index, bool is_paused) = 0;  // The monitor runs.
   virtual Status RestartControlHost(int host_index) = 0;
 };
 

@@ -1,0 +1,106 @@
+// A fault excuses only what it can cause, and only for as long as the promises allow.
+
+#include <gmock/gmock.h>
+
+#include "tools/checker/example_history_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+class FaultExcuseTest : public testing::Test {
+ protected:
+  double CountViolations(const std::string& promise) {
+    return GetFigure(CreateRunReport(history_), "/violations/" + promise);
+  }
+
+  // Replaces the segments from `first_index` on, each 2 s long, by a gap marker.
+  void TruncateRecording(size_t first_index) {
+    RecordingHistory& recording = history_.recordings.front();
+    recording.polled_segments.clear();
+    recording.gaps.push_back(
+        {recording.segments[first_index].listing.start, recording.segments.back().listing.end});
+    recording.segments.resize(first_index);
+  }
+  void RefuseComposite(RunTime time, const std::string& reason) {
+    for (const ClientIndex index : {kFirstRoom, kSecondRoom})
+      history_.clients[index].slots_messages = {{time, {{kCompositeSource, true, "refuse", reason}}}};
+  }
+  void SetUsedSlots(uint32_t count_per_node) {
+    for (NodeSampleRecord& sample : history_.node_samples) sample.slots_used = count_per_node;
+  }
+
+  RunHistory history_ = CreateExampleHistory();
+};
+
+TEST_F(FaultExcuseTest, RecordingGapNeedsAFaultAndEndsFiveSecondsAfterIt) {
+  TruncateRecording(8);
+  EXPECT_EQ(CountViolations("recording"), 1);
+  AddNodeEvent(history_, EventAction::kSkewNodeClock, {.apply_time = 17s, .node_ids = {kFirstEncoder.id}});
+  EXPECT_EQ(CountViolations("recording"), 1);
+  AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 17s, .node_ids = {NodeId{3}}});
+  EXPECT_EQ(CountViolations("recording"), 0);
+  history_.node_events.back().apply_time = 14s;
+  EXPECT_EQ(CountViolations("recording"), 1);
+}
+
+TEST_F(FaultExcuseTest, RecordingGapMayLastWhileFewerThanThreeDisksWork) {
+  TruncateRecording(3);
+  AddNodeEvent(history_, EventAction::kFillDisk, {.apply_time = 7s, .node_ids = {NodeId{2}, NodeId{3}}});
+  EXPECT_EQ(CountViolations("recording"), 1);
+  AddNodeEvent(history_, EventAction::kFailSync, {.apply_time = 7s, .node_ids = {NodeId{4}}});
+  EXPECT_EQ(CountViolations("recording"), 0);
+}
+
+TEST_F(FaultExcuseTest, CorruptDiskExcusesOneCopy) {
+  AddNodeEvent(history_, EventAction::kCorruptDisk, {.apply_time = 5s, .node_ids = {NodeId{2}}});
+  history_.recordings.front().segments[1].copy_count = 2;
+  EXPECT_EQ(CountViolations("recording"), 0);
+  history_.recordings.front().segments[1].copy_count = 1;
+  EXPECT_EQ(CountViolations("recording"), 1);
+}
+
+TEST_F(FaultExcuseTest, FailoverReserveDoesNotExcuseARefusedFailover) {
+  history_ = CreateExampleHistory(4s);
+  RefuseComposite(11s, "encoder_budget_exhausted");
+  SetUsedSlots(20);
+  EXPECT_EQ(CountViolations("resume"), 2);
+  SetUsedSlots(24);
+  EXPECT_EQ(CountViolations("resume"), 0);
+}
+
+TEST_F(FaultExcuseTest, RefusalForBudgetNeedsAnExhaustedBudget) {
+  RefuseComposite(1s, "encoder_budget_exhausted");
+  SetUsedSlots(18);
+  EXPECT_GT(CountViolations("budget"), 0);
+  SetUsedSlots(20);
+  EXPECT_EQ(CountViolations("budget"), 0);
+}
+
+TEST_F(FaultExcuseTest, OneNodeWithoutEtcdIsNoOutage) {
+  RefuseComposite(5s, "control_plane_unavailable");
+  AddNodeEvent(history_, EventAction::kPartitionMetadata, {.apply_time = 4s, .node_ids = {NodeId{0}}});
+  EXPECT_GT(CountViolations("budget"), 0);
+  history_.node_events.back().node_ids = {NodeId{0}, NodeId{2}, NodeId{3}};
+  EXPECT_EQ(CountViolations("budget"), 0);
+}
+
+TEST_F(FaultExcuseTest, OnlyAFaultThatStopsTheEncoderExcusesAStall) {
+  for (const EventAction action :
+       {EventAction::kPauseNode, EventAction::kSkewNodeClock, EventAction::kFillDisk,
+        EventAction::kPartitionMetadata, EventAction::kDrainNode}) {
+    history_ = CreateExampleHistory();
+    for (const ClientIndex index : {kFirstRoom, kSecondRoom}) {
+      for (ReceivedFrameRecord* frame : SelectFrames(history_, index, kCompositeSource, 8s, 20s)) {
+        for (RunTime* time : {&frame->capture_time, &frame->exit_time, &frame->delivery_time}) *time += 180ms;
+      }
+    }
+    AddNodeEvent(history_, action, {.apply_time = 7s, .undo_time = 9s, .node_ids = {kFirstEncoder.id}});
+    const std::string summary = CreateRunReport(history_).summary;
+    EXPECT_EQ(summary.find("ms after the previous frame") == std::string::npos,
+              action == EventAction::kPauseNode)
+        << GetName(action);
+  }
+}
+
+}  // namespace
+}  // namespace ronde::tools

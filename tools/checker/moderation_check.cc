@@ -1,0 +1,96 @@
+#include <algorithm>
+
+#include "tools/checker/promise_checks.h"
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+// The capture time of the newest media of each source that a client received, directly, in a tile or in a
+// mix.
+using NewestCaptureTimes = std::map<PlannedSource, RunTime>;
+
+NewestCaptureTimes FindNewestCaptureTimes(const CallRecord& call, const ClientHistory& client) {
+  std::map<SourceId, RunTime> video_times;
+  const auto add_video = [&](SourceId source, RunTime time) {
+    video_times[source] = std::max(video_times[source], time);
+  };
+  for (const ReceivedFrameRecord& frame : client.received_frames)
+    add_video(client.streams[frame.stream_index].source, frame.capture_time);
+  for (const TileRecord& tile : client.tiles) add_video(client.sources[tile.source_index], tile.capture_time);
+
+  NewestCaptureTimes times;
+  for (const auto& [source_id, time] : video_times) {
+    const std::optional<PlannedSource> source = call.ResolveSource(source_id);
+    if (source && !source->IsComposite()) times[*source] = std::max(times[*source], time);
+  }
+  for (const ReceivedSpeechRecord& packet : client.received_speech) {
+    const std::optional<PlannedSource> source = call.ResolveSource(client.sources[packet.source_index]);
+    if (!source) continue;
+    const std::vector<SentSpeechRecord>& sent = call.history.clients[source->client_index].sent_speech;
+    const auto match =
+        std::ranges::lower_bound(sent, packet.packet_number, {}, &SentSpeechRecord::packet_number);
+    if (match != sent.end()) times[*source] = std::max(times[*source], match->capture_time);
+  }
+  return times;
+}
+
+bool IsForbidden(const WorkloadEvent& event, ClientIndex target_index, ClientIndex viewer_index,
+                 PlannedSource source) {
+  if (event.action == EventAction::kMuteParticipant)
+    return source == PlannedSource{target_index, event.muted_source};
+  return event.action == EventAction::kEndCall || viewer_index == target_index ||
+         source.client_index == target_index;
+}
+
+// A request may fail only while a fault lasts.
+void CheckAnswered(const CallRecord& call, const ModerationRecord& record, PromiseFindings& findings) {
+  const WorkloadEvent& event = call.plan.events[record.event_index].definition;
+  const RunTime end = record.success_time.value_or(call.plan.workload.duration);
+  findings.CheckFact(end <= event.time + kResumeDeadline || call.cluster.HasFault(end - kResumeDeadline, end),
+                     event.time, [&] {
+                       return fmt::format("{}: {} had no success for {:.0f} ms, without a fault {}",
+                                          call.DescribeViewer(record.client_index, event.time),
+                                          GetName(event.action), ToMilliseconds(end - event.time),
+                                          record.error);
+                     });
+}
+
+}  // namespace
+
+void CheckModeration(const CallRecord& call, const RecordingHistory* recording, PromiseFindings& findings) {
+  std::map<ClientIndex, NewestCaptureTimes> capture_times;
+  for (const ModerationRecord* record : ListModerations(call.history, call.call)) {
+    CheckAnswered(call, *record, findings);
+    if (!record->success_time) continue;
+    const WorkloadEvent& event = call.plan.events[record->event_index].definition;
+    const RunTime success_time = *record->success_time;
+    const auto describe = [&](const std::string& receiver, RunTime capture_time) {
+      return fmt::format("{} has media captured {:.0f} ms after {} of client={} succeeded", receiver,
+                         ToMilliseconds(capture_time - success_time), GetName(event.action),
+                         record->client_index);
+    };
+    for (const ClientIndex viewer_index : call.call.client_indexes) {
+      const auto [times, is_new] = capture_times.try_emplace(viewer_index);
+      if (is_new) times->second = FindNewestCaptureTimes(call, call.history.clients[viewer_index]);
+      for (const auto& entry : times->second) {
+        if (!IsForbidden(event, record->client_index, viewer_index, entry.first)) continue;
+        findings.CheckFact(entry.second <= success_time, success_time, [&] {
+          return describe(call.DescribeViewer(viewer_index, entry.second) + " " +
+                              call.DescribeSource(entry.first, entry.second),
+                          entry.second);
+        });
+      }
+    }
+    if (recording == nullptr || event.action != EventAction::kEndCall) continue;
+    RunTime newest_time{};
+    for (const ReadSegmentRecord& segment : recording->segments) {
+      for (const RecordedFrameRecord& frame : segment.frames)
+        newest_time = std::max(newest_time, frame.newest_tile_capture_time.value_or(newest_time));
+    }
+    findings.CheckFact(newest_time <= success_time, success_time,
+                       [&] { return describe("recording=" + recording->recording_id, newest_time); });
+  }
+}
+
+}  // namespace ronde::tools
