@@ -77,17 +77,17 @@ Result<int> GenerateKeyFile(const Path& path) {
   return 0;
 }
 
-Result<int> GenerateCertificates(const Path& directory, const std::vector<std::string>& ip_texts) {
-  std::vector<SocketAddress> addresses;
-  for (const std::string& text : ip_texts) {
-    const Result<SocketAddress> address = SocketAddress::FromIp(text, 0);
+Result<int> GenerateCertificates(const Path& directory, const std::vector<std::string>& hosts) {
+  std::vector<HostAddress> addresses;
+  for (const std::string& host : hosts) {
+    const Result<HostAddress> address = HostAddress::FromHost(host, 0);
     if (!address) return address.GetError();
     addresses.push_back(*address);
   }
   if (const Status status = GenerateEtcdCertificates(directory, addresses); !status) return status.GetError();
   fmt::print("{}: for all nodes and monitors\n", (directory / kEtcdClientDirectoryName).native());
-  for (const SocketAddress& address : addresses)
-    fmt::print("{}: for that etcd member\n", (directory / address.FormatIp()).native());
+  for (const HostAddress& address : addresses)
+    fmt::print("{}: for that etcd member\n", (directory / address.host).native());
   return 0;
 }
 
@@ -141,11 +141,11 @@ void AddCertificatesSubcommand(CLI::App& config) {
   CLI::App& generate =
       *config.add_subcommand("generate-etcd-certificates", "Create the certificates of etcd and its clients");
   const auto directory = std::make_shared<std::string>();
-  const auto ip_texts = std::make_shared<std::vector<std::string>>();
+  const auto hosts = std::make_shared<std::vector<std::string>>();
   generate.add_option("directory", *directory, "Output directory. Its existing certificates are kept.")
       ->required();
-  generate.add_option("ips", *ip_texts, "IP addresses of the control hosts")->required();
-  SetCommandHandler(generate, [directory, ip_texts] { return GenerateCertificates(*directory, *ip_texts); });
+  generate.add_option("hosts", *hosts, "IP addresses or DNS names of the control hosts")->required();
+  SetCommandHandler(generate, [directory, hosts] { return GenerateCertificates(*directory, *hosts); });
 }
 
 }  // namespace

@@ -1,2 +1,3 @@
 find_package(CURL REQUIRED)
-ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json OpenSSL::SSL CURL::libcurl)
+ronde_add_module(platform DEPENDS ronde_io ronde_auth ronde_config Boost::json Boost::url OpenSSL::SSL
+                                  CURL::libcurl)

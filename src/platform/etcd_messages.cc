@@ -64,9 +64,7 @@ json::object EncodeWrite(const MetadataWrite& write) {
   return {{write.value ? "request_put" : "request_delete_range", std::move(request)}};
 }
 
-}  // namespace
-
-HttpRequest MakeTransactionRequest(const MetadataTransaction& transaction) {
+json::object EncodeTransaction(const MetadataTransaction& transaction) {
   json::array comparisons;
   for (const MetadataCondition& condition : transaction.conditions) {
     const bool is_equal = condition.comparison == MetadataCondition::Comparison::kEqual;
@@ -80,27 +78,75 @@ HttpRequest MakeTransactionRequest(const MetadataTransaction& transaction) {
   for (const MetadataWrite& write : transaction.writes) success.push_back(EncodeWrite(write));
   for (const MetadataRange& range : transaction.reads) failure.push_back(EncodeRead(range));
   success.insert(success.end(), failure.begin(), failure.end());
-  return {.method = "POST",
-          .target = "/v3/kv/txn",
-          .body = json::serialize(json::object{{"compare", std::move(comparisons)},
-                                               {"success", std::move(success)},
-                                               {"failure", std::move(failure)}})};
+  return {
+      {"compare", std::move(comparisons)}, {"success", std::move(success)}, {"failure", std::move(failure)}};
 }
 
-Result<MetadataResponse> ParseTransactionResponse(const HttpResponse& response) try {
-  if (response.status != 200) return MakeResponseError(response.body);
-  const json::value body = json::parse(response.body);
-  MetadataResponse result{.conditions_held = GetField(body, "succeeded") == true,
-                          .revision = GetRevision(body.at("header"), "revision")};
-  for (const json::value& operation : GetArray(body, "responses")) {
+HttpRequest MakeRequest(const json::object& transaction) {
+  return {.method = "POST", .target = "/v3/kv/txn", .body = json::serialize(transaction)};
+}
+
+// A nested transaction has no revision in its own header.
+MetadataResponse ParseTransaction(const json::value& transaction, const json::value& header) {
+  MetadataResponse result{.conditions_held = GetField(transaction, "succeeded") == true,
+                          .revision = GetRevision(header, "revision")};
+  for (const json::value& operation : GetArray(transaction, "responses")) {
     const json::value& range = GetField(operation, "response_range");
     if (range.is_null()) continue;
     std::vector<MetadataEntry>& entries = result.reads.emplace_back();
     for (const json::value& entry : GetArray(range, "kvs")) entries.push_back(ParseEntry(entry));
   }
   return result;
+}
+
+Error MakeStatusError(const HttpResponse& response) {
+  if (!IsQuotaResponse(response)) return MakeResponseError(response.body);
+  return {ErrorCode::kResourceExhausted,
+          "etcd is out of space: its database has reached quota-backend-bytes"};
+}
+
+}  // namespace
+
+HttpRequest MakeTransactionRequest(const MetadataTransaction& transaction) {
+  return MakeRequest(EncodeTransaction(transaction));
+}
+
+HttpRequest MakeRangeRequest(const MetadataRange& range, Revision revision) {
+  json::object read = EncodeRead(range);
+  read.at("request_range").as_object()["revision"] = std::to_string(revision);
+  json::array reads;
+  reads.push_back(std::move(read));
+  return MakeRequest({{"success", std::move(reads)}});
+}
+
+Result<MetadataResponse> ParseTransactionResponse(const HttpResponse& response) try {
+  if (response.status != 200) return MakeStatusError(response);
+  const json::value body = json::parse(response.body);
+  return ParseTransaction(body, body.at("header"));
 } catch (const std::exception&) {
   return MakeResponseError(response.body);
+}
+
+HttpRequest MakeBatchRequest(const std::vector<MetadataTransaction>& transactions) {
+  json::array operations;
+  for (const MetadataTransaction& transaction : transactions)
+    operations.push_back(json::object{{"request_txn", EncodeTransaction(transaction)}});
+  return MakeRequest({{"success", std::move(operations)}});
+}
+
+Result<std::vector<MetadataResponse>> ParseBatchResponse(const HttpResponse& response) try {
+  if (response.status != 200) return MakeStatusError(response);
+  const json::value body = json::parse(response.body);
+  std::vector<MetadataResponse> results;
+  for (const json::value& operation : GetArray(body, "responses"))
+    results.push_back(ParseTransaction(operation.at("response_txn"), body.at("header")));
+  return results;
+} catch (const std::exception&) {
+  return MakeResponseError(response.body);
+}
+
+bool IsQuotaResponse(const HttpResponse& response) {
+  return response.status != 200 && response.body.find("database space exceeded") != std::string::npos;
 }
 
 bool IsNoLeaderResponse(const HttpResponse& response) {
@@ -118,7 +164,11 @@ HttpRequest MakeWatchRequest(const std::string& prefix, Revision start_revision)
 Result<std::vector<MetadataChanges>> ParseWatchResponse(std::string_view line) try {
   const json::value body = json::parse(line);
   const json::value& result = body.at("result");
-  if (GetField(result, "canceled") == true) return MakeResponseError(line);
+  if (GetField(result, "canceled") == true) {
+    const bool is_compacted = !GetField(result, "compact_revision").is_null();
+    return Error{is_compacted ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                 MakeResponseError(line).message};
+  }
   std::vector<MetadataChanges> changes;
   for (const json::value& event : GetArray(result, "events")) {
     MetadataEntry entry = ParseEntry(event.at("kv"));

@@ -11,23 +11,26 @@ namespace ronde {
 // The MetadataStore of an etcd cluster, through its v3 JSON gateway. It uses one member until that fails
 // or is slow. A transaction with writes is retried only if it cannot have been applied: a second attempt
 // could otherwise report failed conditions for a transaction that succeeded.
-class EtcdStore final : public MetadataStore {
+class EtcdStore final : public BatchMetadataStore {
  public:
   // `member_addresses` holds the client addresses of the members and is not empty.
-  EtcdStore(EventLoop& loop, std::vector<SocketAddress> member_addresses, std::optional<TlsClient> tls);
+  EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls);
 
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
+  void ExecuteBatch(std::vector<MetadataTransaction> transactions, BatchCallback callback) override;
   Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override;
 
  private:
-  struct PendingTransaction;
-  class Watch;
+  friend class EtcdWatch;
+  struct PendingRequest;
+  using ResponseCallback = std::function<void(const Result<HttpResponse>&)>;
 
-  void StartAttempt(const std::shared_ptr<PendingTransaction>& transaction);
+  void SendRequest(HttpRequest request, bool is_read_only, ResponseCallback callback);
+  void StartAttempt(const std::shared_ptr<PendingRequest>& request);
   void AvoidMember(size_t member_index);
 
   EventLoop& loop_;
-  const std::vector<SocketAddress> member_addresses_;
+  const std::vector<HostAddress> member_addresses_;
   size_t member_index_;
   HttpClient http_client_;
   CallbackGuard guard_;

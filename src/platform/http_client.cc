@@ -1,6 +1,7 @@
 #include "platform/http_client.h"
 
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/read.hpp>
@@ -36,7 +37,7 @@ class HttpClient::ConnectionPool {
   const std::map<std::string, std::string>& GetHeaders() const { return headers_; }
   const std::optional<TlsClient>& GetTls() const { return tls_; }
 
-  std::unique_ptr<NetworkStream> TakeConnection(const SocketAddress& server) {
+  std::unique_ptr<NetworkStream> TakeConnection(const HostAddress& server) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     while (!connections.empty()) {
       IdleConnection connection = std::move(connections.back());
@@ -51,7 +52,7 @@ class HttpClient::ConnectionPool {
     return nullptr;
   }
 
-  void ReturnConnection(const SocketAddress& server, std::unique_ptr<NetworkStream> stream) {
+  void ReturnConnection(const HostAddress& server, std::unique_ptr<NetworkStream> stream) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     if (connections.size() < kMaxIdleConnectionsPerServer) {
       connections.push_back({std::move(stream), ReadMonotonicClock() + kMaxIdleTime});
@@ -66,7 +67,7 @@ class HttpClient::ConnectionPool {
 
   const std::map<std::string, std::string> headers_;
   const std::optional<TlsClient> tls_;
-  std::map<SocketAddress, std::vector<IdleConnection>> idle_connections_;
+  std::map<HostAddress, std::vector<IdleConnection>> idle_connections_;
 };
 
 // One request and its response. Constructed on the loop's thread, and used on the network thread.
@@ -74,7 +75,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   using DataCallback = std::function<void(std::string_view)>;
 
-  Exchange(HttpClient& client, const SocketAddress& server, HttpRequest request, Callback callback,
+  Exchange(HttpClient& client, const HostAddress& server, HttpRequest request, Callback callback,
            DataCallback on_data)
       : loop_(client.loop_),
         pool_(client.pool_),
@@ -104,22 +105,48 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     beast::tcp_stream& tcp_stream = stream_->next_layer();
     timeout ? tcp_stream.expires_after(*timeout) : tcp_stream.expires_never();
     if (is_connected) return WriteRequest();
-    tcp_stream.async_connect(ToTcpEndpoint(server_), [self = shared_from_this()](beast::error_code error) {
+    const Result<SocketAddress> address = server_.ToSocketAddress();
+    if (!address) return ResolveAndConnect(timeout);
+    tcp_stream.async_connect(ToTcpEndpoint(*address), [self = shared_from_this()](beast::error_code error) {
       self->HandleConnect(error);
     });
   }
 
   void Cancel() {
+    is_cancelled_ = true;
     if (stream_) stream_->next_layer().close();
   }
 
  private:
+  // A running lookup cannot be interrupted, so the timeout abandons it.
+  void ResolveAndConnect(std::optional<TimeDelta> timeout) {
+    const auto timer = std::make_shared<asio::steady_timer>(stream_->get_executor());
+    const auto resolver = std::make_shared<tcp::resolver>(stream_->get_executor());
+    timeout ? timer->expires_after(*timeout) : timer->expires_at(asio::steady_timer::time_point::max());
+    timer->async_wait([self = shared_from_this(), resolver](beast::error_code error) {
+      if (error) return;
+      resolver->cancel();
+      self->Finish(beast::error::timeout);
+    });
+    resolver->async_resolve(server_.host, std::to_string(server_.port),
+                            [self = shared_from_this(), timer](beast::error_code error,
+                                                               const tcp::resolver::results_type& results) {
+                              if (timer->cancel() == 0) return;
+                              if (self->is_cancelled_) error = asio::error::operation_aborted;
+                              if (error) return self->Finish(error);
+                              self->stream_->next_layer().async_connect(
+                                  results, [self](beast::error_code connect_error, const tcp::endpoint&) {
+                                    self->HandleConnect(connect_error);
+                                  });
+                            });
+  }
+
   void HandleConnect(beast::error_code error) {
     if (!error) stream_->next_layer().socket().set_option(tcp::no_delay(true), error);
     if (error) return Finish(error);
     const std::optional<TlsClient>& tls = pool_->GetTls();
     if (!tls) return WriteRequest();
-    stream_->ConnectTls(*tls->context, tls->host_name.empty() ? server_.FormatIp() : tls->host_name,
+    stream_->ConnectTls(*tls->context, tls->host_name.empty() ? server_.host : tls->host_name,
                         [self = shared_from_this()](beast::error_code tls_error) {
                           tls_error ? self->Finish(tls_error) : self->WriteRequest();
                         });
@@ -149,7 +176,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     }
     http::response<http::string_body>& response = parser_.get();
     Result<HttpResponse> result =
-        error ? Result<HttpResponse>(MakeNetworkError("HTTP request to", server_, error))
+        error ? Result<HttpResponse>(MakeNetworkError("HTTP request to", server_.ToString(), error))
               : HttpResponse{.status = static_cast<int>(response.result_int()),
                              .content_type = response[http::field::content_type],
                              .body = std::move(response.body())};
@@ -160,7 +187,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   EventLoop& loop_;
   const std::shared_ptr<ConnectionPool> pool_;
-  const SocketAddress server_;
+  const HostAddress server_;
   Callback callback_;
   const DataCallback on_data_;
   std::unique_ptr<NetworkStream> stream_;  // Null before the start, and once it is back in the pool.
@@ -168,6 +195,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   http::request<http::string_body> request_;
   http::response_parser<http::string_body> parser_;
   bool was_sent_ = false;
+  bool is_cancelled_ = false;
 };
 
 HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> headers,
@@ -176,7 +204,7 @@ HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> heade
 
 HttpClient::~HttpClient() = default;
 
-void HttpClient::SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
+void HttpClient::SendRequest(const HostAddress& server, HttpRequest request, TimeDelta timeout,
                              Callback callback) {
   auto exchange = std::make_shared<Exchange>(*this, server, std::move(request),
                                              guard_.Bind(std::move(callback)), nullptr);
@@ -184,7 +212,7 @@ void HttpClient::SendRequest(const SocketAddress& server, HttpRequest request, T
              [exchange = std::move(exchange), timeout] { exchange->Start(timeout); });
 }
 
-Result<HttpResponse> HttpClient::SendRequestAndWait(const SocketAddress& server, HttpRequest request,
+Result<HttpResponse> HttpClient::SendRequestAndWait(const HostAddress& server, HttpRequest request,
                                                     TimeDelta timeout, bool* was_sent) {
   std::optional<Result<HttpResponse>> result;
   SendRequest(server, std::move(request), timeout, [&](Result<HttpResponse> response, bool was_request_sent) {
@@ -195,7 +223,7 @@ Result<HttpResponse> HttpClient::SendRequestAndWait(const SocketAddress& server,
   return std::move(*result);
 }
 
-Registration HttpClient::StreamResponse(const SocketAddress& server, HttpRequest request,
+Registration HttpClient::StreamResponse(const HostAddress& server, HttpRequest request,
                                         std::function<void(std::string_view)> on_data,
                                         std::function<void()> on_end) {
   // The registration owns `on_data`, because the exchange may be destroyed on the network thread.

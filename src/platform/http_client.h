@@ -7,11 +7,13 @@
 
 #include "base/io/http.h"
 #include "platform/event_loop.h"
+#include "platform/host_address.h"
 #include "platform/tls_client.h"
 
 namespace ronde {
 
-// An HTTP/1.1 client that reuses connections. Callbacks run on the loop's thread while the client exists.
+// An HTTP/1.1 client that reuses connections, and resolves a DNS name for each new one.
+// Callbacks run on the loop's thread while the client exists.
 class HttpClient {
  public:
   // If `was_sent` is false, the server cannot have received the request, so any request may be retried.
@@ -22,14 +24,14 @@ class HttpClient {
                       std::optional<TlsClient> tls = {});
   ~HttpClient();
 
-  void SendRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);
+  void SendRequest(const HostAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);
 
   // Runs the loop until the response has arrived. For callers outside the loop.
-  Result<HttpResponse> SendRequestAndWait(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
+  Result<HttpResponse> SendRequestAndWait(const HostAddress& server, HttpRequest request, TimeDelta timeout,
                                           bool* was_sent = nullptr);
 
   // Passes the body of an open-ended response to `on_data` as it arrives, and then calls `on_end`.
-  Registration StreamResponse(const SocketAddress& server, HttpRequest request,
+  Registration StreamResponse(const HostAddress& server, HttpRequest request,
                               std::function<void(std::string_view)> on_data, std::function<void()> on_end);
 
  private:

@@ -275,7 +275,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(EventLoop& loop, const Soc
         loop, address, std::move(tls_context),
         server->guard_.Bind([&service](const auto& function) { function(service); }), limits);
   } catch (const boost::system::system_error& error) {
-    return MakeNetworkError("cannot listen on TCP address", address, error.code());
+    return MakeNetworkError("cannot listen on TCP address", address.ToString(), error.code());
   }
   server->local_address_ = {address.ip, server->listener_->GetPort()};
   server->listener_->PostToNetworkThread(&Listener::AcceptConnection);

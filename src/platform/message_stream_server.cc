@@ -256,7 +256,7 @@ Result<std::unique_ptr<MessageStreams>> ListenForMessageStreams(EventLoop& loop,
       state->acceptor.set_option(asio::socket_base::reuse_address(true), error) ||
       state->acceptor.bind(endpoint, error) ||
       state->acceptor.listen(asio::socket_base::max_listen_connections, error)) {
-    return MakeNetworkError("listen on", address, error);
+    return MakeNetworkError("listen on", address.ToString(), error);
   }
   return {std::make_unique<MessageStreamServer>(state)};
 }

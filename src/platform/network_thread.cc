@@ -28,12 +28,11 @@ SocketAddress FromTcpEndpoint(const boost::asio::ip::tcp::endpoint& endpoint) {
   return FromNativeAddress(address);
 }
 
-Error MakeNetworkError(std::string_view operation, const SocketAddress& server,
+Error MakeNetworkError(std::string_view operation, std::string_view server,
                        const boost::system::error_code& error) {
   const bool is_timeout = error == boost::beast::error::timeout;
-  return Error{
-      is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-      fmt::format("{} {}: {}", operation, server.ToString(), is_timeout ? "timeout" : error.message())};
+  return Error{is_timeout ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+               fmt::format("{} {}: {}", operation, server, is_timeout ? "timeout" : error.message())};
 }
 
 }  // namespace ronde

@@ -29,7 +29,7 @@ boost::asio::ip::tcp::endpoint ToTcpEndpoint(const SocketAddress& address);
 SocketAddress FromTcpEndpoint(const boost::asio::ip::tcp::endpoint& endpoint);
 
 // Returns kTimeout or kUnavailable, with the message "OPERATION SERVER: description".
-Error MakeNetworkError(std::string_view operation, const SocketAddress& server,
+Error MakeNetworkError(std::string_view operation, std::string_view server,
                        const boost::system::error_code& error);
 
 }  // namespace ronde

@@ -157,7 +157,9 @@ void Connection::FinishHandshake(beast::error_code error) {
   if (error) {
     return loop_.PostBackgroundTask(
         [on_open = std::move(on_open_),
-         failure = MakeNetworkError("WebSocket handshake with", server_, error)] { on_open(failure); });
+         failure = MakeNetworkError("WebSocket handshake with", server_.ToString(), error)] {
+          on_open(failure);
+        });
   }
   GetTcpStream().expires_never();
   stream_.set_option(beast::websocket::stream_base::timeout{kCloseTimeout, kIdleTimeout, true});

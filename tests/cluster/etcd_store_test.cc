@@ -1,16 +1,7 @@
-#include "platform/etcd_store.h"
-
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-
 #include <csignal>
-#include <deque>
-#include <optional>
 
-#include "platform/child_process.h"
-#include "platform/files.h"
-#include "server/configuration/etcd_certificates.h"
-#include "server/local_cluster/process_commands.h"
+#include "platform/http_server.h"
+#include "tests/cluster/etcd_cluster_test_support.h"
 
 namespace ronde::tools {
 namespace {
@@ -18,49 +9,7 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::Field;
 
-constexpr TimeDelta kTimeout = 30s;
-constexpr int kMemberCount = 3;
-
-class EtcdStoreTest : public ::testing::Test {
- protected:
-  void SetUp() override {
-    for (int index = 0; index < kMemberCount; ++index) {
-      members.emplace_back(
-          MakeEtcdCommand(directory.GetPath(), layout, index, EtcdTlsScope::kClientsAndPeers),
-          directory.GetPath() / fmt::format("etcd-{}.log", index));
-      ASSERT_TRUE(members.back().Start());
-    }
-    WriteWithRetries({"ready", ""});
-  }
-
-  Result<MetadataResponse> ExecuteAndWait(MetadataTransaction transaction) {
-    std::optional<Result<MetadataResponse>> result;
-    store.ExecuteTransaction(std::move(transaction),
-                             [&](Result<MetadataResponse> response) { result = std::move(response); });
-    RONDE_CHECK(loop.RunUntil([&] { return result.has_value(); }, kTimeout));
-    return *std::move(result);
-  }
-
-  std::optional<TlsClient> CreateClientTls(std::string_view directory_name) const {
-    const std::filesystem::path path = directory.GetPath() / directory_name;
-    RONDE_CHECK(GenerateEtcdCertificates(path, layout.etcd_client_addresses).IsOk());
-    return *LoadEtcdTls(path / kEtcdClientDirectoryName);
-  }
-
-  void WriteWithRetries(const MetadataWrite& write) {
-    const Timestamp deadline = loop.GetNow() + kTimeout;
-    while (!ExecuteAndWait({.writes = {write}})) ASSERT_LT(loop.GetNow(), deadline);
-  }
-
-  const TemporaryDirectory directory;
-  PortReservations reservations;
-  const ClusterLayout layout =
-      *PrepareClusterLayout(directory.GetPath(), kMemberCount, 0, 20000, reservations);
-  std::deque<ChildProcess> members;
-  EventLoop loop;
-  const std::optional<TlsClient> tls = CreateClientTls(kEtcdTlsDirectoryName);
-  EtcdStore store{loop, layout.etcd_client_addresses, tls};
-};
+class EtcdStoreTest : public EtcdClusterTest {};
 
 TEST_F(EtcdStoreTest, AppliesWritesOnlyIfConditionsHold) {
   const std::string binary_value("\0\xff\n", 3);
@@ -127,6 +76,104 @@ TEST_F(EtcdStoreTest, WatchFollowsChangesWhileEachMemberIsPausedOrKilled) {
     ASSERT_TRUE(loop.RunUntil([&] { return entries.empty(); }, kTimeout));
     ASSERT_TRUE(member.Start());
   }
+}
+
+TEST_F(EtcdStoreTest, BatchAnswersEachTransactionAtOneRevision) {
+  std::optional<Result<std::vector<MetadataResponse>>> responses;
+  store.ExecuteBatch({{.conditions = {{"a", 0}}, .writes = {{"a", "1"}}, .reads = {{"a"}}},
+                      {.conditions = {{"ready", 0}}, .writes = {{"b", "2"}}, .reads = {{"b"}, {"ready"}}}},
+                     [&](auto result) { responses = std::move(result); });
+  ASSERT_TRUE(loop.RunUntil([&] { return responses.has_value(); }, kTimeout));
+  const MetadataResponse& first = (*responses)->at(0);
+  const MetadataResponse& second = (*responses)->at(1);
+  EXPECT_TRUE(first.conditions_held);
+  EXPECT_EQ(first.reads.at(0).at(0).revision, first.revision);
+  EXPECT_FALSE(second.conditions_held);
+  EXPECT_THAT(second.reads, ElementsAre(::testing::IsEmpty(), ::testing::SizeIs(1)));
+}
+
+TEST_F(EtcdStoreTest, SnapshotOfManyKeysIsCompleteAndWatchResumesWithoutAnother) {
+  constexpr size_t kKeyCount = 5000;
+  for (size_t first_index = 0; first_index < kKeyCount; first_index += 100) {
+    MetadataTransaction transaction;
+    for (size_t index = first_index; index < first_index + 100; ++index)
+      transaction.writes.push_back({std::to_string(index), "value"});
+    ASSERT_TRUE(ExecuteAndWait(transaction));
+  }
+  std::vector<MetadataChanges> deliveries;
+  const Registration watch =
+      store.WatchPrefix("", [&](const MetadataChanges& changes) { deliveries.push_back(changes); });
+  ASSERT_TRUE(loop.RunUntil([&] { return !deliveries.empty(); }, kTimeout));
+  EXPECT_EQ(deliveries[0].updated.size(), kKeyCount + 1);
+  for (ChildProcess& member : members) {
+    member.KillAndWait();
+    const Revision revision = WriteWithRetries({"key", "value"});
+    ASSERT_TRUE(loop.RunUntil([&] { return deliveries.back().revision >= revision; }, kTimeout));
+    ASSERT_TRUE(member.Start());
+  }
+  for (size_t index = 1; index < deliveries.size(); ++index) {
+    EXPECT_FALSE(deliveries[index].is_snapshot);
+    EXPECT_EQ(deliveries[index].revision, deliveries[index - 1].revision + 1);
+  }
+}
+
+// Passes requests on to a member, but never answers a watch.
+struct StalledMember : HttpService {
+  StalledMember(HttpClient& http_client, const SocketAddress& member)
+      : client(http_client), address(member) {}
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) override {
+    if (request.target == "/v3/watch") ++watch_count;
+    if (request.target == "/v3/watch" || (is_disk_stalled && request.target != "/version"))
+      return held_responders.push_back(std::move(responder));
+    client.SendRequest(address, {.method = request.method, .target = request.target, .body = request.body},
+                       1s, [responder](const Result<HttpResponse>& response, bool) {
+                         responder(response ? *response : HttpResponse{.status = 503});
+                       });
+  }
+  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
+
+  HttpClient& client;
+  const SocketAddress address;
+  bool is_disk_stalled = false;
+  int watch_count = 0;
+  std::vector<HttpResponder> held_responders;
+};
+
+TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
+  for (const bool is_disk_stalled : {false, true}) {
+    HttpClient client(loop, {}, tls);
+    std::deque<StalledMember> relays;
+    std::vector<std::unique_ptr<HttpServer>> servers;
+    std::vector<HostAddress> addresses;
+    for (const SocketAddress& member : layout.etcd_client_addresses) {
+      servers.push_back(*HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"),
+                                           relays.emplace_back(client, member)));
+      addresses.emplace_back("localhost", servers.back()->GetLocalAddress().port);
+    }
+    EtcdStore relayed_store(loop, addresses, std::nullopt);
+    Revision watched_revision = 0;
+    const Registration watch = relayed_store.WatchPrefix(
+        "watched/", [&](const MetadataChanges& changes) { watched_revision = changes.revision; });
+    const auto find_watched_relay = [&] { return std::ranges::find(relays, 1, &StalledMember::watch_count); };
+    ASSERT_TRUE(loop.RunUntil([&] { return find_watched_relay() != relays.end(); }, kTimeout));
+    find_watched_relay()->is_disk_stalled = is_disk_stalled;
+    const Revision revision = WriteWithRetries({"watched/key", "value"});
+    EXPECT_TRUE(loop.RunUntil([&] { return watched_revision >= revision; }, kTimeout)) << is_disk_stalled;
+  }
+}
+
+TEST_F(EtcdStoreTest, FullQuotaHasItsOwnError) {
+  for (int index = 0; index < kMemberCount; ++index) {
+    std::vector<std::string> command = GetMemberCommand(index);
+    command.emplace_back("--quota-backend-bytes=200000");
+    members[index].SetCommand(command);
+    ASSERT_TRUE(members[index].Start());
+  }
+  WriteWithRetries({"ready", ""});
+  const Result<MetadataResponse> response = ExecuteAndWait({.writes = {{"key", std::string(300'000, 'x')}}});
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.GetError().code, ErrorCode::kResourceExhausted) << response.GetError().message;
 }
 
 TEST_F(EtcdStoreTest, FailsReadsAndWritesWithoutQuorum) {

@@ -37,7 +37,8 @@ void MetadataLimiter::Store::ExecuteTransaction(MetadataTransaction transaction,
 }
 
 void MetadataLimiter::SendRequests() {
-  const size_t window = std::max<size_t>(kClusterWindow / std::max<size_t>(get_node_count_(), 1), 1);
+  const size_t window =
+      std::clamp<size_t>(kClusterWindow / std::max<size_t>(get_node_count_(), 1), 1, kMaxWindow);
   while (in_flight_count_ < window) {
     const bool are_reads_next =
         !read_queue_.empty() &&

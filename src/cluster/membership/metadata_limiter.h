@@ -11,11 +11,13 @@ namespace ronde {
 // Bounds the transactions that one node has in flight to its share of what etcd answers in time. When a zone
 // of a large cluster fails, the nodes would otherwise queue ten seconds of work in etcd, all of which times
 // out and is sent again. Transactions wait here instead, where reads merge into one transaction, and where
-// one that expires has cost etcd nothing. The share of a node in a small cluster is more than it ever uses.
+// one that expires has cost etcd nothing.
 class MetadataLimiter {
  public:
   // Of the whole cluster: about 0.2 s of etcd's writes.
   static constexpr size_t kClusterWindow = 1024;
+  // Each transaction in flight needs a TLS connection, whose handshake costs as much as 30 transactions.
+  static constexpr size_t kMaxWindow = 4;
   // A transaction that has waited this long fails with kUnavailable.
   static constexpr TimeDelta kQueueTimeout = 500ms;
 

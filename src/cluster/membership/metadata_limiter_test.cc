@@ -32,11 +32,13 @@ class MetadataLimiterTest : public testing::Test {
   std::vector<std::string> outcomes_;
 };
 
-TEST_F(MetadataLimiterTest, NodeOfSmallClusterDoesNotWait) {
+TEST_F(MetadataLimiterTest, NodeOfSmallClusterKeepsFewTransactionsInFlight) {
   node_count_ = 5;
   for (int count = 0; count < 200; ++count) Write(limiter_.GetBackgroundStore(), "a");
   world_.RunFor(2ms);
-  EXPECT_EQ(outcomes_.size(), 200);
+  EXPECT_EQ(outcomes_.size(), MetadataLimiter::kMaxWindow);
+  world_.RunFor(100ms);
+  EXPECT_EQ(outcomes_, std::vector<std::string>(200, "a"));
 }
 
 TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {

@@ -76,7 +76,7 @@ Status IssueCertificate(const Path& directory, const CertificateProfile& profile
 
 }  // namespace
 
-Status GenerateEtcdCertificates(const Path& directory, const std::vector<SocketAddress>& member_addresses) {
+Status GenerateEtcdCertificates(const Path& directory, const std::vector<HostAddress>& member_addresses) {
   const Path authority_directory = directory / "authority";
   if (std::filesystem::exists(directory / kEtcdClientDirectoryName) &&
       !std::filesystem::exists(authority_directory)) {
@@ -96,12 +96,13 @@ Status GenerateEtcdCertificates(const Path& directory, const std::vector<SocketA
   SSL_CTX* issuer = (*authority)->context->native_handle();
   status = IssueCertificate(directory / kEtcdClientDirectoryName,
                             {"ronde-etcd-client", {{NID_ext_key_usage, "clientAuth"}}}, issuer);
-  for (const SocketAddress& address : member_addresses) {
+  for (const HostAddress& address : member_addresses) {
     // A member is also a client: of the other members, and of itself in the JSON gateway.
     const CertificateProfile profile{
         std::string(kMemberCommonName),
-        {{NID_ext_key_usage, "serverAuth,clientAuth"}, {NID_subject_alt_name, "IP:" + address.FormatIp()}}};
-    if (status) status = IssueCertificate(directory / address.FormatIp(), profile, issuer);
+        {{NID_ext_key_usage, "serverAuth,clientAuth"},
+         {NID_subject_alt_name, (address.ToSocketAddress() ? "IP:" : "DNS:") + address.host}}};
+    if (status) status = IssueCertificate(directory / address.host, profile, issuer);
   }
   return status;
 }

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/io/socket_address.h"
+#include "platform/host_address.h"
 #include "platform/tls_client.h"
 
 // Mutual TLS with etcd. Each party has a directory with ca.pem, certificate.pem and key.pem.
@@ -15,9 +15,9 @@ namespace ronde {
 inline constexpr std::string_view kEtcdClientDirectoryName = "client";
 
 // Creates in `directory` those that are missing of: "authority", kEtcdClientDirectoryName, and a directory
-// for each member, named by its IP address.
+// for each member, named by its host.
 Status GenerateEtcdCertificates(const std::filesystem::path& directory,
-                                const std::vector<SocketAddress>& member_addresses);
+                                const std::vector<HostAddress>& member_addresses);
 
 // Returns nothing if `client_directory` is empty.
 Result<std::optional<TlsClient>> LoadEtcdTls(const std::filesystem::path& client_directory);

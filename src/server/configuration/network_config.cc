@@ -36,6 +36,25 @@ SocketAddress ParseAddress(TomlReader& reader, std::string_view key, const std::
   return *address;
 }
 
+template <typename Address>
+std::vector<Address> ReadAddressList(TomlReader& reader, std::string_view key,
+                                     const std::function<Address(const std::string&)>& parse_address) {
+  std::vector<Address> addresses;
+  for (const std::string& text : reader.ReadStrings(key)) {
+    const Address address = parse_address(text);
+    // A repeated monitor would count twice towards a majority.
+    if (std::ranges::count(addresses, address) > 0)
+      reader.ReportError(key, fmt::format("{:?} is repeated", text));
+    addresses.push_back(address);
+  }
+  if (!reader.HasKey(key)) {
+    reader.ReadString(key);  // Records the key as missing.
+  } else if (addresses.empty()) {
+    reader.ReportError(key, "expected at least one address");
+  }
+  return addresses;
+}
+
 SocketAddress ReadListenAddress(TomlReader& reader, std::string_view key) {
   return ParseAddress(reader, key, reader.ReadString(key), /*allows_wildcard=*/true);
 }
@@ -112,20 +131,17 @@ SocketAddress ReadAddress(TomlReader& reader, std::string_view key) {
 }
 
 std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key) {
-  std::vector<SocketAddress> addresses;
-  for (const std::string& text : reader.ReadStrings(key)) {
-    const SocketAddress address = ParseAddress(reader, key, text);
-    // A repeated monitor would count twice towards a majority.
-    if (std::ranges::count(addresses, address) > 0)
-      reader.ReportError(key, fmt::format("{:?} is repeated", text));
-    addresses.push_back(address);
-  }
-  if (!reader.HasKey(key)) {
-    reader.ReadString(key);  // Records the key as missing.
-  } else if (addresses.empty()) {
-    reader.ReportError(key, "expected at least one address");
-  }
-  return addresses;
+  return ReadAddressList<SocketAddress>(
+      reader, key, [&](const std::string& text) { return ParseAddress(reader, key, text); });
+}
+
+std::vector<HostAddress> ReadHostAddresses(TomlReader& reader, std::string_view key) {
+  return ReadAddressList<HostAddress>(reader, key, [&](const std::string& text) -> HostAddress {
+    if (SocketAddress::Parse(text)) return ParseAddress(reader, key, text);
+    const Result<HostAddress> address = HostAddress::Parse(text);
+    if (!address) reader.ReportError(key, address.GetError().message);
+    return address ? *address : SocketAddress();
+  });
 }
 
 NetworkConfig ReadNetworkConfig(TomlReader& reader, const Path& directory) {

@@ -6,6 +6,7 @@
 
 #include "base/auth/turn_credentials.h"
 #include "base/config/toml_reader.h"
+#include "platform/host_address.h"
 #include "platform/media_socket.h"
 #include "platform/tls_context.h"
 
@@ -32,5 +33,7 @@ NetworkConfig ReadNetworkConfig(TomlReader& reader, const std::filesystem::path&
 // These record an error unless the value is "IP:PORT" with a specific IP address and port.
 SocketAddress ReadAddress(TomlReader& reader, std::string_view key);
 std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key);
+// Also accepts DNS names.
+std::vector<HostAddress> ReadHostAddresses(TomlReader& reader, std::string_view key);
 
 }  // namespace ronde

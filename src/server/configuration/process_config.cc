@@ -23,12 +23,13 @@ std::string ReadNonEmptyString(TomlReader& reader, std::string_view key) {
 
 ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
   ClusterAccess access{directory / ReadNonEmptyString(reader, "key_file"),
-                       ReadAddresses(reader, "etcd_addresses"), ReadAddresses(reader, "monitor_addresses")};
+                       ReadHostAddresses(reader, "etcd_addresses"),
+                       ReadAddresses(reader, "monitor_addresses")};
   if (reader.HasKey("etcd_tls_directory")) {
     const auto tls = LoadEtcdTls(directory / ReadNonEmptyString(reader, "etcd_tls_directory"));
     if (tls) access.etcd_tls = *tls;
     if (!tls) reader.ReportError("etcd_tls_directory", tls.GetError().message);
-  } else if (!std::ranges::all_of(access.etcd_addresses, &SocketAddress::IsLoopback)) {
+  } else if (!std::ranges::all_of(access.etcd_addresses, &HostAddress::IsLoopback)) {
     reader.ReportError("etcd_addresses",
                        "an address other than loopback needs mutual TLS: set etcd_tls_directory to the "
                        "directory \"client\" from `ronde config generate-etcd-certificates`");

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/auth/cluster_keys.h"
+#include "platform/host_address.h"
 #include "platform/tls_client.h"
 #include "server/configuration/sip_config.h"
 #include "server/node/node_config.h"
@@ -18,7 +19,7 @@ inline constexpr std::string_view kThinnedCallPrefix = "thinned.";
 // What every process needs to find and trust the cluster.
 struct ClusterAccess {
   std::filesystem::path key_file;
-  std::vector<SocketAddress> etcd_addresses;
+  std::vector<HostAddress> etcd_addresses;
   std::vector<SocketAddress> monitor_addresses;
   std::optional<TlsClient> etcd_tls;  // Absent only if all members are on loopback.
 };

@@ -235,7 +235,8 @@ class ProcessCluster final : public LocalCluster {
     etcd_client_.emplace(loop_);
     if (!options_.enable_etcd_tls) return kOk;
     const Path tls_directory = directory_ / kEtcdTlsDirectoryName;
-    Status status = GenerateEtcdCertificates(tls_directory, layout_.etcd_client_addresses);
+    Status status = GenerateEtcdCertificates(
+        tls_directory, {layout_.etcd_client_addresses.begin(), layout_.etcd_client_addresses.end()});
     const bool is_cluster_new = !exists(directory_ / "etcd-0");
     for (int index = 0; status && is_cluster_new && index < kControlHostCount; ++index)
       status = WriteWholeFile(GetPeerTlsMarkerPath(index), "");
