@@ -19,7 +19,7 @@ void FakeMembership::RevokeNode(NodeIdentity node) {
 void FakeMembership::SetDrainState(NodeId node_id, DrainState state) {
   NodeRecord& node = *std::ranges::find(live_nodes_, node_id, GetNodeId);
   node.drain_state = state;
-  NotifyNodeDraining(node);
+  NotifySchedulabilityChanged(node);
 }
 
 void FakeMembership::SetLease(bool has_lease) {

@@ -18,6 +18,7 @@ class FakeMembership : public Membership {
   void SetDrainState(NodeId node_id, DrainState state);
   void SetLease(bool has_lease);
   void SetControlPlaneReachable(bool is_reachable) { is_control_plane_reachable_ = is_reachable; }
+  void SetViewVersion(ViewVersion version) { view_version_ = version; }
   void SetLoad(NodeId node_id, NodeLoad load) { loads_[node_id] = load; }
 
   const NodeRecord& GetSelf() const override { return self_; }
@@ -26,6 +27,8 @@ class FakeMembership : public Membership {
   bool HasLease() const override { return has_lease_; }
   Timestamp GetLeaseExpiryTime() const override { return has_lease_ ? Timestamp::max() : Timestamp::min(); }
   bool IsControlPlaneReachable() const override { return is_control_plane_reachable_; }
+  ViewVersion GetViewVersion() const override { return view_version_; }
+  bool HasCurrentView() const override { return true; }
   void SetLocalSlotsUsed(int slots_used) override { loads_[self_.identity.id].slots_used = slots_used; }
   void SetLocalParticipantCount(int participant_count) override {
     loads_[self_.identity.id].participant_count = participant_count;
@@ -37,6 +40,7 @@ class FakeMembership : public Membership {
   std::vector<NodeRecord> live_nodes_;
   std::set<NodeIdentity> revoked_nodes_;
   std::map<NodeId, NodeLoad> loads_;
+  ViewVersion view_version_{};
   bool has_lease_ = true;
   bool is_control_plane_reachable_ = true;
 };

@@ -243,15 +243,18 @@ TEST_F(ServerApiTest, RoomThatIsRemovedWhileItsNodeIsDownIsHungUpByItsStandby) {
   EXPECT_THAT(ListIdentities(), IsEmpty());
 }
 
-TEST_F(ServerApiTest, RemovalNamesEdgeThatHasNotAppliedIt) {
+TEST_F(ServerApiTest, RemovalFailsAndNamesEdgeThatHasNotAppliedIt) {
   Join("alice", 0);
   api_node_index_ = FindController();
   const int edge_index = (api_node_index_ + 1) % kNodeCount;
   ScriptedParticipant& bob = Join("bob", edge_index);
   world_.RunFor(100ms);
+  // Without the monitors, the edge is not revoked.
+  for (int index = 0; index < 5; ++index) cluster_.SetControlHostPaused(index, true);
+  world_.GetMetadataService().SetAvailable(true);
   cluster_.SetNodePaused(edge_index, true);
-  EXPECT_EQ(RequestJson("POST", "/v1/calls/call/participants/bob/remove").at("unreachable_nodes"),
-            json::array{edge_index});
+  EXPECT_THAT(json::serialize(RequestJson("POST", "/v1/calls/call/participants/bob/remove", "", 503)),
+              HasSubstr(fmt::format("node_ids=[{}]", edge_index)));
   cluster_.SetNodePaused(edge_index, false);
   EXPECT_EQ(WaitForEviction(bob), "removed");
 }

@@ -85,6 +85,30 @@ add_mutation_test(
   writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
   pipeline/encoding/rendition_output.cc "if (environment_.membership.HasLease())" "if (true)")
 
+add_mutation_test(
+  view_relay membership_test MetadataAccessTest.MonitorsRelayChangesThatWatchDoesNotDeliver
+  cluster/membership/view_follower.cc "fetch_timer_.StartAfter(kFetchDelay)" "fetch_timer_.Stop()")
+add_mutation_test(
+  healthy_store_before_detachment membership_test
+  MetadataAccessTest.DetachesNobodyForOutageOrOverloadOfWholeStore cluster/membership/view_server.cc
+  "if (!is_healthy)" "if (false)")
+add_mutation_test(
+  superseded_controller encoding_test RenditionHostTest.RejectsControllerThatItsOwnViewHasSuperseded
+  cluster/membership/membership.cc "sender_version < GetViewVersion()" "false")
+add_mutation_test(
+  newer_requester encoding_test RenditionHostTest.RejectsControllerWithOlderViewThanLastRequester
+  pipeline/encoding/rendition_host.cc "entry->second->request.view_version > view_version" "false")
+add_mutation_test(
+  unknown_edges integration_test StaleViewTest.NewControllerDoesNotConfirmRemovalForEdgeThatHasNotReported
+  gateway/api/settings_publisher.cc "response->may_have_unknown_edges" "false")
+add_mutation_test(
+  pending_settings integration_test StaleViewTest.RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect
+  gateway/api/settings_publisher.cc "!context_.membership.IsResponsibleFor(kReconcilerKey)" "true")
+add_mutation_test(
+  maintenance_sequence integration_test StaleViewTest.ConcurrentDecommissionsLeaveThreeNodes
+  server/node/maintenance_routes.cc "transaction.writes.push_back({std::string(kSequenceKey), \"\"})"
+  "static_cast<void>(0)")
+
 # Stale writes in a whole cluster. Each workload expects that edges and stores rejected some, and no violation.
 add_mutated_source(recorder_lease_check recording/writer/recording_writer.cc "context_.membership.HasLease()"
                    "true")

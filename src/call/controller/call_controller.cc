@@ -216,12 +216,14 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
   return description;
 }
 
-bool CallController::RunMaintenance() {
+bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
   if (!settings_loader_.IsReady()) return true;
   const Timestamp now = context_.scheduler.GetNow();
   std::erase_if(edges_, [&](const auto& entry) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
     if (entry.second.expiry_time > now || (IsYoung() && roster_.GetParticipantCount() > 0)) return false;
+    if (entry.second.participant_count > 0 && context_.membership.IsLive(entry.first))
+      edge_coverage.AddSilentEdge(entry.first);
     roster_.RemoveEdge(entry.first, now);
     ScheduleUpdate();
     return true;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "call/controller/edge_coverage.h"
 #include "call/controller/recording_supervisor.h"
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
@@ -53,7 +54,7 @@ class CallController {
   std::map<NodeId, int> CountParticipantsByEdge() const;
 
   // Call a few times per second. Removes expired edges. Returns false once the call has ended.
-  bool RunMaintenance();
+  bool RunMaintenance(EdgeCoverage& edge_coverage);
 
  private:
   struct Edge {

@@ -85,7 +85,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                              for (auto& [call_id, controller] : controllers_)
                                                controller.HandleLeaseChange();
                                            },
-                                       .on_node_draining = remove_moved_calls}));
+                                       .on_schedulability_changed = remove_moved_calls}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
@@ -110,9 +110,12 @@ void ControllerService::HandleSettingsNotice(
     const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
   settings_cache_.AddSettings(notice.call_id, notice.settings);
   if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
+  const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
+    responder(edge_coverage_.CompleteOutcome(call_id, *outcome));
+  };
   if (CallController* controller = FindController(notice.call_id))
-    return controller->HandleSettingsNotice(notice, responder);
-  responder(SettingsOutcome());
+    return controller->HandleSettingsNotice(notice, respond);
+  respond(SettingsOutcome());
 }
 
 Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {
@@ -123,6 +126,7 @@ Result<std::optional<CallDescription>> ControllerService::DescribeCall(const Des
 }
 
 Status ControllerService::CheckOwnership(const CallId& call_id) const {
+  if (!context_.membership.HasCurrentView()) return context_.membership.CheckAvailability();
   const NodeIdentity owner = SelectController(context_.membership, call_id);
   if (owner == context_.membership.GetSelf().identity) return kOk;
   return Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved to node_id={}",
@@ -141,6 +145,7 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                            fmt::format("incarnation={} of node_id={} was revoked",
                                        ToInteger(edge_node.incarnation), ToInteger(edge_node.id))});
   }
+  edge_coverage_.HandleReport(edge_node);
   CallController* controller = FindController(report.call_id);
   if (controller == nullptr) {
     if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
@@ -184,10 +189,10 @@ void ControllerService::SendRecordingNotice(const CallId& call_id, int attempt_i
 }
 
 void ControllerService::RunMaintenance() {
-  // Without a lease, silence from the edges says nothing about the call.
-  if (!context_.membership.HasLease()) return;
+  // Otherwise silence from the edges says nothing about the call.
+  if (!context_.membership.HasAuthority()) return;
   for (auto entry = controllers_.begin(); entry != controllers_.end();) {
-    entry = entry->second.RunMaintenance() ? std::next(entry) : controllers_.erase(entry);
+    entry = entry->second.RunMaintenance(edge_coverage_) ? std::next(entry) : controllers_.erase(entry);
   }
 }
 

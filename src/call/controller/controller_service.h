@@ -5,6 +5,7 @@
 
 #include "call/controller/call_controller.h"
 #include "call/controller/call_placer.h"
+#include "call/controller/edge_coverage.h"
 
 namespace ronde {
 
@@ -42,6 +43,7 @@ class ControllerService {
   SettingsCache settings_cache_;
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};
+  EdgeCoverage edge_coverage_{context_};
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
   CallbackGuard guard_;

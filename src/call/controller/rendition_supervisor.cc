@@ -68,8 +68,9 @@ void RenditionSupervisor::StopRendition() {
   const std::optional<NodeId> node_id = location_ && !awaited_node_ ? location_->origin.id : awaited_node_;
   for (const std::optional<NodeId>& host : {node_id, successor_}) {
     if (host)
-      context_.messenger.Call(*host, StopRenditionRequest{call_id_, key_}, kRequestTimeout,
-                              [](const Status&) {});
+      context_.messenger.Call(*host,
+                              StopRenditionRequest{call_id_, key_, context_.membership.GetViewVersion()},
+                              kRequestTimeout, [](const Status&) {});
   }
 }
 
@@ -80,8 +81,8 @@ std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
 }
 
 void RenditionSupervisor::Advance() {
-  // Without a lease, another node may control the call by now.
-  if (!context_.membership.HasLease()) return timer_.StartAfter(kErrorRetryInterval);
+  // Otherwise another node may control the call by now.
+  if (!context_.membership.HasAuthority()) return timer_.StartAfter(kErrorRetryInterval);
   if (!location_ || context_.membership.IsRevoked(location_->origin)) return PlaceRendition();
   if (context_.membership.IsUnschedulable(location_->origin.id)) RequestHandover();
   SendRequest(location_->origin.id);
@@ -138,6 +139,8 @@ void RenditionSupervisor::PlaceRendition() {
   if (!is_admitted || IsYieldingFreeSlots()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
   free_slot_time_.reset();
   candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
+  std::ranges::stable_partition(candidates_,
+                                [this](NodeId node_id) { return !failed_nodes_.contains(node_id); });
   candidates_.resize(std::min(candidates_.size(), kMaxCandidates));
   std::ranges::reverse(candidates_);
   TryNextCandidate();
@@ -178,7 +181,9 @@ StartRenditionRequest RenditionSupervisor::CreateRequest() const {
           .overlay = specification_->overlay,
           .recording_id = specification_->recording_id,
           .audio_locations = specification_->audio_locations,
-          .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count())};
+          .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count()),
+          .view_version = context_.membership.GetViewVersion(),
+          .stopped_epoch = stopped_epoch_};
 }
 
 void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
@@ -200,14 +205,20 @@ void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& r
     }
     case StartOutcome::kNoSlot:
       if (!location_ || location_->origin.id != node_id) return TryNextCandidate();
+      stopped_epoch_ = location_->epoch;
       return PlaceRendition();
     case StartOutcome::kControlPlaneUnavailable:
+      if (location_ && location_->origin.id == node_id) stopped_epoch_ = location_->epoch;
+      // Each attempt can take a transaction's timeout, so the second failure is reported.
+      failed_nodes_.insert(node_id);
+      if (failed_nodes_.size() == 1 && !candidates_.empty()) return TryNextCandidate();
       return Refuse(DeliveryReason::kControlPlaneUnavailable);
   }
 }
 
 void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   candidates_.clear();
+  failed_nodes_.clear();
   if (location_ == location) return;
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);

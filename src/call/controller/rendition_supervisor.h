@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/io/timer.h"
@@ -48,7 +49,7 @@ class RenditionSupervisor {
   void TryNextCandidate();
   void SendRequest(NodeId node_id);
   StartRenditionRequest CreateRequest() const;
-  // Starts or updates a successor while the rendition's node is draining.
+  // Starts or updates a successor while the rendition's node is draining or detached.
   void RequestHandover();
   void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);
@@ -66,6 +67,9 @@ class RenditionSupervisor {
   bool is_failover_;
   // The nodes left to try in the current placement, best last.
   std::vector<NodeId> candidates_;
+  // Nodes whose start failed for lack of the metadata store. They are tried last.
+  std::set<NodeId> failed_nodes_;
+  Epoch stopped_epoch_{};
   std::optional<NodeId> awaited_node_;
   std::optional<NodeId> successor_;
   bool has_unsent_changes_ = false;

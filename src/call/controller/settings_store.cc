@@ -9,6 +9,7 @@ namespace ronde {
 namespace {
 
 constexpr std::string_view kSettingsPrefix = "call-settings/";
+constexpr std::string_view kPendingPrefix = "pending-settings/";
 constexpr std::string_view kCreatedPrefix = "created-calls/";
 constexpr uint8_t kFormatVersion = 1;
 // Covers the election of an etcd leader.
@@ -25,6 +26,7 @@ constexpr size_t kCopyCount = 3;
 constexpr TimeDelta kCopyTimeout = 1s;
 
 std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
+std::string GetPendingKey(std::string_view call_id) { return fmt::format("{}{}", kPendingPrefix, call_id); }
 std::string GetCreatedKey(std::string_view call_id) { return fmt::format("{}{}", kCreatedPrefix, call_id); }
 
 Result<CallSettings> DecodeEntry(const MetadataEntry& entry) {
@@ -46,7 +48,8 @@ SettingsStore::SettingsStore(const ControllerContext& context, MetadataStore& st
       sweep_timer_(context.scheduler, [this] { ReadSweepPage(); }),
       membership_observer_(
           context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
-                                          [this](const NodeIdentity&) { HandleMembershipChange(); }})) {
+                                          [this](const NodeIdentity&) { HandleMembershipChange(); }, nullptr,
+                                          [this](const NodeRecord&) { HandleMembershipChange(); }})) {
   HandleMembershipChange();
 }
 
@@ -91,6 +94,7 @@ void SettingsStore::WriteUpdate(const Update& update, const std::vector<Metadata
   store_.ExecuteTransaction(
       {.conditions = {{key, entries.empty() ? 0 : entries.front().revision}},
        .writes = {{key, std::string(AsText(value))},
+                  {GetPendingKey(update.call_id), ""},
                   {GetCreatedKey(update.call_id),
                    settings->creation_time ? std::optional<std::string>("") : std::nullopt}}},
       guard_.Bind([this, update, settings = *settings](const Result<MetadataResponse>& response) mutable {
@@ -128,6 +132,45 @@ void SettingsStore::ListCreatedCalls(const CallId& start_after, int limit,
       }));
 }
 
+void SettingsStore::ListPendingChanges(const CallId& start_after,
+                                       std::function<void(Result<std::vector<PendingChange>>)> callback) {
+  const auto read_settings = [this, callback = std::move(callback)](const Result<MetadataResponse>& listing) {
+    if (!listing) return callback(listing.GetError());
+    std::vector<PendingChange> changes;
+    MetadataTransaction transaction;
+    for (const MetadataEntry& entry : listing->reads.at(0)) {
+      changes.push_back({entry.key.substr(kPendingPrefix.size()), entry.revision});
+      transaction.reads.push_back({GetSettingsKey(changes.back().call_id)});
+    }
+    if (changes.empty()) return callback(std::move(changes));
+    store_.ExecuteTransaction(
+        std::move(transaction),
+        guard_.Bind([this, callback, changes](const Result<MetadataResponse>& response) mutable {
+          if (!response) return callback(response.GetError());
+          for (size_t index = 0; index < changes.size(); ++index) {
+            if (const Result<CallSettings> settings = DecodeSettings(response->reads.at(index)))
+              changes[index].settings = *settings;
+          }
+          callback(std::move(changes));
+        }));
+  };
+  store_.ExecuteTransaction({.reads = {{.key = std::string(kPendingPrefix),
+                                        .is_prefix = true,
+                                        .start_after = start_after.empty() ? "" : GetPendingKey(start_after),
+                                        .limit = kPendingPageSize}}},
+                            guard_.Bind(read_settings));
+}
+
+void SettingsStore::ClearPendingChanges(std::span<const PendingChange> changes) {
+  MetadataTransaction deletion;
+  for (const PendingChange& change : changes) {
+    deletion.conditions.push_back({GetPendingKey(change.call_id), change.revision});
+    deletion.writes.push_back({GetPendingKey(change.call_id)});
+  }
+  if (!changes.empty())
+    store_.ExecuteTransaction(std::move(deletion), [](const Result<MetadataResponse>&) {});
+}
+
 void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const {
   const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), call_id);
   for (size_t rank = first_rank; rank < std::min(kCopyCount, nodes.size()); ++rank) {
@@ -144,7 +187,8 @@ void SettingsStore::HandleMembershipChange() {
 void SettingsStore::ReadSweepPage() {
   sweep_timer_.StartAfter(kSweepInterval);
   const Membership& membership = context_.membership;
-  if (SelectNodeByHash(membership.GetLiveNodes(), kSettingsPrefix)->identity != membership.GetSelf().identity)
+  if (SelectNodeByHash(membership.GetSchedulableNodes(), kSettingsPrefix)->identity !=
+      membership.GetSelf().identity)
     return;
   if (last_swept_key_.empty()) is_sweep_outdated_ = false;
   store_.ExecuteTransaction({.reads = {{.key = std::string(kSettingsPrefix),

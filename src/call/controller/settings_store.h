@@ -13,11 +13,19 @@ namespace ronde {
 //
 //   call-settings/<call_id>  format version, CallSettings
 //   created-calls/<call_id>  empty; exists while `creation_time` is set, so a listing skips the ended calls
+//   pending-settings/<call_id>  empty; written with each change, and deleted once the call's nodes have it
 class SettingsStore {
  public:
   using Callback = std::function<void(Result<CallSettings>)>;
   // Runs again after each conflict or unknown outcome, so it must be idempotent.
   using Mutation = std::function<Status(CallSettings&)>;
+
+  struct PendingChange {
+    CallId call_id;
+    Revision revision = 0;  // Of the key under pending-settings/.
+    CallSettings settings;
+  };
+  static constexpr int kPendingPageSize = 100;
 
   SettingsStore(const ControllerContext& context, MetadataStore& store);
 
@@ -27,6 +35,10 @@ class SettingsStore {
   void UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback);
   void ListCreatedCalls(const CallId& start_after, int limit,
                         std::function<void(Result<std::vector<CallId>>)> callback);
+  void ListPendingChanges(const CallId& start_after,
+                          std::function<void(Result<std::vector<PendingChange>>)> callback);
+  // Has no effect if one of the calls has changed again.
+  void ClearPendingChanges(std::span<const PendingChange> changes);
   // Sends the settings to the call's controller and its successors, which keep them for an outage of the
   // store.
   void SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const;

@@ -63,6 +63,22 @@ void ControllerLink::HandleState(CallState state) {
   callbacks_.on_state_changed(state);
 }
 
+bool ControllerLink::ApplyNotice(const CallSettings& settings, const std::string& identity) {
+  EdgeReport report{call_id_, scheduler_.GetNow()};
+  callbacks_.fill_report(report);
+  ApplySettings(settings);
+  return std::ranges::any_of(report.participants, [&](const Participant& participant) {
+    return identity.empty() || participant.identity == identity;
+  });
+}
+
+void ControllerLink::ApplySettings(const CallSettings& settings) {
+  if (settings.version <= settings_.version) return;
+  settings_ = settings;
+  callbacks_.on_settings_changed();
+  ScheduleReport();  // Confirms the version.
+}
+
 void ControllerLink::AddDeparture(Departure departure) {
   if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
   ScheduleReport();
@@ -110,11 +126,7 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (has_changes_) ScheduleReport();
   departures_.erase(departures_.begin(),
                     departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
-  if (response->settings && response->settings->version > settings_.version) {
-    settings_ = *std::move(response->settings);
-    callbacks_.on_settings_changed();
-    ScheduleReport();  // Confirms the version.
-  }
+  if (response->settings) ApplySettings(*response->settings);
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);

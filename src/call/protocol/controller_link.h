@@ -33,6 +33,9 @@ class ControllerLink {
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
   void HandleMembershipChange();
   void HandleState(CallState state);
+  // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone
+  // if it is empty, was a local participant.
+  bool ApplyNotice(const CallSettings& settings, const std::string& identity);
   void AddDeparture(Departure departure);
   // The event goes with the next report, and causes none.
   void AddTimelineEvent(const TimelineEvent& event);
@@ -43,6 +46,7 @@ class ControllerLink {
   NodeId GetControllerId() const { return controller_.id; }
 
  private:
+  void ApplySettings(const CallSettings& settings);
   void SendReport();
   void HandleResponse(Result<EdgeReportResponse> response);
 

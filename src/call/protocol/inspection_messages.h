@@ -55,8 +55,10 @@ struct SettingsOutcome {
   bool was_connected = false;
   // Edges with participants of the call that have not confirmed the settings.
   std::vector<NodeId> unreachable_nodes;
+  // The controller has taken the call over recently, so any node may be an edge that has not reported yet.
+  bool may_have_unknown_edges = false;
 
-  RONDE_SERIALIZE(was_connected, unreachable_nodes)
+  RONDE_SERIALIZE(was_connected, unreachable_nodes, may_have_unknown_edges)
 };
 
 // Tells a node of settings that are durable. Only the call's controller answers without an error.

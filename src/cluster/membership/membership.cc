@@ -1,6 +1,7 @@
 #include "cluster/membership/membership.h"
 
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
 
@@ -12,14 +13,32 @@ const std::vector<NodeRecord>& Membership::GetSchedulableNodes() const {
 
 bool Membership::IsUnschedulable(NodeId node_id) const {
   const NodeRecord* node = schedulable_nodes_.empty() ? nullptr : FindNode(node_id);
-  return node != nullptr && node->IsDraining();
+  return node != nullptr && !node->IsSchedulable();
+}
+
+Status Membership::CheckAvailability() const {
+  if (!HasLease()) return Error{ErrorCode::kUnavailable, "the node has no lease"};
+  if (!HasCurrentView()) return Error{ErrorCode::kUnavailable, "the node's view of the cluster is stale"};
+  const NodeId node_id = GetSelf().identity.id;
+  if (IsUnschedulable(node_id) && FindNode(node_id)->is_detached)
+    return Error{ErrorCode::kUnavailable, "the node cannot reach etcd"};
+  return kOk;
+}
+
+bool Membership::IsSuperseded(const NodeIdentity& sender, std::string_view key,
+                              ViewVersion sender_version) const {
+  return sender_version < GetViewVersion() &&
+         SelectNodeByHash(GetSchedulableNodes(), key)->identity != sender;
+}
+
+bool Membership::IsResponsibleFor(std::string_view key) const {
+  return HasAuthority() && SelectNodeByHash(GetSchedulableNodes(), key)->identity == GetSelf().identity;
 }
 
 void Membership::UpdateSchedulableNodes() {
   schedulable_nodes_.clear();
-  if (std::ranges::any_of(GetLiveNodes(), &NodeRecord::IsDraining))
-    std::ranges::remove_copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_),
-                                &NodeRecord::IsDraining);
+  if (!std::ranges::all_of(GetLiveNodes(), &NodeRecord::IsSchedulable))
+    std::ranges::copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_), &NodeRecord::IsSchedulable);
 }
 
 bool Membership::IsLive(const NodeIdentity& node) const {
@@ -64,9 +83,9 @@ void Membership::NotifyLeaseChanged(bool has_lease) {
   NotifyObservers(&MembershipObserver::on_lease_changed, has_lease);
 }
 
-void Membership::NotifyNodeDraining(const NodeRecord& node) {
+void Membership::NotifySchedulabilityChanged(const NodeRecord& node) {
   UpdateSchedulableNodes();
-  NotifyObservers(&MembershipObserver::on_node_draining, node);
+  NotifyObservers(&MembershipObserver::on_schedulability_changed, node);
 }
 
 MetadataTransaction MakeDrainTransaction(const NodeIdentity& node, DrainState state) {

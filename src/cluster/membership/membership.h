@@ -18,7 +18,8 @@ struct MembershipObserver {
   std::function<void(const NodeRecord&)> on_node_added;
   std::function<void(const NodeIdentity&)> on_node_revoked;
   std::function<void(bool has_lease)> on_lease_changed;
-  std::function<void(const NodeRecord&)> on_node_draining;
+  // The node's `drain_state` or `is_detached` has changed.
+  std::function<void(const NodeRecord&)> on_schedulability_changed;
 };
 
 // One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
@@ -30,9 +31,9 @@ class Membership {
   virtual const NodeRecord& GetSelf() const = 0;
   // Sorted by node ID, the local node included. References are valid until the next change of the view.
   virtual const std::vector<NodeRecord>& GetLiveNodes() const = 0;
-  // The nodes that take new work: those that are not draining, or all if every node is.
+  // The nodes that take new work: those that are neither draining nor detached, or all if there is none.
   const std::vector<NodeRecord>& GetSchedulableNodes() const;
-  // True if the node is draining, and another one can take its work.
+  // True if the node is draining or detached, and another one can take its work.
   bool IsUnschedulable(NodeId node_id) const;
   // Returns null if the node has no live incarnation.
   const NodeRecord* FindNode(NodeId node_id) const;
@@ -46,6 +47,19 @@ class Membership {
   virtual Timestamp GetLeaseExpiryTime() const = 0;
   // Whether a majority of the monitors answers. A node can hold its lease without them.
   virtual bool IsControlPlaneReachable() const = 0;
+
+  virtual ViewVersion GetViewVersion() const = 0;
+  // False while a monitor has long had a newer view.
+  virtual bool HasCurrentView() const = 0;
+  // Whether this node may act as a controller now.
+  bool HasAuthority() const { return HasLease() && HasCurrentView(); }
+  // Returns why this node takes no new work, unless the cause is a drain.
+  Status CheckAvailability() const;
+  // Whether the role of `sender`, which it held for `key` by rendezvous hash in the view `sender_version`,
+  // has passed to another node in this node's view.
+  bool IsSuperseded(const NodeIdentity& sender, std::string_view key, ViewVersion sender_version) const;
+  // Whether the rendezvous hash assigns `key` to this node, and it has authority.
+  bool IsResponsibleFor(std::string_view key) const;
 
   // The epoch of an ownership key that was written at `revision`, under the cluster generation.
   Epoch MakeEpoch(Revision revision) const;
@@ -64,7 +78,7 @@ class Membership {
   void NotifyNodeAdded(const NodeRecord& node);
   void NotifyNodeRevoked(const NodeIdentity& node);
   void NotifyLeaseChanged(bool has_lease);
-  void NotifyNodeDraining(const NodeRecord& node);
+  void NotifySchedulabilityChanged(const NodeRecord& node);
 
  private:
   using ObserverMap = std::map<uint64_t, MembershipObserver>;
@@ -75,7 +89,7 @@ class Membership {
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
   uint64_t next_observer_id_ = 0;
-  // Empty if no node is draining, or all are.
+  // Empty if every node is schedulable, or none is.
   std::vector<NodeRecord> schedulable_nodes_;
 };
 

@@ -25,19 +25,20 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
       metadata_store_(metadata_store),
       counters_(counters),
       callbacks_(std::move(callbacks)),
-      directory_(metadata_store,
-                 {.on_node_added =
-                      [this](const NodeRecord& node) {
-                        if (outage_lease_) outage_lease_->HandleViewChange();
-                        NotifyNodeAdded(node);
-                      },
-                  .on_node_revoked =
-                      [this](const NodeIdentity& node) {
-                        if (outage_lease_) outage_lease_->HandleViewChange();
-                        NotifyNodeRevoked(node);
-                      },
-                  .on_updated = [this] { HandleDirectoryUpdate(); },
-                  .on_node_draining = [this](const NodeRecord& node) { NotifyNodeDraining(node); }}),
+      directory_(metadata_store, {.on_node_added =
+                                      [this](const NodeRecord& node) {
+                                        if (outage_lease_) outage_lease_->HandleViewChange();
+                                        NotifyNodeAdded(node);
+                                      },
+                                  .on_node_revoked =
+                                      [this](const NodeIdentity& node) {
+                                        if (outage_lease_) outage_lease_->HandleViewChange();
+                                        NotifyNodeRevoked(node);
+                                      },
+                                  .on_updated = [this] { HandleDirectoryUpdate(); },
+                                  .on_schedulability_changed =
+                                      [this](const NodeRecord& node) { NotifySchedulabilityChanged(node); }}),
+      view_follower_(scheduler, messenger, directory_, counters, [this] { metadata_access_->CheckAccess(); }),
       write_repeat_timer_(scheduler, [this] { SendRegistration(); }),
       registration_timer_(scheduler, [this] { ProbeMonitors(); }),
       registered_timer_(scheduler, callbacks_.on_registered),
@@ -96,7 +97,8 @@ void MembershipAgent::Register(uint32_t generation, Revision generation_key_revi
   registration_write_ = {
       .conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
       .writes = {{node_key, EncodeNodeRecord(config_.self, generation)},
-                 {GetDrainKey(config_.self.identity.id)}},
+                 {GetDrainKey(config_.self.identity.id)},
+                 {GetDetachmentKey(config_.self.identity.id)}},
       .reads = {{generation_key}, {node_key}}};
   SendRegistration();
 }
@@ -146,13 +148,18 @@ void MembershipAgent::StartLease() {
   state_ = State::kRegistered;
   directory_.PinNode(config_.self.identity);
   messenger_attachment_ = messenger_.AttachMembership(*this);
-  monitor_client_.emplace(config_.self.identity, config_.monitor_addresses, scheduler_, messenger_,
-                          MonitorClient::Callbacks{.on_renewed =
-                                                       [this] {
-                                                         outage_lease_->HandleRenewal();
-                                                         UpdateLeaseState();
-                                                       },
-                                                   .on_revoked = [this] { HandleRevocation(); }});
+  metadata_access_.emplace(scheduler_, messenger_, *this, metadata_store_, config_.monitor_addresses,
+                           counters_);
+  monitor_client_.emplace(
+      config_.self.identity, config_.monitor_addresses, scheduler_, messenger_,
+      MonitorClient::Callbacks{
+          .on_renewed =
+              [this] {
+                outage_lease_->HandleRenewal();
+                UpdateLeaseState();
+              },
+          .on_revoked = [this] { HandleRevocation(); },
+          .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_)});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
   registered_timer_.StartAfter(0us);
 }

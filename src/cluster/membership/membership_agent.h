@@ -7,9 +7,11 @@
 
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
+#include "cluster/membership/metadata_access.h"
 #include "cluster/membership/monitor_client.h"
 #include "cluster/membership/node_directory.h"
 #include "cluster/membership/outage_lease.h"
+#include "cluster/membership/view_follower.h"
 
 namespace ronde {
 
@@ -42,12 +44,17 @@ class MembershipAgent : public Membership {
   // Has the samples of a majority of the monitors once the node is registered.
   ClusterClock& GetClusterClock() { return scheduler_; }
 
+  // The store for the roles of the registered node, whose failures detach it.
+  MetadataStore& GetMetadataStore() { return *metadata_access_; }
+
   const NodeRecord& GetSelf() const override;
   const std::vector<NodeRecord>& GetLiveNodes() const override;
   bool IsRevoked(const NodeIdentity& node) const override;
   bool HasLease() const override;
   Timestamp GetLeaseExpiryTime() const override;
   bool IsControlPlaneReachable() const override;
+  ViewVersion GetViewVersion() const override { return directory_.GetVersion(); }
+  bool HasCurrentView() const override { return view_follower_.IsCurrent(); }
   void SetLocalSlotsUsed(int slots_used) override;
   void SetLocalParticipantCount(int participant_count) override;
   NodeLoad GetLoad(NodeId node_id) const override;
@@ -84,7 +91,9 @@ class MembershipAgent : public Membership {
   const Callbacks callbacks_;
   State state_ = State::kRegistering;
   NodeDirectory directory_;
+  ViewFollower view_follower_;
   Registration messenger_attachment_;
+  std::optional<MetadataAccess> metadata_access_;  // Set once the node is registered.
   // Both are set once the node is registered. The second is reset when the lease is lost for good.
   std::optional<MonitorClient> monitor_client_;
   std::optional<OutageLease> outage_lease_;

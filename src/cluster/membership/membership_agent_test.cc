@@ -31,7 +31,7 @@ TEST(MembershipAgentTest, TreatsIncarnationAheadOfViewAsNeitherLiveNorRevoked) {
   cluster.world.GetMetadataService().SetReachable(cluster.nodes[0].host, false);
   cluster.CrashProcess(cluster.nodes[1]);
   cluster.StartNode(1);
-  cluster.RunFor(1s);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.HasLease(1); }, 1s));
   EXPECT_FALSE(cluster.nodes[0].agent->IsLive(cluster.GetIdentity(1)));
   EXPECT_FALSE(cluster.nodes[0].agent->IsRevoked(cluster.GetIdentity(1)));
 
@@ -106,9 +106,10 @@ TEST(MembershipAgentTest, SendsAndReceivesSameTrafficPerNodeAtAnyClusterSize) {
   const auto measure_bytes_per_node = [](size_t node_count) {
     MembershipTestCluster cluster(node_count);
     const uint64_t start_bytes = cluster.SumCounter("peer_bytes_sent");
-    const uint64_t start_transaction_count = cluster.world.GetMetadataService().GetTransactionCount();
-    cluster.world.RunFor(1s);
-    EXPECT_EQ(cluster.world.GetMetadataService().GetTransactionCount(), start_transaction_count);
+    const auto start_load = cluster.world.GetMetadataService().GetLoad();
+    cluster.world.RunFor(2s);
+    EXPECT_EQ(cluster.world.GetMetadataService().GetLoad().write_count, start_load.write_count);
+    EXPECT_LE(cluster.world.GetMetadataService().GetLoad().read_count, start_load.read_count + 200);
     return static_cast<double>(cluster.SumCounter("peer_bytes_sent") - start_bytes) / node_count;
   };
   const double expected_bytes = measure_bytes_per_node(5);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
 constexpr std::string_view kDrainPrefix = "/ronde/membership/drains/";
+constexpr std::string_view kDetachmentPrefix = "/ronde/membership/detached/";
 constexpr uint8_t kDrainRecordVersion = 1;
 constexpr int kRevisionBitCount = 40;
 constexpr uint8_t kNodeRecordVersion = 2;
@@ -20,6 +21,12 @@ std::optional<uint32_t> ParseDecimal(std::string_view text) {
   uint32_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+std::optional<NodeId> ParseNodeId(std::string_view prefix, std::string_view key) {
+  if (!key.starts_with(prefix)) return std::nullopt;
+  const std::optional<uint32_t> id = ParseDecimal(key.substr(prefix.size()));
+  return id ? std::optional(NodeId{*id}) : std::nullopt;
 }
 
 }  // namespace
@@ -46,11 +53,13 @@ Result<uint32_t> ParseGeneration(std::string_view text) {
 
 std::string GetNodeKey(NodeId node_id) { return fmt::format("{}{}", kNodePrefix, ToInteger(node_id)); }
 
-std::optional<NodeId> ParseNodeKey(std::string_view key) {
-  if (!key.starts_with(kNodePrefix)) return std::nullopt;
-  const std::optional<uint32_t> id = ParseDecimal(key.substr(kNodePrefix.size()));
-  return id ? std::optional(NodeId{*id}) : std::nullopt;
+std::optional<NodeId> ParseNodeKey(std::string_view key) { return ParseNodeId(kNodePrefix, key); }
+
+std::string GetDetachmentKey(NodeId node_id) {
+  return fmt::format("{}{}", kDetachmentPrefix, ToInteger(node_id));
 }
+
+std::optional<NodeId> ParseDetachmentKey(std::string_view key) { return ParseNodeId(kDetachmentPrefix, key); }
 
 std::string GetMonitorKey(const SocketAddress& address) {
   return std::string(kMonitorPrefix) + address.ToString();

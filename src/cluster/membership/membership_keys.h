@@ -31,6 +31,10 @@ std::string GetNodeKey(NodeId node_id);
 std::optional<NodeId> ParseNodeKey(std::string_view key);
 std::string GetMonitorKey(const SocketAddress& address);
 
+// The key exists, with an empty value, while the registered incarnation is detached.
+std::string GetDetachmentKey(NodeId node_id);
+std::optional<NodeId> ParseDetachmentKey(std::string_view key);
+
 struct DrainRecord {
   NodeIdentity node;
   DrainState state = DrainState::kNone;

@@ -62,7 +62,9 @@ struct HeartbeatReply {
   HeartbeatOutcome outcome = HeartbeatOutcome::kWithheld;
   std::optional<LoadChanges> load_changes;
   WallTime monitor_wall_time;
-  RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes, monitor_wall_time)
+  ViewVersion view_version{};
+  RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes, monitor_wall_time,
+                  view_version)
 };
 
 // A node that reaches only a minority of the monitors sends its other heartbeats through one of those.

@@ -51,6 +51,7 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
                                         revocation_retry_times_.erase(node);
                                       },
                                   .on_updated = [this] { HandleDirectoryUpdate(); }}),
+      view_server_(scheduler, messenger, metadata_store, directory_, counters),
       heartbeat_handler_(
           messenger.RegisterHandler<Heartbeat>(std::bind_front(&Monitor::HandleHeartbeat, this))),
       forwarded_heartbeat_handler_(messenger.RegisterHandler<ForwardedHeartbeat>(
@@ -114,6 +115,7 @@ void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHea
 HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
   reply.monitor_wall_time = scheduler_.GetWallTime();
+  reply.view_version = directory_.GetVersion();
   if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(node.id, heartbeat.load);
   if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
   return reply;

@@ -6,6 +6,7 @@
 #include "cluster/membership/failure_detector.h"
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/node_directory.h"
+#include "cluster/membership/view_server.h"
 
 namespace ronde {
 
@@ -58,6 +59,7 @@ class Monitor {
   FailureDetector detector_;
   LoadTable load_table_;
   NodeDirectory directory_;
+  ViewServer view_server_;
   uint32_t generation_ = 0;
   std::optional<Revision> registration_revision_;
   Timestamp next_key_write_time_;

@@ -97,6 +97,7 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
   if (monitor == monitors_.end() || reply.node != self_) return;
   if (reply.outcome == HeartbeatOutcome::kRevoked) return callbacks_.on_revoked();
 
+  if (is_direct) callbacks_.on_direct_reply(monitor_address, reply.view_version);
   scheduler_.AddSample(monitor_address, reply.heartbeat_send_time, reply.monitor_wall_time);
   const bool was_replying = IsReplying(*monitor);
   monitor->reply_time = scheduler_.GetNow();

@@ -12,10 +12,11 @@ namespace ronde {
 // Sends one incarnation's heartbeats, and collects the monitors' grants and the other nodes' loads.
 class MonitorClient {
  public:
-  // Neither may destroy the client.
+  // None may destroy the client.
   struct Callbacks {
     std::function<void()> on_renewed;
     std::function<void()> on_revoked;
+    std::function<void(const SocketAddress& monitor_address, ViewVersion)> on_direct_reply;
   };
 
   MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,

@@ -9,9 +9,14 @@
 namespace ronde {
 
 NodeDirectory::NodeDirectory(MetadataStore& metadata_store, Callbacks callbacks)
-    : callbacks_(std::move(callbacks)),
-      watch_(metadata_store.WatchPrefix(std::string(kMembershipPrefix),
-                                        std::bind_front(&NodeDirectory::ApplyChanges, this))) {}
+    : metadata_store_(metadata_store), callbacks_(std::move(callbacks)) {
+  RestartWatch();
+}
+
+void NodeDirectory::RestartWatch() {
+  watch_ = metadata_store_.WatchPrefix(std::string(kMembershipPrefix),
+                                       std::bind_front(&NodeDirectory::ApplyChanges, this));
+}
 
 bool NodeDirectory::IsLive(const NodeIdentity& node) const {
   const NodeRecord* record = FindNodeById(nodes_, node.id);
@@ -28,7 +33,7 @@ Revision NodeDirectory::GetMonitorKeyRevision(const std::string& key) const {
 }
 
 void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
-  uint32_t generation = generation_;
+  uint32_t generation = GetGeneration(watch_horizon_);
   if (const auto entry = std::ranges::find(changes.updated, kGenerationKey, &MetadataEntry::key);
       entry != changes.updated.end()) {
     const Result<uint32_t> parsed = ParseGeneration(entry->value);
@@ -36,12 +41,14 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
     if (parsed) generation = *parsed;
   }
   const Incarnation horizon{CombineGenerationAndRevision(generation, changes.revision)};
-  if (horizon < horizon_) {
+  if (horizon < watch_horizon_) {
     return spdlog::error(
         "the metadata store went back from generation={} revision={} to generation={} revision={}: "
         "after a restore, set key={} to a value above {}",
         generation_, GetRevision(horizon_), generation, changes.revision, kGenerationKey, generation_);
   }
+  watch_horizon_ = horizon;
+  if (horizon < horizon_) return;
 
   if (std::exchange(generation_, generation) != generation) {
     monitor_key_revisions_.clear();
@@ -61,8 +68,38 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
     if (entry.key.starts_with(kMonitorPrefix)) monitor_key_revisions_[entry.key] = entry.revision;
   }
   horizon_ = horizon;
-  for (const MetadataEntry& entry : changes.updated) ApplyDrainRecord(entry);
+  ApplyMarks(changes);
   callbacks_.on_updated();
+}
+
+ViewChanges NodeDirectory::GetChangesSince(ViewVersion version) const {
+  ViewChanges changes{GetVersion()};
+  for (const NodeRecord& node : nodes_) {
+    changes.live_node_ids.push_back(node.identity.id);
+    if (ToInteger(node.identity.incarnation) > ToInteger(version)) changes.added_nodes.push_back(node);
+    if (!node.IsSchedulable())
+      changes.marks.push_back({node.identity.id, node.drain_state, node.is_detached});
+  }
+  return changes;
+}
+
+bool NodeDirectory::ApplyRelayedChanges(const ViewChanges& changes) {
+  if (changes.version <= GetVersion()) return false;
+  const std::vector<NodeRecord> previous_nodes = nodes_;
+  const Incarnation horizon{ToInteger(changes.version)};
+  generation_ = GetGeneration(horizon);
+  RemoveNodesIf([&](const NodeRecord& node) {
+    return !std::ranges::binary_search(changes.live_node_ids, node.identity.id);
+  });
+  for (const NodeRecord& node : changes.added_nodes) InsertNode(node);
+  horizon_ = horizon;
+  for (const NodeRecord& node : nodes_) {
+    const auto marks = std::ranges::lower_bound(changes.marks, node.identity.id, {}, &NodeMarks::node_id);
+    const bool is_marked = marks != changes.marks.end() && marks->node_id == node.identity.id;
+    SetMarks(is_marked ? *marks : NodeMarks{node.identity.id});
+  }
+  callbacks_.on_updated();
+  return nodes_ != previous_nodes;
 }
 
 void NodeDirectory::RemoveNodesIf(const std::function<bool(const NodeRecord&)>& predicate) {
@@ -73,21 +110,45 @@ void NodeDirectory::RemoveNodesIf(const std::function<bool(const NodeRecord&)>& 
 
 void NodeDirectory::AddNode(const MetadataEntry& entry) {
   const Result<NodeRecord> node = DecodeNodeRecord(entry);
-  if (node && IsLive(node->identity)) return;
-  if (!RemoveNode(*ParseNodeKey(entry.key))) return;
-  if (!node) return spdlog::error("{}", node.GetError().message);
-  if (GetGeneration(node->identity.incarnation) != generation_) return;
-  nodes_.insert(std::ranges::lower_bound(nodes_, node->identity.id, {}, GetNodeId), *node);
-  callbacks_.on_node_added(*node);
+  if (node) return InsertNode(*node);
+  RemoveNode(*ParseNodeKey(entry.key));
+  spdlog::error("{}", node.GetError().message);
 }
 
-void NodeDirectory::ApplyDrainRecord(const MetadataEntry& entry) {
-  const std::optional<DrainRecord> record = DecodeDrainRecord(entry);
-  if (!record) return;
-  const auto node = std::ranges::find(nodes_, record->node, &NodeRecord::identity);
-  if (node == nodes_.end() || node->drain_state >= record->state) return;
-  node->drain_state = record->state;
-  if (callbacks_.on_node_draining) callbacks_.on_node_draining(*node);
+void NodeDirectory::InsertNode(const NodeRecord& node) {
+  if (IsLive(node.identity) || !RemoveNode(node.identity.id)) return;
+  if (GetGeneration(node.identity.incarnation) != generation_) return;
+  nodes_.insert(std::ranges::lower_bound(nodes_, node.identity.id, {}, GetNodeId), node);
+  callbacks_.on_node_added(node);
+}
+
+void NodeDirectory::ApplyMarks(const MetadataChanges& changes) {
+  std::map<NodeId, bool> detachments;
+  if (changes.is_snapshot) {
+    for (const NodeRecord& node : nodes_) {
+      if (node.is_detached) detachments[node.identity.id] = false;
+    }
+  }
+  for (const std::string& key : changes.deleted_keys) {
+    if (const std::optional<NodeId> node_id = ParseDetachmentKey(key)) detachments[*node_id] = false;
+  }
+  for (const MetadataEntry& entry : changes.updated) {
+    if (const std::optional<NodeId> node_id = ParseDetachmentKey(entry.key)) detachments[*node_id] = true;
+    const std::optional<DrainRecord> record = DecodeDrainRecord(entry);
+    const NodeRecord* node = record ? FindNodeById(nodes_, record->node.id) : nullptr;
+    if (node != nullptr && node->identity == record->node)
+      SetMarks({record->node.id, record->state, node->is_detached});
+  }
+  for (const auto& [node_id, is_detached] : detachments) SetMarks({node_id, DrainState::kNone, is_detached});
+}
+
+void NodeDirectory::SetMarks(const NodeMarks& marks) {
+  const auto node = std::ranges::lower_bound(nodes_, marks.node_id, {}, GetNodeId);
+  if (node == nodes_.end() || node->identity.id != marks.node_id) return;
+  if (node->drain_state >= marks.drain_state && node->is_detached == marks.is_detached) return;
+  node->drain_state = std::max(node->drain_state, marks.drain_state);
+  node->is_detached = marks.is_detached;
+  if (callbacks_.on_schedulability_changed) callbacks_.on_schedulability_changed(*node);
 }
 
 bool NodeDirectory::RemoveNode(NodeId node_id) {

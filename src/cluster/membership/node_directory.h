@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "base/io/metadata_store.h"
-#include "cluster/membership/node_record.h"
+#include "cluster/membership/view_messages.h"
 
 namespace ronde {
 
-// The registered nodes, as a watch of the metadata store reports them. It never moves backwards.
+// The registered nodes, as a watch of the metadata store or another directory reports them. It never moves
+// backwards.
 class NodeDirectory {
  public:
   // None may destroy the directory.
@@ -19,8 +20,8 @@ class NodeDirectory {
     std::function<void(const NodeIdentity&)> on_node_revoked;
     // Follows each batch of changes.
     std::function<void()> on_updated;
-    // The node's `drain_state` has increased. May be null.
-    std::function<void(const NodeRecord&)> on_node_draining;
+    // The node's `drain_state` or `is_detached` has changed. May be null.
+    std::function<void(const NodeRecord&)> on_schedulability_changed;
   };
 
   NodeDirectory(MetadataStore& metadata_store, Callbacks callbacks);
@@ -33,6 +34,14 @@ class NodeDirectory {
   // Zero if the key is absent.
   Revision GetMonitorKeyRevision(const std::string& key) const;
 
+  ViewVersion GetVersion() const { return ViewVersion{ToInteger(horizon_)}; }
+  // Of the last event that the watch delivered.
+  ViewVersion GetWatchVersion() const { return ViewVersion{ToInteger(watch_horizon_)}; }
+  void RestartWatch();
+  ViewChanges GetChangesSince(ViewVersion version) const;
+  // `changes` are since a version that this directory has had. Returns whether a node or a mark has changed.
+  bool ApplyRelayedChanges(const ViewChanges& changes);
+
   // Keeps `node` in `GetNodes` after its revocation, which then calls only `on_updated`.
   void PinNode(const NodeIdentity& node) { pinned_node_ = node; }
 
@@ -40,16 +49,22 @@ class NodeDirectory {
   void ApplyChanges(const MetadataChanges& changes);
   void RemoveNodesIf(const std::function<bool(const NodeRecord&)>& predicate);
   void AddNode(const MetadataEntry& entry);
-  void ApplyDrainRecord(const MetadataEntry& entry);
+  void InsertNode(const NodeRecord& node);
+  void ApplyMarks(const MetadataChanges& changes);
+  // The drain state never decreases.
+  void SetMarks(const NodeMarks& marks);
   // Returns false if the node is pinned.
   bool RemoveNode(NodeId node_id);
 
+  MetadataStore& metadata_store_;
   const Callbacks callbacks_;
   std::vector<NodeRecord> nodes_;
   std::map<std::string, Revision> monitor_key_revisions_;
   uint32_t generation_ = 0;
   // Each incarnation up to this one is either in `nodes_` or revoked.
   Incarnation horizon_{};
+  // Below `horizon_` after relayed changes.
+  Incarnation watch_horizon_{};
   std::optional<NodeIdentity> pinned_node_;
   bool is_pinned_node_revoked_ = false;
   Registration watch_;

@@ -12,7 +12,11 @@ namespace ronde {
 // Stored values: append only. The state of an incarnation only increases. See docs/operate/maintenance.md.
 enum class DrainState : uint8_t { kNone, kDraining, kDecommissioning, kDecommissioned };
 
-// What a node registers. It is constant for one incarnation, except for `drain_state`.
+// The cluster generation and the store's revision as of which a view of the membership is exact. Views with
+// equal versions are equal.
+enum class ViewVersion : uint64_t {};
+
+// What a node registers. It is constant for one incarnation, except for the fields that are not serialized.
 struct NodeRecord {
   NodeIdentity identity;
   std::string zone;
@@ -20,8 +24,11 @@ struct NodeRecord {
   std::string public_url;
   int encoder_slots = 0;
   DrainState drain_state = DrainState::kNone;  // From a key of its own, so it is not serialized.
+  // The node cannot reach the metadata store, although the monitors can. Likewise from a key of its own.
+  bool is_detached = false;
 
   bool IsDraining() const { return drain_state != DrainState::kNone; }
+  bool IsSchedulable() const { return !IsDraining() && !is_detached; }
   bool operator==(const NodeRecord&) const = default;
   RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
 };

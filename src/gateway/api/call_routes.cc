@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/serialize.hpp>
+
 #include "call/protocol/controller_link.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/json_conversion.h"
@@ -37,11 +39,12 @@ json::object DescribeIdentity(const CallSettingsNotice& notice, const SettingsOu
 
 }  // namespace
 
-CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings_store,
+CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey,
                        RecordingService& recording_service)
     : context_(context),
       settings_store_(settings_store),
       recording_service_(recording_service),
+      settings_publisher_(context, settings_store, survey),
       tasks_(context.scheduler) {}
 
 void CallRoutes::AddRoutes(HttpRouter& router) {
@@ -169,15 +172,24 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
       },
       updates.CreateCallback());
   const Result<CallSettings> settings = co_await updates.Receive();
+  if (!settings && settings.GetError().code == ErrorCode::kUnavailable) {
+    co_return Error{
+        ErrorCode::kUnavailable,
+        "it is unknown whether the change is stored, so repeat the request: " + settings.GetError().message};
+  }
   if (!settings) co_return settings.GetError();
   context_.counters.Increment("api_call_settings_changes");
 
   const CallSettingsNotice notice{request->call_id, *settings, request->identity};
-  settings_store_.SendCopies(notice.call_id, notice.settings, /*first_rank=*/1);
-  const Result<SettingsOutcome> outcome = co_await CallController(notice);
-  if (!outcome) co_return outcome.GetError();
-  if (!notice.identity.empty())
-    co_return DescribeIdentity(notice, *outcome, context_.scheduler.GetWallTime());
+  const SettingsOutcome outcome = co_await settings_publisher_.PublishSettings(notice);
+  if (!outcome.unreachable_nodes.empty()) {
+    co_return Error{
+        ErrorCode::kUnavailable,
+        fmt::format(
+            "the change is stored and will take effect, but it is unknown whether it has on node_ids={}",
+            json::serialize(ToIdArray(outcome.unreachable_nodes)))};
+  }
+  if (!notice.identity.empty()) co_return DescribeIdentity(notice, outcome, context_.scheduler.GetWallTime());
   if (action == SettingsAction::kEnd) {
     const Status status = co_await StopActiveRecording(notice.call_id);
     if (!status) co_return status.GetError();
@@ -186,8 +198,8 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   const Result<CallDescription> description = co_await DescribeCall(describe_request);
   if (!description) co_return description.GetError();
   json::object call = ToCallJson(*description);
-  if (action == SettingsAction::kEnd) call["had_participants"] = outcome->was_connected;
-  call["unreachable_nodes"] = ToIdArray(outcome->unreachable_nodes);
+  if (action == SettingsAction::kEnd) call["had_participants"] = outcome.was_connected;
+  call["unreachable_nodes"] = ToIdArray(outcome.unreachable_nodes);
   co_return call;
 }
 

@@ -3,6 +3,7 @@
 #include "base/io/task.h"
 #include "call/controller/settings_store.h"
 #include "call/protocol/inspection_messages.h"
+#include "gateway/api/settings_publisher.h"
 #include "gateway/api/settings_request.h"
 #include "recording/service/recording_service.h"
 
@@ -12,7 +13,7 @@ namespace ronde {
 class CallRoutes {
  public:
   // The arguments must outlive this object, and this object the router's use.
-  CallRoutes(const ControllerContext& context, SettingsStore& settings_store,
+  CallRoutes(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey,
              RecordingService& recording_service);
 
   void AddRoutes(HttpRouter& router);
@@ -36,6 +37,7 @@ class CallRoutes {
   const ControllerContext context_;
   SettingsStore& settings_store_;
   RecordingService& recording_service_;
+  SettingsPublisher settings_publisher_;
   TaskSet tasks_;
 };
 

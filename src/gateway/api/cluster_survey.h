@@ -32,8 +32,9 @@ struct Survey {
   // Absent if no call follows `calls`.
   std::optional<CallId> last_call_id;
   std::vector<NodeId> unreachable_nodes;
+  bool was_connected = false;  // For a notice: as in SettingsOutcome.
 
-  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes)
+  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected)
 };
 
 struct SurveyRequest {
@@ -43,8 +44,10 @@ struct SurveyRequest {
   std::vector<NodeId> node_ids;
   CallId start_after;
   uint32_t calls_per_node = 0;  // Zero asks for `Survey::nodes` instead of calls.
+  // If present, each node applies it to its own participants instead.
+  std::optional<CallSettingsNotice> notice;
 
-  RONDE_SERIALIZE(node_ids, start_after, calls_per_node)
+  RONDE_SERIALIZE(node_ids, start_after, calls_per_node, notice)
 };
 
 // Collects from many nodes through a tree of two levels, so that no node sends more than about twice the
@@ -55,11 +58,14 @@ class ClusterSurvey {
   struct Sources {
     std::function<NodeStatus()> get_node_status;
     std::function<std::vector<CallSummary>(const CallId& start_after, size_t max_count)> list_calls;
+    // Returns the value for `Survey::was_connected`.
+    std::function<bool(const CallSettingsNotice&)> apply_notice;
   };
 
   ClusterSurvey(const ControllerContext& context, Sources sources);
 
   void CollectNodes(std::vector<NodeId> node_ids, Callback callback);
+  void BroadcastNotice(std::vector<NodeId> node_ids, const CallSettingsNotice& notice, Callback callback);
   // Returns up to `limit` calls of all live nodes. With very uneven IDs, it may return fewer although more
   // follow.
   void CollectCalls(const CallId& start_after, size_t limit, Callback callback);

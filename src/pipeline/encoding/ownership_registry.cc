@@ -25,9 +25,14 @@ OwnershipRegistry::OwnershipRegistry(Scheduler& scheduler, MetadataStore& metada
         for (const RenditionId& id : std::exchange(failed_releases_, {})) ReleaseOwnership(id);
       }) {}
 
-Registration OwnershipRegistry::AcquireOwnership(const RenditionId& id, Callback callback) {
+Registration OwnershipRegistry::AcquireOwnership(const RenditionId& id, Epoch stopped_epoch,
+                                                 Callback callback) {
   const auto acquisition = std::make_shared<Acquisition>(Acquisition{id, std::move(callback)});
-  WriteOwner(acquisition, 0, std::nullopt);
+  // Revisions of different generations are not comparable.
+  const Incarnation stopped{ToInteger(stopped_epoch)};
+  WriteOwner(acquisition,
+             GetGeneration(stopped) == GetGeneration(self_.incarnation) ? GetRevision(stopped) : 0,
+             std::nullopt);
   return Registration([acquisition] { acquisition->callback = nullptr; });
 }
 
@@ -87,17 +92,6 @@ void OwnershipRegistry::ReleaseOwnership(const RenditionId& id) {
                                          DeleteOwnKey(id, entry);
                                        }
                                      }));
-}
-
-void OwnershipRegistry::ReleaseEpoch(const RenditionId& id, Epoch epoch, std::function<void()> on_finished) {
-  const std::string key = id.GetOwnershipKey();
-  metadata_store_.ExecuteTransaction(
-      {.conditions = {MakeRegisteredCondition(self_), {key, GetRevision(Incarnation{ToInteger(epoch)})}},
-       .writes = {{.key = key}}},
-      guard_.Bind([this, id, on_finished = std::move(on_finished)](const Result<MetadataResponse>& response) {
-        if (!response || !response->conditions_held) ScheduleReleaseRetry(id);
-        on_finished();
-      }));
 }
 
 // An acquisition that starts after this check writes a higher revision, so a delayed delete cannot hit it.

@@ -10,8 +10,8 @@
 namespace ronde {
 
 // Acquires and releases the ownership of renditions for one node incarnation, by compare-and-swap in the
-// metadata store. A key changes hands only if it is absent or its owner is revoked
-// (docs/develop/encoding.md).
+// metadata store. A key changes hands only if it is absent, or its owner is revoked or has
+// confirmed that its epoch has stopped (docs/develop/encoding.md).
 class OwnershipRegistry {
  public:
   // The owner is this node, under a new epoch, or another node that is still registered.
@@ -22,11 +22,9 @@ class OwnershipRegistry {
                     std::function<bool(const RenditionId&)> is_in_use);
 
   // Destroying the result cancels the callback and any further transaction.
-  Registration AcquireOwnership(const RenditionId& id, Callback callback);
+  Registration AcquireOwnership(const RenditionId& id, Epoch stopped_epoch, Callback callback);
   // Deletes the key in the background if it names this node and is not in use. Retries after errors.
   void ReleaseOwnership(const RenditionId& id);
-  // The same in one transaction, for a rendition that has stopped after it ran under `epoch`.
-  void ReleaseEpoch(const RenditionId& id, Epoch epoch, std::function<void()> on_finished);
 
  private:
   struct Acquisition {

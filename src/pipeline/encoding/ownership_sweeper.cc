@@ -22,7 +22,7 @@ OwnershipSweeper::OwnershipSweeper(Scheduler& scheduler, MetadataStore& metadata
 }
 
 void OwnershipSweeper::ReadNextPage() {
-  const NodeRecord* sweeping_node = SelectNodeByHash(membership_.GetLiveNodes(), kOwnershipPrefix);
+  const NodeRecord* sweeping_node = SelectNodeByHash(membership_.GetSchedulableNodes(), kOwnershipPrefix);
   if (sweeping_node == nullptr || sweeping_node->identity != membership_.GetSelf().identity)
     return FinishSweep();
   metadata_store_.ExecuteTransaction({.reads = {{.key = std::string(kOwnershipPrefix),

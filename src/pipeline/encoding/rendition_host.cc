@@ -81,8 +81,9 @@ std::vector<HostedRendition> RenditionHost::ListRenditions() const {
 void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request,
                                        Responder responder) {
   if (const Status status = ValidateStartRequest(request); !status) return responder(status.GetError());
-  if (const Status status = CheckSender(sender); !status) return responder(status.GetError());
   const RenditionId id{request.call_id, request.key};
+  if (const Status status = CheckController(sender, id, request.view_version); !status)
+    return responder(status.GetError());
   const bool is_new = !renditions_.contains(id);
   if (is_new) {
     if (const std::optional<StartOutcome> refusal = AdmitRendition(id)) {
@@ -100,7 +101,7 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
     rendition.ApplyRequest();
     ContinueHandover(id, *rendition.request.predecessor, rendition.last_use_time + kInputTimeout);
   } else if (is_new) {
-    AcquireOwnership(id);
+    AcquireOwnership(id, rendition.request.stopped_epoch);
   } else {
     rendition.ApplyRequest();
   }
@@ -117,8 +118,8 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
 
 Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request) {
   if (Status status = ValidateRenditionId(request.call_id, request.key); !status) return status;
-  if (Status status = CheckSender(sender); !status) return status;
   const RenditionId id{request.call_id, request.key};
+  if (Status status = CheckController(sender, id, request.view_version); !status) return status;
   if (renditions_.contains(id)) StopRendition(id, "requested");
   return kOk;
 }
@@ -129,14 +130,17 @@ void RenditionHost::HandleReleaseRequest(
   if (const Status status = CheckSender(sender); !status) return responder(status.GetError());
   const RenditionId id{request.call_id, request.key};
   const auto entry = renditions_.find(id);
-  if (entry == renditions_.end() || !entry->second->IsRunning() ||
-      entry->second->output->GetLocation().epoch != request.epoch)
+  // The write that is unanswered may be the one that created `request.epoch`.
+  if (entry != renditions_.end() && !entry->second->IsRunning())
+    return responder(Error{ErrorCode::kConflict,
+                           fmt::format("call_id={} key={} is starting", id.call_id, id.key.ToString())});
+  if (entry == renditions_.end() || entry->second->output->GetLocation().epoch != request.epoch)
     return responder(std::optional<FramePosition>());
   const std::optional<FramePosition> last_position = entry->second->output->GetLastPosition();
   RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
   environment_.counters.Increment("encoding_handovers");
-  ownership_registry_.ReleaseEpoch(id, request.epoch,
-                                   [responder, last_position] { responder(last_position); });
+  responder(last_position);
+  ownership_registry_.ReleaseOwnership(id);
 }
 
 void RenditionHost::HideFrozenTile(const HideFrozenTileMessage& message) {
@@ -151,6 +155,20 @@ Status RenditionHost::CheckSender(const NodeIdentity& sender) const {
   if (!environment_.membership.IsRevoked(sender)) return kOk;
   return Error{ErrorCode::kStaleEpoch, fmt::format("requester node_id={} incarnation={} is revoked",
                                                    ToInteger(sender.id), ToInteger(sender.incarnation))};
+}
+
+// This node's own view may be older than that of the last requester.
+Status RenditionHost::CheckController(const NodeIdentity& sender, const RenditionId& id,
+                                      ViewVersion view_version) const {
+  if (Status status = CheckSender(sender); !status) return status;
+  const auto entry = renditions_.find(id);
+  const bool has_newer_requester = entry != renditions_.end() && entry->second->requester != sender &&
+                                   entry->second->request.view_version > view_version;
+  if (!has_newer_requester && !environment_.membership.IsSuperseded(sender, id.call_id, view_version))
+    return kOk;
+  environment_.counters.Increment("encoding_superseded_requests");
+  return Error{ErrorCode::kStaleEpoch, fmt::format("node_id={} is no longer the controller of call_id={}",
+                                                   ToInteger(sender.id), id.call_id)};
 }
 
 std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id) {
@@ -183,7 +201,7 @@ void RenditionHost::CreateProducer(const RenditionId& id) {
 void RenditionHost::ContinueHandover(const RenditionId& id, const StreamLocation& predecessor,
                                      Timestamp deadline) {
   Rendition& rendition = *renditions_.at(id);
-  if (environment_.membership.IsRevoked(predecessor.origin)) return AcquireOwnership(id);
+  if (environment_.membership.IsRevoked(predecessor.origin)) return AcquireOwnership(id, Epoch{});
   const Timestamp now = environment_.scheduler.GetNow();
   if (now < deadline && !rendition.producer->HasAllInputs()) {
     environment_.scheduler.ScheduleTask(now + kInputPollInterval, rendition.handover_guard.Bind([=, this] {
@@ -194,15 +212,16 @@ void RenditionHost::ContinueHandover(const RenditionId& id, const StreamLocation
   // After an error, the compare-and-swap shows whether the predecessor has released the key.
   messenger_.Call(
       predecessor.origin.id, ReleaseRenditionRequest{id.call_id, id.key, predecessor.epoch}, kReleaseTimeout,
-      rendition.handover_guard.Bind([this, id](const Result<std::optional<FramePosition>>& position) {
-        if (position && *position) renditions_.at(id)->producer->ContinueAfter(**position);
-        AcquireOwnership(id);
-      }));
+      rendition.handover_guard.Bind(
+          [this, id, epoch = predecessor.epoch](const Result<std::optional<FramePosition>>& position) {
+            if (position && *position) renditions_.at(id)->producer->ContinueAfter(**position);
+            AcquireOwnership(id, position ? epoch : Epoch{});
+          }));
 }
 
-void RenditionHost::AcquireOwnership(const RenditionId& id) {
-  renditions_.at(id)->acquisition =
-      ownership_registry_.AcquireOwnership(id, std::bind_front(&RenditionHost::CompleteStart, this, id));
+void RenditionHost::AcquireOwnership(const RenditionId& id, Epoch stopped_epoch) {
+  renditions_.at(id)->acquisition = ownership_registry_.AcquireOwnership(
+      id, stopped_epoch, std::bind_front(&RenditionHost::CompleteStart, this, id));
 }
 
 void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>& ownership) {

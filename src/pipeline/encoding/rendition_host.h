@@ -43,6 +43,7 @@ class RenditionHost {
   Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
   void HideFrozenTile(const HideFrozenTileMessage& message);
   Status CheckSender(const NodeIdentity& sender) const;
+  Status CheckController(const NodeIdentity& sender, const RenditionId& id, ViewVersion view_version) const;
   void HandleReleaseRequest(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
                             const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   // Reserves a slot, or returns the refusal.
@@ -50,7 +51,7 @@ class RenditionHost {
   void CreateProducer(const RenditionId& id);
   // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
   void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);
-  void AcquireOwnership(const RenditionId& id);
+  void AcquireOwnership(const RenditionId& id, Epoch stopped_epoch);
   void CompleteStart(const RenditionId& id, const Result<Ownership>& ownership);
   // Frees the slot, and answers the requests that wait for the start with `response`.
   void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);

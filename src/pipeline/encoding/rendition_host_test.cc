@@ -78,6 +78,42 @@ TEST(RenditionHostTest, IgnoresRevokedRequester) {
   EXPECT_EQ(cluster.hosts[1].GetUsedSlotCount(), 1);
 }
 
+TEST(RenditionHostTest, RejectsControllerThatItsOwnViewHasSuperseded) {
+  EncodingCluster cluster(2);
+  cluster.StartRendition(1, kStartRequest);
+  simulation::FakeMembership& view = *cluster.nodes.GetNode(1).membership;
+  view.SetDrainState(NodeId{0}, DrainState::kDraining);
+  view.SetViewVersion(ViewVersion{7});
+  const Status status =
+      cluster.CallNode(1, StopRenditionRequest{kTestCallId, kMainComposite, ViewVersion{6}});
+  EXPECT_EQ(cluster.hosts[1].GetUsedSlotCount(), 1);
+  EXPECT_TRUE(!status && status.GetError().code == ErrorCode::kStaleEpoch);
+  // The requester's view is the newer one.
+  EXPECT_TRUE(cluster.CallNode(1, StopRenditionRequest{kTestCallId, kMainComposite, ViewVersion{8}}));
+}
+
+TEST(RenditionHostTest, RejectsControllerWithOlderViewThanLastRequester) {
+  EncodingCluster cluster(3);
+  StartRenditionRequest request = kStartRequest;
+  request.view_version = ViewVersion{7};
+  cluster.nodes.GetNode(2).messenger->Call(NodeId{1}, request, 1s, [](const auto&) {});
+  cluster.world.RunFor(100ms);
+  request.view_version = ViewVersion{6};
+  EXPECT_FALSE(cluster.CallNode(1, request));
+}
+
+TEST(RenditionHostTest, ReplacesKeyOfLiveOwnerOnlyForStoppedEpoch) {
+  EncodingCluster cluster(3);
+  const StreamLocation location = cluster.StartRendition(1, kStartRequest);
+  cluster.world.GetMetadataService().SetReachable(cluster.nodes.GetNode(1).host, false);
+  ASSERT_TRUE(cluster.CallNode(1, kStopRequest));
+  StartRenditionRequest request = kStartRequest;
+  request.stopped_epoch = Epoch{ToInteger(location.epoch) - 1};
+  EXPECT_EQ(cluster.CallNode(2, request)->outcome, StartOutcome::kOwnedElsewhere);
+  request.stopped_epoch = location.epoch;
+  EXPECT_GT(cluster.StartRendition(2, request).epoch, location.epoch);
+}
+
 TEST(RenditionHostTest, KeepsRunningAndRefusesNewRenditionsDuringMetadataOutage) {
   EncodingCluster cluster(2);
   const TestViewer& viewer = cluster.AddViewer(0, cluster.StartRendition(1, kStartRequest));

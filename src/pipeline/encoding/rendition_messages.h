@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/membership/message.h"
+#include "cluster/membership/node_record.h"
 #include "media/model/rendition.h"
 
 namespace ronde {
@@ -50,9 +51,14 @@ struct StartRenditionRequest {
   // Asks for a handover from this location: the answer waits until the inputs are decodable and its node has
   // stopped writing. The request only updates a rendition that is starting or running.
   std::optional<StreamLocation> predecessor;
+  // The view in which the sender is the call's controller. A superseded controller gets kStaleEpoch.
+  ViewVersion view_version{};
+  // An epoch whose owner has answered that it no longer runs the rendition. A stopped epoch never resumes, so
+  // its key may be replaced although the owner is registered and could not delete it.
+  Epoch stopped_epoch{};
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor)
+                  version, predecessor, view_version, stopped_epoch)
 };
 
 // From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
@@ -68,8 +74,8 @@ struct HideFrozenTileMessage {
   RONDE_SERIALIZE(call_id, key, source, capture_time)
 };
 
-// From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers once the ownership
-// is released, with the position of the last frame, if there was one.
+// From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position
+// of the last frame, if there was one. After any answer but an error, nothing is written under `epoch`.
 struct ReleaseRenditionRequest {
   static constexpr MessageType kType{"encoding.release_rendition", Lane::kControl};
   using Response = std::optional<FramePosition>;
@@ -88,8 +94,9 @@ struct StopRenditionRequest {
 
   CallId call_id;
   RenditionKey key;
+  ViewVersion view_version{};
 
-  RONDE_SERIALIZE(call_id, key)
+  RONDE_SERIALIZE(call_id, key, view_version)
 };
 
 }  // namespace ronde

@@ -38,7 +38,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
                                               [this](const NodeIdentity& node) {
                                                 if (std::ranges::count(write_set_, node) > 0) WakeTask();
                                               },
-                                          .on_node_draining =
+                                          .on_schedulability_changed =
                                               [this](const NodeRecord& node) {
                                                 if (std::ranges::count(write_set_, node.identity) > 0)
                                                   WakeTask();

@@ -9,6 +9,10 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kProgressTimeout = 500ms;
+// Every mark of the API rewrites this empty key, so each is decided with knowledge of all earlier ones.
+constexpr std::string_view kSequenceKey = "/ronde/maintenance-sequence";
+// Each conflict means that another request has succeeded.
+constexpr int kMaxAttemptCount = 32;
 
 std::string_view GetStateName(bool is_registered, DrainState state) {
   if (!is_registered) return state == DrainState::kDecommissioned ? "decommissioned" : "stopped";
@@ -26,32 +30,78 @@ class MaintenanceRoutes {
     const auto number = ParseInteger<uint32_t>("node_id", request.path_parameters.at("node_id"));
     if (!number) return responder(MakeErrorResponse(number.GetError()));
     const NodeId node_id{*number};
-    Result<MetadataTransaction> transaction =
-        state == DrainState::kNone ? MetadataTransaction() : CreateTransaction(node_id, state);
-    if (!transaction) return responder(MakeErrorResponse(transaction.GetError()));
-    transaction->reads = {{GetNodeKey(node_id)}, {GetDrainKey(node_id)}};
-    metadata_store_.ExecuteTransaction(
-        *std::move(transaction),
-        guard_.Bind(std::bind_front(&MaintenanceRoutes::SendStatus, this, node_id, responder)));
+    if (state == DrainState::kNone) return SendTransaction({}, {node_id, state, responder});
+    ReadNodes({node_id, state, responder});
   }
 
  private:
-  Result<MetadataTransaction> CreateTransaction(NodeId node_id, DrainState state) const {
-    const NodeRecord* node = context_.membership.FindNode(node_id);
-    if (node == nullptr)
-      return Error{ErrorCode::kNotFound, fmt::format("node_id={} is not registered", ToInteger(node_id))};
-    const size_t remaining_count =
-        std::ranges::count_if(context_.membership.GetLiveNodes(),
-                              [&](const NodeRecord& other) { return !other.IsDraining() && &other != node; });
-    const size_t required_count = state == DrainState::kDecommissioning ? kReplicaCount : 1;
-    if (node->drain_state < state && remaining_count < required_count) {
+  struct Change {
+    NodeId node_id{};
+    DrainState state = DrainState::kNone;
+    HttpResponder responder;
+    int attempt_count = 0;
+  };
+
+  // The local view may lack the mark of a request that has just succeeded.
+  void ReadNodes(Change change) {
+    ++change.attempt_count;
+    metadata_store_.ExecuteTransaction(
+        {.reads = {{std::string(kSequenceKey)}, {std::string(kMembershipPrefix), true}}},
+        guard_.Bind([this, change](const Result<MetadataResponse>& response) {
+          Result<MetadataTransaction> transaction =
+              response ? CreateTransaction(change, *response) : response.GetError();
+          if (!transaction) return change.responder(MakeErrorResponse(transaction.GetError()));
+          SendTransaction(*std::move(transaction), change);
+        }));
+  }
+
+  static Result<MetadataTransaction> CreateTransaction(const Change& change,
+                                                       const MetadataResponse& response) {
+    std::map<NodeIdentity, DrainState> states;
+    for (const MetadataEntry& entry : response.reads.at(1)) {
+      if (!ParseNodeKey(entry.key)) continue;
+      if (const Result<NodeRecord> node = DecodeNodeRecord(entry)) states[node->identity] = DrainState::kNone;
+    }
+    for (const MetadataEntry& entry : response.reads.at(1)) {
+      const std::optional<DrainRecord> record = DecodeDrainRecord(entry);
+      if (record && states.contains(record->node)) states[record->node] = record->state;
+    }
+    const auto node = states.lower_bound({change.node_id});
+    if (node == states.end() || node->first.id != change.node_id)
+      return Error{ErrorCode::kNotFound,
+                   fmt::format("node_id={} is not registered", ToInteger(change.node_id))};
+    if (node->second >= change.state) return MetadataTransaction();
+
+    const size_t remaining_count = std::ranges::count_if(states, [&](const auto& other) {
+      return other.second == DrainState::kNone && other.first != node->first;
+    });
+    const size_t required_count = change.state == DrainState::kDecommissioning ? kReplicaCount : 1;
+    if (remaining_count < required_count) {
       return Error{
           ErrorCode::kConflict,
           fmt::format("without node_id={}, node_count={} would remain, and {} needs {}: add a node first",
-                      ToInteger(node_id), remaining_count, required_count == 1 ? "a drain" : "each segment",
-                      required_count)};
+                      ToInteger(change.node_id), remaining_count,
+                      required_count == 1 ? "a drain" : "each segment", required_count)};
     }
-    return MakeDrainTransaction(node->identity, state);
+    MetadataTransaction transaction = MakeDrainTransaction(node->first, change.state);
+    const std::vector<MetadataEntry>& sequence = response.reads.at(0);
+    transaction.conditions.push_back(
+        {std::string(kSequenceKey), sequence.empty() ? 0 : sequence[0].revision});
+    transaction.writes.push_back({std::string(kSequenceKey), ""});
+    return transaction;
+  }
+
+  void SendTransaction(MetadataTransaction transaction, const Change& change) {
+    transaction.reads = {{GetNodeKey(change.node_id)}, {GetDrainKey(change.node_id)}};
+    metadata_store_.ExecuteTransaction(
+        std::move(transaction), guard_.Bind([this, change](const Result<MetadataResponse>& response) {
+          if (!response || response->conditions_held)
+            return SendStatus(change.node_id, change.responder, response);
+          if (change.attempt_count < kMaxAttemptCount) return ReadNodes(change);
+          change.responder(
+              MakeErrorResponse({ErrorCode::kUnavailable,
+                                 "other drains keep starting, and this one has not: repeat the request"}));
+        }));
   }
 
   void SendStatus(NodeId node_id, const HttpResponder& responder, const Result<MetadataResponse>& response) {

@@ -30,8 +30,8 @@ NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
             responder(progress_);
           })),
       membership_observer_(
-          context_.membership.AddObserver({.on_node_draining = [this](const NodeRecord& node) {
-            if (node.identity == context_.membership.GetSelf().identity) StartDrain();
+          context_.membership.AddObserver({.on_schedulability_changed = [this](const NodeRecord& node) {
+            if (node.identity == context_.membership.GetSelf().identity && node.IsDraining()) StartDrain();
           }})) {
   if (GetState() != DrainState::kNone) StartDrain();
 }

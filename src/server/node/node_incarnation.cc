@@ -38,11 +38,11 @@ boost::json::value DescribeProcess(const NodeEnvironment& environment) {
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
-                                 Membership& membership, ClusterClock& cluster_clock,
+                                 MembershipAgent& membership, ClusterClock& cluster_clock,
                                  std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
-      metadata_limiter_(environment.scheduler, environment.metadata_store, environment.counters,
+      metadata_limiter_(environment.scheduler, membership.GetMetadataStore(), environment.counters,
                         [&membership] { return membership.GetLiveNodes().size(); }),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_(
@@ -65,9 +65,10 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
             environment.webrtc_transport, keys.token_key, config.turn),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
-                       std::bind_front(&ControllerService::ListActiveCalls, &controller_service_)}),
+                       std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
+                       std::bind_front(&NodeIncarnation::ApplyNotice, this)}),
       call_routes_({cluster_clock, messenger, membership, environment.counters},
-                   controller_service_.GetSettingsStore(), recording_service_),
+                   controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
           edge_, rendition_host_, recording_service_, environment.metadata_store,
           [this] {
@@ -95,11 +96,15 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       [this](const ApiRequest&, const HttpResponder& responder) {
         if (drain_.IsStarted())
           return responder(MakeErrorResponse({ErrorCode::kUnavailable, "the node is draining"}));
-        responder(membership_.HasLease()
-                      ? MakeJsonResponse({{"ready", true}})
-                      : MakeErrorResponse({ErrorCode::kUnavailable, "the node has no lease"}));
+        const Status status = membership_.CheckAvailability();
+        responder(status ? MakeJsonResponse({{"ready", true}}) : MakeErrorResponse(status.GetError()));
       },
       HttpRouter::Access::kPublic);
+}
+
+bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice) {
+  return edge_.GetCalls().contains(notice.call_id) &&
+         edge_.GetCall(notice.call_id).GetControllerLink().ApplyNotice(notice.settings, notice.identity);
 }
 
 NodeStatus NodeIncarnation::GetNodeStatus() const {

@@ -24,7 +24,7 @@ class NodeIncarnation {
  public:
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
-                  Messenger& messenger, Membership& membership, ClusterClock& cluster_clock,
+                  Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
                   std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
@@ -37,6 +37,7 @@ class NodeIncarnation {
 
  private:
   boost::json::value DescribeNode() const;
+  bool ApplyNotice(const CallSettingsNotice& notice);
   NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;

@@ -1,0 +1,45 @@
+#include "call/controller/edge_coverage.h"
+
+#include "cluster/membership/rendezvous_hash.h"
+
+namespace ronde {
+namespace {
+
+// Every edge with a lease reports to a new controller well within this time, through a detour if necessary.
+constexpr TimeDelta kTakeoverDuration = kResumeGracePeriod;
+
+}  // namespace
+
+EdgeCoverage::EdgeCoverage(const ControllerContext& context)
+    : context_(context),
+      start_time_(context.scheduler.GetNow()),
+      membership_observer_(context.membership.AddObserver(
+          {.on_node_revoked =
+               [this](const NodeIdentity& node) {
+                 silent_edges_.erase(node);
+                 HandleDeparture(node.id);
+               },
+           .on_schedulability_changed =
+               [this](const NodeRecord& node) { HandleDeparture(node.identity.id); }})) {}
+
+void EdgeCoverage::HandleDeparture(NodeId node_id) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (node_id == context_.membership.GetSelf().identity.id) start_time_ = now;
+  while (!departures_.empty() && now - departures_.front().first >= kTakeoverDuration)
+    departures_.pop_front();
+  departures_.emplace_back(now, node_id);
+}
+
+SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) const {
+  const Timestamp min_time = context_.scheduler.GetNow() - kTakeoverDuration;
+  std::vector<NodeRecord> candidates = {{context_.membership.GetSelf().identity}};
+  for (const auto& [time, node_id] : departures_) {
+    if (time > min_time) candidates.push_back({{node_id}});
+  }
+  outcome.may_have_unknown_edges =
+      start_time_ > min_time || SelectNodeByHash(candidates, call_id) != &candidates.front();
+  for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
+  return outcome;
+}
+
+}  // namespace ronde

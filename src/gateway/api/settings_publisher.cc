@@ -1,0 +1,89 @@
+#include "gateway/api/settings_publisher.h"
+
+#include <set>
+
+#include "base/io/backoff.h"
+#include "call/protocol/controller_link.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRequestTimeout = 500ms;
+constexpr TimeDelta kPublicationTimeout = 3s;
+constexpr BackoffPolicy kRetryBackoff{.initial_delay = 50ms, .max_delay = 400ms};
+// Bounds the delay of a change whose request has failed. Each round is one read for the whole cluster.
+constexpr TimeDelta kReconciliationInterval = 1s;
+constexpr std::string_view kReconcilerKey = "pending-settings";
+
+}  // namespace
+
+SettingsPublisher::SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store,
+                                     ClusterSurvey& survey)
+    : context_(context), settings_store_(settings_store), survey_(survey), tasks_(context.scheduler) {
+  tasks_.AddTask(ReconcilePendingChanges());
+}
+
+Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice notice) {
+  const Membership& membership = context_.membership;
+  const Timestamp start_time = context_.scheduler.GetNow();
+  settings_store_.SendCopies(notice.call_id, notice.settings, /*first_rank=*/1);
+  SettingsOutcome outcome;
+  std::set<NodeId> confirmed_nodes;
+  for (Backoff backoff(kRetryBackoff);;) {
+    const NodeId controller = SelectController(membership, notice.call_id).id;
+    Channel<Result<SettingsOutcome>> responses;
+    context_.messenger.Call(controller, notice, kRequestTimeout, responses.CreateCallback());
+    const Result<SettingsOutcome> response = co_await responses.Receive();
+    outcome.was_connected |= response && response->was_connected;
+
+    // A prompt refusal only means that two views differ for a moment.
+    const bool needs_all_nodes = response ? response->may_have_unknown_edges
+                                          : context_.scheduler.GetNow() - start_time >= kRequestTimeout;
+    std::set<NodeId> node_ids;
+    if (response) node_ids.insert(response->unreachable_nodes.begin(), response->unreachable_nodes.end());
+    if (needs_all_nodes)
+      std::ranges::transform(membership.GetLiveNodes(), std::inserter(node_ids, node_ids.end()), GetNodeId);
+    std::erase_if(node_ids, [&](NodeId node_id) { return confirmed_nodes.contains(node_id); });
+    Channel<Survey> surveys;
+    survey_.BroadcastNotice({node_ids.begin(), node_ids.end()}, notice, surveys.CreateCallback());
+    const Survey survey = co_await surveys.Receive();
+    outcome.was_connected |= survey.was_connected;
+    std::ranges::set_difference(node_ids, survey.unreachable_nodes,
+                                std::inserter(confirmed_nodes, confirmed_nodes.end()));
+
+    outcome.unreachable_nodes = survey.unreachable_nodes;
+    if (!response && std::ranges::count(outcome.unreachable_nodes, controller) == 0)
+      outcome.unreachable_nodes.push_back(controller);
+    if (outcome.unreachable_nodes.empty() || context_.scheduler.GetNow() - start_time >= kPublicationTimeout)
+      co_return outcome;
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+  }
+}
+
+Task<bool> SettingsPublisher::ReconcilePendingChanges() {
+  using Changes = std::vector<SettingsStore::PendingChange>;
+  for (CallId start_after;;) {
+    if (start_after.empty()) co_await SleepFor(context_.scheduler, kReconciliationInterval);
+    if (!context_.membership.IsResponsibleFor(kReconcilerKey)) {
+      start_after.clear();
+      continue;
+    }
+    Channel<Result<Changes>> listings;
+    settings_store_.ListPendingChanges(std::exchange(start_after, {}), listings.CreateCallback());
+    const Result<Changes> changes = co_await listings.Receive();
+    if (!changes) continue;
+    if (std::ssize(*changes) == SettingsStore::kPendingPageSize) start_after = changes->back().call_id;
+    std::vector<Task<SettingsOutcome>> publications;
+    for (const SettingsStore::PendingChange& change : *changes)
+      publications.push_back(PublishSettings({change.call_id, change.settings}));
+    Changes confirmed_changes;
+    for (size_t index = 0; index < publications.size(); ++index) {
+      const SettingsOutcome outcome = co_await publications[index];
+      if (outcome.unreachable_nodes.empty()) confirmed_changes.push_back((*changes)[index]);
+    }
+    settings_store_.ClearPendingChanges(confirmed_changes);
+  }
+}
+
+}  // namespace ronde
