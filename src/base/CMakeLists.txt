@@ -1,1 +1,1 @@
-ronde_add_module(base DEPENDS fmt::fmt spdlog::spdlog Threads::Threads xxhash)
+ronde_add_module(base DEPENDS fmt::fmt spdlog::spdlog Threads::Threads xxhash protobuf-lite)

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "base/check.h"
+#include "base/serializable.h"
 
 namespace ronde {
 
@@ -31,6 +32,8 @@ std::string_view GetName(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
   std::string message;
+
+  RONDE_SERIALIZE(code, message)
 };
 
 // A value or the error that prevented it. Accessing the absent alternative aborts.

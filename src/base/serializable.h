@@ -1,8 +1,13 @@
 #pragma once
 
-// Lists the fields of a struct, in wire order, for base/serialization.h.
-#define RONDE_SERIALIZE(...)         \
-  template <typename Archive>        \
-  void serialize(Archive& archive) { \
-    archive(__VA_ARGS__);            \
+// Lists the fields of a struct for base/serialization.h. A field's number is its position in the list, so
+// append new fields, with a default that means "as before", and never reorder or remove one.
+#define RONDE_SERIALIZE(...)                \
+  template <typename Visitor>               \
+  void VisitFields(Visitor&& visit) {       \
+    visit(__VA_ARGS__);                     \
+  }                                         \
+  template <typename Visitor>               \
+  void VisitFields(Visitor&& visit) const { \
+    visit(__VA_ARGS__);                     \
   }

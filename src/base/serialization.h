@@ -1,109 +1,201 @@
 #pragma once
 
-// Compact little-endian encoding of structs that declare RONDE_SERIALIZE, as cereal archives over memory.
-// The encoding has no field tags: a stored or transmitted format carries its own version number.
+// Encodes structs that declare RONDE_SERIALIZE as Protocol Buffers messages, so that releases which differ by
+// appended fields read each other's messages and records. `protoc --decode_raw` prints any of them.
+//
+//   Type                                  Field
+//   Integer, enum, duration, time point   Varint; ZigZag if it is signed
+//   Floating point                        double
+//   String, bytes                         Length-delimited
+//   Struct, pair, tuple, array            A message with one field per member, numbered from 1
+//   Other container                       A message that repeats field 1
+//   std::variant                          A message with the field of the alternative's index plus 1
+//   std::optional, std::shared_ptr        The value, or no field
+//
+// A field that the input lacks keeps its default. One that the reader lacks is skipped, or kept in the
+// struct's `Bytes unknown_fields` if it has that member, so that rewriting a record does not lose it.
+// Fields are in ascending order. Enum values are not validated.
 
+#include <algorithm>
 #include <bit>
-#include <cereal/cereal.hpp>
-#include <cereal/types/array.hpp>
-#include <cereal/types/chrono.hpp>
-#include <cereal/types/map.hpp>
-#include <cereal/types/optional.hpp>
-#include <cereal/types/set.hpp>
-#include <cereal/types/string.hpp>
-#include <cereal/types/utility.hpp>
-#include <cereal/types/vector.hpp>
-#include <cstring>
+#include <map>
+#include <memory>
+#include <set>
+#include <variant>
 
-#include "base/bytes.h"
 #include "base/result.h"
-#include "base/serializable.h"
+#include "base/serialization_traits.h"
+#include "base/tagged_fields.h"
 
 namespace ronde {
+namespace serialization {
 
-static_assert(std::endian::native == std::endian::little);
+template <typename T>
+concept Nullable = kIsInstanceOf<T, std::optional> || kIsInstanceOf<T, std::shared_ptr>;
+template <typename T>
+concept Message = Struct<T> || kIsInstanceOf<T, std::variant> || std::is_empty_v<T> ||
+                  (!ByteRange<T> && (Tuple<T> || Container<T>));
 
-class ByteOutputArchive : public cereal::OutputArchive<ByteOutputArchive, cereal::AllowEmptyClassElision> {
- public:
-  explicit ByteOutputArchive(Bytes& output) : OutputArchive(this), output_(output) {}
-  void Transfer(const void* data, size_t size) {
-    AppendBytes(output_, {static_cast<const uint8_t*>(data), size});
+template <typename T>
+void AppendMessage(Bytes& output, const T& value);
+template <typename T>
+bool ReadMessage(ByteView input, T& value);
+
+template <typename T>
+void AppendField(Bytes& output, uint32_t number, const T& value) {
+  if constexpr (Nullable<T>) {
+    if (value) AppendField(output, number, *value);
+  } else if constexpr (Message<T>) {
+    const size_t offset = BeginMessageField(output, number);
+    AppendMessage(output, value);
+    EndMessageField(output, offset);
+  } else if constexpr (ByteRange<T>) {
+    AppendBytesField(output, number, {reinterpret_cast<const uint8_t*>(value.data()), value.size()});
+  } else if constexpr (kIsInstanceOf<T, std::chrono::time_point>) {
+    AppendField(output, number, value.time_since_epoch());
+  } else if constexpr (kIsInstanceOf<T, std::chrono::duration>) {
+    AppendField(output, number, value.count());
+  } else if constexpr (std::is_enum_v<T>) {
+    AppendField(output, number, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::is_floating_point_v<T>) {
+    AppendFixed64Field(output, number, std::bit_cast<uint64_t>(static_cast<double>(value)));
+  } else if constexpr (std::is_signed_v<T>) {
+    AppendVarintField(output, number, (static_cast<uint64_t>(value) << 1) ^ (value < 0 ? ~uint64_t{0} : 0));
+  } else {
+    AppendVarintField(output, number, value);
   }
+}
 
- private:
-  Bytes& output_;
-};
-
-class ByteInputArchive : public cereal::InputArchive<ByteInputArchive, cereal::AllowEmptyClassElision> {
- public:
-  explicit ByteInputArchive(ByteView input) : InputArchive(this), reader_(input) {}
-  void Transfer(void* data, size_t size) {
-    RequireBytes(size);
-    if (size > 0) std::memcpy(data, reader_.ReadBytes(size).data(), size);
+template <typename T>
+bool ReadField(const TaggedField& field, T& value) {
+  if constexpr (kIsInstanceOf<T, std::optional>) {
+    return ReadField(field, value.emplace(typename T::value_type{}));
+  } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
+    const auto element = std::make_shared<std::remove_const_t<typename T::element_type>>();
+    value = element;
+    return ReadField(field, *element);
+  } else if constexpr (Message<T>) {
+    return field.is_length_delimited && ReadMessage(field.bytes, value);
+  } else if constexpr (ByteRange<T>) {
+    if constexpr (Tuple<T>) {
+      if (!field.is_length_delimited || field.bytes.size() != value.size()) return false;
+      std::ranges::copy(field.bytes, value.begin());
+    } else if (field.is_length_delimited) {
+      const auto* const data = reinterpret_cast<const typename T::value_type*>(field.bytes.data());
+      value.assign(data, data + field.bytes.size());
+    }
+    return field.is_length_delimited;
+  } else if constexpr (kIsInstanceOf<T, std::chrono::time_point> || kIsInstanceOf<T, std::chrono::duration>) {
+    typename T::rep count{};
+    const bool is_valid = ReadField(field, count);
+    value = T() + std::chrono::duration<typename T::rep, typename T::period>(count);
+    return is_valid;
+  } else if constexpr (std::is_enum_v<T>) {
+    std::underlying_type_t<T> integer{};
+    const bool is_valid = ReadField(field, integer);
+    value = static_cast<T>(integer);
+    return is_valid;
+  } else {
+    if constexpr (std::is_floating_point_v<T>) {
+      value = static_cast<T>(std::bit_cast<double>(field.integer));
+    } else if constexpr (std::is_signed_v<T>) {
+      value = static_cast<T>((field.integer >> 1) ^ (0 - (field.integer & 1)));
+    } else {
+      value = static_cast<T>(field.integer);
+    }
+    return !field.is_length_delimited;
   }
-  void RequireBytes(size_t size) const {
-    if (size > reader_.GetRemaining().size()) throw cereal::Exception("input is truncated");
+}
+
+template <typename... Members>
+void AppendMembers(Bytes& output, const Members&... members) {
+  [[maybe_unused]] uint32_t number = 0;
+  (AppendField(output, ++number, members), ...);
+}
+
+// Leaves the fields that follow those of `members` in `input`.
+template <typename... Members>
+bool ReadMembers(ByteView& input, Members&... members) {
+  TaggedField field;
+  ByteView rest = input;
+  uint32_t number = 0;
+  const auto read_member = [&]<typename Member>(Member& member) {
+    if (field.number != ++number) {
+      if constexpr (Nullable<Member>) member.reset();
+      return true;
+    }
+    input = rest;
+    return ReadField(field, member) && ReadTaggedField(rest, field);
+  };
+  if (!ReadTaggedField(rest, field) || !(read_member(members) && ...)) return false;
+  while (field.number > number) {
+    if (!ReadTaggedField(rest, field)) return false;
   }
-
- private:
-  ByteReader reader_;
-};
-
-template <typename T>
-concept ByteArchive = std::same_as<T, ByteOutputArchive> || std::same_as<T, ByteInputArchive>;
-
-template <typename T>
-  requires std::is_arithmetic_v<T>
-void save(ByteOutputArchive& archive, const T& value) {
-  archive.Transfer(&value, sizeof(value));
-}
-template <typename T>
-  requires std::is_arithmetic_v<T>
-void load(ByteInputArchive& archive, T& value) {
-  std::conditional_t<std::is_same_v<T, bool>, uint8_t, T> raw_value{};
-  archive.Transfer(&raw_value, sizeof(raw_value));
-  value = static_cast<T>(raw_value);
-}
-template <typename T>
-void save(ByteOutputArchive& archive, const cereal::SizeTag<T>& tag) {
-  archive(static_cast<uint32_t>(tag.size));
-}
-// Each element takes at least one byte, which bounds the allocation that a corrupt size can cause.
-template <typename T>
-void load(ByteInputArchive& archive, cereal::SizeTag<T>& tag) {
-  uint32_t element_count = 0;
-  archive(element_count);
-  archive.RequireBytes(element_count);
-  tag.size = element_count;
-}
-template <ByteArchive Archive, typename T>
-void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
-  archive(pair.value);
-}
-template <typename T>
-void save(ByteOutputArchive& archive, const cereal::BinaryData<T>& block) {
-  archive.Transfer(block.data, block.size);
-}
-template <typename T>
-void load(ByteInputArchive& archive, cereal::BinaryData<T>& block) {
-  archive.Transfer(block.data, block.size);
+  return field.number == 0;
 }
 
-template <typename Archive>
-void serialize(Archive& archive, Error& error) {
-  archive(error.code, error.message);
+template <typename T>
+void AppendMessage(Bytes& output, const T& value) {
+  if constexpr (Struct<T>) {
+    value.VisitFields([&](const auto&... members) { AppendMembers(output, members...); });
+    if constexpr (requires { value.unknown_fields; }) AppendBytes(output, value.unknown_fields);
+  } else if constexpr (!Message<T>) {
+    AppendMembers(output, value);
+  } else if constexpr (Tuple<T>) {
+    std::apply([&](const auto&... members) { AppendMembers(output, members...); }, value);
+  } else if constexpr (kIsInstanceOf<T, std::variant>) {
+    std::visit([&](const auto& alternative) { AppendField(output, value.index() + 1, alternative); }, value);
+  } else if constexpr (Container<T>) {
+    for (const typename T::value_type& element : value) {
+      if constexpr (Nullable<typename T::value_type>) {
+        AppendField(output, 1, std::tie(element));
+      } else {
+        AppendField(output, 1, element);
+      }
+    }
+  }
 }
 
-}  // namespace ronde
+template <typename T>
+bool ReadMessage(ByteView input, T& value) {
+  if constexpr (Struct<T>) {
+    bool is_valid = false;
+    value.VisitFields([&](auto&... members) { is_valid = ReadMembers(input, members...); });
+    if constexpr (requires { value.unknown_fields; }) value.unknown_fields.assign(input.begin(), input.end());
+    return is_valid;
+  } else if constexpr (!Message<T>) {
+    return ReadMembers(input, value);
+  } else if constexpr (Tuple<T>) {
+    return std::apply([&](auto&... members) { return ReadMembers(input, members...); }, value);
+  } else if constexpr (kIsInstanceOf<T, std::variant>) {
+    TaggedField field;
+    return ReadTaggedField(input, field) && [&]<size_t... kIndex>(std::index_sequence<kIndex...>) {
+      return ((field.number == kIndex + 1 && ReadField(field, value.template emplace<kIndex>())) || ...);
+    }(std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (Container<T>) {
+    value.clear();
+    for (TaggedField field; !input.empty();) {
+      auto element = CreateElement<T>();
+      if (!ReadTaggedField(input, field)) return false;
+      if (field.number != 1) continue;
+      if constexpr (Nullable<decltype(element)>) {
+        if (auto members = std::tie(element); !ReadField(field, members)) return false;
+      } else if (!ReadField(field, element)) {
+        return false;
+      }
+      value.insert(value.end(), std::move(element));
+    }
+    return true;
+  } else {
+    return true;
+  }
+}
 
-CEREAL_SETUP_ARCHIVE_TRAITS(ronde::ByteInputArchive, ronde::ByteOutputArchive)
-
-namespace ronde {
+}  // namespace serialization
 
 template <typename T>
 void AppendSerialized(Bytes& output, const T& value) {
-  ByteOutputArchive archive(output);
-  archive(value);
+  serialization::AppendMessage(output, value);
 }
 
 template <typename T>
@@ -113,17 +205,12 @@ Bytes Serialize(const T& value) {
   return output;
 }
 
-// Ignores bytes after the value, so a later version can append fields. Enum values are not validated.
+// Input that is cut off between two fields is valid, so its carrier must check its integrity.
 template <typename T>
 Result<T> Deserialize(ByteView input) {
   T value{};
-  try {
-    ByteInputArchive archive(input);
-    archive(value);
-  } catch (const cereal::Exception& exception) {
-    return Error{ErrorCode::kDataCorrupted, std::string("deserialization failed: ") + exception.what()};
-  }
-  return value;
+  if (serialization::ReadMessage(input, value)) return value;
+  return Error{ErrorCode::kDataCorrupted, "deserialization failed: a field is truncated or has another type"};
 }
 
 }  // namespace ronde

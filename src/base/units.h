@@ -4,6 +4,8 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/serializable.h"
+
 namespace ronde {
 
 using namespace std::chrono_literals;
@@ -53,10 +55,7 @@ class DataRate {
   constexpr DataRate& operator+=(DataRate other) { return *this = *this + other; }
   constexpr DataRate& operator-=(DataRate other) { return *this = *this - other; }
 
-  template <typename Archive>
-  void serialize(Archive& archive) {
-    archive(bits_per_second_);
-  }
+  RONDE_SERIALIZE(bits_per_second_)
 
  private:
   explicit constexpr DataRate(int64_t bits_per_second) : bits_per_second_(bits_per_second) {}

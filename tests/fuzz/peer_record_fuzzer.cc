@@ -12,7 +12,8 @@ void RunFuzzInput(ByteView input) {
   for (size_t record_count = 0; !std::holds_alternative<EndOfPacket>(ReadRecord(reader)); ++record_count)
     RONDE_CHECK(record_count < input.size());
   if (const Result<Frame> frame = Deserialize<Frame>(input))
-    RONDE_CHECK(Serialize(*frame).size() <= input.size());
+    RONDE_CHECK(frame->payload.size() <= input.size() &&
+                Serialize(*Deserialize<Frame>(Serialize(*frame))) == Serialize(*frame));
 }
 
 }  // namespace ronde

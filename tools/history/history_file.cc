@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/serialization.h"
+#include "tools/history/history_layout.h"
 
 // The file is a signature line with the format version, a block with the history without its clients,
 // one block per client, so that neither direction holds a second copy of the history in memory, and a
@@ -19,9 +20,10 @@
 namespace ronde::tools {
 namespace {
 
-// Increase the version with any change to a serialized field of RunHistory.
-constexpr std::string_view kSignature = "ronde history, version 5";
-constexpr std::string_view kSignatureWithoutUsage = "ronde history, version 4";
+constexpr std::string_view kSignaturePrefix = "ronde history, version ";
+// Appending a field needs no new version. Version 5 is a HistoryLayout, and version 4 ends after the clients.
+constexpr char kVersion = '6';
+constexpr char kOldestVersion = '4';
 constexpr size_t kBlockHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 
 // Reading in steps bounds the allocation that a corrupt size can cause.
@@ -45,21 +47,21 @@ Bytes ReadBytes(size_t size, std::istream& input) {
 }
 
 template <typename T>
-Result<T> ReadBlock(std::istream& input) {
+Result<T> ReadBlock(char version, std::istream& input) {
   const Bytes header = ReadBytes(kBlockHeaderSize, input);
   const Bytes payload = ReadBytes(LoadBigEndian<uint32_t>(header.data()), input);
   if (!input) return Error{ErrorCode::kDataCorrupted, "the history is truncated"};
   if (ComputeHash(payload) != LoadBigEndian<uint64_t>(header.data() + sizeof(uint32_t))) {
     return Error{ErrorCode::kDataCorrupted, "a block of the history fails its checksum"};
   }
-  return Deserialize<T>(payload);
+  return version == kVersion ? Deserialize<T>(payload) : HistoryLayout::Deserialize<T>(payload);
 }
 
 }  // namespace
 
 Status WriteHistory(const RunHistory& history, std::ostream& output) {
   RONDE_CHECK(history.clients.size() == history.plan.clients.size());
-  output << kSignature << '\n';
+  output << kSignaturePrefix << kVersion << '\n';
   WriteBlock(Serialize(history), output);
   for (const ClientHistory& client : history.clients) WriteBlock(Serialize(client), output);
   WriteBlock(Serialize(std::pair(history.usage, history.share)), output);
@@ -69,22 +71,25 @@ Status WriteHistory(const RunHistory& history, std::ostream& output) {
 }
 
 Result<RunHistory> ReadHistory(std::istream& input) {
-  const Bytes signature = ReadBytes(kSignature.size() + 1, input);
-  const bool has_usage = AsText(signature) == fmt::format("{}\n", kSignature);
-  if (!has_usage && AsText(signature) != fmt::format("{}\n", kSignatureWithoutUsage)) {
-    return Error{ErrorCode::kInvalidArgument, fmt::format("the file does not start with {:?}", kSignature)};
+  const Bytes signature = ReadBytes(kSignaturePrefix.size() + 2, input);
+  const char version = signature.empty() ? '0' : static_cast<char>(signature[kSignaturePrefix.size()]);
+  if (version < kOldestVersion || version > kVersion ||
+      AsText(signature) != fmt::format("{}{}\n", kSignaturePrefix, version)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the file does not start with {:?} and a version from {} to {}",
+                             kSignaturePrefix, kOldestVersion, kVersion)};
   }
-  Result<RunHistory> history = ReadBlock<RunHistory>(input);
+  Result<RunHistory> history = ReadBlock<RunHistory>(version, input);
   while (history && history->clients.size() < history->plan.clients.size()) {
-    Result<ClientHistory> client = ReadBlock<ClientHistory>(input);
+    Result<ClientHistory> client = ReadBlock<ClientHistory>(version, input);
     if (!client) return client.GetError();
     history->clients.push_back(*std::move(client));
   }
-  if (!history || !has_usage) return history;
-  auto usage_block = ReadBlock<std::pair<UsageHistory, GeneratorShare>>(input);
+  if (!history || version == kOldestVersion) return history;
+  auto usage_block = ReadBlock<std::pair<UsageHistory, GeneratorShare>>(version, input);
   if (!usage_block) return usage_block.GetError();
   std::tie(history->usage, history->share) = *std::move(usage_block);
-  Result<SimulationHistory> simulation = ReadBlock<SimulationHistory>(input);
+  Result<SimulationHistory> simulation = ReadBlock<SimulationHistory>(version, input);
   if (!simulation) return simulation.GetError();
   history->simulation = *std::move(simulation);
   return history;

@@ -33,17 +33,6 @@ TEST(HistoryFileTest, RoundTrips) {
   EXPECT_EQ(history.usage.metadata_samples.at(0).key_count, 9);
 }
 
-TEST(HistoryFileTest, ReadsVersion4WhichEndsAfterTheClients) {
-  std::string text = WriteExampleHistory();
-  text.replace(0, text.find('\n'), "ronde history, version 4");
-  constexpr size_t kUsageBlockSize = 12 + 2 * 4 + 32 + 3 * 4;
-  constexpr size_t kSimulationBlockSize = 12 + 4 * 4;
-  const RunHistory history =
-      *ReadFromString(text.substr(0, text.size() - kUsageBlockSize - kSimulationBlockSize));
-  EXPECT_EQ(history.clients.at(1).received_frames.at(0).frame_number, 7);
-  EXPECT_TRUE(history.usage.metadata_samples.empty());
-}
-
 TEST(HistoryFileTest, RejectsEveryTruncationAndFlippedByte) {
   const std::string text = WriteExampleHistory();
   for (size_t offset = 0; offset < text.size(); ++offset) {

@@ -11,7 +11,6 @@ namespace {
 constexpr std::string_view kSettingsPrefix = "call-settings/";
 constexpr std::string_view kPendingPrefix = "pending-settings/";
 constexpr std::string_view kCreatedPrefix = "created-calls/";
-constexpr uint8_t kFormatVersion = 1;
 // Covers the election of an etcd leader.
 constexpr TimeDelta kUpdateTimeout = 2s;
 constexpr TimeDelta kMaxRetryDelay = 50ms;
@@ -28,13 +27,6 @@ constexpr TimeDelta kCopyTimeout = 1s;
 std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
 std::string GetPendingKey(std::string_view call_id) { return fmt::format("{}{}", kPendingPrefix, call_id); }
 std::string GetCreatedKey(std::string_view call_id) { return fmt::format("{}{}", kCreatedPrefix, call_id); }
-
-Result<CallSettings> DecodeEntry(const MetadataEntry& entry) {
-  if (!entry.value.empty() && entry.value.front() == kFormatVersion)
-    return Deserialize<CallSettings>(AsBytes(entry.value).subspan(1));
-  return Error{ErrorCode::kDataCorrupted,
-               fmt::format("metadata key={:?} does not have format version={}", entry.key, kFormatVersion)};
-}
 
 Error MakeUnavailableError(const Error& cause) {
   return {ErrorCode::kUnavailable, "the metadata store is unavailable: " + cause.message};
@@ -55,7 +47,7 @@ SettingsStore::SettingsStore(const ControllerContext& context, MetadataStore& st
 
 Result<CallSettings> SettingsStore::DecodeSettings(const std::vector<MetadataEntry>& entries) const {
   if (entries.empty()) return CallSettings();
-  Result<CallSettings> settings = DecodeEntry(entries.front());
+  Result<CallSettings> settings = SettingsFormat::Decode(entries.front().value, entries.front().key);
   if (!settings) return settings;
   if (settings->expiry_time <= context_.scheduler.GetWallTime()) return CallSettings();
   settings->version = context_.membership.MakeEpoch(entries.front().revision);
@@ -88,12 +80,10 @@ void SettingsStore::WriteUpdate(const Update& update, const std::vector<Metadata
   Result<CallSettings> settings = DecodeSettings(entries);
   if (!settings) return update.callback(settings.GetError());
   if (const Status status = update.mutation(*settings); !status) return update.callback(status.GetError());
-  Bytes value{kFormatVersion};
-  AppendSerialized(value, *settings);
   const std::string key = GetSettingsKey(update.call_id);
   store_.ExecuteTransaction(
       {.conditions = {{key, entries.empty() ? 0 : entries.front().revision}},
-       .writes = {{key, std::string(AsText(value))},
+       .writes = {{key, SettingsFormat::Encode(*settings)},
                   {GetPendingKey(update.call_id), ""},
                   {GetCreatedKey(update.call_id),
                    settings->creation_time ? std::optional<std::string>("") : std::nullopt}}},

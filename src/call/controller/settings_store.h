@@ -3,10 +3,13 @@
 #include <functional>
 
 #include "base/io/timer.h"
+#include "base/record_format.h"
 #include "call/controller/controller_context.h"
 #include "call/protocol/call_settings.h"
 
 namespace ronde {
+
+using SettingsFormat = RecordFormat<CallSettings, 2, FixedLayout<Fields<CallSettings, 7>>>;
 
 // The calls' settings in the metadata store. Only API requests write them, and the node that the rendezvous
 // hash selects sweeps them: it deletes those that have expired, and copies the others to their calls' nodes.

@@ -19,9 +19,9 @@ constexpr size_t kStandbyCandidateCount = 8;
 constexpr size_t kMaxStandbyGroupSize = 32;
 // Nodes of one class share a failed node's clients evenly.
 constexpr int kParticipantsPerLoadClass = 100;
-constexpr uint8_t kResumeTokenVersion = 3;
-// The same layout, for a client without the grant can_publish.
-constexpr uint8_t kViewerResumeTokenVersion = 0x80 | kResumeTokenVersion;
+using ResumeFormat = RecordFormat<Admission, 4, AdmissionLayout<>>;
+// Version 3 for a client without the grant can_publish.
+constexpr uint8_t kViewerResumeTokenVersion = 0x83;
 // The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
 constexpr TimeDelta kCompositeTimeAllowance = 10s;
 
@@ -34,13 +34,12 @@ Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_
 Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key, WallTime now) {
   const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now);
   if (!payload) return payload.GetError();
-  auto content = Deserialize<std::pair<uint8_t, Admission>>(*payload);
-  if (!content || (content->first != kResumeTokenVersion && content->first != kViewerResumeTokenVersion)) {
+  Result<Admission> content = DecodeResumePayload(*payload);
+  if (!content) {
     return Error{ErrorCode::kUnauthenticated,
                  "resume.token has an unknown format: join again with a join token"};
   }
-  Admission& admission = content->second;
-  admission.can_publish = content->first == kResumeTokenVersion;
+  Admission& admission = *content;
   if (resume.generation <= admission.participant.generation) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("resume.generation={} must exceed the token's generation={}", resume.generation,
@@ -151,6 +150,14 @@ bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
   return true;
 }
 
+Result<Admission> DecodeResumePayload(ByteView payload) {
+  if (payload.empty() || payload.front() != kViewerResumeTokenVersion)
+    return ResumeFormat::Decode(AsText(payload), "resume.token");
+  Result<Admission> admission = AdmissionLayout<>::Deserialize<Admission>(payload.subspan(1));
+  if (admission) admission->can_publish = false;
+  return admission;
+}
+
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context) {
   Result<Admission> admission =
       join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
@@ -166,11 +173,10 @@ Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key,
 
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
                             const KeyRing& token_key, const EdgeContext& context) {
-  return {CreateResumeToken(
-              Serialize(std::pair(admission.can_publish ? kResumeTokenVersion : kViewerResumeTokenVersion,
-                                  admission)),
-              context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key.GetCurrentKey()),
-          SelectStandbys(context, admission.participant.id, standby_group)};
+  return {
+      CreateResumeToken(AsBytes(ResumeFormat::Encode(admission)),
+                        context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key.GetCurrentKey()),
+      SelectStandbys(context, admission.participant.id, standby_group)};
 }
 
 }  // namespace ronde

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/auth/tokens.h"
+#include "base/record_format.h"
 #include "call/edge/edge_context.h"
 #include "call/edge/join_request.h"
 #include "call/protocol/call_state.h"
@@ -14,11 +15,16 @@ struct Admission {
   // No composite frame that the client has received under this token is later.
   CaptureTime composite_time_limit;
   bool can_record = false;
-  // The version of a resume token carries it, so that a node which does not know the grant refuses the token.
   bool can_publish = true;
 
-  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record)
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish)
 };
+
+// A format of release 0.1.0 that contains an Admission.
+template <typename... OtherFields>
+using AdmissionLayout = FixedLayout<Fields<Admission, 4>, Fields<Participant, 11>, Fields<NodeIdentity, 2>,
+                                    Fields<VideoSource, 5>, Fields<SourceId, 2>, Fields<SimulcastLayer, 2>,
+                                    Fields<VideoFormat, 5>, Fields<DataRate, 1>, OtherFields...>;
 
 struct ResumeInfo {
   std::string token;
@@ -43,6 +49,8 @@ SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
 // Call for each composite frame that the client is sent. Returns true if the client needs a new token.
 bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
 
+// Decodes the payload of a verified resume token.
+Result<Admission> DecodeResumePayload(ByteView payload);
 // Verifies the join token or the resume token of `join`.
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context);
 

@@ -30,6 +30,7 @@ struct CallSettings {
   std::optional<WallTime> end_time;
   std::set<std::string> removed_identities;
   std::map<std::string, std::set<SourceKind>> muted_kinds_by_identity;
+  Bytes unknown_fields;
 
   std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
   std::set<SourceKind> GetMutedKinds(const std::string& identity, WallTime now) const;

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "base/serialization.h"
+
 namespace ronde {
 
 void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
@@ -23,8 +25,11 @@ void LoadTable::RemoveNode(NodeId node_id) {
 
 LoadChanges LoadTable::GetChanges(const LoadCursor& cursor) const {
   LoadChanges changes{cursor, {table_id_, cursor.table_id == table_id_ ? cursor.version : 0}};
+  Bytes encoded;
   for (auto entry = loads_by_version_.upper_bound(changes.next_cursor.version);
-       entry != loads_by_version_.end() && changes.loads.size() < kMaxChangeCount; ++entry) {
+       entry != loads_by_version_.end(); ++entry) {
+    AppendSerialized(encoded, std::tie(entry->second));
+    if (encoded.size() > kMaxChangesSize) break;
     changes.next_cursor.version = entry->first;
     changes.loads.push_back(entry->second);
   }

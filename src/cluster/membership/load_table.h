@@ -27,8 +27,8 @@ struct LoadChanges {
 // count. A participant count is published only when it has moved by more than an eighth.
 class LoadTable {
  public:
-  // Fits one datagram.
-  static constexpr size_t kMaxChangeCount = 95;
+  // The encoded changes of one reply, in bytes. A forwarded heartbeat reply then fits one datagram.
+  static constexpr size_t kMaxChangesSize = 1050;
 
   // `table_id` differs from that of every other table, those of earlier processes included.
   explicit LoadTable(uint64_t table_id) : table_id_(table_id) {}

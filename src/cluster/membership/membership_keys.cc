@@ -5,7 +5,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 
-#include "base/serialization.h"
+#include "base/record_format.h"
 
 namespace ronde {
 namespace {
@@ -13,9 +13,13 @@ namespace {
 constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
 constexpr std::string_view kDrainPrefix = "/ronde/membership/drains/";
 constexpr std::string_view kDetachmentPrefix = "/ronde/membership/detached/";
-constexpr uint8_t kDrainRecordVersion = 1;
 constexpr int kRevisionBitCount = 40;
-constexpr uint8_t kNodeRecordVersion = 2;
+
+using NodeFormat =
+    RecordFormat<NodeRecord, 3,
+                 FixedLayout<Fields<NodeRecord, 5>, Fields<NodeIdentity, 2>, Fields<SocketAddress, 2>>>;
+using DrainFormat =
+    RecordFormat<DrainRecord, 2, FixedLayout<Fields<DrainRecord, 2>, Fields<NodeIdentity, 2>>>;
 
 std::optional<uint32_t> ParseDecimal(std::string_view text) {
   uint32_t value = 0;
@@ -69,29 +73,25 @@ std::string GetDrainKey(NodeId node_id) { return fmt::format("{}{}", kDrainPrefi
 
 std::optional<DrainRecord> DecodeDrainRecord(const MetadataEntry& entry) {
   if (!entry.key.starts_with(kDrainPrefix)) return std::nullopt;
-  const auto content = Deserialize<std::pair<uint8_t, DrainRecord>>(AsBytes(entry.value));
-  return content && content->first == kDrainRecordVersion ? std::optional(content->second) : std::nullopt;
+  const Result<DrainRecord> record = DrainFormat::Decode(entry.value, entry.key);
+  return record ? std::optional(*record) : std::nullopt;
 }
 
 MetadataWrite MakeDrainWrite(const DrainRecord& record) {
-  return {GetDrainKey(record.node.id),
-          std::string(AsText(Serialize(std::pair(kDrainRecordVersion, record))))};
+  return {GetDrainKey(record.node.id), DrainFormat::Encode(record)};
 }
 
 std::string EncodeNodeRecord(NodeRecord node, uint32_t generation) {
   node.identity.incarnation = Incarnation{CombineGenerationAndRevision(generation, 0)};
-  Bytes encoded{kNodeRecordVersion};
-  AppendSerialized(encoded, node);
-  return std::string(AsText(encoded));
+  return NodeFormat::Encode(node);
 }
 
 Result<NodeRecord> DecodeNodeRecord(const MetadataEntry& entry) {
-  ByteReader reader(AsBytes(entry.value));
-  const auto version = reader.ReadInteger<uint8_t>();
-  Result<NodeRecord> node = Deserialize<NodeRecord>(reader.GetRemaining());
-  if (version != kNodeRecordVersion || !node || ParseNodeKey(entry.key) != node->identity.id) {
-    return Error{ErrorCode::kDataCorrupted, fmt::format("key={:?} does not hold a node record of version={}",
-                                                        entry.key, kNodeRecordVersion)};
+  Result<NodeRecord> node = NodeFormat::Decode(entry.value, entry.key);
+  if (!node) return node;
+  if (ParseNodeKey(entry.key) != node->identity.id) {
+    return Error{ErrorCode::kDataCorrupted, fmt::format("key={:?} holds the record of node_id={}", entry.key,
+                                                        ToInteger(node->identity.id))};
   }
   node->identity.incarnation =
       Incarnation{CombineGenerationAndRevision(GetGeneration(node->identity.incarnation), entry.revision)};

@@ -19,7 +19,7 @@ namespace ronde {
 //     RONDE_SERIALIZE(index)  // A struct without fields omits this.
 //   };
 //
-// Append new fields at the end; give an incompatible message a new name.
+// Nodes of two releases exchange messages: append new fields, and give an incompatible message a new name.
 struct MessageType {
   consteval MessageType(std::string_view type_name, Lane type_lane) : name(type_name), lane(type_lane) {
     for (const char character : name) id = (id ^ static_cast<uint8_t>(character)) * 16'777'619U;

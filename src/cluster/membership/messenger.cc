@@ -25,12 +25,6 @@ void AppendCandidates(const std::vector<SocketAddress>& candidates, size_t searc
     output.push_back(candidates[(search_round * kDetoursPerRound + offset) % candidates.size()]);
 }
 
-// Result<Error> would be ambiguous.
-struct ErrorBody {
-  Error error;
-  RONDE_SERIALIZE(error)
-};
-
 std::string FormatDestination(const Messenger::Destination& destination) {
   const auto* node_id = std::get_if<NodeId>(&destination);
   return node_id ? fmt::format("node_id={}", ToInteger(*node_id))
@@ -222,8 +216,10 @@ void Messenger::DispatchMessage(const SocketAddress& source, Lane lane, ByteView
 
   if (kind == Kind::kResponse) return FinishCall(call_id, body);
   if (kind == Kind::kError) {
-    const Result<ErrorBody> decoded = Deserialize<ErrorBody>(body);
-    return FinishCall(call_id, decoded ? decoded->error : decoded.GetError());
+    Error error;
+    if (!serialization::ReadMessage(body, error))
+      error = {ErrorCode::kDataCorrupted, "the error response is malformed"};
+    return FinishCall(call_id, std::move(error));
   }
 
   Error error;

@@ -21,9 +21,12 @@ struct EchoRequest {
 };
 
 // Has the name of EchoRequest and lacks its field.
-struct TruncatedEchoRequest {
+struct MistypedEchoRequest {
   static constexpr MessageType kType = EchoRequest::kType;
   using Response = std::string;
+
+  int text = 0;
+  RONDE_SERIALIZE(text)
 };
 
 class MessengerTest : public testing::Test {
@@ -85,7 +88,7 @@ TEST_F(MessengerTest, FailsCallThatCannotBeServed) {
   ServeEcho([&](const std::string&, const Responder& responder) { responder(oversized_text); });
   EXPECT_EQ(CallAndWait(EchoRequest{oversized_text}).GetError().code, ErrorCode::kInvalidArgument);
   EXPECT_THAT(CallAndWait(EchoRequest{}).GetError().message, testing::HasSubstr("response size="));
-  EXPECT_EQ(CallAndWait(TruncatedEchoRequest{}).GetError().code, ErrorCode::kDataCorrupted);
+  EXPECT_EQ(CallAndWait(MistypedEchoRequest{}).GetError().code, ErrorCode::kDataCorrupted);
 }
 
 TEST_F(MessengerTest, TimesOutOnceAndIgnoresLateResponse) {

@@ -24,7 +24,10 @@ bool NodeDirectory::IsLive(const NodeIdentity& node) const {
 }
 
 bool NodeDirectory::IsRevoked(const NodeIdentity& node) const {
-  return node.incarnation <= horizon_ && !IsLive(node);
+  if (node.incarnation > horizon_ || IsLive(node)) return false;
+  const auto unreadable = unreadable_record_revisions_.find(node.id);
+  return unreadable == unreadable_record_revisions_.end() ||
+         node.incarnation != Incarnation{CombineGenerationAndRevision(generation_, unreadable->second)};
 }
 
 Revision NodeDirectory::GetMonitorKeyRevision(const std::string& key) const {
@@ -50,6 +53,7 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
   watch_horizon_ = horizon;
   if (horizon < horizon_) return;
 
+  if (changes.is_snapshot) unreadable_record_revisions_.clear();
   if (std::exchange(generation_, generation) != generation) {
     monitor_key_revisions_.clear();
     RemoveNodesIf([](const NodeRecord&) { return true; });
@@ -111,7 +115,9 @@ void NodeDirectory::RemoveNodesIf(const std::function<bool(const NodeRecord&)>& 
 void NodeDirectory::AddNode(const MetadataEntry& entry) {
   const Result<NodeRecord> node = DecodeNodeRecord(entry);
   if (node) return InsertNode(*node);
-  RemoveNode(*ParseNodeKey(entry.key));
+  const NodeId node_id = *ParseNodeKey(entry.key);
+  RemoveNode(node_id);
+  unreadable_record_revisions_[node_id] = entry.revision;
   spdlog::error("{}", node.GetError().message);
 }
 
@@ -152,6 +158,7 @@ void NodeDirectory::SetMarks(const NodeMarks& marks) {
 }
 
 bool NodeDirectory::RemoveNode(NodeId node_id) {
+  unreadable_record_revisions_.erase(node_id);
   const NodeRecord* record = FindNodeById(nodes_, node_id);
   if (record == nullptr) return true;
   const NodeIdentity identity = record->identity;

@@ -60,8 +60,10 @@ class NodeDirectory {
   const Callbacks callbacks_;
   std::vector<NodeRecord> nodes_;
   std::map<std::string, Revision> monitor_key_revisions_;
+  // Registered nodes whose record has a later format. They are neither listed nor revoked.
+  std::map<NodeId, Revision> unreadable_record_revisions_;
   uint32_t generation_ = 0;
-  // Each incarnation up to this one is either in `nodes_` or revoked.
+  // Each incarnation up to this one is in `nodes_`, has an unreadable record, or is revoked.
   Incarnation horizon_{};
   // Below `horizon_` after relayed changes.
   Incarnation watch_horizon_{};

@@ -54,5 +54,19 @@ TEST_F(NodeDirectoryTest, TreatsMalformedRecordAsAbsent) {
   EXPECT_TRUE(directory_.GetNodes().empty());
 }
 
+TEST_F(NodeDirectoryTest, DoesNotRevokeNodeWhoseRecordHasUnknownVersionUntilItsKeyIsDeleted) {
+  MetadataEntry entry = MakeEntry(0, 6);
+  const NodeIdentity node = GetIdentity(entry);
+  entry.value.front() = 99;
+  deliver_changes_({true, 5, {MakeEntry(0, 5)}});
+  deliver_changes_({false, 6, {entry}});
+  EXPECT_TRUE(directory_.IsRevoked(GetIdentity(MakeEntry(0, 5))));
+  EXPECT_FALSE(directory_.IsRevoked(node));
+  deliver_changes_({true, 7, {entry}});
+  EXPECT_FALSE(directory_.IsRevoked(node));
+  deliver_changes_({false, 8, {}, {entry.key}});
+  EXPECT_TRUE(directory_.IsRevoked(node));
+}
+
 }  // namespace
 }  // namespace ronde

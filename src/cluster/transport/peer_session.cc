@@ -9,7 +9,7 @@
 namespace ronde {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr size_t kFixedHeaderSize = 24;
 constexpr size_t kHandshakeSize = 16;
 static_assert(kFixedHeaderSize + kHandshakeSize + AesGcm::kTagSize == PeerSession::kMaxOverhead);

@@ -10,7 +10,11 @@ namespace ronde {
 namespace {
 
 // A value is the version, a nonce, the encrypted RoomRecord and the tag. The key is the associated data.
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFixedLayoutVersion = 1;
+using RoomLayout = AdmissionLayout<Fields<RoomRecord, 14>, Fields<SipDialog, 8>, Fields<SipParty, 2>,
+                                   Fields<SipUri, 4>, Fields<SipPeer, 3>, Fields<SocketAddress, 2>,
+                                   Fields<SdpOrigin, 3>, Fields<SessionTimer, 2>, Fields<CameraClock, 2>>;
 constexpr size_t kHeaderSize = 1 + AesGcm::kNonceSize;
 // Between a node's transactions. A longer interval saves writes, and leaves a new room unarchived for longer.
 constexpr TimeDelta kBatchInterval = 100ms;
@@ -49,6 +53,25 @@ std::string GetRoomClaimKey(ParticipantId participant_id) {
   return fmt::format("/ronde/rooms/v1/{}", ToInteger(participant_id));
 }
 
+Result<RoomRecord> DecryptRoomRecord(const MetadataEntry& entry, const KeyRing& token_key) {
+  Bytes value;
+  const auto decrypt = [&](std::string_view key) {
+    value.assign(entry.value.begin(), entry.value.end());
+    return value.size() >= kHeaderSize &&
+           (value.front() == kFormatVersion || value.front() == kFixedLayoutVersion) &&
+           CreateCipher(key).DecryptInPlace(ReadNonce(value), AsBytes(entry.key),
+                                            MutableByteView(value).subspan(kHeaderSize));
+  };
+  if (!token_key.VerifyWithAnyKey(decrypt)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("key={} was not written with version<={} and this cluster's token key",
+                             entry.key, kFormatVersion)};
+  }
+  const ByteView fields = ByteView(value).first(value.size() - AesGcm::kTagSize).subspan(kHeaderSize);
+  return value.front() == kFormatVersion ? Deserialize<RoomRecord>(fields)
+                                         : RoomLayout::Deserialize<RoomRecord>(fields);
+}
+
 RoomArchive::RoomArchive(const RoomContext& context, KeyRing token_key)
     : context_(context),
       self_(context.membership.GetSelf().identity),
@@ -78,23 +101,11 @@ MetadataWrite RoomArchive::CreateRecordWrite(const RoomRecord& record) const {
 }
 
 MetadataWrite RoomArchive::CreateOwnerWrite() const {
-  return {GetArchiveOwnerKey(self_), std::string(AsText(Serialize(self_)))};
+  return {GetArchiveOwnerKey(self_), std::string(AsText(OwnerLayout::Serialize(self_)))};
 }
 
 Result<RoomRecord> RoomArchive::DecryptRecord(const MetadataEntry& entry) const {
-  Bytes value;
-  const auto decrypt = [&](std::string_view key) {
-    value.assign(entry.value.begin(), entry.value.end());
-    return value.size() >= kHeaderSize && value.front() == kFormatVersion &&
-           CreateCipher(key).DecryptInPlace(ReadNonce(value), AsBytes(entry.key),
-                                            MutableByteView(value).subspan(kHeaderSize));
-  };
-  if (!token_key_.VerifyWithAnyKey(decrypt)) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("key={} was not written with version={} and this cluster's token key", entry.key,
-                             kFormatVersion)};
-  }
-  return Deserialize<RoomRecord>(ByteView(value).first(value.size() - AesGcm::kTagSize).subspan(kHeaderSize));
+  return DecryptRoomRecord(entry, token_key_);
 }
 
 void RoomArchive::QueueWrite(ParticipantId participant_id, std::optional<std::string> value) {

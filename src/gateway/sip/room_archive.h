@@ -10,12 +10,24 @@ namespace ronde {
 
 // One key per incarnation that has archived a record. Its value is the NodeIdentity.
 inline constexpr std::string_view kArchiveOwnerPrefix = "/ronde/room-owners/v1/";
+using OwnerLayout = FixedLayout<Fields<NodeIdentity, 2>>;
 
 std::string GetArchiveOwnerKey(const NodeIdentity& owner);
 // The prefix of the records that `owner` has archived.
 std::string GetArchivePrefix(const NodeIdentity& owner);
 // The key that names the owner of a room after a takeover. Its first owner has no claim.
 std::string GetRoomClaimKey(ParticipantId participant_id);
+
+struct RoomClaim {
+  NodeIdentity owner;
+  uint32_t term = 0;
+
+  RONDE_SERIALIZE(owner, term)
+};
+using ClaimLayout = FixedLayout<Fields<RoomClaim, 2>, Fields<NodeIdentity, 2>>;
+
+// Fails for another token key or format version.
+Result<RoomRecord> DecryptRoomRecord(const MetadataEntry& entry, const KeyRing& token_key);
 
 // Keeps an encrypted copy of each local room's record in the metadata store, for the case that the owner and
 // both standbys fail together. A room has one archived record, under the prefix of its current owner. Writes
@@ -31,7 +43,6 @@ class RoomArchive {
   // The writes that move `record` from `previous_owner` to this incarnation, for the transaction of a claim.
   std::vector<MetadataWrite> CreateMoveWrites(const RoomRecord& record,
                                               const NodeIdentity& previous_owner) const;
-  // Fails for another token key or format version.
   Result<RoomRecord> DecryptRecord(const MetadataEntry& entry) const;
   // After a change, each record must be stored again, so that it outlives the earlier key.
   uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }

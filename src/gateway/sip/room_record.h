@@ -38,6 +38,7 @@ struct RoomRecord {
   // Of the last composite frame that was sent. A room cannot report it, as a resuming browser does.
   std::optional<CaptureTime> composite_time;
   CameraClock camera_clock;
+  Bytes unknown_fields;
 
   ParticipantId GetId() const { return admission.participant.id; }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,

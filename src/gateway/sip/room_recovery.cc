@@ -38,16 +38,15 @@ void RoomRecovery::ScheduleScan() { scan_timer_.StartNoLaterThan(context_.schedu
 // The scan repeats until no revoked owner has a key.
 void RoomRecovery::ScanOwners() {
   if (!IsResponsible()) return;
-  context_.metadata_store.ExecuteTransaction({.reads = {{std::string(kArchiveOwnerPrefix), true}}},
-                                             guard_.Bind([this](const Result<MetadataResponse>& response) {
-                                               if (!response) return ScheduleScan();
-                                               for (const MetadataEntry& entry : response->reads.front()) {
-                                                 const Result<NodeIdentity> owner =
-                                                     Deserialize<NodeIdentity>(AsBytes(entry.value));
-                                                 if (owner && context_.membership.IsRevoked(*owner))
-                                                   RecoverRooms(*owner, "");
-                                               }
-                                             }));
+  context_.metadata_store.ExecuteTransaction(
+      {.reads = {{std::string(kArchiveOwnerPrefix), true}}},
+      guard_.Bind([this](const Result<MetadataResponse>& response) {
+        if (!response) return ScheduleScan();
+        for (const MetadataEntry& entry : response->reads.front()) {
+          const Result<NodeIdentity> owner = OwnerLayout::Deserialize<NodeIdentity>(AsBytes(entry.value));
+          if (owner && context_.membership.IsRevoked(*owner)) RecoverRooms(*owner, "");
+        }
+      }));
 }
 
 void RoomRecovery::RecoverRooms(const NodeIdentity& owner, const std::string& start_after) {

@@ -1,6 +1,6 @@
 #include "gateway/sip/room_replicator.h"
 
-#include <cereal/types/tuple.hpp>
+#include <tuple>
 
 #include "gateway/sip/room_archive.h"
 

@@ -17,13 +17,6 @@ constexpr size_t kMaxBatchSize = 256 << 10;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
 
-struct Claim {
-  NodeIdentity owner;
-  uint32_t term = 0;
-
-  RONDE_SERIALIZE(owner, term)
-};
-
 }  // namespace
 
 RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over)
@@ -98,9 +91,9 @@ void RoomStandby::ClaimOrphanedRooms() {
     if (!IsClaimDue(replica)) continue;
     replica.is_claiming = true;
     RoomRecord claimed_record = replica.record;
-    const Claim claim{self, ++claimed_record.term};
+    const RoomClaim claim{self, ++claimed_record.term};
     batch.revisions[participant_id] = replica.record.claim_revision;
-    batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(Serialize(claim)));
+    batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(ClaimLayout::Serialize(claim)));
     for (MetadataWrite& write : context_.archive.CreateMoveWrites(claimed_record, replica.owner)) {
       batch.size += write.value ? write.value->size() : 0;
       batch.writes[write.key] = std::move(write.value);
@@ -149,7 +142,8 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   const std::vector<MetadataEntry>& stored = *response;
   // Another claim of the batch has failed, or this incarnation is revoked and about to end.
   if ((stored.empty() ? 0 : stored.front().revision) == expected_revision) return;
-  const Result<Claim> claim = Deserialize<Claim>(stored.empty() ? ByteView() : AsBytes(stored.front().value));
+  const Result<RoomClaim> claim =
+      ClaimLayout::Deserialize<RoomClaim>(stored.empty() ? ByteView() : AsBytes(stored.front().value));
   if (!claim) {  // The call has ended.
     replicas_.erase(entry);
     return;

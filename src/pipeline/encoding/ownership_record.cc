@@ -2,20 +2,20 @@
 
 #include <fmt/format.h>
 
-#include "base/serialization.h"
+#include "base/record_format.h"
 #include "cluster/membership/membership_keys.h"
 
 namespace ronde {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-
 struct OwnershipValue {
-  uint8_t version = kFormatVersion;
   NodeIdentity owner;
 
-  RONDE_SERIALIZE(version, owner)
+  RONDE_SERIALIZE(owner)
 };
+
+using OwnershipFormat =
+    RecordFormat<OwnershipValue, 2, FixedLayout<Fields<OwnershipValue, 1>, Fields<NodeIdentity, 2>>>;
 
 }  // namespace
 
@@ -23,16 +23,11 @@ std::string RenditionId::GetOwnershipKey() const {
   return fmt::format("{}{}/{}", kOwnershipPrefix, call_id, key.ToString());
 }
 
-std::string EncodeOwner(const NodeIdentity& owner) {
-  return std::string(AsText(Serialize(OwnershipValue{.owner = owner})));
-}
+std::string EncodeOwner(const NodeIdentity& owner) { return OwnershipFormat::Encode({owner}); }
 
 Result<Ownership> DecodeOwnership(const MetadataEntry& entry) {
-  const Result<OwnershipValue> value = Deserialize<OwnershipValue>(AsBytes(entry.value));
-  if (!value || value->version != kFormatVersion) {
-    return Error{ErrorCode::kDataCorrupted,
-                 fmt::format("key={} is not an ownership record of version={}", entry.key, kFormatVersion)};
-  }
+  const Result<OwnershipValue> value = OwnershipFormat::Decode(entry.value, entry.key);
+  if (!value) return value.GetError();
   return Ownership{value->owner, Epoch{CombineGenerationAndRevision(GetGeneration(value->owner.incarnation),
                                                                     entry.revision)}};
 }

@@ -62,16 +62,7 @@ struct FrameMessage {
   uint64_t sequence = 0;
   FramePointer frame;
 
-  template <typename Archive>
-  void save(Archive& archive) const {
-    archive(stream_id, origin, sequence, *frame);
-  }
-  template <typename Archive>
-  void load(Archive& archive) {
-    auto loaded_frame = std::make_shared<Frame>();
-    archive(stream_id, origin, sequence, *loaded_frame);
-    frame = std::move(loaded_frame);
-  }
+  RONDE_SERIALIZE(stream_id, origin, sequence, frame)
 };
 
 }  // namespace ronde

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/bytes.h"
 #include "recording/model/recording_types.h"
 
 namespace ronde {
@@ -53,6 +54,7 @@ struct Ledger {
   std::vector<Fragment> fragments;
   // The replicas of the segments after the last fragment. Empty once the ledger is closed.
   std::vector<NodeIdentity> write_set;
+  Bytes unknown_fields;
 
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
   // Returns the number of segments in `fragments`.
@@ -78,6 +80,7 @@ struct RecordingRecord {
   std::set<NodeId> storage_nodes;
   // When the call first had video during the recording, whether or not a writer received it.
   std::optional<WallTime> video_start_time;
+  Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
     return {recording_id, ledgers.at(number).epoch, number};

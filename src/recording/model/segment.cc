@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/fixed_layout.h"
 #include "base/hash.h"
-#include "base/serialization.h"
 
 namespace ronde {
 namespace {
@@ -16,6 +16,8 @@ struct SegmentBody {
 
   RONDE_SERIALIZE(version, tracks)
 };
+
+using SegmentLayout = FixedLayout<Fields<SegmentBody, 2>, Fields<SegmentTrack, 3>, Fields<SegmentSample, 3>>;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
   video.payloads.reserve(payload_size);
   for (const FramePointer& frame : frames)
     video.AddSample(frame->position.capture_time, frame->payload, frame->is_keyframe);
-  Bytes data = Serialize(body);
+  Bytes data = SegmentLayout::Serialize(body);
   const SegmentInfo info{.size = static_cast<uint32_t>(data.size()),
                          .start_time = video.samples.front().time,
                          .end_time = end_time,
@@ -52,7 +54,7 @@ Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data) {
     return Error{ErrorCode::kInternal,
                  fmt::format("segment has format version={}, expected {}", data.front(), kFormatVersion)};
   }
-  Result<SegmentBody> body = Deserialize<SegmentBody>(data);
+  Result<SegmentBody> body = SegmentLayout::Deserialize<SegmentBody>(data);
   if (!body) return body.GetError();
   if (body->tracks.empty() || body->tracks.front().codec != Codec::kH264 ||
       body->tracks.front().samples.empty())

@@ -39,8 +39,7 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 60);
   cluster.StopRecording(0, id);
   EXPECT_EQ(
-      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(),
-      118);
+      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(), 79);
 }
 
 TEST_F(RecordingServiceTest, StartReturnsActiveRecordingUntilItIsStopped) {

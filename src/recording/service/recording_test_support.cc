@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fixed_layout.h"
 #include "base/hash.h"
 #include "base/serialization.h"
 
@@ -19,6 +20,8 @@ struct TestPayload {
 
   RONDE_SERIALIZE(epoch, sequence, time, is_keyframe)
 };
+
+using PayloadLayout = FixedLayout<Fields<TestPayload, 4>>;
 
 template <typename T>
 T RequireValue(Result<T> result) {
@@ -43,7 +46,7 @@ void ExpectContiguousEntries(const RecordingTimeline& timeline) {
 }  // namespace
 
 FramePointer CreateTestFrame(Epoch epoch, uint32_t sequence, CaptureTime time, bool is_keyframe) {
-  Bytes payload = Serialize(TestPayload{epoch, sequence, time, is_keyframe});
+  Bytes payload = PayloadLayout::Serialize(TestPayload{epoch, sequence, time, is_keyframe});
   payload.resize(kPayloadSize);
   return std::make_shared<Frame>(Frame{.codec = Codec::kH264,
                                        .epoch = epoch,
@@ -140,7 +143,7 @@ void RecordingCluster::ExpectValidTimeline(size_t index, const RecordingTimeline
     EXPECT_EQ(ComputeHash(*video), segment.checksum);
     EXPECT_GE(segment.start_time, previous_end_time);
     for (size_t offset = 0; offset < video->size(); offset += kPayloadSize) {
-      const TestPayload frame = *Deserialize<TestPayload>(ByteView(*video).subspan(offset));
+      const TestPayload frame = *PayloadLayout::Deserialize<TestPayload>(ByteView(*video).subspan(offset));
       ASSERT_EQ(frame.epoch, segment.epoch);
       ASSERT_TRUE(offset > 0 || frame.is_keyframe);
       ASSERT_GE(frame.time + segment.time_offset, segment.start_time);

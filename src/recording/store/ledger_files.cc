@@ -4,8 +4,8 @@
 
 #include <charconv>
 
+#include "base/fixed_layout.h"
 #include "base/hash.h"
-#include "base/serialization.h"
 
 namespace ronde {
 namespace {
@@ -47,13 +47,15 @@ std::optional<LedgerId> ParseFileName(std::string_view file_name) {
   return ledger_id;
 }
 
+using EntryLayout = FixedLayout<Fields<SegmentInfo, 10>>;
+
 uint64_t ComputeEntryHash(ByteView entry, std::string_view file_name) {
   return ComputeHash(entry.first(kHashOffset), ComputeHash(AsBytes(file_name)));
 }
 
 Bytes EncodeEntry(const SegmentInfo& info, std::string_view file_name) {
   Bytes entry{kFormatVersion};
-  AppendSerialized(entry, info);
+  EntryLayout::AppendSerialized(entry, info);
   RONDE_CHECK(entry.size() <= kHashOffset);
   entry.resize(kHashOffset);
   AppendBigEndian(entry, ComputeEntryHash(entry, file_name));
@@ -65,7 +67,7 @@ std::optional<SegmentInfo> DecodeEntry(ByteView entry, std::string_view file_nam
       LoadBigEndian<uint64_t>(entry.data() + kHashOffset) != ComputeEntryHash(entry, file_name)) {
     return std::nullopt;
   }
-  return *Deserialize<SegmentInfo>(entry.subspan(1));
+  return *EntryLayout::Deserialize<SegmentInfo>(entry.subspan(1));
 }
 
 }  // namespace
