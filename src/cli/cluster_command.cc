@@ -23,6 +23,13 @@ Result<int> ListNodes(const ApiOptions& options) {
                                                          {"URL", "/public_url"}}));
 }
 
+Result<int> ForgetNode(const ApiOptions& options) {
+  const Result<json::value> result =
+      options.client.SendApiRequest("DELETE", fmt::format("/v1/nodes/{}", options.node_id));
+  if (!result) return result.GetError();
+  return options.PrintResult(*result, fmt::format("Node {} is no longer listed.\n", options.node_id));
+}
+
 Result<int> PrintClusterStatus(const ApiOptions& options) {
   const Result<json::value> status = options.client.SendApiRequest("GET", "/v1/cluster");
   if (!status) return status.GetError();
@@ -33,13 +40,17 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
   std::vector<std::string> zones;
   for (const auto& [zone, count] : status->at("node_counts_by_zone").as_object())
     zones.push_back(fmt::format("{} ({})", FormatCell(zone), FormatCell(count)));
-  TextTable table(
-      {"Nodes", fmt::format("{} registered, {} cut off, {} not answering", get("/node_count"),
-                            get("/cut_off_node_count"), status->at("unreachable_nodes").as_array().size())});
+  std::vector<std::string> states;
+  for (const auto& [state, count] : status->at("node_counts_by_state").as_object())
+    states.push_back(fmt::format("{} {}", FormatCell(count), FormatCell(state)));
+  TextTable table({"Nodes", fmt::to_string(fmt::join(states, ", "))});
+  if (!status->at("failed_nodes").as_array().empty()) table.AddRow({"Failed nodes", get("/failed_nodes")});
   table.AddRow({"Zones", fmt::to_string(fmt::join(zones, ", "))});
   table.AddRow({"Control hosts",
                 fmt::format("monitors {}, etcd {} (from node {})", get_reachability("are_monitors_reachable"),
                             get_reachability("is_metadata_store_reachable"), get("/answering_node"))});
+  if (!status->at("metadata_write_error").is_null())
+    table.AddRow({"etcd writes", "fail: " + get("/metadata_write_error")});
   table.AddRow({"Encoder slots", fmt::format("{} of {} used, {} encodes refused", get("/load/slots_used"),
                                              get("/slots_total"), get("/load/refused_rendition_count"))});
   table.AddRow({"Calls", fmt::format("{} with {} participants", get("/load/call_count"),
@@ -55,7 +66,10 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
 }  // namespace
 
 void AddNodeListSubcommand(CLI::App& node) {
-  AddApiSubcommand(node, "list", "List the registered nodes and their load", ListNodes);
+  AddApiSubcommand(node, "list", "List the nodes with their state and load", ListNodes);
+  const ApiSubcommand forget =
+      AddApiSubcommand(node, "forget", "Remove a node that has left from the listings", ForgetNode);
+  forget.command.add_option("id", forget.options.node_id, "Node ID")->required();
 }
 
 void AddClusterCommand(CLI::App& app) {

@@ -103,6 +103,7 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   RequestJson("POST", "/v1/nodes/3/drain");
   RequestJson("POST", "/v1/nodes/4/decommission");
   RequestJson("GET", "/v1/nodes/4/maintenance");
+  RequestJson("DELETE", "/v1/nodes/9");
 
   // The suite `network` has sessions of these with real clients.
   for (const char* route : {"POST /v1/whep", "DELETE /v1/whep/{id}", "DELETE /v1/whip/{id}"})

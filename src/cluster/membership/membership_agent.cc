@@ -5,17 +5,6 @@
 #include "cluster/membership/membership_keys.h"
 
 namespace ronde {
-namespace {
-
-constexpr TimeDelta kRegistrationRetryInterval = 200ms;
-// Also the timeout of a probe: with slower replies, the node would keep losing its lease.
-constexpr TimeDelta kMonitorProbeInterval = kLeaseDuration / 2;
-
-Revision GetKeyRevision(const std::vector<MetadataEntry>& read) {
-  return read.empty() ? 0 : read[0].revision;
-}
-
-}  // namespace
 
 MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger& messenger,
                                  MetadataStore& metadata_store, Counters& counters, Callbacks callbacks)
@@ -39,103 +28,21 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
                                   .on_schedulability_changed =
                                       [this](const NodeRecord& node) { NotifySchedulabilityChanged(node); }}),
       view_follower_(scheduler, messenger, directory_, counters, [this] { metadata_access_->CheckAccess(); }),
-      write_repeat_timer_(scheduler, [this] { SendRegistration(); }),
-      registration_timer_(scheduler, [this] { ProbeMonitors(); }),
+      registration_(config_.self, config_.monitor_addresses, scheduler_, messenger, metadata_store, counters,
+                    std::bind_front(&MembershipAgent::HandleRegistration, this)),
       registered_timer_(scheduler, callbacks_.on_registered),
       revoked_timer_(scheduler, callbacks_.on_revoked),
       lease_timer_(scheduler, [this] { UpdateLeaseState(); }) {
   config_.self.identity.incarnation = {};
   messenger_.SetFallbackDetours(config_.monitor_addresses);
-  ProbeMonitors();
 }
 
 MembershipAgent::~MembershipAgent() = default;
 
-void MembershipAgent::ProbeMonitors() {
-  probe_reply_handler_ = {};
-  probe_reply_handler_ =
-      messenger_.RegisterHandler<HeartbeatReply>(std::bind_front(&MembershipAgent::HandleProbeReply, this));
-  replying_monitors_.clear();
-  probe_time_ = scheduler_.GetNow();
-  messenger_.SendToMany(config_.monitor_addresses, Heartbeat{.send_time = probe_time_});
-  registration_timer_.StartAfter(kMonitorProbeInterval);
-}
-
-void MembershipAgent::HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply) {
-  if (state_ != State::kRegistering || reply.heartbeat_send_time != probe_time_) return;
-  replying_monitors_.insert(sender.address);
-  scheduler_.AddSample(sender.address, probe_time_, reply.monitor_wall_time);
-  if (2 * replying_monitors_.size() <= config_.monitor_addresses.size()) return;
-  probe_reply_handler_ = {};
-  // Each probe round reads again, since a request during an election is not answered before its timeout.
-  metadata_store_.ExecuteTransaction(
-      {.reads = {{std::string(kGenerationKey)}, {GetNodeKey(config_.self.identity.id)}}},
-      guard_.Bind(std::bind_front(&MembershipAgent::HandleKeyRead, this)));
-}
-
-void MembershipAgent::HandleKeyRead(Result<MetadataResponse> response) {
-  // The timer is stopped while a write is under way.
-  if (state_ != State::kRegistering || !registration_timer_.IsRunning()) return;
-  if (!response) return ReportRegistrationFailure(response.GetError());
-  probe_reply_handler_ = {};
-  registration_timer_.Stop();
-  response->conditions_held = false;
-  HandleRegistrationResponse(0, response);
-}
-
-void MembershipAgent::ReportRegistrationFailure(const Error& error) {
-  counters_.Increment("membership_registration_failures");
-  spdlog::warn("registration of node_id={} failed and is retried: {}", ToInteger(config_.self.identity.id),
-               error.message);
-}
-
-void MembershipAgent::Register(uint32_t generation, Revision generation_key_revision,
-                               Revision node_key_revision) {
-  const std::string generation_key(kGenerationKey);
-  const std::string node_key = GetNodeKey(config_.self.identity.id);
-  registration_generation_ = generation;
-  registration_write_ = {
-      .conditions = {{generation_key, generation_key_revision}, {node_key, node_key_revision}},
-      .writes = {{node_key, EncodeNodeRecord(config_.self, generation)},
-                 {GetDrainKey(config_.self.identity.id)},
-                 {GetDetachmentKey(config_.self.identity.id)}},
-      .reads = {{generation_key}, {node_key}}};
-  SendRegistration();
-}
-
-void MembershipAgent::SendRegistration() {
-  ++unanswered_write_count_;
-  write_repeat_timer_.StartAfter(kRegistrationRetryInterval);
-  metadata_store_.ExecuteTransaction(
-      registration_write_, guard_.Bind(std::bind_front(&MembershipAgent::HandleWriteResponse, this)));
-}
-
-void MembershipAgent::HandleWriteResponse(const Result<MetadataResponse>& response) {
-  --unanswered_write_count_;
-  if (response || unanswered_write_count_ == 0) write_repeat_timer_.Stop();
-  // A copy that is still unanswered may be the one that has succeeded.
-  if (unanswered_write_count_ > 0 && !(response && response->conditions_held)) return;
-  HandleRegistrationResponse(registration_generation_, response);
-}
-
-void MembershipAgent::HandleRegistrationResponse(uint32_t generation,
-                                                 const Result<MetadataResponse>& response) {
-  if (state_ != State::kRegistering) return;
-  if (response && response->conditions_held) {
-    config_.self.identity.incarnation =
-        Incarnation{CombineGenerationAndRevision(generation, response->revision)};
-    state_ = State::kAwaitingView;
-    return HandleDirectoryUpdate();
-  }
-  Result<uint32_t> current_generation = response ? Result<uint32_t>(0) : response.GetError();
-  if (response && !response->reads[0].empty())
-    current_generation = ParseGeneration(response->reads[0][0].value);
-  if (current_generation) {
-    return Register(*current_generation, GetKeyRevision(response->reads[0]),
-                    GetKeyRevision(response->reads[1]));
-  }
-  ReportRegistrationFailure(current_generation.GetError());
-  registration_timer_.StartAfter(kRegistrationRetryInterval);
+void MembershipAgent::HandleRegistration(Incarnation incarnation) {
+  config_.self.identity.incarnation = incarnation;
+  state_ = State::kAwaitingView;
+  HandleDirectoryUpdate();
 }
 
 void MembershipAgent::HandleDirectoryUpdate() {
@@ -164,14 +71,16 @@ void MembershipAgent::StartLease() {
   registered_timer_.StartAfter(0us);
 }
 
-void MembershipAgent::Deregister(bool is_decommissioned) {
+void MembershipAgent::Deregister(NodeExit exit) {
   if (state_ >= State::kLeaving) return;
   if (state_ == State::kRegistering) return HandleRevocation();
   StopLease(State::kLeaving);
   // After an error, the monitors revoke the node for its silence.
   const NodeIdentity& self = config_.self.identity;
   MetadataTransaction transaction = CreateRevocation(self);
-  if (is_decommissioned) transaction.writes.push_back(MakeDrainWrite({self, DrainState::kDecommissioned}));
+  transaction.writes.push_back(MakeKnownNodeWrite({config_.self, exit}));
+  if (exit == NodeExit::kDecommissioned)
+    transaction.writes.push_back(MakeDrainWrite({self, DrainState::kDecommissioned}));
   metadata_store_.ExecuteTransaction(
       std::move(transaction), guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
 }
@@ -185,8 +94,7 @@ void MembershipAgent::HandleRevocation() {
 
 void MembershipAgent::StopLease(State next_state) {
   state_ = next_state;
-  registration_timer_.Stop();
-  write_repeat_timer_.Stop();
+  registration_.Cancel();
   if (monitor_client_) monitor_client_->StopHeartbeats();
   outage_lease_.reset();
   UpdateLeaseState();

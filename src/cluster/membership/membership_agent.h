@@ -2,14 +2,15 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "cluster/membership/known_node.h"
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/metadata_access.h"
 #include "cluster/membership/monitor_client.h"
 #include "cluster/membership/node_directory.h"
+#include "cluster/membership/node_registration.h"
 #include "cluster/membership/outage_lease.h"
 #include "cluster/membership/view_follower.h"
 
@@ -38,8 +39,10 @@ class MembershipAgent : public Membership {
   ~MembershipAgent() override;
 
   // Gives up the lease and revokes this incarnation without waiting for the monitors. `on_revoked` follows.
-  // With `is_decommissioned`, the same transaction records that no segment depends on this node.
-  void Deregister(bool is_decommissioned = false);
+  // The same transaction records `exit`. kDecommissioned states that no segment depends on this node.
+  void Deregister(NodeExit exit = NodeExit::kStopped);
+  // Why the node is not registered yet, or empty.
+  const std::string& GetRegistrationProblem() const { return registration_.GetProblem(); }
 
   // Has the samples of a majority of the monitors once the node is registered.
   ClusterClock& GetClusterClock() { return scheduler_; }
@@ -62,20 +65,7 @@ class MembershipAgent : public Membership {
  private:
   enum class State { kRegistering, kAwaitingView, kRegistered, kLeaving, kRevoked };
 
-  // A node that reaches the metadata store but not the monitors would be listed as live without a lease, and
-  // be chosen as a controller, again after each revocation. So it registers once a majority of monitors
-  // answers.
-  void ProbeMonitors();
-  void HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply);
-  void HandleKeyRead(Result<MetadataResponse> response);
-  void ReportRegistrationFailure(const Error& error);
-  // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
-  // one.
-  void Register(uint32_t generation, Revision generation_key_revision, Revision node_key_revision);
-  // Sends the write again while it is unanswered. Its conditions let at most one copy succeed.
-  void SendRegistration();
-  void HandleWriteResponse(const Result<MetadataResponse>& response);
-  void HandleRegistrationResponse(uint32_t generation, const Result<MetadataResponse>& response);
+  void HandleRegistration(Incarnation incarnation);
   void HandleDirectoryUpdate();
   void StartLease();
   void HandleRevocation();
@@ -98,14 +88,7 @@ class MembershipAgent : public Membership {
   std::optional<MonitorClient> monitor_client_;
   std::optional<OutageLease> outage_lease_;
   bool notified_has_lease_ = false;
-  Registration probe_reply_handler_;
-  Timestamp probe_time_;
-  std::set<SocketAddress> replying_monitors_;
-  MetadataTransaction registration_write_;
-  uint32_t registration_generation_ = 0;
-  int unanswered_write_count_ = 0;
-  Timer write_repeat_timer_;
-  Timer registration_timer_;
+  NodeRegistration registration_;
   Timer registered_timer_;
   Timer revoked_timer_;
   Timer lease_timer_;

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/membership_test_support.h"
@@ -148,8 +148,23 @@ TEST(MembershipAgentTest, StaysUnregisteredWhileItReachesOnlyTheMetadataStore) {
   cluster.StartNode(0);
   cluster.RunFor(1s);
   EXPECT_FALSE(cluster.RunUntil([&] { return cluster.nodes[1].agent->FindNode(NodeId{0}) != nullptr; }, 5s));
+  EXPECT_THAT(cluster.nodes[0].agent->GetRegistrationProblem(),
+              testing::AllOf(testing::HasSubstr(cluster.monitors[2].host.GetAddress(0).FormatIp()),
+                             testing::HasSubstr("key_file")));
   set_partitioned(false);
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 1s));
+}
+
+TEST(MembershipAgentTest, WaitsWhileAnotherProcessRunsWithItsNodeId) {
+  MembershipTestCluster cluster(3);
+  const NodeIdentity identity = cluster.GetIdentity(1);
+  cluster.nodes.push_back({.host = cluster.world.AddHost(), .node_id = identity.id});
+  cluster.StartNode(3);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.GetIdentity(1), identity);
+  EXPECT_THAT(cluster.nodes[3].agent->GetRegistrationProblem(), testing::HasSubstr("duplicate node_id"));
+  cluster.CrashProcess(cluster.nodes[1]);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.HasLease(3); }, 3s));
 }
 
 TEST(MembershipAgentTest, KeepsLeaseThroughMonitorThatForwardsItsHeartbeats) {

@@ -83,7 +83,7 @@ void MembershipTestCluster::StartMessenger(Process& process) {
 void MembershipTestCluster::StartNode(size_t index) {
   Process& node = nodes[index];
   StartMessenger(node);
-  const NodeRecord record{{NodeId{static_cast<uint32_t>(index)}},
+  const NodeRecord record{{node.node_id.value_or(NodeId{static_cast<uint32_t>(index)})},
                           std::to_string(index % 3),
                           node.host.GetAddress(kPort),
                           "http://" + node.host.GetAddress(80).ToString(),

@@ -24,6 +24,7 @@ class MembershipTestCluster {
     std::unique_ptr<MembershipAgent> agent;
     bool is_registered = false;
     bool should_rejoin = true;
+    std::optional<NodeId> node_id;  // By default, the index.
   };
 
   // Node i is in zone i % 3. Returns when the first grace period has ended.

@@ -51,13 +51,21 @@ MetadataAccess::MetadataAccess(Scheduler& scheduler, Messenger& messenger, Membe
 void MetadataAccess::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
   silence_timer_.StartNoLaterThan(scheduler_.GetNow() + kSilenceBeforeCheck);
   store_.ExecuteTransaction(std::move(transaction),
-                            [callback = std::move(callback), record_success = guard_.Bind([this] {
-                              success_time_ = scheduler_.GetNow();
-                              silence_timer_.Stop();
-                            })](Result<MetadataResponse> response) mutable {
-                              if (response) record_success();
+                            [callback = std::move(callback),
+                             record = guard_.Bind(std::bind_front(&MetadataAccess::RecordOutcome, this))](
+                                Result<MetadataResponse> response) mutable {
+                              record(response);
                               callback(std::move(response));
                             });
+}
+
+void MetadataAccess::RecordOutcome(const Result<MetadataResponse>& response) {
+  if (response) {
+    success_time_ = scheduler_.GetNow();
+    silence_timer_.Stop();
+  } else if (response.GetError().code == ErrorCode::kResourceExhausted) {
+    counters_.Increment("metadata_out_of_space_errors");
+  }
 }
 
 bool MetadataAccess::IsDetached() const {

@@ -26,6 +26,7 @@ class MetadataAccess final : public MetadataStore {
   void CheckAccess();
 
  private:
+  void RecordOutcome(const Result<MetadataResponse>& response);
   bool IsDetached() const;
   void SendProbe(const std::function<void()>& on_success);
   TimeDelta GetIdleProbeInterval() const;

@@ -50,13 +50,7 @@ CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings
 void CallRoutes::AddRoutes(HttpRouter& router) {
   const auto add_route = [&](const char* method, std::string_view suffix,
                              std::function<Response(ApiRequest)> handler) {
-    router.AddRoute(method, fmt::format("/v1/calls{}", suffix),
-                    [this, handler = std::move(handler)](const ApiRequest& request, HttpResponder responder) {
-                      tasks_.AddTask(handler(request), [responder = std::move(responder)](
-                                                           const Result<json::object>& body) {
-                        responder(body ? MakeJsonResponse(*body) : MakeErrorResponse(body.GetError()));
-                      });
-                    });
+    router.AddTaskRoute(method, fmt::format("/v1/calls{}", suffix), tasks_, std::move(handler));
   };
   const auto add_action = [&](std::string_view suffix, SettingsAction action) {
     add_route("POST", suffix, std::bind_front(&CallRoutes::ChangeSettings, this, action));

@@ -1,68 +1,20 @@
 #include "gateway/api/cluster_routes.h"
 
-#include "gateway/api/call_json.h"
+#include "cluster/membership/membership_keys.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/page_query.h"
 
+// See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
 namespace {
 
 namespace json = boost::json;
 
-struct CallListing {
-  PageQuery query;
-  HttpResponder responder;
-  std::optional<Survey> survey;
-  std::optional<Result<std::vector<CallId>>> created_call_ids;
-};
-
-// Merges the calls that have participants with those that were created and have none.
-void RespondIfComplete(CallListing& listing) {
-  if (!listing.survey || !listing.created_call_ids) return;
-  Survey& survey = *listing.survey;
-  const Result<std::vector<CallId>>& created_call_ids = *listing.created_call_ids;
-  std::map<CallId, const CallSummary*> calls;
-  for (const CallSummary& summary : survey.calls) calls.emplace(summary.call_id, &summary);
-  if (created_call_ids) {
-    for (const CallId& call_id : *created_call_ids) {
-      if (!survey.last_call_id || call_id <= *survey.last_call_id) calls.emplace(call_id, nullptr);
-    }
-  }
-  json::array page;
-  for (auto entry = calls.begin(); entry != calls.end(); ++entry) {
-    if (std::ssize(page) == listing.query.limit) {
-      survey.last_call_id = std::prev(entry)->first;
-      break;
-    }
-    page.push_back(entry->second != nullptr ? ToJson(*entry->second)
-                                            : ToInactiveCallJson(entry->first, "created"));
-  }
-  listing.responder(
-      MakeJsonResponse({{"calls", std::move(page)},
-                        {"next_start_after", ToNullable(survey.last_call_id)},
-                        {"is_complete", survey.unreachable_nodes.empty() && created_call_ids.IsOk()},
-                        {"unreachable_nodes", ToIdArray(survey.unreachable_nodes)},
-                        {"is_metadata_store_reachable", created_call_ids.IsOk()}}));
-}
-
-void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRequest& request,
-               HttpResponder responder) {
-  const Result<PageQuery> query = ParsePageQuery(request);
-  if (!query) return responder(MakeErrorResponse(query.GetError()));
-  if (const Status status = ValidateCallId(query->start_after); !status && !query->start_after.empty())
-    return responder(MakeErrorResponse(status.GetError()));
-  const auto listing = std::make_shared<CallListing>(CallListing{*query, std::move(responder)});
-  survey.CollectCalls(query->start_after, query->limit, [listing](Survey result) {
-    listing->survey = std::move(result);
-    RespondIfComplete(*listing);
-  });
-  settings_store.ListCreatedCalls(query->start_after, query->limit + 1,
-                                  [listing](Result<std::vector<CallId>> call_ids) {
-                                    listing->created_call_ids = std::move(call_ids);
-                                    RespondIfComplete(*listing);
-                                  });
-}
+constexpr std::string_view kWriteCheckKey = "/ronde/write-check";
+// Bounds the writes that status requests cause, per node that answers them.
+constexpr TimeDelta kWriteCheckInterval = 5s;
+constexpr std::string_view kFailedState = "failed";
 
 json::object SumCounts(std::span<const NodeStatus> statuses) {
   constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 8> kCounts = {
@@ -83,90 +35,172 @@ json::object SumCounts(std::span<const NodeStatus> statuses) {
   return counts;
 }
 
-json::object ToJson(const NodeRecord& node, const Survey& survey) {
-  const auto status = std::ranges::equal_range(survey.nodes, node.identity.id, {}, &NodeStatus::node_id);
-  const char* connected_state = node.IsDraining() ? "draining" : "ready";
-  return {
-      {"node_id", ToInteger(node.identity.id)},
-      {"incarnation", ToInteger(node.identity.incarnation)},
-      {"zone", node.zone},
-      {"public_url", node.public_url},
-      {"state", status.empty() ? "unreachable" : (status.front().has_lease ? connected_state : "cut_off")},
-      {"slots_total", node.encoder_slots},
-      {"load", status.empty() ? json::value() : json::value(SumCounts(status))}};
+std::string_view GetDepartedState(NodeExit exit) {
+  if (exit == NodeExit::kNone) return kFailedState;
+  if (exit == NodeExit::kDecommissioned) return "decommissioned";
+  return exit == NodeExit::kDrained ? "drained" : "stopped";
 }
 
-std::vector<NodeId> ListNodeIds(std::span<const NodeRecord> nodes) {
-  std::vector<NodeId> node_ids;
-  std::ranges::transform(nodes, std::back_inserter(node_ids), GetNodeId);
-  return node_ids;
+std::span<const NodeStatus> FindStatus(const Survey& survey, const NodeRecord& node) {
+  return std::ranges::equal_range(survey.nodes, node.identity.id, {}, &NodeStatus::node_id);
 }
 
-void ListNodes(const Membership& membership, ClusterSurvey& survey, const ApiRequest& request,
-               const HttpResponder& responder) {
-  const Result<PageQuery> query = ParsePageQuery(request);
-  if (!query) return responder(MakeErrorResponse(query.GetError()));
-  const std::vector<NodeRecord>& live_nodes = membership.GetLiveNodes();
-  auto first = live_nodes.begin();
-  if (!query->start_after.empty()) {
-    const Result<uint32_t> node_id = ParseInteger<uint32_t>("start_after", query->start_after);
-    if (!node_id) return responder(MakeErrorResponse(node_id.GetError()));
-    first = std::ranges::upper_bound(live_nodes, NodeId{*node_id}, {}, GetNodeId);
-  }
-  const bool has_more = live_nodes.end() - first > query->limit;
-  const std::vector<NodeRecord> nodes(first, has_more ? first + query->limit : live_nodes.end());
-  survey.CollectNodes(ListNodeIds(nodes), [nodes, has_more, responder](const Survey& result) {
-    responder(MakeJsonResponse(
-        {{"nodes", ToJsonArray(nodes, [&](const NodeRecord& node) { return ToJson(node, result); })},
-         {"next_start_after",
-          has_more ? json::value(fmt::to_string(ToInteger(nodes.back().identity.id))) : json::value()},
-         {"is_complete", result.unreachable_nodes.empty()},
-         {"unreachable_nodes", ToIdArray(result.unreachable_nodes)}}));
-  });
-}
-
-void DescribeCluster(const Membership& membership, ClusterSurvey& survey, SettingsStore& settings_store,
-                     const ApiRequest&, const HttpResponder& responder) {
-  std::map<std::string, uint64_t> node_counts_by_zone;
-  uint64_t slot_count = 0;
-  for (const NodeRecord& node : membership.GetLiveNodes()) {
-    ++node_counts_by_zone[node.zone];
-    slot_count += node.encoder_slots;
-  }
-  const auto status = std::make_shared<json::object>(json::object{
-      {"answering_node", ToInteger(membership.GetSelf().identity.id)},
-      {"node_count", membership.GetLiveNodes().size()},
-      {"node_counts_by_zone", json::object(node_counts_by_zone.begin(), node_counts_by_zone.end())},
-      {"slots_total", slot_count},
-      {"are_monitors_reachable", membership.IsControlPlaneReachable()}});
-  const auto respond_if_complete = [status, responder] {
-    if (status->contains("load") && status->contains("is_metadata_store_reachable"))
-      responder(MakeJsonResponse(*status));
-  };
-  settings_store.ListCreatedCalls("", 1,
-                                  [status, respond_if_complete](const Result<std::vector<CallId>>& call_ids) {
-                                    (*status)["is_metadata_store_reachable"] = call_ids.IsOk();
-                                    respond_if_complete();
-                                  });
-  survey.CollectNodes(
-      ListNodeIds(membership.GetLiveNodes()), [status, respond_if_complete](const Survey& result) {
-        (*status)["cut_off_node_count"] = std::ranges::count(result.nodes, false, &NodeStatus::has_lease);
-        (*status)["is_complete"] = result.unreachable_nodes.empty();
-        (*status)["unreachable_nodes"] = ToIdArray(result.unreachable_nodes);
-        (*status)["load"] = SumCounts(result.nodes);
-        respond_if_complete();
-      });
+std::string_view GetRegisteredState(const Survey& survey, const NodeRecord& node) {
+  const std::span<const NodeStatus> status = FindStatus(survey, node);
+  if (status.empty()) return "unreachable";
+  if (!status.front().has_lease) return "cut_off";
+  if (node.IsDraining()) return "draining";
+  return node.is_detached ? "detached" : "ready";
 }
 
 }  // namespace
 
-void AddClusterRoutes(HttpRouter& router, const Membership& membership, ClusterSurvey& survey,
-                      SettingsStore& settings_store) {
-  router.AddRoute("GET", "/v1/calls", std::bind_front(ListCalls, std::ref(survey), std::ref(settings_store)));
-  router.AddRoute("GET", "/v1/nodes", std::bind_front(ListNodes, std::cref(membership), std::ref(survey)));
-  router.AddRoute(
-      "GET", "/v1/cluster",
-      std::bind_front(DescribeCluster, std::cref(membership), std::ref(survey), std::ref(settings_store)));
+ClusterRoutes::ClusterRoutes(const ControllerContext& context, ClusterSurvey& survey,
+                             MetadataStore& metadata_store)
+    : context_(context), survey_(survey), metadata_store_(metadata_store), tasks_(context.scheduler) {}
+
+void ClusterRoutes::AddRoutes(HttpRouter& router) {
+  router.AddTaskRoute("GET", "/v1/nodes", tasks_, std::bind_front(&ClusterRoutes::ListNodes, this));
+  router.AddTaskRoute("DELETE", "/v1/nodes/{node_id}", tasks_,
+                      std::bind_front(&ClusterRoutes::ForgetNode, this));
+  router.AddTaskRoute("GET", "/v1/cluster", tasks_, std::bind_front(&ClusterRoutes::DescribeCluster, this));
+}
+
+Task<Result<MetadataResponse>> ClusterRoutes::ExecuteTransaction(MetadataTransaction transaction) {
+  Channel<Result<MetadataResponse>> responses;
+  metadata_store_.ExecuteTransaction(std::move(transaction), responses.CreateCallback());
+  co_return co_await responses.Receive();
+}
+
+Task<bool> ClusterRoutes::ReadKnownNodes() {
+  const MetadataTransaction read{.reads = {{std::string(kKnownNodePrefix), true}}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(read);
+  if (!response) co_return false;
+  known_nodes_.clear();
+  for (const MetadataEntry& entry : response->reads.at(0)) {
+    if (Result<KnownNode> node = DecodeKnownNode(entry)) known_nodes_.push_back(*std::move(node));
+  }
+  co_return true;
+}
+
+Task<bool> ClusterRoutes::CheckWrites() {
+  if (context_.scheduler.GetNow() < next_write_check_time_ && !write_error_) co_return true;
+  next_write_check_time_ = context_.scheduler.GetNow() + kWriteCheckInterval;
+  const MetadataTransaction write{.writes = {{std::string(kWriteCheckKey), ""}}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(write);
+  write_error_ = response ? std::nullopt : std::optional(response.GetError());
+  co_return response.IsOk();
+}
+
+std::vector<ClusterRoutes::ListedNode> ClusterRoutes::MergeNodes() const {
+  const Membership& membership = context_.membership;
+  std::vector<ListedNode> nodes;
+  for (const NodeRecord& node : membership.GetLiveNodes()) nodes.push_back({node});
+  for (const KnownNode& node : known_nodes_) {
+    const NodeIdentity& identity = node.record.identity;
+    if (membership.FindNode(identity.id) == nullptr && membership.IsRevoked(identity))
+      nodes.push_back({node.record, GetDepartedState(node.exit)});
+  }
+  std::ranges::sort(nodes, {}, [](const ListedNode& node) { return node.record.identity.id; });
+  return nodes;
+}
+
+Task<Survey> ClusterRoutes::SurveyNodes(std::vector<ListedNode> nodes) {
+  std::vector<NodeId> node_ids;
+  for (const ListedNode& node : nodes) {
+    if (node.departed_state.empty()) node_ids.push_back(node.record.identity.id);
+  }
+  Channel<Survey> surveys;
+  survey_.CollectNodes(std::move(node_ids), surveys.CreateCallback());
+  co_return co_await surveys.Receive();
+}
+
+ClusterRoutes::Response ClusterRoutes::ListNodes(ApiRequest request) {
+  const Result<PageQuery> query = ParsePageQuery(request);
+  if (!query) co_return query.GetError();
+  const Result<uint32_t> start_after = query->start_after.empty()
+                                           ? Result<uint32_t>(0)
+                                           : ParseInteger<uint32_t>("start_after", query->start_after);
+  if (!start_after) co_return start_after.GetError();
+  const bool is_store_reachable = co_await ReadKnownNodes();
+  std::vector<ListedNode> nodes = MergeNodes();
+  if (!query->start_after.empty())
+    std::erase_if(nodes,
+                  [&](const ListedNode& node) { return node.record.identity.id <= NodeId{*start_after}; });
+  const bool has_more = std::ssize(nodes) > query->limit;
+  if (has_more) nodes.resize(query->limit);
+  const Survey survey = co_await SurveyNodes(nodes);
+
+  json::array page;
+  for (const auto& [node, departed_state] : nodes) {
+    const std::span<const NodeStatus> status = FindStatus(survey, node);
+    page.push_back({{"node_id", ToInteger(node.identity.id)},
+                    {"incarnation", ToInteger(node.identity.incarnation)},
+                    {"zone", node.zone},
+                    {"public_url", node.public_url},
+                    {"state", departed_state.empty() ? GetRegisteredState(survey, node) : departed_state},
+                    {"slots_total", node.encoder_slots},
+                    {"load", status.empty() ? json::value() : json::value(SumCounts(status))}});
+  }
+  json::object listing;
+  listing["nodes"] = std::move(page);
+  listing["next_start_after"] =
+      has_more ? json::value(fmt::to_string(ToInteger(nodes.back().record.identity.id))) : json::value();
+  listing["is_complete"] = survey.unreachable_nodes.empty() && is_store_reachable;
+  listing["unreachable_nodes"] = ToIdArray(survey.unreachable_nodes);
+  listing["is_metadata_store_reachable"] = is_store_reachable;
+  co_return listing;
+}
+
+ClusterRoutes::Response ClusterRoutes::ForgetNode(ApiRequest request) {
+  const Result<uint32_t> number = ParseInteger<uint32_t>("node_id", request.path_parameters.at("node_id"));
+  if (!number) co_return number.GetError();
+  const NodeId node_id{*number};
+  const MetadataTransaction deletion{.conditions = {{GetNodeKey(node_id), 0}},
+                                     .writes = {{GetKnownNodeKey(node_id)}}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(deletion);
+  if (!response) co_return response.GetError();
+  if (!response->conditions_held)
+    co_return Error{ErrorCode::kConflict,
+                    fmt::format("node_id={} is registered: decommission it first", *number)};
+  json::object result;
+  result["node_id"] = *number;
+  co_return result;
+}
+
+ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest) {
+  const Task<bool> write_check = CheckWrites();
+  const bool is_store_reachable = co_await ReadKnownNodes();
+  const std::vector<ListedNode> nodes = MergeNodes();
+  const Survey survey = co_await SurveyNodes(nodes);
+  co_await write_check;
+
+  std::map<std::string_view, uint64_t> counts_by_zone;
+  std::map<std::string_view, uint64_t> counts_by_state;
+  std::vector<NodeId> failed_nodes;
+  uint64_t slot_count = 0;
+  for (const auto& [node, departed_state] : nodes) {
+    ++counts_by_state[departed_state.empty() ? GetRegisteredState(survey, node) : departed_state];
+    if (departed_state == kFailedState) failed_nodes.push_back(node.identity.id);
+    if (!departed_state.empty()) continue;
+    ++counts_by_zone[node.zone];
+    slot_count += node.encoder_slots;
+  }
+  json::object status;
+  status["answering_node"] = ToInteger(context_.membership.GetSelf().identity.id);
+  status["node_count"] = survey.nodes.size() + survey.unreachable_nodes.size();
+  status["node_counts_by_zone"] = json::object(counts_by_zone.begin(), counts_by_zone.end());
+  status["node_counts_by_state"] = json::object(counts_by_state.begin(), counts_by_state.end());
+  status["cut_off_node_count"] = std::ranges::count(survey.nodes, false, &NodeStatus::has_lease);
+  status["failed_nodes"] = ToIdArray(failed_nodes);
+  status["slots_total"] = slot_count;
+  status["load"] = SumCounts(survey.nodes);
+  status["are_monitors_reachable"] = context_.membership.IsControlPlaneReachable();
+  status["is_metadata_store_reachable"] = is_store_reachable;
+  status["metadata_write_error"] = write_error_ ? json::value(write_error_->message) : json::value();
+  status["is_complete"] = survey.unreachable_nodes.empty() && is_store_reachable;
+  status["unreachable_nodes"] = ToIdArray(survey.unreachable_nodes);
+  co_return status;
 }
 
 }  // namespace ronde

@@ -1,14 +1,48 @@
 #pragma once
 
-#include "call/controller/settings_store.h"
+#include "base/io/task.h"
+#include "cluster/membership/known_node.h"
 #include "gateway/api/cluster_survey.h"
 #include "gateway/api/http_router.h"
 
 namespace ronde {
 
-// Adds the routes that ask every node: GET /v1/calls, /v1/nodes and /v1/cluster. The references must outlive
-// the router.
-void AddClusterRoutes(HttpRouter& router, const Membership& membership, ClusterSurvey& survey,
-                      SettingsStore& settings_store);
+// The routes about the nodes, those that have left included, and about the whole cluster.
+class ClusterRoutes {
+ public:
+  // The arguments must outlive this object, and this object the router's use.
+  ClusterRoutes(const ControllerContext& context, ClusterSurvey& survey, MetadataStore& metadata_store);
+
+  void AddRoutes(HttpRouter& router);
+
+ private:
+  using Response = Task<Result<boost::json::object>>;
+  struct ListedNode {
+    NodeRecord record;
+    std::string_view departed_state;  // Empty for a registered node.
+  };
+
+  Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction);
+  // Updates `known_nodes_`, and returns whether the store answered.
+  Task<bool> ReadKnownNodes();
+  // Updates `write_error_`. A full store still answers reads.
+  Task<bool> CheckWrites();
+  // Sorted by node ID.
+  std::vector<ListedNode> MergeNodes() const;
+  Task<Survey> SurveyNodes(std::vector<ListedNode> nodes);
+
+  Response ListNodes(ApiRequest request);
+  Response ForgetNode(ApiRequest request);
+  Response DescribeCluster(ApiRequest request);
+
+  const ControllerContext context_;
+  ClusterSurvey& survey_;
+  MetadataStore& metadata_store_;
+  // As last read, so that an outage of the store does not hide the failed nodes.
+  std::vector<KnownNode> known_nodes_;
+  std::optional<Error> write_error_;
+  Timestamp next_write_check_time_;
+  TaskSet tasks_;
+};
 
 }  // namespace ronde

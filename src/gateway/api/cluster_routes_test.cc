@@ -6,6 +6,7 @@
 #include <boost/json/parse.hpp>
 
 #include "cluster/membership/rendezvous_hash.h"
+#include "gateway/api/call_listing_route.h"
 #include "testing/fake_cluster/fake_cluster.h"
 
 namespace ronde {
@@ -33,7 +34,8 @@ class SurveyedCluster {
                                  std::bind_front(ListCalls, std::cref(calls_by_node[index]))});
     }
     settings_store_.emplace(contexts_.front(), first.host.GetMetadataStore());
-    AddClusterRoutes(router_, *first.membership, surveys_.front(), *settings_store_);
+    AddCallListingRoute(router_, surveys_.front(), *settings_store_);
+    routes_.emplace(contexts_.front(), surveys_.front(), first.host.GetMetadataStore()).AddRoutes(router_);
   }
 
   json::value Get(const std::string& target) {
@@ -81,6 +83,7 @@ class SurveyedCluster {
   std::deque<ControllerContext> contexts_;
   std::deque<ClusterSurvey> surveys_;
   std::optional<SettingsStore> settings_store_;
+  std::optional<ClusterRoutes> routes_;
   HttpRouter router_{"key"};
 };
 

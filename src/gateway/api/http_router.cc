@@ -64,6 +64,12 @@ std::string ReadBearerCredential(std::string_view authorization) {
 
 }  // namespace
 
+bool HasApiKey(const HttpRequest& request, const KeyRing& api_key) {
+  const std::string credential = ReadBearerCredential(request.authorization);
+  return !credential.empty() &&
+         api_key.VerifyWithAnyKey([&](std::string_view key) { return AreSecretsEqual(credential, key); });
+}
+
 Result<boost::json::object> ApiRequest::ParseJsonBody() const {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   boost::json::error_code error;
@@ -117,8 +123,7 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
       continue;
     }
     std::string credential = ReadBearerCredential(request.authorization);
-    const auto is_equal = [&](std::string_view key) { return AreSecretsEqual(credential, key); };
-    if (route.access == Access::kApiKey && (credential.empty() || !api_key_.VerifyWithAnyKey(is_equal))) {
+    if (route.access == Access::kApiKey && !HasApiKey(request, api_key_)) {
       return responder(MakeErrorResponse(
           {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with the api_key"}));
     }
@@ -138,6 +143,17 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
        fmt::format("path {} accepts {}, not {}", path, fmt::join(allowed_methods, " or "), request.method)});
   response.status = 405;
   responder(std::move(response));
+}
+
+void HttpRouter::AddTaskRoute(std::string method, std::string_view path_pattern, TaskSet& tasks,
+                              std::function<Task<Result<boost::json::object>>(ApiRequest)> handler) {
+  AddRoute(std::move(method), path_pattern,
+           [&tasks, handler = std::move(handler)](const ApiRequest& request, HttpResponder responder) {
+             tasks.AddTask(handler(request),
+                           [responder = std::move(responder)](const Result<boost::json::object>& body) {
+                             responder(body ? MakeJsonResponse(*body) : MakeErrorResponse(body.GetError()));
+                           });
+           });
 }
 
 }  // namespace ronde

@@ -10,6 +10,7 @@
 
 #include "base/crypto/key_ring.h"
 #include "base/io/http.h"
+#include "base/io/task.h"
 #include "base/result.h"
 
 namespace ronde {
@@ -30,6 +31,8 @@ HttpResponse MakeJsonResponse(const boost::json::value& value, int status = 200)
 // Returns {"error": {"code", "message"}} with the HTTP status of the error's code.
 HttpResponse MakeErrorResponse(const Error& error);
 
+bool HasApiKey(const HttpRequest& request, const KeyRing& api_key);
+
 // Dispatches requests by method and path. It answers 400, 401, 404 and 405 itself.
 class HttpRouter {
  public:
@@ -41,6 +44,10 @@ class HttpRouter {
   // A segment "{name}" of `path_pattern` matches any nonempty segment: "/v1/recordings/{id}/stop".
   void AddRoute(std::string method, std::string_view path_pattern, Handler handler,
                 Access access = Access::kApiKey);
+
+  // For a coroutine that returns a JSON object. It runs in `tasks`, which must outlive the router's use.
+  void AddTaskRoute(std::string method, std::string_view path_pattern, TaskSet& tasks,
+                    std::function<Task<Result<boost::json::object>>(ApiRequest)> handler);
 
   void HandleRequest(HttpRequest request, HttpResponder responder) const;
   // Returns "METHOD path_pattern" for each route.

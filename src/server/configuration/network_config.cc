@@ -18,10 +18,6 @@ using Path = std::filesystem::path;
 constexpr int64_t kMinCredentialLifetimeS = 60;
 constexpr int64_t kMaxCredentialLifetimeS = 7 * 86'400;
 
-bool IsWildcard(const SocketAddress& address) {
-  return address.ip == SocketAddress().ip || address.ip == SocketAddress::FromIpv4(0, 0).ip;
-}
-
 SocketAddress ParseAddress(TomlReader& reader, std::string_view key, const std::string& text,
                            bool allows_wildcard = false) {
   const Result<SocketAddress> address = SocketAddress::Parse(text);
@@ -125,6 +121,10 @@ TurnConfig ReadTurnConfig(TomlReader& reader, const Path& directory) {
 }
 
 }  // namespace
+
+bool IsWildcard(const SocketAddress& address) {
+  return address.ip == SocketAddress().ip || address.ip == SocketAddress::FromIpv4(0, 0).ip;
+}
 
 SocketAddress ReadAddress(TomlReader& reader, std::string_view key) {
   return ParseAddress(reader, key, reader.ReadString(key));

@@ -30,6 +30,9 @@ struct NetworkConfig {
 // Records errors in `reader`. Relative paths start at `directory`.
 NetworkConfig ReadNetworkConfig(TomlReader& reader, const std::filesystem::path& directory);
 
+// True for 0.0.0.0 and ::.
+bool IsWildcard(const SocketAddress& address);
+
 // These record an error unless the value is "IP:PORT" with a specific IP address and port.
 SocketAddress ReadAddress(TomlReader& reader, std::string_view key);
 std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key);

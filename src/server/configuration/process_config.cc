@@ -7,6 +7,7 @@
 
 #include "platform/files.h"
 #include "platform/toml_file.h"
+#include "server/configuration/address_conflicts.h"
 #include "server/configuration/etcd_certificates.h"
 #include "server/configuration/webhook_config.h"
 
@@ -35,6 +36,15 @@ ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
                        "directory \"client\" from `ronde config generate-etcd-certificates`");
   }
   return access;
+}
+
+// The node creates the directory and its parents if they are absent.
+void CheckDataDirectory(TomlReader& reader, const Path& directory) {
+  std::error_code error;
+  Path path = std::filesystem::absolute(directory, error);
+  while (path.has_relative_path() && !std::filesystem::exists(path, error)) path = path.parent_path();
+  if (!std::filesystem::is_directory(path, error))
+    reader.ReportError("data_directory", fmt::format("{:?} is not a directory", path.native()));
 }
 
 }  // namespace
@@ -79,6 +89,10 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   config.enable_thinned_calls = reader->ReadBoolean("enable_thinned_calls", false);
   if (reader->HasKey("fault_file"))
     config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");
+  if (reader->Finish()) {
+    CheckAddressConflicts(*reader, config);
+    CheckDataDirectory(*reader, config.data_directory);
+  }
   if (const Status status = reader->Finish(); !status) return status.GetError();
   return config;
 }

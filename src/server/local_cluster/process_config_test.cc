@@ -69,6 +69,23 @@ TEST_F(ProcessConfigTest, NamesLineAndKeyOfInvalidValue) {
               AllOf(HasSubstr(":9: monitor_addresses"), HasSubstr("repeated")));
 }
 
+TEST_F(ProcessConfigTest, RefusesPortThatIsUsedTwice) {
+  EXPECT_THAT(GetErrorAfterReplacing("[::1]:3", "127.0.0.1:2"),
+              AllOf(HasSubstr(":7: peer_address"), HasSubstr("same UDP port"), HasSubstr("media_address")));
+  EXPECT_THAT(GetErrorAfterReplacing("[::1]:3", "127.0.0.1:5"), HasSubstr("monitor_addresses"));
+  EXPECT_THAT(GetErrorAfterReplacing("127.0.0.1:2", "127.0.0.1:1"), HasSubstr("same TCP port"));
+  EXPECT_THAT(GetErrorAfterReplacing(R"("127.0.0.1:1")", R"("0.0.0.0:2"
+allow_plain_http = true
+public_url = "https://example.com")"),
+              HasSubstr("same TCP port"));
+}
+
+TEST_F(ProcessConfigTest, RefusesDataDirectoryAtOrBelowFile) {
+  for (const char* path : {"process.toml", "process.toml/disk"})
+    EXPECT_THAT(GetErrorAfterReplacing("/var/lib/ronde", path),
+                HasSubstr("process.toml\" is not a directory"));
+}
+
 TEST_F(ProcessConfigTest, RefusesRemoteEtcdWithoutMutualTls) {
   EXPECT_THAT(GetErrorAfterReplacing(":4\"", R"(:4", "192.0.2.1:4")"),
               AllOf(HasSubstr(":8: etcd_addresses"), HasSubstr("mutual TLS")));

@@ -11,8 +11,10 @@ namespace {
 
 std::string_view GetPath(std::string_view target) { return target.substr(0, target.find('?')); }
 
-Error MakeUnregisteredError() {
-  return {ErrorCode::kUnavailable, "the node is not registered with the cluster: try another node"};
+// `problem` names internal addresses, so it is only for requests with the API key.
+Error MakeUnregisteredError(std::string_view problem = "") {
+  return {ErrorCode::kUnavailable, fmt::format("the node is not registered with the cluster: {}",
+                                               problem.empty() ? "try another node" : problem)};
 }
 
 }  // namespace
@@ -32,19 +34,19 @@ void Node::StartRegistration() {
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
       environment_.metadata_store, environment_.counters,
-      MembershipAgent::Callbacks{.on_registered =
-                                     [this] {
-                                       if (environment_.on_registered)
-                                         environment_.on_registered(membership_agent_->GetSelf().identity);
-                                       incarnation_ = std::make_unique<NodeIncarnation>(
-                                           config_, keys_, environment_, *messenger_, *membership_agent_,
-                                           membership_agent_->GetClusterClock(),
-                                           [this](bool is_decommissioned) {
-                                             is_decommissioned_ = is_decommissioned;
-                                             LeaveCluster();
-                                           });
-                                     },
-                                 .on_revoked = [this] { HandleRevocation(); }});
+      MembershipAgent::Callbacks{
+          .on_registered =
+              [this] {
+                if (environment_.on_registered)
+                  environment_.on_registered(membership_agent_->GetSelf().identity);
+                incarnation_ = std::make_unique<NodeIncarnation>(
+                    config_, keys_, environment_, *messenger_, *membership_agent_,
+                    membership_agent_->GetClusterClock(), [this](bool is_decommissioned) {
+                      exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
+                      LeaveCluster();
+                    });
+              },
+          .on_revoked = [this] { HandleRevocation(); }});
 }
 
 void Node::HandleRevocation() {
@@ -53,7 +55,7 @@ void Node::HandleRevocation() {
   membership_agent_.reset();
   messenger_.reset();
   if (is_leaving_) {
-    if (on_left_) std::exchange(on_left_, nullptr)(is_decommissioned_);
+    if (on_left_) std::exchange(on_left_, nullptr)(exit_ == NodeExit::kDecommissioned);
     return;
   }
   spdlog::warn("node_id={} was revoked, and registers as a new incarnation", ToInteger(config_.node_id));
@@ -64,7 +66,7 @@ void Node::Drain() { incarnation_ ? incarnation_->GetDrain().RequestDrain() : Le
 
 void Node::LeaveCluster() {
   is_leaving_ = true;
-  if (incarnation_) return membership_agent_->Deregister(is_decommissioned_);
+  if (incarnation_) return membership_agent_->Deregister(exit_);
   HandleRevocation();
 }
 
@@ -73,7 +75,11 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
     return responder({.content_type = "text/plain", .body = "ok\n"});
   const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
   if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
-  if (!incarnation_) return responder(MakeErrorResponse(MakeUnregisteredError()));
+  if (!incarnation_) {
+    const bool shows_problem = membership_agent_ && HasApiKey(request, keys_.api_key);
+    return responder(MakeErrorResponse(
+        MakeUnregisteredError(shows_problem ? membership_agent_->GetRegistrationProblem() : "")));
+  }
   incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
 }
 

@@ -13,6 +13,7 @@
 #include "base/io/process_usage.h"
 #include "base/io/scheduler.h"
 #include "base/io/worker_pool.h"
+#include "cluster/membership/known_node.h"
 #include "server/node/node_config.h"
 
 namespace ronde {
@@ -83,7 +84,7 @@ class Node : public HttpService {
   std::unique_ptr<NodeIncarnation> incarnation_;
   std::function<void(bool)> on_left_;
   bool is_leaving_ = false;
-  bool is_decommissioned_ = false;
+  NodeExit exit_ = NodeExit::kStopped;
 };
 
 }  // namespace ronde

@@ -1,6 +1,6 @@
 #include "server/node/node_incarnation.h"
 
-#include "gateway/api/cluster_routes.h"
+#include "gateway/api/call_listing_route.h"
 #include "gateway/api/playback_routes.h"
 #include "gateway/api/recording_routes.h"
 #include "pipeline/encoding/software_encoder.h"
@@ -67,6 +67,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
                        std::bind_front(&NodeIncarnation::ApplyNotice, this)}),
+      cluster_routes_({cluster_clock, messenger, membership, environment.counters}, cluster_survey_,
+                      membership.GetMetadataStore()),
       call_routes_({cluster_clock, messenger, membership, environment.counters},
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
@@ -79,7 +81,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, metadata_limiter_.GetUrgentStore(), *environment.room_network, keys.token_key);
   call_routes_.AddRoutes(http_router_);
-  AddClusterRoutes(http_router_, membership, cluster_survey_, controller_service_.GetSettingsStore());
+  cluster_routes_.AddRoutes(http_router_);
+  AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddPlacementRoute(http_router_, edge_.GetContext());

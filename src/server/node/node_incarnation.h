@@ -8,7 +8,7 @@
 #include "cluster/membership/membership_agent.h"
 #include "cluster/membership/metadata_limiter.h"
 #include "gateway/api/call_routes.h"
-#include "gateway/api/cluster_survey.h"
+#include "gateway/api/cluster_routes.h"
 #include "gateway/api/http_router.h"
 #include "gateway/sip/room_service.h"
 #include "gateway/webhook/webhook_service.h"
@@ -52,6 +52,7 @@ class NodeIncarnation {
   EdgeService edge_;
   std::optional<RoomService> rooms_;
   ClusterSurvey cluster_survey_;
+  ClusterRoutes cluster_routes_;
   CallRoutes call_routes_;
   NodeDrain drain_;
   HttpRouter http_router_;

@@ -8,10 +8,10 @@ namespace {
 
 // A counter exists from its first event, which Prometheus's `increase` would miss. These start at zero,
 // because packaging/alerts.yml fires on one event.
-constexpr std::array kAlertCounterNames = {"encoding_pictures_skipped",   "webhook_failed_requests",
-                                           "membership_self_revocations", "recording_corrupt_reads",
-                                           "recording_disk_write_errors", "recording_frames_dropped",
-                                           "udp_receive_overflows",       "webhook_events_lost"};
+constexpr std::array kAlertCounterNames = {
+    "encoding_pictures_skipped", "webhook_failed_requests",     "membership_self_revocations",
+    "recording_corrupt_reads",   "recording_disk_write_errors", "recording_frames_dropped",
+    "udp_receive_overflows",     "webhook_events_lost",         "metadata_out_of_space_errors"};
 
 void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
   std::map<std::pair<DeliveryMode, DeliveryReason>, int> counts;
@@ -33,6 +33,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
                 {{"node_id", std::to_string(ToInteger(status.node_id))}, {"zone", self.zone}});
   page.AddGauge("has_lease", status.has_lease ? 1 : 0);
   page.AddGauge("reaches_monitors", membership.IsControlPlaneReachable() ? 1 : 0);
+  page.AddGauge("is_detached", membership.FindNode(status.node_id)->is_detached ? 1 : 0);
   page.AddGauge("live_nodes", static_cast<double>(membership.GetLiveNodes().size()));
   page.AddGauge("encoder_slots", self.encoder_slots);
   page.AddGauge("encoder_slots_used", status.slots_used);

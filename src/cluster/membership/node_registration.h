@@ -1,0 +1,67 @@
+#pragma once
+
+#include <set>
+
+#include "base/io/timer.h"
+#include "cluster/membership/cluster_clock.h"
+#include "cluster/membership/membership_protocol.h"
+#include "cluster/membership/messenger.h"
+
+namespace ronde {
+
+// Writes the record of a new incarnation to the metadata store, and retries until that succeeds.
+class NodeRegistration {
+ public:
+  // The arguments must outlive this object. `on_registered` runs once, and must not destroy it.
+  NodeRegistration(const NodeRecord& self, const std::vector<SocketAddress>& monitor_addresses,
+                   ClusterClock& scheduler, Messenger& messenger, MetadataStore& metadata_store,
+                   Counters& counters, std::function<void(Incarnation)> on_registered);
+
+  // Ends the attempts. A write that is under way may still succeed.
+  void Cancel();
+  // The cause of the last failed attempt, or empty.
+  const std::string& GetProblem() const { return problem_; }
+
+ private:
+  // A node that reaches the metadata store but not the monitors would be listed as live without a lease, and
+  // be chosen as a controller, again after each revocation. So it registers once a majority of monitors
+  // answers.
+  void ProbeMonitors();
+  void ReportSilentMonitors();
+  void HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply);
+  void HandleKeyRead(const Result<MetadataResponse>& response);
+  // Replaces the record that `response` has read, unless its process still runs.
+  void ReplaceRecord(const MetadataResponse& response);
+  // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
+  // one.
+  void StartWrite(uint32_t generation, const MetadataResponse& response);
+  // Sends the write again while it is unanswered. Its conditions let at most one copy succeed.
+  void SendWrite();
+  void HandleWriteResponse(const Result<MetadataResponse>& response);
+  void ReportProblem(std::string problem);
+  void RetryAfter(TimeDelta delay, std::string problem);
+
+  const NodeRecord& self_;
+  const std::vector<SocketAddress>& monitor_addresses_;
+  ClusterClock& scheduler_;
+  Messenger& messenger_;
+  MetadataStore& metadata_store_;
+  Counters& counters_;
+  const std::function<void(Incarnation)> on_registered_;
+  Registration probe_reply_handler_;
+  Registration identity_handler_;
+  Timestamp probe_time_;
+  int unanswered_probe_count_ = 0;
+  std::set<SocketAddress> replying_monitors_;
+  MetadataTransaction write_;
+  uint32_t generation_ = 0;
+  int unanswered_write_count_ = 0;
+  std::string problem_;
+  Timestamp next_log_time_;
+  Timer write_repeat_timer_;
+  // Stopped while a write is under way.
+  Timer probe_timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,72 @@
+#include "gateway/api/call_listing_route.h"
+
+#include "gateway/api/call_json.h"
+#include "gateway/api/json_conversion.h"
+#include "gateway/api/page_query.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+struct CallListing {
+  PageQuery query;
+  HttpResponder responder;
+  std::optional<Survey> survey;
+  std::optional<Result<std::vector<CallId>>> created_call_ids;
+};
+
+// Merges the calls that have participants with those that were created and have none.
+void RespondIfComplete(CallListing& listing) {
+  if (!listing.survey || !listing.created_call_ids) return;
+  Survey& survey = *listing.survey;
+  const Result<std::vector<CallId>>& created_call_ids = *listing.created_call_ids;
+  std::map<CallId, const CallSummary*> calls;
+  for (const CallSummary& summary : survey.calls) calls.emplace(summary.call_id, &summary);
+  if (created_call_ids) {
+    for (const CallId& call_id : *created_call_ids) {
+      if (!survey.last_call_id || call_id <= *survey.last_call_id) calls.emplace(call_id, nullptr);
+    }
+  }
+  json::array page;
+  for (auto entry = calls.begin(); entry != calls.end(); ++entry) {
+    if (std::ssize(page) == listing.query.limit) {
+      survey.last_call_id = std::prev(entry)->first;
+      break;
+    }
+    page.push_back(entry->second != nullptr ? ToJson(*entry->second)
+                                            : ToInactiveCallJson(entry->first, "created"));
+  }
+  listing.responder(
+      MakeJsonResponse({{"calls", std::move(page)},
+                        {"next_start_after", ToNullable(survey.last_call_id)},
+                        {"is_complete", survey.unreachable_nodes.empty() && created_call_ids.IsOk()},
+                        {"unreachable_nodes", ToIdArray(survey.unreachable_nodes)},
+                        {"is_metadata_store_reachable", created_call_ids.IsOk()}}));
+}
+
+void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRequest& request,
+               HttpResponder responder) {
+  const Result<PageQuery> query = ParsePageQuery(request);
+  if (!query) return responder(MakeErrorResponse(query.GetError()));
+  if (const Status status = ValidateCallId(query->start_after); !status && !query->start_after.empty())
+    return responder(MakeErrorResponse(status.GetError()));
+  const auto listing = std::make_shared<CallListing>(CallListing{*query, std::move(responder)});
+  survey.CollectCalls(query->start_after, query->limit, [listing](Survey result) {
+    listing->survey = std::move(result);
+    RespondIfComplete(*listing);
+  });
+  settings_store.ListCreatedCalls(query->start_after, query->limit + 1,
+                                  [listing](Result<std::vector<CallId>> call_ids) {
+                                    listing->created_call_ids = std::move(call_ids);
+                                    RespondIfComplete(*listing);
+                                  });
+}
+
+}  // namespace
+
+void AddCallListingRoute(HttpRouter& router, ClusterSurvey& survey, SettingsStore& settings_store) {
+  router.AddRoute("GET", "/v1/calls", std::bind_front(ListCalls, std::ref(survey), std::ref(settings_store)));
+}
+
+}  // namespace ronde
