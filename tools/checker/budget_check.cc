@@ -7,8 +7,8 @@ namespace ronde::tools {
 namespace {
 
 // The ladder, indexed by Rung.
-constexpr std::array<int, 4> kRungHeights = {90, 180, 360, 720};
-constexpr std::array<int, 4> kRungFrameRates = {15, 15, 30, 30};
+constexpr std::array<int, 6> kRungHeights = {90, 180, 360, 720, 270, 540};
+constexpr std::array<int, 6> kRungFrameRates = {15, 15, 30, 30, 15, 30};
 
 // Long enough that one stall, which composite_deadline reports, is not also a degraded frame rate.
 constexpr TimeDelta kFrameRateWindow = 3s;

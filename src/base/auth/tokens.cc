@@ -20,6 +20,7 @@ constexpr size_t kMaxJoinTokenSize = 8192;
 constexpr double kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
 // Tolerates an issuer whose clock is ahead when it sets "nbf" to its current time.
 constexpr TimeDelta kNotBeforeLeeway = 60s;
+constexpr std::string_view kAudience = "ronde";
 // Takes the position of the JWT header, and is not valid as one.
 constexpr std::string_view kResumeTokenHeader = "resume1";
 
@@ -90,6 +91,14 @@ class ClaimReader {
     return value.is_bool() ? value.get_bool() : default_value;
   }
 
+  // RFC 7519, section 4.1.3.
+  void CheckAudience() {
+    const json::value& value = claims_["aud"];
+    const json::array names = value.is_array() ? value.get_array() : json::array({value});
+    if (!value.is_null() && std::ranges::count(names, json::value(kAudience)) == 0)
+      ReportProblem("aud", fmt::format("absent, {:?} or an array with it", kAudience));
+  }
+
   const std::string& GetProblem() const { return problem_; }
 
  private:
@@ -156,6 +165,7 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   }
   claims.can_record = reader.ReadFlag("can_record", claims.can_record);
   claims.can_publish = reader.ReadFlag("can_publish", claims.can_publish);
+  reader.CheckAudience();
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
   if (const Status status = ValidateJoinClaims(claims); !status)

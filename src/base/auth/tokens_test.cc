@@ -5,6 +5,8 @@
 
 #include "base/auth/base64.h"
 #include "base/auth/cluster_keys.h"
+#include "base/auth/base64.h"
+#include "base/crypto/hmac.h"
 
 namespace ronde {
 namespace {
@@ -120,6 +122,19 @@ TEST(ClusterKeysTest, RejectsShortSecret) {
   keys.api_key = "secret";
   EXPECT_EQ(ParseClusterKeys(FormatClusterKeys(keys), "keys.toml").GetError().message,
             "keys.toml:2: api_key: expected at least 32 characters, found 6");
+}
+
+TEST(TokensTest, RefusesAJoinTokenForAnotherAudience) {
+  const auto verify = [](std::string_view audience) {
+    const std::string text = EncodeBase64Url(R"({"alg":"HS256"})") + "." +
+        EncodeBase64Url(R"({"sub":"a","call":"team","exp":4000000000,"aud":)" + std::string(audience) + "}");
+    const std::string token = text + "." + EncodeBase64Url(AsText(ComputeHmacSha256(AsBytes(kKey), AsBytes(text))));
+    return VerifyJoinToken(token, kKey, kNow);
+  };
+  EXPECT_TRUE(verify(R"("ronde")"));
+  EXPECT_TRUE(verify(R"(["billing", "ronde"])"));
+  EXPECT_THAT(verify(R"("billing")").GetError().message, testing::HasSubstr("aud"));
+  EXPECT_FALSE(verify("[]"));
 }
 
 }  // namespace

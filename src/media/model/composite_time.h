@@ -20,7 +20,7 @@ constexpr CaptureTime AlignCompositeTime(CaptureTime time, Rung rung) {
 
 constexpr Rung GetCompositeRung(CaptureTime time) {
   const TimeDelta phase = time.time_since_epoch() % kCompositeTimePeriod + kCompositeTimePeriod;
-  return kRungs[(phase + kRungTimeSpacing / 2) / kRungTimeSpacing % kRungs.size()];
+  return static_cast<Rung>((phase + kRungTimeSpacing / 2) / kRungTimeSpacing % kRungs.size());
 }
 
 }  // namespace ronde

@@ -7,11 +7,14 @@
 namespace ronde {
 namespace {
 
+// Indexed by Rung.
 constexpr std::array<VideoFormat, kRungs.size()> kRungFormats = {{
     {160, 90, 15, 2, DataRate::FromKbps(35)},
     {320, 180, 15, 2, DataRate::FromKbps(120)},
     {640, 360, 30, 3, DataRate::FromKbps(500)},
     {1280, 720, 30, 3, DataRate::FromKbps(1500)},
+    {480, 270, 15, 1, DataRate::FromKbps(250)},
+    {960, 540, 30, 1, DataRate::FromKbps(900)},
 }};
 
 // Keeps hashed stream IDs apart from those of simulcast layers, which are below 2^56.

@@ -84,6 +84,8 @@ class DeliveryPlanner {
               requested_option.rate};
     }
     composite = SelectRendition(std::move(composite), budget, true);
+    if (composite.decision.mode == DeliveryMode::kTranscode && requested_option.rate > budget)
+      composite.decision.reason = DeliveryReason::kBandwidthLimited;
 
     const VideoSource* main_source = FindMainSource(media_.sources, viewer_);
     if (composite.decision.mode == DeliveryMode::kRefuse && main_source != nullptr &&

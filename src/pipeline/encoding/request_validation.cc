@@ -46,7 +46,7 @@ Status ValidateRenditionId(const CallId& call_id, const RenditionKey& key) {
   if (key.codec != Codec::kVp8 && key.codec != Codec::kH264) {
     return MakeError("codec={} is not VP8 or H.264", ToInteger(key.codec));
   }
-  if (key.rung > kRungs.back()) return MakeError("rung={} is not on the ladder", ToInteger(key.rung));
+  if (!IsOnLadder(key.rung)) return MakeError("rung={} is not on the ladder", ToInteger(key.rung));
   return kOk;
 }
 

@@ -57,6 +57,12 @@ std::optional<uint8_t> GetSpatialLayer(const Obu& obu) {
   return obu.header.size() == 2 ? std::optional<uint8_t>(obu.header[1] >> 3 & 3) : std::nullopt;
 }
 
+// Returns the temporal and spatial IDs of the OBU at `offset`, if it has an extension header.
+std::optional<uint8_t> ReadLayerId(ByteView payload, size_t offset) {
+  if (offset + 1 >= payload.size() || (payload[offset] & kExtensionBit) == 0) return std::nullopt;
+  return payload[offset + 1] >> 3;
+}
+
 // Returns the offset after the OBU at `offset`. The end of `payload` ends a malformed OBU.
 size_t FindObuEnd(ByteView payload, size_t offset) {
   ByteReader reader(payload.subspan(offset));
@@ -72,18 +78,24 @@ void Av1Packetizer::SplitFrame(const Frame& frame, size_t max_size, std::vector<
   size_t offset =
       AsText(payload).starts_with(AsText(kAv1TemporalDelimiter)) ? kAv1TemporalDelimiter.size() : 0;
   size_t obu_end = FindObuEnd(payload, offset);
+  std::optional<uint8_t> layer = ReadLayerId(payload, offset);
   for (uint8_t header = frame.is_keyframe ? kNewSequenceBit : 0; offset < payload.size();
        header = kContinuesObuBit) {
     PayloadFragment& fragment =
         fragments.emplace_back(PayloadFragment{.offset = static_cast<uint32_t>(offset)});
     StoreBigEndian<uint32_t>(&fragment.prefix[1], obu_end);
     size_t capacity = max_size - 1 - kElementSizeFieldSize;
+    // After an OBU that ended the previous packet, this one starts with an empty element.
+    if (offset == obu_end) layer.reset();
     while (obu_end < payload.size() && obu_end - offset + kElementSizeFieldSize < capacity) {
+      const std::optional<uint8_t> next_layer = ReadLayerId(payload, obu_end);
+      if (layer && next_layer && layer != next_layer) break;
+      if (next_layer) layer = next_layer;
       capacity -= obu_end - offset + kElementSizeFieldSize;
       offset = obu_end;
       obu_end = FindObuEnd(payload, offset);
     }
-    offset += std::min(capacity, obu_end - offset - (obu_end < payload.size() ? 1 : 0));
+    offset += std::min(capacity, obu_end - offset);
     fragment.size = offset - fragment.offset;
     fragment.prefix[0] = header | (offset < payload.size() ? kObuContinuesBit : 0);
   }

@@ -13,9 +13,9 @@ namespace ronde {
 // The OBU that starts each temporal unit. It is not transmitted.
 inline constexpr std::array<uint8_t, 2> kAv1TemporalDelimiter = {0x12, 0x00};
 
-// OBUs keep their size fields. Only the last packet of a temporal unit ends with a whole OBU: without
-// dependency descriptors, Chromium decodes nothing otherwise. So a packet may hold OBUs of two spatial
-// layers.
+// OBUs keep their size fields, and a packet holds those of one layer. Only the last packet of a temporal unit
+// has Y = 0: without dependency descriptors, Chromium decodes nothing otherwise. So after a packet that ends
+// with a whole OBU, the next one continues that OBU with an empty element.
 class Av1Packetizer : public Packetizer {
  public:
   void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;

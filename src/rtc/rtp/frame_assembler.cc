@@ -18,6 +18,13 @@ constexpr int64_t kInitialLookbackPackets = 16;
 
 }  // namespace
 
+// To the depacketizer, they are an access unit without a picture.
+void FrameAssembler::AddH264ParameterSets(ByteView units) {
+  if (units.empty()) return;
+  Frame frame{.codec = Codec::kH264, .payload = {units.begin(), units.end()}};
+  GetDepacketizer(Codec::kH264).FinishFrame(frame);
+}
+
 void FrameAssembler::AddPacket(const VideoPacket& packet, Output& output) {
   std::optional<PayloadDescriptor> descriptor;
   if (!packet.payload.empty()) {
@@ -94,7 +101,15 @@ Depacketizer& FrameAssembler::GetDepacketizer(Codec codec) {
 void FrameAssembler::ConsumePacket(const VideoPacket& packet,
                                    const std::optional<PayloadDescriptor>& descriptor, Output& output) {
   next_sequence_number_ = packet.sequence_number + 1;
-  if (packet.payload.empty()) return;
+  if (packet.payload.empty()) {
+    // An H.264 sender may put the marker on a last packet that has only padding.
+    if (packet.has_marker && partial_frame_ && partial_frame_->codec == Codec::kH264 &&
+        partial_frame_->received.rtp_timestamp == packet.rtp_timestamp && packet.codec == Codec::kH264) {
+      FinishFrame(output);
+      is_at_frame_boundary_ = true;
+    }
+    return;
+  }
   if (partial_frame_ && partial_frame_->received.rtp_timestamp != packet.rtp_timestamp) {
     // An H.264 sender may omit the marker (RFC 6184, section 5.1). In another format, the sender discarded
     // the rest of the frame before it numbered the packets, as libwebrtc does when it stops a layer.
@@ -204,7 +219,8 @@ void FrameAssembler::DiscardFrame() {
 void FrameAssembler::SkipTo(int64_t sequence_number, Output& output) {
   ++counters_.unrecovered_gaps;
   DiscardFrame();
-  is_at_frame_boundary_ = false;
+  const auto previous = buffered_packets_.find(sequence_number - 1);
+  is_at_frame_boundary_ = previous != buffered_packets_.end() && previous->second.packet.has_marker;
   next_sequence_number_ = sequence_number;
   ConsumeBufferedPackets(/*was_delayed_by_loss=*/true, output);
 }
@@ -213,14 +229,20 @@ std::optional<int64_t> FrameAssembler::FindDecodableFrame(bool is_keyframe_requi
   const VideoPacket* first_packet = nullptr;
   PayloadDescriptor frame_descriptor;
   int64_t expected_number = 0;
+  bool follows_frame_end = false;
   for (const auto& [sequence_number, buffered] : buffered_packets_) {
     const VideoPacket& packet = buffered.packet;
-    if (std::exchange(expected_number, sequence_number + 1) != sequence_number) first_packet = nullptr;
+    if (std::exchange(expected_number, sequence_number + 1) != sequence_number) {
+      first_packet = nullptr;
+      follows_frame_end = false;
+    }
     if (packet.payload.empty()) continue;
+    // An H.264 packet need not show that it starts a frame.
+    const bool is_h264_start = std::exchange(follows_frame_end, packet.has_marker) && packet.codec == Codec::kH264;
     if (!buffered.descriptor || (first_packet && first_packet->rtp_timestamp != packet.rtp_timestamp))
       first_packet = nullptr;
     if (!first_packet) {
-      if (!buffered.descriptor || !buffered.descriptor->is_frame_start) continue;
+      if (!buffered.descriptor || !(buffered.descriptor->is_frame_start || is_h264_start)) continue;
       first_packet = &packet;
       frame_descriptor = *buffered.descriptor;
     }

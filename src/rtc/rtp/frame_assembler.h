@@ -38,6 +38,8 @@ class FrameAssembler {
 
   explicit FrameAssembler(RtpCounters& counters) : counters_(counters) {}
 
+  // For parameter sets that were signalled, in Annex B format. Call it before the first packet.
+  void AddH264ParameterSets(ByteView units);
   // Appends the frames that `packet` completes to `output`.
   void AddPacket(const VideoPacket& packet, Output& output);
 

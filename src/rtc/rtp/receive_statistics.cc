@@ -8,6 +8,22 @@
 #include "rtc/rtp/wraparound.h"
 
 namespace ronde {
+namespace {
+
+// RFC 3550, appendix A.1. Its limit of 100 for a step back would reject retransmissions without RTX.
+constexpr int kMaxSequenceStep = 3000;
+// A delayed packet has a timestamp in this range around the newest packet's. Only B-frames put it ahead.
+constexpr TimeDelta kMaxDelayedPacketAge = 5s;
+constexpr TimeDelta kMaxDelayedPacketLead = 250ms;
+
+}  // namespace
+
+bool ReceiveStatistics::IsImplausibleStep(int sequence_step, uint32_t rtp_timestamp) const {
+  if (std::abs(sequence_step) > kMaxSequenceStep) return true;
+  const TimeDelta lead =
+      ConvertFromRtpTicks(static_cast<int32_t>(rtp_timestamp - last_rtp_timestamp_), clock_rate_);
+  return sequence_step <= 0 && (lead > kMaxDelayedPacketLead || lead < -kMaxDelayedPacketAge);
+}
 
 bool ReceiveStatistics::RecordPacket(const RtpHeader& header, Timestamp arrival_time) {
   if (received_count_++ == 0) {

@@ -11,6 +11,11 @@ class ReceiveStatistics {
  public:
   explicit ReceiveStatistics(int64_t clock_rate) : clock_rate_(clock_rate) {}
 
+  // True if the packet can be neither a later nor a delayed one of the recorded sequence.
+  bool IsOutOfSequence(const RtpHeader& header) const {
+    const auto step = static_cast<int16_t>(header.sequence_number - highest_sequence_number_);
+    return step != 1 && received_count_ > 0 && IsImplausibleStep(step, header.timestamp);
+  }
   // Returns true if the packet has the highest sequence number so far.
   bool RecordPacket(const RtpHeader& header, Timestamp arrival_time);
   // Returns how many more packets were sent than received since the previous report. May be negative.
@@ -20,6 +25,8 @@ class ReceiveStatistics {
   std::optional<ReportBlock> CreateReportBlock(uint32_t ssrc, Timestamp now);
 
  private:
+  bool IsImplausibleStep(int sequence_step, uint32_t rtp_timestamp) const;
+
   int64_t clock_rate_;
   int64_t first_sequence_number_ = 0;
   int64_t highest_sequence_number_ = 0;

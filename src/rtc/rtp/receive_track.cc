@@ -1,28 +1,33 @@
 #include "rtc/rtp/receive_track.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "rtc/rtp/rtp_time.h"
 
 namespace ronde {
 
-ReceiveTrack::ReceiveTrack(int track_index, const TrackParameters& parameters,
+ReceiveTrack::ReceiveTrack(int track_index, const RtpParameters& parameters,
                            const RtpSessionOptions& options, const RtpSessionCallbacks& callbacks,
                            RoundTripEstimate& round_trip, RtpCounters& counters)
     : track_index_(track_index),
-      parameters_(parameters),
+      sends_nack_(parameters.sends_nack),
+      parameters_(parameters.tracks[track_index]),
+      options_(options),
       callbacks_(callbacks),
       round_trip_(round_trip),
       counters_(counters),
-      capture_clock_(GetRtpClockRate(parameters), options.get_wall_time),
-      layers_(parameters.layers.size()) {}
+      clock_rate_(GetRtpClockRate(parameters_)),
+      capture_clock_(clock_rate_, options.get_wall_time),
+      layers_(parameters_.layers.size()) {}
 
 void ReceiveTrack::BindSsrc(int layer_index, uint32_t ssrc) {
   Layer& layer = layers_[layer_index];
   layer.ssrc = ssrc;
-  layer.statistics.emplace(GetRtpClockRate(parameters_));
+  layer.statistics.emplace(clock_rate_);
   layer.video.reset();
+  layer.held_packet.reset();
   capture_clock_.ResetLayer(layer_index);
 }
 
@@ -30,27 +35,96 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
                                  Timestamp arrival_time) {
   const RtpHeader& header = packet.header;
   Layer& layer = layers_[layer_index];
-  const auto format = std::ranges::find_if(parameters_.formats, [&](const PayloadFormat& candidate) {
+  if (is_rtx && packet.payload.empty()) return;  // A padding probe.
+  const auto match = std::ranges::find_if(parameters_.formats, [&](const PayloadFormat& candidate) {
     return is_rtx ? candidate.rtx_payload_type == header.payload_type
                   : candidate.payload_type == header.payload_type;
   });
-  if (is_rtx && packet.payload.empty()) return;  // A padding probe.
-  if (format == parameters_.formats.end() || !layer.ssrc) {
+  const PayloadFormat* const format = match == parameters_.formats.end() ? nullptr : &*match;
+  if (!layer.ssrc || (is_rtx && format == nullptr)) {
     ++counters_.unroutable_packets;
     return;
   }
-  const bool is_newest = !is_rtx && layer.statistics->RecordPacket(header, arrival_time);
-  if (is_newest && !packet.payload.empty())
-    capture_clock_.RecordPacket(layer_index, header.timestamp, arrival_time);
-  if (parameters_.kind == MediaKind::kAudio) {
-    if (!is_newest) ++counters_.late_packets;
-    if (is_newest && !packet.payload.empty())
-      DeliverAudioFrame(layer_index, packet, format->codec, arrival_time);
+  if (!is_rtx && layer.statistics->IsOutOfSequence(header))
+    return HandleSequenceJump(layer_index, packet, arrival_time);
+  parameters_.kind == MediaKind::kAudio ? ReceiveAudioPacket(layer_index, packet, format, arrival_time)
+                                        : ReceiveVideoPacket(layer_index, packet, format, is_rtx, arrival_time);
+}
+
+void ReceiveTrack::HandleSequenceJump(int layer_index, const RtpPacketView& packet, Timestamp arrival_time) {
+  constexpr TimeDelta kMaxPacketInterval = 2s;
+  Layer& layer = layers_[layer_index];
+  std::unique_ptr<HeldPacket> held = std::move(layer.held_packet);
+  if (held && static_cast<uint16_t>(held->packet.header.sequence_number + 1) == packet.header.sequence_number &&
+      arrival_time - held->arrival_time < kMaxPacketInterval) {
+    ++counters_.sequence_restarts;
+    BindSsrc(layer_index, packet.header.ssrc);
+    ReceivePacket(layer_index, held->packet, /*is_rtx=*/false, held->arrival_time);
+    return ReceivePacket(layer_index, packet, /*is_rtx=*/false, arrival_time);
+  }
+  if (held) ++counters_.late_packets;
+  held = std::make_unique<HeldPacket>(HeldPacket{packet, arrival_time, {packet.payload.begin(), packet.payload.end()},
+                 {packet.dependency_descriptor.begin(), packet.dependency_descriptor.end()}});
+  held->packet.payload = held->payload;
+  held->packet.dependency_descriptor = held->dependency_descriptor;
+  held->packet.header.mid = held->packet.header.rid = held->packet.header.repaired_rid = {};
+  layer.held_packet = std::move(held);
+}
+
+void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
+                                      Timestamp arrival_time) {
+  const RtpHeader& header = packet.header;
+  // A sender may switch to any negotiated codec at any time (RFC 3264, section 5.1).
+  if (format != nullptr && GetRtpClockRate(format->codec) != clock_rate_) {
+    clock_rate_ = GetRtpClockRate(format->codec);
+    capture_clock_ = CaptureClock(clock_rate_, options_.get_wall_time);
+    BindSsrc(layer_index, header.ssrc);
+  }
+  if (!layers_[layer_index].statistics->RecordPacket(header, arrival_time)) {
+    ++counters_.late_packets;
     return;
   }
+  if (packet.payload.empty()) return;
+  if (header.payload_type == parameters_.telephone_event_payload_type) return ReceiveTelephoneEvent(packet);
+  if (format == nullptr) {
+    ++counters_.unroutable_packets;
+    return;
+  }
+  capture_clock_.RecordPacket(layer_index, header.timestamp, arrival_time);
+  auto frame = std::make_shared<Frame>();
+  frame->codec = format->codec;
+  frame->audio_level = header.audio_level.value_or(kSilentAudioLevel);
+  frame->payload.assign(packet.payload.begin(), packet.payload.end());
+  DeliverFrame(layer_index, {.frame = std::move(frame),
+                             .rtp_timestamp = header.timestamp,
+                             .csrc = header.csrc,
+                             .arrival_time = arrival_time,
+                             .packet_count = 1});
+}
+
+// All packets of one event have its start as their timestamp (RFC 4733, section 2.5.1.2).
+//
+//   | event:8 | E R volume:6 | duration:16 |
+void ReceiveTrack::ReceiveTelephoneEvent(const RtpPacketView& packet) {
+  constexpr std::string_view kKeys = "0123456789*#";
+  if (std::exchange(last_event_timestamp_, packet.header.timestamp) != packet.header.timestamp &&
+      packet.payload[0] < kKeys.size() && callbacks_.on_telephone_event)
+    callbacks_.on_telephone_event(kKeys[packet.payload[0]]);
+}
+
+// A packet of an unknown payload type, such as a keep-alive (RFC 6263) or FEC, counts as padding: it has a
+// sequence number, and must not look lost.
+void ReceiveTrack::ReceiveVideoPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
+                                      bool is_rtx, Timestamp arrival_time) {
+  const RtpHeader& header = packet.header;
+  Layer& layer = layers_[layer_index];
+  if (format == nullptr) ++counters_.unroutable_packets;
+  const bool is_newest = !is_rtx && layer.statistics->RecordPacket(header, arrival_time);
+  if (is_newest && format != nullptr && !packet.payload.empty())
+    capture_clock_.RecordPacket(layer_index, header.timestamp, arrival_time);
 
   // An RTX payload starts with the original sequence number (RFC 4588, section 4).
-  ByteReader reader(packet.payload);
+  ByteReader reader(format != nullptr ? packet.payload : ByteView());
   const uint16_t sequence_number = is_rtx ? reader.ReadInteger<uint16_t>() : header.sequence_number;
   if (reader.HasFailed()) {
     ++counters_.malformed_packets;
@@ -58,13 +132,14 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
   }
   if (!layer.video) {
     if (is_rtx) return;  // Nothing was requested yet, so this is redundant data that serves as a probe.
-    layer.video = std::make_unique<VideoReceiveStream>(round_trip_, counters_);
+    layer.video = std::make_unique<VideoReceiveStream>(round_trip_, counters_, sends_nack_);
+    layer.video->AddH264ParameterSets(parameters_.h264_parameter_sets);
   }
   layer.video->AddPacket({.sequence_number = sequence_number,
                           .rtp_timestamp = header.timestamp,
                           .has_marker = header.has_marker,
                           .is_retransmission = is_rtx,
-                          .codec = format->codec,
+                          .codec = format != nullptr ? format->codec : Codec{},
                           .csrc = header.csrc,
                           .arrival_time = arrival_time,
                           .payload = reader.GetRemaining(),
@@ -121,19 +196,6 @@ void ReceiveTrack::HandleTimeout(Timestamp now, RtcpWriter& writer) {
     writer.AddNack(nack);
     DeliverVideoFrames(layer_index, now);
   }
-}
-
-void ReceiveTrack::DeliverAudioFrame(int layer_index, const RtpPacketView& packet, Codec codec,
-                                     Timestamp arrival_time) {
-  auto frame = std::make_shared<Frame>();
-  frame->codec = codec;
-  frame->audio_level = packet.header.audio_level.value_or(kSilentAudioLevel);
-  frame->payload.assign(packet.payload.begin(), packet.payload.end());
-  DeliverFrame(layer_index, {.frame = std::move(frame),
-                             .rtp_timestamp = packet.header.timestamp,
-                             .csrc = packet.header.csrc,
-                             .arrival_time = arrival_time,
-                             .packet_count = 1});
 }
 
 void ReceiveTrack::DeliverVideoFrames(int layer_index, Timestamp now) {

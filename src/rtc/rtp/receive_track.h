@@ -14,7 +14,7 @@ namespace ronde {
 class ReceiveTrack {
  public:
   // The referenced objects must outlive the track.
-  ReceiveTrack(int track_index, const TrackParameters& parameters, const RtpSessionOptions& options,
+  ReceiveTrack(int track_index, const RtpParameters& parameters, const RtpSessionOptions& options,
                const RtpSessionCallbacks& callbacks, RoundTripEstimate& round_trip, RtpCounters& counters);
 
   // Starts the layer afresh, with a new media SSRC.
@@ -34,28 +34,45 @@ class ReceiveTrack {
   void HandleTimeout(Timestamp now, RtcpWriter& writer);
 
  private:
+  // The first packet of what may be a new sequence.
+  struct HeldPacket {
+    RtpPacketView packet;  // Its views refer to the members below.
+    Timestamp arrival_time;
+    Bytes payload;
+    Bytes dependency_descriptor;
+  };
   struct Layer {
     std::optional<uint32_t> ssrc;
     std::optional<ReceiveStatistics> statistics;  // Present with `ssrc`.
     std::unique_ptr<VideoReceiveStream> video;    // Created by the first packet.
     ReferenceChain reference_chain;
     std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
+    std::unique_ptr<HeldPacket> held_packet;
   };
 
-  void DeliverAudioFrame(int layer_index, const RtpPacketView& packet, Codec codec, Timestamp arrival_time);
+  // Restarts the layer once two consecutive packets are out of sequence (RFC 3550, appendix A.1).
+  void HandleSequenceJump(int layer_index, const RtpPacketView& packet, Timestamp arrival_time);
+  // `format` is null for another payload type than those of the codecs.
+  void ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format, Timestamp arrival_time);
+  void ReceiveVideoPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format, bool is_rtx, Timestamp arrival_time);
+  void ReceiveTelephoneEvent(const RtpPacketView& packet);
   // Delivers `assembled_frames_`, and reports a need for a keyframe.
   void DeliverVideoFrames(int layer_index, Timestamp now);
   void DeliverSpatialLayers(int layer_index, const AssembledFrame& picture);
   void DeliverFrame(int layer_index, ReceivedFrame received);
 
   int track_index_;
+  const bool sends_nack_;
   const TrackParameters& parameters_;
+  const RtpSessionOptions& options_;
   const RtpSessionCallbacks& callbacks_;
   RoundTripEstimate& round_trip_;
   RtpCounters& counters_;
+  int64_t clock_rate_;
   CaptureClock capture_clock_;
   std::vector<Layer> layers_;
   FrameAssembler::Output assembled_frames_;
+  std::optional<uint32_t> last_event_timestamp_;
 };
 
 }  // namespace ronde

@@ -13,6 +13,7 @@ struct RtpCounters {
   uint64_t& unroutable_packets = counters.GetCounter("rtp_unroutable_packets");
   // Duplicates, and packets that arrived after their successors were delivered.
   uint64_t& late_packets = counters.GetCounter("rtp_late_packets");
+  uint64_t& sequence_restarts = counters.GetCounter("rtp_sequence_restarts");
   uint64_t& malformed_frames = counters.GetCounter("rtp_malformed_frames");
   uint64_t& truncated_frames = counters.GetCounter("rtp_truncated_frames");
   uint64_t& undecodable_frames = counters.GetCounter("rtp_undecodable_frames");

@@ -15,6 +15,9 @@ inline constexpr size_t kMaxRtpIdentifierSize = 16;
 // Only extensions with IDs up to this value are sent; higher IDs are still received.
 inline constexpr uint8_t kMaxOneByteExtensionId = 14;
 
+// Constrained Baseline, level 3.1.
+inline constexpr uint32_t kDefaultH264ProfileLevelId = 0x42e01f;
+
 enum class MediaKind : uint8_t { kAudio, kVideo };
 
 // From the point of view of the local endpoint.
@@ -70,6 +73,9 @@ struct TrackParameters {
   std::vector<LayerParameters> layers;  // 1 to kMaxSimulcastLayers.
   // Above 1, the track has one RTP stream, and its spatial layers are received as that many layers.
   int spatial_layer_count = 1;
+  uint32_t h264_profile_level_id = kDefaultH264ProfileLevelId;
+  Bytes h264_parameter_sets;  // Those that the sender signalled, in Annex B format.
+  std::optional<uint8_t> telephone_event_payload_type;  // RFC 4733. Received only.
 
   // Renumbers the layers so that layer i has the RID `rids[i]`; unlisted layers follow. Fails if a RID was
   // not negotiated or is listed twice. Several empty RIDs denote the spatial layers of VP9 or AV1.
@@ -78,7 +84,7 @@ struct TrackParameters {
   bool operator==(const TrackParameters&) const = default;
 };
 
-// All formats of a track have the same clock rate.
+// Of the first format. Only a received audio track can have formats with another one.
 inline int64_t GetRtpClockRate(const TrackParameters& track) {
   return track.formats.empty() ? GetRtpClockRate(track.kind) : GetRtpClockRate(track.formats.front().codec);
 }

@@ -142,6 +142,13 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
     session.sender.HandleKeyframeRequest(request);
 }
 
+void RtpSession::SetReceivedFormats(int track_index, const TrackParameters& track) {
+  TrackParameters& current_track = implementation_->parameters.tracks.at(track_index);
+  RONDE_CHECK(current_track.direction == TrackDirection::kReceive);
+  current_track.formats = track.formats;
+  current_track.telephone_event_payload_type = track.telephone_event_payload_type;
+}
+
 bool RtpSession::RequestKeyframe(int track_index, int layer_index) {
   const std::optional<uint32_t> ssrc = implementation_->receiver.GetSsrc(track_index, layer_index);
   if (!ssrc) return false;

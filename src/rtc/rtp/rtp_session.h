@@ -48,6 +48,8 @@ struct RtpSessionCallbacks {
   // `SendFrame`.
   std::function<void(int track_index, int layer_index, const FramePointer& frame, Timestamp send_time)>
       on_frame_sent;
+  // Once for each DTMF key press: '0' to '9', '*' or '#'.
+  std::function<void(char key)> on_telephone_event;
   // The peer sent a TMMBR. The session acknowledges it.
   std::function<void(uint32_t ssrc, DataRate limit)> on_bitrate_limit;
   // A report block of the peer: `loss_share` of the packets since its previous report were lost.
@@ -72,6 +74,9 @@ class RtpSession {
   // `packet` is decrypted and is not retained. Malformed packets are counted and dropped.
   void ReceiveRtpPacket(ByteView packet, Timestamp arrival_time);
   void ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time);
+
+  // Replaces the payload types of a received track, whose streams continue.
+  void SetReceivedFormats(int track_index, const TrackParameters& track);
 
   // Sends a PLI or FIR for a received layer. Returns false if the layer's SSRC is not known yet.
   bool RequestKeyframe(int track_index, int layer_index);

@@ -213,6 +213,18 @@ TEST(Av1Test, RejectsTruncatedStructureAndUnknownTemplate) {
   EXPECT_FALSE(reader.ReadDescriptor(Bytes{0xc8, 0, 2}));
 }
 
+TEST(Av1Test, PutsTheObusOfEachLayerInPacketsOfTheirOwn) {
+  const Frame frame{.codec = Codec::kAv1, .is_keyframe = true,
+                    .payload = {0x12, 0, 0x0a, 1, 0xaa, 0x36, 0x00, 1, 0xb0, 0x36, 0x08, 1, 0xb1}};
+  Av1Packetizer packetizer;
+  const std::vector<Bytes> payloads = PacketizeFrame(packetizer, frame, 1200);
+  EXPECT_THAT(payloads, ElementsAre(ElementsAre(0x48, 0x83, 0, 0x0a, 1, 0xaa, 0x84, 0, 0x36, 0x00, 1, 0xb0),
+                                    ElementsAre(0x80, 0x80, 0, 0x84, 0, 0x36, 0x08, 1, 0xb1)));
+  ScalableReceiver receiver(Codec::kAv1, 1);
+  for (const Bytes& payload : payloads) receiver.AddPacket(payload, &payload == &payloads.back());
+  EXPECT_EQ(receiver.streams[0].at(0).payload, frame.payload);
+}
+
 RC_GTEST_PROP(Av1Test, RestoresTemporalUnitAndEndsOnlyLastPacketWithWholeObu, ()) {
   const size_t max_size = *rc::gen::inRange(8, 200);
   Frame frame{.codec = Codec::kAv1, .is_keyframe = true, .payload = {0x12, 0, 0x0a, 1, 0xaa}};

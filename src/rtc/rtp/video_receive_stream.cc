@@ -10,6 +10,8 @@ namespace {
 
 // A longer delay avoids requests for reordered packets, and slows each recovery by as much.
 constexpr TimeDelta kReorderDelay = 5ms;
+// The same for a sender without retransmissions, where a request costs a keyframe.
+constexpr TimeDelta kMaxReorderDelay = 30ms;
 constexpr TimeDelta kGapCheckInterval = 15ms;
 // No later packet reveals the loss of a frame's last packets if the stream then pauses, as a static screen
 // does.
@@ -44,6 +46,7 @@ void VideoReceiveStream::AddPacket(VideoPacket packet, FrameAssembler::Output& o
   }
   packet.is_retransmission |= request && request->attempt_count > 0;
   assembler_.AddPacket(packet, output);
+  if (!sends_nack_ && !output.empty()) last_keyframe_needed_time_.reset();
 
   const int64_t next_number = assembler_.GetNextSequenceNumber();
   nack_generator_.RemovePacketsBefore(next_number);
@@ -66,7 +69,7 @@ std::optional<Timestamp> VideoReceiveStream::GetTailLossTime() const {
 }
 
 std::vector<uint16_t> VideoReceiveStream::HandleTimeout(Timestamp now, FrameAssembler::Output& output) {
-  assembler_.SkipGaps(now, GetSkipDelay(round_trip_.GetValue()), output);
+  assembler_.SkipGaps(now, sends_nack_ ? GetSkipDelay(round_trip_.GetValue()) : kMaxReorderDelay, output);
   const int64_t next_number = assembler_.GetNextSequenceNumber();
   nack_generator_.RemovePacketsBefore(next_number);
   const std::optional<Timestamp> loss_time = GetTailLossTime();
@@ -76,14 +79,16 @@ std::vector<uint16_t> VideoReceiveStream::HandleTimeout(Timestamp now, FrameAsse
                                     next_number + (suspected_loss_time_ ? suspected_packet_count_ : 1));
   deadline_.reset();
   UpdateDeadline(now, kGapCheckInterval);
+  if (!sends_nack_) return {};
   return nack_generator_.PollDueRequests(now, round_trip_.GetValue());
 }
 
 bool VideoReceiveStream::PollKeyframeNeeded(Timestamp now) {
   const std::optional<Timestamp> gap_time = assembler_.GetGapStartTime();
-  if (!assembler_.NeedsKeyframe() &&
-      !(gap_time && now - *gap_time >= GetKeyframeDelay(round_trip_.GetValue())))
-    return false;
+  const auto get_delay = [this] { return sends_nack_ ? GetKeyframeDelay(round_trip_.GetValue()) : kMaxReorderDelay; };
+  // No later packet reveals that the last ones of a frame are lost if the stream then pauses.
+  const bool has_lost_tail = !sends_nack_ && is_stalled_ && assembler_.GetIncompleteFrameTime();
+  if (!assembler_.NeedsKeyframe() && !has_lost_tail && !(gap_time && now - *gap_time >= get_delay())) return false;
   if (last_keyframe_needed_time_ && now - *last_keyframe_needed_time_ < kKeyframeNeededInterval) return false;
   last_keyframe_needed_time_ = now;
   return true;

@@ -17,8 +17,11 @@ struct RoundTripEstimate {
 // Loss recovery for one received video SSRC: retransmission first, then skipping frames, then a keyframe.
 class VideoReceiveStream {
  public:
-  VideoReceiveStream(RoundTripEstimate& round_trip, RtpCounters& counters)
-      : round_trip_(round_trip), assembler_(counters) {}
+  // Without `sends_nack`, a missing packet is awaited only as long as reordering can delay it.
+  VideoReceiveStream(RoundTripEstimate& round_trip, RtpCounters& counters, bool sends_nack)
+      : round_trip_(round_trip), assembler_(counters), sends_nack_(sends_nack) {}
+
+  void AddH264ParameterSets(ByteView units) { assembler_.AddH264ParameterSets(units); }
 
   // `packet.sequence_number` is the 16-bit value.
   void AddPacket(VideoPacket packet, FrameAssembler::Output& output);
@@ -31,7 +34,7 @@ class VideoReceiveStream {
   // Returns the sequence numbers to request.
   std::vector<uint16_t> HandleTimeout(Timestamp now, FrameAssembler::Output& output);
 
-  // Returns true if a keyframe should be requested now; at most twice a second.
+  // Returns true if a keyframe should be requested now; at most twice a second for one loss.
   bool PollKeyframeNeeded(Timestamp now);
   void PrefetchBuffers() const { assembler_.PrefetchBuffers(); }
   bool IsReceivingKeyframe() const { return assembler_.IsReceivingKeyframe(); }
@@ -47,6 +50,7 @@ class VideoReceiveStream {
 
   RoundTripEstimate& round_trip_;
   FrameAssembler assembler_;
+  const bool sends_nack_;
   NackGenerator nack_generator_;
   std::optional<int64_t> highest_sequence_number_;
   std::optional<Timestamp> deadline_;

@@ -1,1 +1,1 @@
-ronde_add_module(sdp DEPENDS ronde_rtp ronde_ice)
+ronde_add_module(sdp DEPENDS ronde_rtp ronde_ice ronde_auth)

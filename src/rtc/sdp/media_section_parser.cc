@@ -5,22 +5,15 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "rtc/sdp/h264_parameters.h"
 #include "rtc/sdp/sdp_attribute_values.h"
 
 namespace ronde {
 namespace {
 
-// Requires packetization mode 1 and the Constrained Baseline profile (RFC 6184, table 5).
-// With `allows_baseline`, Baseline passes too.
-bool IsUsableH264(std::string_view parameters, bool allows_baseline) {
-  const uint32_t profile_level_id =
-      ParseSdpInteger<uint32_t>(FindFormatParameter(parameters, "profile-level-id"), 16).value_or(0);
-  const uint32_t profile = profile_level_id >> 16;
-  const uint32_t constraints = (profile_level_id >> 8) & 0xFF;
-  const bool is_constrained_baseline = (profile == 0x42 && (allows_baseline || (constraints & 0x40) != 0)) ||
-                                       (profile == 0x4D && (constraints & 0x80) != 0) ||
-                                       (profile == 0x58 && (constraints & 0xC0) == 0xC0);
-  return is_constrained_baseline && FindFormatParameter(parameters, "packetization-mode") == "1";
+bool IsUsableH264(std::string_view text, H264ProfileClass max_profile_class) {
+  const Result<H264Parameters> parameters = H264Parameters::Parse(text);
+  return parameters && !parameters->is_single_unit_mode && parameters->profile_class <= max_profile_class;
 }
 
 // Profile 0 of VP9 and of AV1 is 4:2:0, which every decoder of the codec supports.
@@ -30,19 +23,19 @@ bool HasDefaultProfile(std::string_view parameters, std::string_view name) {
 }
 
 std::optional<Codec> IdentifyCodec(MediaKind kind, std::string_view encoding, std::string_view parameters,
-                                   bool allows_baseline) {
+                                   H264ProfileClass max_profile_class) {
   const auto has_encoding = [&](Codec codec) { return EqualsIgnoringCase(encoding, GetRtpEncoding(codec)); };
   if (kind == MediaKind::kAudio)
     return has_encoding(Codec::kOpus) ? std::optional(Codec::kOpus) : std::nullopt;
   if (has_encoding(Codec::kVp8)) return Codec::kVp8;
   if (has_encoding(Codec::kVp9) && HasDefaultProfile(parameters, "profile-id")) return Codec::kVp9;
   if (has_encoding(Codec::kAv1) && HasDefaultProfile(parameters, "profile")) return Codec::kAv1;
-  if (has_encoding(Codec::kH264) && IsUsableH264(parameters, allows_baseline)) return Codec::kH264;
+  if (has_encoding(Codec::kH264) && IsUsableH264(parameters, max_profile_class)) return Codec::kH264;
   return std::nullopt;
 }
 
 std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKind kind,
-                                        bool allows_baseline) {
+                                        H264ProfileClass max_profile_class) {
   const PayloadTypeValues encodings = IndexByPayloadType(section.attributes, "rtpmap");
   const PayloadTypeValues parameters = IndexByPayloadType(section.attributes, "fmtp");
   std::vector<uint8_t> payload_types;
@@ -56,7 +49,7 @@ std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKin
   std::vector<PayloadFormat> formats;
   for (const uint8_t payload_type : payload_types) {
     const auto codec =
-        IdentifyCodec(kind, encodings[payload_type], parameters[payload_type], allows_baseline);
+        IdentifyCodec(kind, encodings[payload_type], parameters[payload_type], max_profile_class);
     if (codec && std::ranges::count(formats, *codec, &PayloadFormat::codec) == 0) {
       formats.push_back({.codec = *codec, .payload_type = payload_type});
     }
@@ -69,6 +62,14 @@ std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKin
     }
   }
   return formats;
+}
+
+void ReadH264Parameters(const SdpAttributes& attributes, TrackParameters& track) {
+  const auto format = std::ranges::find(track.formats, Codec::kH264, &PayloadFormat::codec);
+  if (format == track.formats.end()) return;
+  H264Parameters parameters = *H264Parameters::Parse(IndexByPayloadType(attributes, "fmtp")[format->payload_type]);
+  track.h264_profile_level_id = parameters.profile_level_id;
+  track.h264_parameter_sets = std::move(parameters.parameter_sets);
 }
 
 std::set<std::string_view> ParseFeedbackTypes(const SdpAttributes& attributes,
@@ -167,9 +168,11 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
       .mid = description.mid,
       .kind = is_audio ? MediaKind::kAudio : MediaKind::kVideo,
       .direction = direction == "recvonly" ? TrackDirection::kReceive : TrackDirection::kSend};
-  track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/false);
-  // FFmpeg announces its Constrained Baseline stream without the constraint flags, and offers nothing else.
-  if (track.formats.empty()) track.formats = ParseFormats(section, track.kind, /*allows_baseline=*/true);
+  // Browsers have Constrained Baseline. An encoder may offer only the profile that it is set to.
+  for (const H264ProfileClass profile_class : {H264ProfileClass::kConstrainedBaseline, H264ProfileClass::kBaseline, H264ProfileClass::kMainOrHigh}) {
+    if (track.formats.empty()) track.formats = ParseFormats(section, track.kind, profile_class);
+  }
+  ReadH264Parameters(attributes, track);
   if (track.formats.empty()) return description;
   ParseExtensionIds(session_attributes, track.extension_ids);
   ParseExtensionIds(attributes, track.extension_ids);

@@ -40,7 +40,7 @@ void AppendCandidates(std::string& sdp, const std::vector<SocketAddress>& candid
   if (!candidates.empty()) AppendLine(sdp, "a=end-of-candidates");
 }
 
-void AppendFormat(std::string& sdp, const PayloadFormat& format,
+void AppendFormat(std::string& sdp, const PayloadFormat& format, uint32_t h264_profile_level_id,
                   const std::set<std::string_view>& feedback_types) {
   AppendLine(sdp, "a=rtpmap:{} {}", format.payload_type, GetRtpEncoding(format.codec));
   for (const std::string_view type : feedback_types)
@@ -48,8 +48,8 @@ void AppendFormat(std::string& sdp, const PayloadFormat& format,
   if (format.codec == Codec::kOpus) {
     AppendLine(sdp, "a=fmtp:{} minptime=10;useinbandfec=1;usedtx=1", format.payload_type);
   } else if (format.codec == Codec::kH264) {
-    AppendLine(sdp, "a=fmtp:{} level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f",
-               format.payload_type);
+    AppendLine(sdp, "a=fmtp:{} level-asymmetry-allowed=1;packetization-mode=1;profile-level-id={:06x}",
+               format.payload_type, h264_profile_level_id);
   }
   if (format.rtx_payload_type) {
     AppendLine(sdp, "a=rtpmap:{} {}", *format.rtx_payload_type, kRtxEncoding);
@@ -106,7 +106,7 @@ void AppendTrack(std::string& sdp, const MediaDescription& section, size_t secti
     const uint8_t id = track.extension_ids.*extension.id;
     if (id != 0) AppendLine(sdp, "a=extmap:{} {}", id, extension.uri);
   }
-  for (const PayloadFormat& format : track.formats) AppendFormat(sdp, format, section.feedback_types);
+  for (const PayloadFormat& format : track.formats) AppendFormat(sdp, format, track.h264_profile_level_id, section.feedback_types);
   AppendLayers(sdp, track, cname);
 }
 
