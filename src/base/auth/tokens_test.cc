@@ -5,7 +5,6 @@
 
 #include "base/auth/base64.h"
 #include "base/auth/cluster_keys.h"
-#include "base/auth/base64.h"
 #include "base/crypto/hmac.h"
 
 namespace ronde {
@@ -124,11 +123,13 @@ TEST(ClusterKeysTest, RejectsShortSecret) {
             "keys.toml:2: api_key: expected at least 32 characters, found 6");
 }
 
-TEST(TokensTest, RefusesAJoinTokenForAnotherAudience) {
+TEST(JoinTokenTest, RefusesAJoinTokenForAnotherAudience) {
   const auto verify = [](std::string_view audience) {
-    const std::string text = EncodeBase64Url(R"({"alg":"HS256"})") + "." +
+    const std::string text =
+        EncodeBase64Url(R"({"alg":"HS256"})") + "." +
         EncodeBase64Url(R"({"sub":"a","call":"team","exp":4000000000,"aud":)" + std::string(audience) + "}");
-    const std::string token = text + "." + EncodeBase64Url(AsText(ComputeHmacSha256(AsBytes(kKey), AsBytes(text))));
+    const std::string token =
+        text + "." + EncodeBase64Url(AsText(ComputeHmacSha256(AsBytes(kKey), AsBytes(text))));
     return VerifyJoinToken(token, kKey, kNow);
   };
   EXPECT_TRUE(verify(R"("ronde")"));

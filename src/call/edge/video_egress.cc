@@ -30,6 +30,11 @@ bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
 }
 
+// Zero unless a composite is sent.
+int GetCompositeHeight(const DeliveryDecision& decision) {
+  return decision.option && decision.option->source == kCompositeSource ? decision.option->height : 0;
+}
+
 bool IsDegraded(const DeliveryDecision& decision) {
   return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kLayerFits &&
          decision.reason != DeliveryReason::kComposite;
@@ -194,7 +199,9 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
                                        const std::optional<DeliveryDecision>& next) {
   if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
   if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
-  if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason)) return;
+  if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason &&
+                GetCompositeHeight(*previous) == GetCompositeHeight(*next)))
+    return;
   const bool was_degraded =
       previous && previous->request.source == next->request.source && IsDegraded(*previous);
   if (IsDegraded(*next) || (was_degraded && next->mode != DeliveryMode::kPending)) {

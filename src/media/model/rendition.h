@@ -10,7 +10,8 @@ namespace ronde {
 // The fixed ladder of encoded formats. Values are stored: append only.
 enum class Rung : uint8_t { k90p, k180p, k360p, k720p, k270p, k540p };
 // Smallest first.
-inline constexpr std::array<Rung, 6> kRungs = {Rung::k90p, Rung::k180p, Rung::k270p, Rung::k360p, Rung::k540p, Rung::k720p};
+inline constexpr std::array<Rung, 6> kRungs = {Rung::k90p,  Rung::k180p, Rung::k270p,
+                                               Rung::k360p, Rung::k540p, Rung::k720p};
 
 constexpr bool IsOnLadder(Rung rung) { return static_cast<size_t>(rung) < kRungs.size(); }
 // A transcode fills the intervals between its rungs with temporal layers, which a composite does not have.

@@ -84,7 +84,8 @@ class DeliveryPlanner {
               requested_option.rate};
     }
     composite = SelectRendition(std::move(composite), budget, true);
-    if (composite.decision.mode == DeliveryMode::kTranscode && requested_option.rate > budget)
+    if (composite.decision.mode == DeliveryMode::kTranscode &&
+        composite.options.back().height < requested_option.height)
       composite.decision.reason = DeliveryReason::kBandwidthLimited;
 
     const VideoSource* main_source = FindMainSource(media_.sources, viewer_);

@@ -102,8 +102,7 @@ void TransferFields(Archive& archive, Stamp& stamp) {
 bool HasValidEnums(const FrameStamp& stamp) {
   const auto is_valid = [](const auto& item) { return item.source.kind <= SourceKind::kComposite; };
   return is_valid(stamp) && std::ranges::all_of(stamp.tiles, is_valid) &&
-         (!stamp.rendition ||
-          (stamp.rendition->codec <= Codec::kH264 && IsOnLadder(stamp.rendition->rung)));
+         (!stamp.rendition || (stamp.rendition->codec <= Codec::kH264 && IsOnLadder(stamp.rendition->rung)));
 }
 
 // 35 bits of a hash of everything before and after the checksum field.

@@ -57,7 +57,7 @@ void LossBasedLimit::HandleCongestion(DataRate delivered_rate, Timestamp now) {
     limit_duration_ = has_returned ? std::min(2 * limit_duration_, kMaxLimitDuration) : kMinLimitDuration;
     are_probes_trusted_ = !has_raise_failed && (are_probes_trusted_ || !has_returned);
   }
-  limit_ = delivered_rate;
+  limit_ = std::max(delivered_rate - kAudioRate * 0.5, delivered_rate * 0.5);
   expiry_time_ = now + limit_duration_;
   settle_time_ = now + kSettleTime;
   probe_packet_count_ = 0;

@@ -12,7 +12,8 @@ using ::testing::ElementsAre;
 
 constexpr uint8_t kH264PayloadType = 97;
 constexpr uint8_t kEventPayloadType = 101;
-const Bytes kSequenceParameterSet = {0x67, 0x42, 0xc0, 0x0d, 0xda, 0x05, 0x06, 0x7e, 0x7c, 0x04, 0x40, 0x00, 0x00, 0x03, 0x00, 0x40, 0x00, 0x00, 0x0f, 0x23, 0xc5, 0x0a, 0xa8};
+const Bytes kSequenceParameterSet = {0x67, 0x42, 0xc0, 0x0d, 0xda, 0x05, 0x06, 0x7e, 0x7c, 0x04, 0x40, 0x00,
+                                     0x00, 0x03, 0x00, 0x40, 0x00, 0x00, 0x0f, 0x23, 0xc5, 0x0a, 0xa8};
 const Bytes kPictureParameterSet = {0x68, 0xce, 0x0f, 0xc8};
 const Bytes kIdrSlice = {0x65, 0x88, 0x84, 0x3a, 0x26, 0x28};
 const Bytes kSlice = {0x41, 0x9a, 0x20, 0x3e, 0x81};
@@ -21,12 +22,14 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
  protected:
   void StartSession(TrackParameters track) {
     track.layers = {{}};
-    session_.emplace(RtpParameters{.tracks = {std::move(track)}, .sends_nack = false},
-                     RtpSessionOptions{.get_wall_time = [this] { return WallTime(now_.time_since_epoch()); }},
-                     RtpSessionCallbacks{.on_frame = [this](const ReceivedFrame& received) { frames_.push_back(received.frame); },
-                                         .on_keyframe_needed = [this](int, int) { request_times_.push_back(now_); },
-                                         .on_telephone_event = [this](char key) { keys_ += key; }},
-                     static_cast<PacketSink&>(*this), counters_);
+    session_.emplace(
+        RtpParameters{.tracks = {std::move(track)}, .sends_nack = false},
+        RtpSessionOptions{.get_wall_time = [this] { return WallTime(now_.time_since_epoch()); }},
+        RtpSessionCallbacks{
+            .on_frame = [this](const ReceivedFrame& received) { frames_.push_back(received.frame); },
+            .on_keyframe_needed = [this](int, int) { request_times_.push_back(now_); },
+            .on_telephone_event = [this](char key) { keys_ += key; }},
+        static_cast<PacketSink&>(*this), counters_);
   }
   void StartAudioSession() {
     StartSession({.kind = MediaKind::kAudio,
@@ -34,12 +37,19 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
                   .telephone_event_payload_type = kEventPayloadType});
   }
   void StartVideoSession(Bytes parameter_sets = {}) {
-    StartSession({.formats = {{Codec::kH264, kH264PayloadType}}, .h264_parameter_sets = std::move(parameter_sets)});
+    StartSession(
+        {.formats = {{Codec::kH264, kH264PayloadType}}, .h264_parameter_sets = std::move(parameter_sets)});
   }
 
   void ReceivePacket(uint8_t payload_type, const Bytes& payload, bool has_marker = false) {
     Bytes packet;
-    AppendRtpHeader(packet, {.has_marker = has_marker, .payload_type = payload_type, .sequence_number = sequence_number_++, .timestamp = rtp_timestamp_, .ssrc = 5}, {});
+    AppendRtpHeader(packet,
+                    {.has_marker = has_marker,
+                     .payload_type = payload_type,
+                     .sequence_number = sequence_number_++,
+                     .timestamp = rtp_timestamp_,
+                     .ssrc = 5},
+                    {});
     AppendBytes(packet, payload);
     session_->ReceiveRtpPacket(packet, now_);
   }
@@ -65,7 +75,9 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
     }
   }
   bool AreCaptureTimesIncreasing() const {
-    return std::ranges::adjacent_find(frames_, std::greater_equal(), [](const FramePointer& frame) { return frame->position.capture_time; }) == frames_.end();
+    return std::ranges::adjacent_find(frames_, std::greater_equal(), [](const FramePointer& frame) {
+             return frame->position.capture_time;
+           }) == frames_.end();
   }
 
   Timestamp now_{1000s};
@@ -135,7 +147,8 @@ TEST_F(DeviceStreamsTest, RequestsAKeyframeAtOnceFromASenderWithoutRetransmissio
 TEST_F(DeviceStreamsTest, PacketsWithoutMediaAreNoLoss) {
   StartVideoSession();
   ReceivePictures(2, true);
-  for (const auto& [payload_type, payload] : std::vector<std::pair<uint8_t, Bytes>>{{20, {}}, {126, {0, 0, 0, 0}}, {kH264PayloadType, {}}}) {
+  for (const auto& [payload_type, payload] :
+       std::vector<std::pair<uint8_t, Bytes>>{{20, {}}, {126, {0, 0, 0, 0}}, {kH264PayloadType, {}}}) {
     ReceivePacket(payload_type, payload);
     ReceivePictures(30, false);
   }
@@ -167,7 +180,8 @@ TEST_F(DeviceStreamsTest, FollowsAChangeOfTheAudioCodecAndItsClockRate) {
   ReceiveAudio(50, 111, 48'000);
   ReceiveAudio(50, 0);
   ASSERT_EQ(frames_.size(), 150);
-  EXPECT_THAT((std::array{frames_[0]->codec, frames_[50]->codec, frames_[100]->codec}), ElementsAre(Codec::kPcma, Codec::kOpus, Codec::kPcmu));
+  EXPECT_THAT((std::array{frames_[0]->codec, frames_[50]->codec, frames_[100]->codec}),
+              ElementsAre(Codec::kPcma, Codec::kOpus, Codec::kPcmu));
   for (size_t index = 1; index < frames_.size(); ++index)
     ASSERT_EQ(frames_[index]->position.capture_time - frames_[index - 1]->position.capture_time, 20ms);
 }
@@ -175,7 +189,8 @@ TEST_F(DeviceStreamsTest, FollowsAChangeOfTheAudioCodecAndItsClockRate) {
 TEST_F(DeviceStreamsTest, ReportsEachKeyPressOnce) {
   StartAudioSession();
   for (const uint8_t event : {7, 7, 10, 16, 11}) {
-    for (const uint8_t flags : {0x0a, 0x0a, 0x8a, 0x8a, 0x8a}) ReceivePacket(kEventPayloadType, {event, flags, 0, 160});
+    for (const uint8_t flags : {0x0a, 0x0a, 0x8a, 0x8a, 0x8a})
+      ReceivePacket(kEventPayloadType, {event, flags, 0, 160});
     ReceiveAudio(5);
   }
   EXPECT_EQ(keys_, "77*#");

@@ -238,7 +238,8 @@ std::optional<int64_t> FrameAssembler::FindDecodableFrame(bool is_keyframe_requi
     }
     if (packet.payload.empty()) continue;
     // An H.264 packet need not show that it starts a frame.
-    const bool is_h264_start = std::exchange(follows_frame_end, packet.has_marker) && packet.codec == Codec::kH264;
+    const bool is_h264_start =
+        std::exchange(follows_frame_end, packet.has_marker) && packet.codec == Codec::kH264;
     if (!buffered.descriptor || (first_packet && first_packet->rtp_timestamp != packet.rtp_timestamp))
       first_packet = nullptr;
     if (!first_packet) {

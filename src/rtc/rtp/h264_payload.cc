@@ -106,16 +106,20 @@ void H264SingleUnitPacketizer::SplitFrame(const Frame& frame, size_t max_size,
 std::optional<PayloadDescriptor> H264Depacketizer::ParsePayload(ByteView payload) const {
   if (payload.empty()) return std::nullopt;
   PayloadDescriptor descriptor;
-  const auto inspect_header = [&descriptor](uint8_t header) {
-    const H264UnitType type = GetH264UnitType(header);
+  const auto inspect_unit = [&](ByteView unit) {
+    const H264UnitType type = GetH264UnitType(unit[0]);
+    // The first bit of a slice header is set if first_mb_in_slice is zero.
+    const bool is_first_slice = unit.size() > 1 && (unit[1] & 0x80) != 0;
+    descriptor.is_frame_start |= type == H264UnitType::kIdrSlice && is_first_slice && picture_size_ &&
+                                 !do_keyframes_have_parameter_sets_;
     descriptor.is_keyframe |= type == H264UnitType::kIdrSlice;
     descriptor.is_frame_start |=
         type == H264UnitType::kSequenceParameterSet || type == H264UnitType::kAccessUnitDelimiter;
   };
   if (GetH264UnitType(payload[0]) == H264UnitType::kFragment) {
     if (payload.size() < kFragmentHeaderSize) return std::nullopt;
-    if ((payload[1] & kFragmentStartBit) != 0) inspect_header(payload[1]);
-  } else if (!VisitUnits(payload, [&](ByteView unit) { inspect_header(unit[0]); })) {
+    if ((payload[1] & kFragmentStartBit) != 0) inspect_unit(payload.subspan(1));
+  } else if (!VisitUnits(payload, inspect_unit)) {
     return std::nullopt;
   }
   return descriptor;
@@ -161,6 +165,7 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   if (!has_picture) return FrameStatus::kNoPicture;
   if (!picture_size_ || picture_parameter_sets_.empty()) return FrameStatus::kMalformed;
 
+  if (frame.is_keyframe) do_keyframes_have_parameter_sets_ = has_parameter_sets;
   if (frame.is_keyframe && !has_parameter_sets) {
     for (const Bytes* sets : {&picture_parameter_sets_, &sequence_parameter_sets_})
       frame.payload.insert(frame.payload.begin() + std::ssize(delimiter), sets->begin(), sets->end());

@@ -34,6 +34,7 @@ class H264Depacketizer : public Depacketizer {
 
  private:
   bool is_inside_fragmented_unit_ = false;
+  bool do_keyframes_have_parameter_sets_ = false;
   // In Annex B format, from the latest access unit that had any of the type.
   Bytes sequence_parameter_sets_;
   Bytes picture_parameter_sets_;

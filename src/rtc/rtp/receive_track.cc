@@ -8,9 +8,9 @@
 
 namespace ronde {
 
-ReceiveTrack::ReceiveTrack(int track_index, const RtpParameters& parameters,
-                           const RtpSessionOptions& options, const RtpSessionCallbacks& callbacks,
-                           RoundTripEstimate& round_trip, RtpCounters& counters)
+ReceiveTrack::ReceiveTrack(int track_index, const RtpParameters& parameters, const RtpSessionOptions& options,
+                           const RtpSessionCallbacks& callbacks, RoundTripEstimate& round_trip,
+                           RtpCounters& counters)
     : track_index_(track_index),
       sends_nack_(parameters.sends_nack),
       parameters_(parameters.tracks[track_index]),
@@ -47,15 +47,17 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
   }
   if (!is_rtx && layer.statistics->IsOutOfSequence(header))
     return HandleSequenceJump(layer_index, packet, arrival_time);
-  parameters_.kind == MediaKind::kAudio ? ReceiveAudioPacket(layer_index, packet, format, arrival_time)
-                                        : ReceiveVideoPacket(layer_index, packet, format, is_rtx, arrival_time);
+  parameters_.kind == MediaKind::kAudio
+      ? ReceiveAudioPacket(layer_index, packet, format, arrival_time)
+      : ReceiveVideoPacket(layer_index, packet, format, is_rtx, arrival_time);
 }
 
 void ReceiveTrack::HandleSequenceJump(int layer_index, const RtpPacketView& packet, Timestamp arrival_time) {
   constexpr TimeDelta kMaxPacketInterval = 2s;
   Layer& layer = layers_[layer_index];
   std::unique_ptr<HeldPacket> held = std::move(layer.held_packet);
-  if (held && static_cast<uint16_t>(held->packet.header.sequence_number + 1) == packet.header.sequence_number &&
+  if (held &&
+      static_cast<uint16_t>(held->packet.header.sequence_number + 1) == packet.header.sequence_number &&
       arrival_time - held->arrival_time < kMaxPacketInterval) {
     ++counters_.sequence_restarts;
     BindSsrc(layer_index, packet.header.ssrc);
@@ -63,7 +65,10 @@ void ReceiveTrack::HandleSequenceJump(int layer_index, const RtpPacketView& pack
     return ReceivePacket(layer_index, packet, /*is_rtx=*/false, arrival_time);
   }
   if (held) ++counters_.late_packets;
-  held = std::make_unique<HeldPacket>(HeldPacket{packet, arrival_time, {packet.payload.begin(), packet.payload.end()},
+  held = std::make_unique<HeldPacket>(
+      HeldPacket{packet,
+                 arrival_time,
+                 {packet.payload.begin(), packet.payload.end()},
                  {packet.dependency_descriptor.begin(), packet.dependency_descriptor.end()}});
   held->packet.payload = held->payload;
   held->packet.dependency_descriptor = held->dependency_descriptor;
@@ -71,8 +76,8 @@ void ReceiveTrack::HandleSequenceJump(int layer_index, const RtpPacketView& pack
   layer.held_packet = std::move(held);
 }
 
-void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
-                                      Timestamp arrival_time) {
+void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& packet,
+                                      const PayloadFormat* format, Timestamp arrival_time) {
   const RtpHeader& header = packet.header;
   // A sender may switch to any negotiated codec at any time (RFC 3264, section 5.1).
   if (format != nullptr && GetRtpClockRate(format->codec) != clock_rate_) {
@@ -114,8 +119,8 @@ void ReceiveTrack::ReceiveTelephoneEvent(const RtpPacketView& packet) {
 
 // A packet of an unknown payload type, such as a keep-alive (RFC 6263) or FEC, counts as padding: it has a
 // sequence number, and must not look lost.
-void ReceiveTrack::ReceiveVideoPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
-                                      bool is_rtx, Timestamp arrival_time) {
+void ReceiveTrack::ReceiveVideoPacket(int layer_index, const RtpPacketView& packet,
+                                      const PayloadFormat* format, bool is_rtx, Timestamp arrival_time) {
   const RtpHeader& header = packet.header;
   Layer& layer = layers_[layer_index];
   if (format == nullptr) ++counters_.unroutable_packets;

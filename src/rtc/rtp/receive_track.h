@@ -53,8 +53,10 @@ class ReceiveTrack {
   // Restarts the layer once two consecutive packets are out of sequence (RFC 3550, appendix A.1).
   void HandleSequenceJump(int layer_index, const RtpPacketView& packet, Timestamp arrival_time);
   // `format` is null for another payload type than those of the codecs.
-  void ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format, Timestamp arrival_time);
-  void ReceiveVideoPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format, bool is_rtx, Timestamp arrival_time);
+  void ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
+                          Timestamp arrival_time);
+  void ReceiveVideoPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
+                          bool is_rtx, Timestamp arrival_time);
   void ReceiveTelephoneEvent(const RtpPacketView& packet);
   // Delivers `assembled_frames_`, and reports a need for a keyframe.
   void DeliverVideoFrames(int layer_index, Timestamp now);

@@ -74,7 +74,7 @@ struct TrackParameters {
   // Above 1, the track has one RTP stream, and its spatial layers are received as that many layers.
   int spatial_layer_count = 1;
   uint32_t h264_profile_level_id = kDefaultH264ProfileLevelId;
-  Bytes h264_parameter_sets;  // Those that the sender signalled, in Annex B format.
+  Bytes h264_parameter_sets;                            // Those that the sender signalled, in Annex B format.
   std::optional<uint8_t> telephone_event_payload_type;  // RFC 4733. Received only.
 
   // Renumbers the layers so that layer i has the RID `rids[i]`; unlisted layers follow. Fails if a RID was

@@ -33,7 +33,8 @@ RtpReceiver::RtpReceiver(const RtpParameters& parameters, const RtpSessionOption
   for (int index = 0; index < std::ssize(tracks_); ++index) {
     const TrackParameters& track = parameters.tracks[index];
     if (track.direction == TrackDirection::kReceive)
-      tracks_[index] = std::make_unique<ReceiveTrack>(index, parameters, options, callbacks, round_trip, counters);
+      tracks_[index] =
+          std::make_unique<ReceiveTrack>(index, parameters, options, callbacks, round_trip, counters);
   }
   for (int track_index = 0; track_index < std::ssize(tracks_); ++track_index) {
     if (!tracks_[track_index]) continue;

@@ -214,7 +214,8 @@ TEST(Av1Test, RejectsTruncatedStructureAndUnknownTemplate) {
 }
 
 TEST(Av1Test, PutsTheObusOfEachLayerInPacketsOfTheirOwn) {
-  const Frame frame{.codec = Codec::kAv1, .is_keyframe = true,
+  const Frame frame{.codec = Codec::kAv1,
+                    .is_keyframe = true,
                     .payload = {0x12, 0, 0x0a, 1, 0xaa, 0x36, 0x00, 1, 0xb0, 0x36, 0x08, 1, 0xb1}};
   Av1Packetizer packetizer;
   const std::vector<Bytes> payloads = PacketizeFrame(packetizer, frame, 1200);

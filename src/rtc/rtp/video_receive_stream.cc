@@ -85,10 +85,13 @@ std::vector<uint16_t> VideoReceiveStream::HandleTimeout(Timestamp now, FrameAsse
 
 bool VideoReceiveStream::PollKeyframeNeeded(Timestamp now) {
   const std::optional<Timestamp> gap_time = assembler_.GetGapStartTime();
-  const auto get_delay = [this] { return sends_nack_ ? GetKeyframeDelay(round_trip_.GetValue()) : kMaxReorderDelay; };
+  const auto get_delay = [this] {
+    return sends_nack_ ? GetKeyframeDelay(round_trip_.GetValue()) : kMaxReorderDelay;
+  };
   // No later packet reveals that the last ones of a frame are lost if the stream then pauses.
   const bool has_lost_tail = !sends_nack_ && is_stalled_ && assembler_.GetIncompleteFrameTime();
-  if (!assembler_.NeedsKeyframe() && !has_lost_tail && !(gap_time && now - *gap_time >= get_delay())) return false;
+  if (!assembler_.NeedsKeyframe() && !has_lost_tail && !(gap_time && now - *gap_time >= get_delay()))
+    return false;
   if (last_keyframe_needed_time_ && now - *last_keyframe_needed_time_ < kKeyframeNeededInterval) return false;
   last_keyframe_needed_time_ = now;
   return true;

@@ -13,7 +13,8 @@ enum class H264ProfileClass : uint8_t { kConstrainedBaseline, kBaseline, kMainOr
 
 // The "a=fmtp" parameters of H.264 (RFC 6184, section 8.1).
 struct H264Parameters {
-  // Fails with the cause for a malformed value, and for a profile or packetization mode that is not supported.
+  // Fails with the cause for a malformed value, and for a profile or packetization mode that is not
+  // supported.
   static Result<H264Parameters> Parse(std::string_view text);
 
   uint32_t profile_level_id = kDefaultH264ProfileLevelId;

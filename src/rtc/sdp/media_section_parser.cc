@@ -67,7 +67,8 @@ std::vector<PayloadFormat> ParseFormats(const SdpMediaSection& section, MediaKin
 void ReadH264Parameters(const SdpAttributes& attributes, TrackParameters& track) {
   const auto format = std::ranges::find(track.formats, Codec::kH264, &PayloadFormat::codec);
   if (format == track.formats.end()) return;
-  H264Parameters parameters = *H264Parameters::Parse(IndexByPayloadType(attributes, "fmtp")[format->payload_type]);
+  H264Parameters parameters =
+      *H264Parameters::Parse(IndexByPayloadType(attributes, "fmtp")[format->payload_type]);
   track.h264_profile_level_id = parameters.profile_level_id;
   track.h264_parameter_sets = std::move(parameters.parameter_sets);
 }
@@ -169,7 +170,8 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
       .kind = is_audio ? MediaKind::kAudio : MediaKind::kVideo,
       .direction = direction == "recvonly" ? TrackDirection::kReceive : TrackDirection::kSend};
   // Browsers have Constrained Baseline. An encoder may offer only the profile that it is set to.
-  for (const H264ProfileClass profile_class : {H264ProfileClass::kConstrainedBaseline, H264ProfileClass::kBaseline, H264ProfileClass::kMainOrHigh}) {
+  for (const H264ProfileClass profile_class :
+       {H264ProfileClass::kConstrainedBaseline, H264ProfileClass::kBaseline, H264ProfileClass::kMainOrHigh}) {
     if (track.formats.empty()) track.formats = ParseFormats(section, track.kind, profile_class);
   }
   ReadH264Parameters(attributes, track);

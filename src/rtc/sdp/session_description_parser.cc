@@ -150,7 +150,8 @@ Result<SessionDescription> ParseSessionDescription(std::string_view sdp) {
   }
   if (scopes.empty()) {
     return MakeSdpError(
-        "no active media section has a=mid, DTLS-SRTP and one of Opus, VP8, VP9, AV1 or H.264 (Baseline, Main or High, "
+        "no active media section has a=mid, DTLS-SRTP and one of Opus, VP8, VP9, AV1 or H.264 (Baseline, "
+        "Main or High, "
         "packetization-mode=1)");
   }
   scopes.push_back(&document->attributes);

@@ -106,7 +106,8 @@ void AppendTrack(std::string& sdp, const MediaDescription& section, size_t secti
     const uint8_t id = track.extension_ids.*extension.id;
     if (id != 0) AppendLine(sdp, "a=extmap:{} {}", id, extension.uri);
   }
-  for (const PayloadFormat& format : track.formats) AppendFormat(sdp, format, track.h264_profile_level_id, section.feedback_types);
+  for (const PayloadFormat& format : track.formats)
+    AppendFormat(sdp, format, track.h264_profile_level_id, section.feedback_types);
   AppendLayers(sdp, track, cname);
 }
 
