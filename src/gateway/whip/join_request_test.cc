@@ -43,7 +43,7 @@ TEST(JoinRequestTest, PublishesMicrophoneAndMeasuredVideo) {
 }
 
 TEST(JoinRequestTest, RefusesWholeOfferWithUnusableSection) {
-  EXPECT_THAT(CreateWhipJoinRequest({.body = CreateOffer("sendonly", "64001f")}).GetError().message,
+  EXPECT_THAT(CreateWhipJoinRequest({.body = CreateOffer("sendonly", "f4001f")}).GetError().message,
               HasSubstr("no supported codec"));
   EXPECT_THAT(CreateWhipJoinRequest({.body = CreateOffer("recvonly")}).GetError().message,
               HasSubstr("must be sendonly"));
