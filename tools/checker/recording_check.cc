@@ -252,7 +252,11 @@ class RecordingInspector {
   void CheckStart() {
     if (!expected_start_ || *expected_start_ + kStartDeadline >= recording_.stop_request_time) return;
     const RunTime deadline = *expected_start_ + kStartDeadline;
-    const ReadSegmentRecord* first = recording_.segments.empty() ? nullptr : &recording_.segments.front();
+    // A writer that hands over before the first camera's keyframe leaves a segment without a tile.
+    const auto timed_segment = std::ranges::find_if(
+        recording_.segments,
+        [&](const ReadSegmentRecord& segment) { return FindStartTime(segment).has_value(); });
+    const ReadSegmentRecord* first = timed_segment == recording_.segments.end() ? nullptr : &*timed_segment;
     const std::optional<RunTime> start_time = first ? FindStartTime(*first) : std::nullopt;
     const bool is_on_time = start_time && *start_time <= deadline;
     const bool has_marker =

@@ -61,19 +61,28 @@ std::optional<RunTime> FindFaultTime(const ViewerRecord& viewer, const DemandedS
   return is_interruption ? std::optional(fault->time) : std::nullopt;
 }
 
-// If the view changes during the interruption, the first frame of a subscription that replaces this one ends
-// it.
-std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, const FrameGap& gap) {
-  if (gap.next_frame) return gap.end;
+// Returns when the first frame of a subscription that replaces an interrupted one arrived.
+std::optional<RunTime> FindSuccessorResumeTime(const ViewerRecord& viewer, const FrameGap& gap) {
   for (const DemandedSubscription& successor : viewer.subscriptions) {
     if (successor.GetStart() != gap.end) continue;
     if (OverlapsLinkFault(viewer, successor.source, gap.end, gap.end + kResumeDeadline)) break;
     const std::span<const DecodedFrame> frames =
         viewer.FindDecodedFrames(successor.source, gap.start, successor.GetEnd());
     if (!frames.empty()) return std::max(frames.front().delivery_time, gap.end);
-    return FindResumeTime(viewer, {gap.start, successor.GetEnd()}).value_or(successor.GetEnd());
+    return FindSuccessorResumeTime(viewer, {gap.start, successor.GetEnd()}).value_or(successor.GetEnd());
   }
   return std::nullopt;
+}
+
+// If the view changes during the interruption, the first frame of either source ends it. The cluster learns
+// of a new speaker later than the checker, and goes on sending the previous one until then.
+std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, std::optional<PlannedSource> source,
+                                      const FrameGap& gap) {
+  if (gap.next_frame) return gap.end;
+  const std::optional<RunTime> successor_time = FindSuccessorResumeTime(viewer, gap);
+  if (!successor_time) return std::nullopt;
+  const std::span<const DecodedFrame> frames = viewer.FindDecodedFrames(source, gap.end, *successor_time);
+  return frames.empty() ? *successor_time : frames.front().delivery_time;
 }
 
 // Returns true if the client was told from `start` to `deadline` that the budget denies it `source`, or a
@@ -97,7 +106,7 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   const ClusterTimeline& cluster = viewer.call.cluster;
   const RunTime deadline =
       cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) + kResumeDeadline;
-  const std::optional<RunTime> resume_time = FindResumeTime(viewer, gap);
+  const std::optional<RunTime> resume_time = FindResumeTime(viewer, subscription.source, gap);
   const RunTime end_time = resume_time.value_or(gap.end);
   // The subscription ended before its deadline, so the outcome is unknown.
   if (!resume_time && end_time <= deadline) return;

@@ -52,13 +52,16 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     AddToIndexes(participant);
     return true;
   }
+  // A client that lost its session and joined again is still one of the recent speakers.
+  uint64_t speaker_rank = 0;
   if (const auto holder = participant_ids_by_identity_.find(participant.identity);
       holder != participant_ids_by_identity_.end()) {
     // Reports arrive in any order, also that of a session that its client has given up.
     if (participant.join_time < entries_.at(holder->second).participant.join_time) return false;
+    speaker_rank = entries_.at(holder->second).speaker_rank;
     RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
   }
-  entries_.emplace(participant.id, Entry{participant});
+  entries_.emplace(participant.id, Entry{participant, speaker_rank});
   AddToIndexes(participant);
   participant_ids_by_identity_.emplace(participant.identity, participant.id);
   return true;

@@ -31,6 +31,17 @@ std::vector<uint64_t> ListPublisherIds(const Roster& roster) {
   return ids;
 }
 
+TEST(RosterTest, NewJoinOfAnIdentityKeepsItsSpeakerRank) {
+  Roster roster;
+  roster.ApplyReport(kFirstEdge,
+                     std::vector{CreateParticipant(1, kFirstEdge), CreateParticipant(2, kFirstEdge)}, kNow);
+  roster.SetActiveSpeaker(ParticipantId{2});
+  Participant successor = CreateParticipant(3, kSecondEdge);
+  successor.identity = "2";
+  roster.ApplyReport(kSecondEdge, std::vector{successor}, kNow);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(3, 1));
+}
+
 TEST(RosterTest, ListsEarliestParticipantsPublishersAndActiveSpeakerOnlyOnRequest) {
   std::vector<Participant> report;
   for (uint64_t id = 1; id <= 200; ++id) {

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/identifiers.h"
@@ -83,9 +84,13 @@ struct Frame {
   // B format, or an AV1 temporal unit in the low-overhead format.
   Bytes payload;
 
+  // The cluster time at which the ingress node published this video frame, or the frame that it was
+  // transcoded from, or at which it was composed. Of a rendition, only keyframes have it.
+  std::optional<WallTime> publish_time;
+
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
-                  is_delayed, audio_level, payload)
+                  is_delayed, audio_level, payload, publish_time)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;

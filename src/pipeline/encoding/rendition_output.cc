@@ -15,6 +15,12 @@ KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
   return key.GetFormat().height <= 180 ? kSenderKeyframeRate : kEncoderKeyframeRate;
 }
 
+FramePointer CopyWithPublishTime(const Frame& frame, WallTime publish_time) {
+  auto copy = std::make_shared<Frame>(frame);
+  copy->publish_time = publish_time;
+  return copy;
+}
+
 }  // namespace
 
 RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
@@ -64,13 +70,14 @@ void RenditionOutput::EncodePicture(Picture picture) {
   picture.stamp.writer = location.origin;
   picture.stamp.epoch = location.epoch;
   is_encoding_ = true;
-  encoder_->EncodePicture(picture, force_keyframe, [this](const Result<FramePointer>& frame) {
+  const WallTime publish_time = picture.source_publish_time.value_or(environment_.scheduler.GetWallTime());
+  encoder_->EncodePicture(picture, force_keyframe, [this, publish_time](const Result<FramePointer>& frame) {
     is_encoding_ = false;
     if (!frame) {
       environment_.counters.Increment("encoding_encode_errors");
       spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
     } else if (CheckLease()) {
-      WriteFrame(*frame);
+      WriteFrame((*frame)->is_keyframe ? CopyWithPublishTime(**frame, publish_time) : *frame);
     }
     if (callbacks_.on_ready) callbacks_.on_ready();
   });

@@ -49,7 +49,8 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   }
   queue_.push_back({frame.position,
                     {.capture_time = *capture_time},
-                    {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}}});
+                    {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}},
+                    frame.publish_time});
   EncodeQueuedPictures();
 }
 

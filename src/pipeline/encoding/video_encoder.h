@@ -15,6 +15,7 @@ struct Picture {
   // The encoder sets the fields from `frame_number` on.
   FrameStamp stamp;
   Scene scene;
+  std::optional<WallTime> source_publish_time;  // Of a transcode's input frame.
 };
 
 // Encodes the pictures of one rendition, in the format of its key.

@@ -77,8 +77,7 @@ size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age) {
       pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
   size_t size = 0;
   for (const FramePointer& frame : frames) size += frame->payload.size();
-  if (size == 0 || size > max_size || keyframe_filter_ ||
-      !IsAfterLastPosition(frames.front()->position, kSamePictureMargin)) {
+  if (size == 0 || size > max_size || keyframe_filter_ || !CanStartAt(*frames.front())) {
     return 0;
   }
   current_ = std::exchange(pending_, std::nullopt);
@@ -113,6 +112,14 @@ void StreamSwitcher::AdvancePosition(FramePosition position) {
 
 bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margin) const {
   return !last_position_ || position > AddMargin(*last_position_, margin);
+}
+
+// The age is measured on the cluster clock, so that a step of that clock affects only the frames in flight.
+bool StreamSwitcher::CanStartAt(const Frame& keyframe) const {
+  const WallTime wall_time = scheduler_.GetWallTime();
+  const TimeDelta age = wall_time - keyframe.publish_time.value_or(wall_time);
+  return IsAfterLastPosition(keyframe.position, kSamePictureMargin) &&
+         scheduler_.GetNow() - age >= min_publish_time_;
 }
 
 void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) {
@@ -154,8 +161,7 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
     keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
     return pending_->subscription->RequestKeyframe();
   }
-  if (!IsAfterLastPosition(frame->position, kSamePictureMargin) ||
-      (keyframe_filter_ && !keyframe_filter_(*frame))) {
+  if (!CanStartAt(*frame) || (keyframe_filter_ && !keyframe_filter_(*frame))) {
     has_missed_keyframe_ = true;
     pending_->subscription->RequestKeyframe();
     return;
@@ -163,6 +169,7 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
   if (!keyframe_filter_) ReleaseHeldFrames(frame->position);
   held_frames_.clear();
   current_ = std::exchange(pending_, std::nullopt);
+  current_epoch_ = frame->epoch;
   DeliverFrame(frame);
 }
 
@@ -172,6 +179,10 @@ void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
     // An upper temporal layer recovers by itself at its next sync frame.
     if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
     return;
+  }
+  if (frame->is_keyframe && keyframe_filter_ && frame->epoch != current_epoch_) {
+    if (!keyframe_filter_(*frame)) return current_->subscription->RequestKeyframe();
+    current_epoch_ = frame->epoch;
   }
   decodability_.AcceptFrame(*frame);
   last_position_ = frame->position;

@@ -30,8 +30,8 @@ class StreamSwitcher {
   StreamSwitcher(Scheduler& scheduler, StreamRouter& router, std::optional<FramePosition> last_position,
                  std::function<void(const FramePointer&)> on_frame);
 
-  // A stream starts only at a keyframe for which `filter` returns true. It judges by the frames delivered so
-  // far, so frames that are still held at the switch are dropped.
+  // A stream, or another writer's part of it, starts only at a keyframe for which `filter` returns true. It
+  // judges by the frames delivered so far, so frames that are still held at the switch are dropped.
   void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
   // The memory to prefetch for each frame of later targets, instead of this object alone.
   void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
@@ -48,6 +48,8 @@ class StreamSwitcher {
   void RequestKeyframe();
   // For a consumer that received frames up to `position` by another path.
   void AdvancePosition(FramePosition position);
+  // For a consumer that may have received, by another path, any frame that was published before `time`.
+  void SetMinPublishTime(Timestamp time) { min_publish_time_ = time; }
   std::optional<FramePosition> GetLastPosition() const { return last_position_; }
 
  private:
@@ -63,6 +65,7 @@ class StreamSwitcher {
   void DeliverFrame(const FramePointer& frame);
   // Delivers the held frames of the pictures before `end_position`, or all.
   void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
+  bool CanStartAt(const Frame& keyframe) const;
   bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
 
   Scheduler& scheduler_;
@@ -80,6 +83,8 @@ class StreamSwitcher {
   FramePosition newest_position_;
   TimeDelta pending_lag_{};
   Timestamp keyframe_retry_time_;  // Of the pending stream.
+  Timestamp min_publish_time_ = Timestamp::min();
+  Epoch current_epoch_{};  // Of the last keyframe that was delivered.
   TimeDelta replay_shift_{};
   Timer hold_timer_;
   std::span<const std::byte> prefetched_state_ = std::as_bytes(std::span(this, 1));

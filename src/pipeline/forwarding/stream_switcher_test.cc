@@ -37,6 +37,8 @@ class StreamSwitcherTest : public testing::Test {
                 .position = {1, CaptureTime(kFrameInterval * picture_index)},
                 .width = static_cast<uint16_t>(index)};
     frame.is_keyframe = std::exchange(layer.is_keyframe_requested, false);
+    frame.epoch = layer.publication->GetLocation().epoch;
+    frame.publish_time = node_.host.GetWallTime() - publish_delay_;
     if (frame.is_keyframe) layer.frames_since_keyframe = 0;
     frame.temporal_layer = std::array<uint8_t, 4>{0, 2, 1, 2}[layer.frames_since_keyframe++ % 4];
     frame.requested_keyframe_layers = layers_[0].is_keyframe_requested | layers_[1].is_keyframe_requested
@@ -60,6 +62,7 @@ class StreamSwitcherTest : public testing::Test {
   StreamRouter router_{node_.host, *node_.messenger, *node_.membership, node_.counters};
   std::array<Layer, 2> layers_;
   int picture_index_ = 10;
+  TimeDelta publish_delay_{};
   std::vector<FramePointer> output_;
   StreamSwitcher switcher_{node_.host, router_, std::nullopt, [this](const FramePointer& frame) {
                              if (!output_.empty()) {
@@ -71,6 +74,32 @@ class StreamSwitcherTest : public testing::Test {
                              output_.push_back(frame);
                            }};
 };
+
+TEST_F(StreamSwitcherTest, SkipsFramesThatWerePublishedWhileConsumerHadAnotherPath) {
+  publish_delay_ = 2s;
+  const WallTime reconnect_time = node_.host.GetWallTime();
+  switcher_.SetMinPublishTime(world_.GetNow());
+  SelectLayer(0);
+  SendPictures(70);
+  ASSERT_FALSE(output_.empty());
+  EXPECT_GE(output_.front()->publish_time, reconnect_time);
+}
+
+TEST_F(StreamSwitcherTest, FiltersFirstKeyframeOfAnotherWriter) {
+  bool is_admitted = true;
+  switcher_.SetKeyframeFilter([&](const Frame&) { return is_admitted; });
+  SelectLayer(0);
+  SendPictures(5);
+  is_admitted = false;
+  layers_[0].publication =
+      router_.Publish(StreamId{1}, Epoch{2}, {[this] { layers_[0].is_keyframe_requested = true; }});
+  SelectLayer(0);
+  SendPictures(10);
+  EXPECT_EQ(output_.back()->epoch, Epoch{1});
+  is_admitted = true;
+  SendPictures(10);
+  EXPECT_EQ(output_.back()->epoch, Epoch{2});
+}
 
 TEST_F(StreamSwitcherTest, RequestsAnotherKeyframeIfTheFirstIsLost) {
   SelectLayer(0);

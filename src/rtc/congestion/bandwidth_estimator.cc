@@ -42,6 +42,7 @@ void BandwidthEstimator::HandlePacketResults(std::span<const PacketResult> resul
   for (const PacketResult& result : results) AddResult(result, now);
 
   if (const std::optional<DataRate> capacity = MeasureBacklog()) {
+    if (*capacity < estimate_ * kSlightDecreaseRatio) loss_detector_.HandleDecrease(now);
     LowerEstimate(*capacity, now);
   }
   const LossDetector::Verdict verdict = loss_detector_.Evaluate(now);
@@ -127,6 +128,7 @@ void BandwidthEstimator::RaiseEstimate(DataRate capacity, Timestamp now) {
   const DataRate estimate = capacity * kUsableShare;
   if (estimate < estimate_ * kMinIncreaseRatio) return;
   if (decrease_time_ && now < *decrease_time_ + increase_backoff_) return;
+  if (decrease_time_ && estimate >= estimate_ * 2) loss_detector_.HandleIncrease(now);
   estimate_ = std::min(estimate, kMaxEstimate);
   if (decrease_time_) recovery_time_ = now;
 }

@@ -51,6 +51,17 @@ TEST_P(BandwidthEstimatorTest, JustifiesBestQualityOnFastLinkWithinOneSecond) {
   }
 }
 
+TEST_P(BandwidthEstimatorTest, DoesNotChargeLossesOfShortDipToTheRecovery) {
+  for (const TimeDelta dip_duration : {400ms, 550ms, 700ms, 850ms}) {
+    DownlinkSimulation simulation = ReachBestQuality(kBrowserLink, kFourTiles);
+    simulation.GetConditions().rate_kbps = 250;
+    simulation.RunFor(dip_duration);
+    simulation.GetConditions().rate_kbps = kBrowserLink.rate_kbps;
+    simulation.RunFor(2500ms);
+    EXPECT_TRUE(simulation.HasBestQuality()) << dip_duration.count();
+  }
+}
+
 TEST_P(BandwidthEstimatorTest, MeasuresAgainWhenStallDelaysFirstProbe) {
   DownlinkSimulation simulation = StartSimulation(kBrowserLink, kFourTiles);
   simulation.StallPath(100ms + GetParam() * 50ms);

@@ -36,6 +36,14 @@ void LossDetector::AddResult(const PacketResult& result) {
   }
 }
 
+void LossDetector::HandleDecrease(Timestamp now) { IgnorePacketsBefore(now + kSettlingTime); }
+
+void LossDetector::IgnorePacketsBefore(Timestamp send_time) {
+  interval_ = {};
+  lossy_interval_count_ = 0;
+  settled_time_ = std::max(settled_time_, send_time);
+}
+
 LossDetector::Verdict LossDetector::Evaluate(Timestamp now) {
   const TimeDelta duration = interval_.last_send_time - interval_.first_send_time;
   if (interval_.packet_count < kMinPacketCount ||

@@ -23,6 +23,9 @@ class LossDetector {
   void AddResult(const PacketResult& result);
   // Call after each feedback message.
   Verdict Evaluate(Timestamp now);
+  // For an estimate that other evidence has changed: the losses so far were those of another rate or link.
+  void HandleDecrease(Timestamp now);
+  void HandleIncrease(Timestamp now) { IgnorePacketsBefore(now); }
 
  private:
   struct Interval {
@@ -39,6 +42,7 @@ class LossDetector {
   };
 
   Verdict JudgeInterval(const Interval& interval);
+  void IgnorePacketsBefore(Timestamp send_time);
 
   Interval interval_;
   Timestamp interval_start_time_;

@@ -16,6 +16,9 @@ constexpr TimeDelta kEarlyFeedbackDelay = 25ms;
 constexpr size_t kMaxPacketsPerMessage = 350;
 // After a longer jump in sequence numbers, the packets before the jump are not reported.
 constexpr int64_t kMaxUnreportedPackets = 8192;
+// This many packets in a row behind the reported ones are not reordered: the sender has restarted its
+// numbers, as the node that takes over a SIP call does.
+constexpr int kRestartPacketCount = 8;
 
 }  // namespace
 
@@ -27,7 +30,9 @@ void FeedbackGenerator::RecordPacket(const RtpPacketView& packet, Timestamp arri
   }
   int64_t index =
       UnwrapNear<16>(*packet.header.transport_sequence_number, base_sequence_number_) - base_sequence_number_;
-  if (std::abs(index) >= kMaxUnreportedPackets) {
+  late_packet_count_ = index < 0 ? late_packet_count_ + 1 : 0;
+  if (std::abs(index) >= kMaxUnreportedPackets || late_packet_count_ >= kRestartPacketCount) {
+    late_packet_count_ = 0;
     arrival_times_.clear();
     base_sequence_number_ += std::exchange(index, 0);
   }

@@ -28,7 +28,8 @@ class FeedbackGenerator {
   std::optional<Timestamp> first_arrival_time_;
   std::optional<Timestamp> deadline_;
   uint32_t media_ssrc_ = 0;
-  int64_t base_sequence_number_ = 0;                     // Of `arrival_times_[0]`.
+  int64_t base_sequence_number_ = 0;  // Of `arrival_times_[0]`.
+  int late_packet_count_ = 0;         // Consecutive packets before `base_sequence_number_`.
   std::vector<std::optional<Timestamp>> arrival_times_;  // The last element is never absent.
   TransportFeedback feedback_;
 };

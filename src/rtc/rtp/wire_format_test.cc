@@ -112,6 +112,19 @@ TEST(TransportFeedbackTest, ParsesEachChunkType) {
   EXPECT_FALSE(ParseTransportFeedback(ByteView(body).first(body.size() - 1), feedback));
 }
 
+TEST(TransportFeedbackTest, ReportsAgainAfterSenderRestartsItsSequenceNumbers) {
+  FeedbackGenerator generator(100ms);
+  RtcpCollector collector;
+  RtcpWriter writer(1, "cname", false, collector);
+  generator.RecordPacket({{.transport_sequence_number = 2000}}, Timestamp(1h));
+  generator.WriteFeedback(writer);
+  generator.RecordPacket({{.transport_sequence_number = 1999}}, Timestamp(1h));
+  EXPECT_FALSE(generator.GetNextDeadline());
+  for (uint16_t number = 0; number < 10; ++number)
+    generator.RecordPacket({{.transport_sequence_number = number}}, Timestamp(1h));
+  EXPECT_TRUE(generator.GetNextDeadline());
+}
+
 RC_GTEST_PROP(TransportFeedbackTest, ConveysEachArrivalTime, (uint32_t seed)) {
   const int packet_count = *rc::gen::inRange(2, 3000);
   const unsigned loss_percent = *rc::gen::element(0, 10, 99);
