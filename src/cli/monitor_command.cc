@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "cli/proxy_thread.h"
 #include "cluster/membership/monitor.h"
 #include "platform/etcd_store.h"
 #include "platform/json_log_formatter.h"
@@ -27,6 +28,7 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   Messenger messenger(loop, **socket, key_watcher.GetKeyRings().cluster_key, counters);
   const Monitor monitor({config->address, config->cluster.monitor_addresses}, loop, messenger, metadata_store,
                         counters);
+  const ProxyThread proxy_thread(loop, messenger, config->cluster);
   const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });
   spdlog::info("monitor started address={}", config->address.ToString());
   loop.Run();
@@ -36,7 +38,8 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
 }  // namespace
 
 void AddMonitorCommand(CLI::App& app) {
-  CLI::App& monitor = *app.add_subcommand("monitor", "Run the failure detector of one control host");
+  CLI::App& monitor =
+      *app.add_subcommand("monitor", "Run the failure detector and the metadata proxy of one control host");
   const auto config_path = std::make_shared<std::string>();
   monitor.add_option("config", *config_path, "Configuration file (docs/operate/configuration.md)")
       ->required();

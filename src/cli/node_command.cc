@@ -72,11 +72,13 @@ Result<std::unique_ptr<FaultInjector>> StartFaultInjector(EventLoop& loop, const
   return FaultInjector::Start(loop, config.fault_file);
 }
 
-std::unique_ptr<MetadataStore> CreateMetadataStore(EventLoop& loop, const NodeProcessConfig& config,
-                                                   const FaultInjector* injector) {
-  auto store = std::make_unique<EtcdStore>(loop, config.cluster.etcd_addresses, config.cluster.etcd_tls);
-  if (injector != nullptr) return injector->WrapMetadataStore(std::move(store));
-  return store;
+std::unique_ptr<MetadataStore> CreateEtcdStore(EventLoop& loop, const NodeProcessConfig& config) {
+  return std::make_unique<EtcdStore>(loop, config.cluster.etcd_addresses, config.cluster.etcd_tls);
+}
+
+std::unique_ptr<MetadataStore> InjectFaults(const FaultInjector* injector,
+                                            std::unique_ptr<MetadataStore> store) {
+  return injector != nullptr ? injector->WrapMetadataStore(std::move(store)) : std::move(store);
 }
 
 // Runs in the watchdog, so that a crash does not wait for the monitors' silence timeout. They remain in
@@ -86,7 +88,8 @@ void RevokeDeadNode(const NodeProcessConfig& config, ByteView message) {
   EventLoop loop;
   const auto fault_injector = StartFaultInjector(loop, config);
   if (!fault_injector) return;
-  const std::unique_ptr<MetadataStore> store = CreateMetadataStore(loop, config, fault_injector->get());
+  const std::unique_ptr<MetadataStore> store =
+      InjectFaults(fault_injector->get(), CreateEtcdStore(loop, config));
   store->ExecuteTransaction(CreateRevocation(node), [&](const Result<MetadataResponse>& response) {
     spdlog::warn("the process of node_id={} incarnation={} has died: {}", ToInteger(node.id),
                  ToInteger(node.incarnation), response ? "it is revoked" : response.GetError().message);
@@ -136,8 +139,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!peer_socket) return peer_socket.GetError();
   const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();
-  const std::unique_ptr<MetadataStore> metadata_store =
-      CreateMetadataStore(loop, *config, fault_injector->get());
+  const std::unique_ptr<MetadataStore> etcd = CreateEtcdStore(loop, *config);
   if (const FaultInjector* injector = fault_injector->get()) {
     *peer_socket = injector->WrapPeerSocket(std::move(*peer_socket));
     *disk = injector->WrapDisk(std::move(*disk));
@@ -151,10 +153,11 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
 
   Node node(config->node, key_watcher.GetKeyRings(),
-            {loop, *transport, **peer_socket, *metadata_store, **disk, worker_pool, counters, GetWebFiles(),
+            {loop, *transport, **peer_socket, *etcd, **disk, worker_pool, counters, GetWebFiles(),
              *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
              webhook_transport ? &*webhook_transport : nullptr,
-             [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); }});
+             [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },
+             std::bind_front(InjectFaults, fault_injector->get())});
   return ServeUntilSignal(loop, *config, node);
 }
 

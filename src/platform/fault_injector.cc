@@ -5,14 +5,11 @@
 
 #include <map>
 
-#include "base/io/timer.h"
+#include "base/io/faulty_metadata_store.h"
 #include "platform/toml_file.h"
 
 namespace ronde {
 namespace {
-
-constexpr TimeDelta kTransactionTimeout = 1s;
-constexpr TimeDelta kReconnectInterval = 100ms;
 
 class PartitionedSocket final : public DatagramSocket {
  public:
@@ -38,60 +35,6 @@ class PartitionedSocket final : public DatagramSocket {
   const FaultSettings& settings_;
   const std::unique_ptr<DatagramSocket> socket_;
   Bytes dropped_message_;
-};
-
-class PartitionedStore final : public MetadataStore {
- public:
-  PartitionedStore(Scheduler& scheduler, const FaultSettings& settings, std::unique_ptr<MetadataStore> store)
-      : scheduler_(scheduler), settings_(settings), store_(std::move(store)) {}
-
-  void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override {
-    auto time_out = [this, callback, deadline = scheduler_.GetNow() + kTransactionTimeout] {
-      scheduler_.ScheduleTask(deadline, guard_.Bind([callback] {
-        callback(Error{ErrorCode::kTimeout, "etcd is unreachable: injected partition"});
-      }));
-    };
-    if (IsPartitioned()) return time_out();
-    store_->ExecuteTransaction(std::move(transaction), [this, callback = std::move(callback),
-                                                        time_out](Result<MetadataResponse> response) {
-      IsPartitioned() ? time_out() : callback(std::move(response));
-    });
-  }
-
-  Registration WatchPrefix(std::string prefix,
-                           std::function<void(const MetadataChanges&)> callback) override {
-    return Registration([watch = std::make_shared<Watch>(*this, std::move(prefix), std::move(callback))] {});
-  }
-
- private:
-  // Ends at the first change that the partition drops, and starts again once the partition has healed.
-  struct Watch {
-    Watch(PartitionedStore& owner, std::string prefix, std::function<void(const MetadataChanges&)> callback)
-        : reconnect_timer(owner.scheduler_,
-                          [this, &owner, prefix = std::move(prefix), callback = std::move(callback)] {
-                            registration = owner.store_->WatchPrefix(
-                                prefix, [this, &owner, callback](const MetadataChanges& changes) {
-                                  if (!owner.IsPartitioned() && !owner.settings_.is_watch_stalled)
-                                    return callback(changes);
-                                  registration = {};
-                                  reconnect_timer.StartAfter(kReconnectInterval);
-                                });
-                          }) {
-      reconnect_timer.StartAfter(0us);
-    }
-
-    Registration registration;
-    Timer reconnect_timer;
-  };
-
-  bool IsPartitioned() const {
-    return settings_.drop_outgoing || settings_.drop_incoming || settings_.is_metadata_cut;
-  }
-
-  Scheduler& scheduler_;
-  const FaultSettings& settings_;
-  const std::unique_ptr<MetadataStore> store_;
-  CallbackGuard guard_;
 };
 
 class FaultyDisk final : public Disk {
@@ -196,7 +139,12 @@ std::unique_ptr<DatagramSocket> FaultInjector::WrapPeerSocket(std::unique_ptr<Da
 }
 
 std::unique_ptr<MetadataStore> FaultInjector::WrapMetadataStore(std::unique_ptr<MetadataStore> store) const {
-  return std::make_unique<PartitionedStore>(loop_, settings_, std::move(store));
+  return CreateFaultyMetadataStore(
+      loop_,
+      {.is_partitioned =
+           [this] { return settings_.drop_outgoing || settings_.drop_incoming || settings_.is_metadata_cut; },
+       .is_watch_stalled = [this] { return settings_.is_watch_stalled; }},
+      std::move(store));
 }
 
 std::unique_ptr<Disk> FaultInjector::WrapDisk(std::unique_ptr<Disk> disk) const {

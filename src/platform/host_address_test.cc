@@ -6,7 +6,7 @@ namespace ronde {
 namespace {
 
 TEST(HostAddressTest, ParsesAddressesAndNames) {
-  for (const char* text : {"127.0.0.1:2379", "[2001:db8::1]:2379", "etcd-1.example.com:2379", "node0:1"})
+  for (const char* text : {"127.0.0.1:2379", "[2001:db8::1]:2379", "etcd-1.example.com:2379", "etcd0:1"})
     EXPECT_EQ(HostAddress::Parse(text)->ToString(), text);
   EXPECT_TRUE(HostAddress::Parse("LocalHost:2379")->IsLoopback());
   EXPECT_FALSE(HostAddress::Parse("localhost.example.com:2379")->IsLoopback());

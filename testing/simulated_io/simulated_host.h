@@ -48,7 +48,7 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   // `port` must be free.
   Registration ServeHttp(uint16_t port, HttpService& service);
 
-  MetadataStore& GetMetadataStore() { return *metadata_store_; }
+  BatchMetadataStore& GetMetadataStore() { return *metadata_store_; }
   SimulatedDisk& GetDisk() { return disk_; }
   // Has one core per work item, so an item completes after exactly its `cpu_burn`.
   WorkerPool& GetWorkerPool() { return *worker_pool_; }
@@ -86,7 +86,7 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   uint64_t next_observer_id_ = 0;
   std::map<uint64_t, std::function<void()>> crash_observers_;
   SimulatedDisk disk_;
-  std::unique_ptr<MetadataStore> metadata_store_;
+  std::unique_ptr<BatchMetadataStore> metadata_store_;
   std::unique_ptr<WorkerPool> worker_pool_;
 };
 

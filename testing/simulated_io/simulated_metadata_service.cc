@@ -1,35 +1,43 @@
 #include "testing/simulated_io/simulated_metadata_service.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/io/faulty_metadata_store.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde::simulation {
 namespace {
 
-constexpr size_t kMaxOperationCount = 128;
-
-// Fitted to five etcd 3.4 members on one machine: a lone transaction takes 2.9 ms, 5,250 of one key pass per
-// second, and 1,030 of 24 keys. Reads were not measured, and cost as much as writes.
+// Fitted to three etcd 3.4 members of four cores with mutual TLS. See journal/simulated_resources.md.
 constexpr TimeDelta kCommitLatency = 2700us;
-constexpr TimeDelta kTransactionCost = 156us;
-constexpr TimeDelta kKeyCost = 34us;
+constexpr auto kRequestCost = 198us;
+constexpr auto kCommitCost = 35us;
+constexpr auto kNestedTransactionCost = 5us;
+constexpr auto kConditionCost = 4us;
+constexpr auto kReadCost = 10us;
+constexpr auto kWriteCost = 48us;
+constexpr auto kByteCost = 39ns;
+constexpr auto kReturnedKeyCost = 6us;
+// etcd walks the index of a whole range, whatever its limit.
+constexpr auto kScannedKeyCost = 68ns;
+constexpr auto kWatchMessageCost = 40us;
+constexpr auto kWatchEventCost = 4us;
 
-Status ValidateTransaction(const MetadataTransaction& transaction) {
-  const size_t operation_count =
-      std::max(transaction.conditions.size(), transaction.writes.size() + transaction.reads.size());
-  if (operation_count > kMaxOperationCount) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("transaction has operation_count={}, expected at most {}", operation_count,
-                             kMaxOperationCount)};
-  }
+Status ValidateBatch(const std::vector<MetadataTransaction>& transactions) {
+  const size_t max_count =
+      MetadataTransaction::kMaxOperationCount - (transactions.size() > 1 ? transactions.size() : 0);
   std::set<std::string_view> written_keys;
-  for (const MetadataWrite& write : transaction.writes) {
-    if (!written_keys.insert(write.key).second) {
-      return Error{ErrorCode::kInvalidArgument, fmt::format("transaction writes key={} twice", write.key)};
+  for (const MetadataTransaction& transaction : transactions) {
+    if (transaction.GetOperationCount() > max_count) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("transaction has operation_count={}, expected at most {}",
+                               transaction.GetOperationCount(), max_count)};
+    }
+    for (const MetadataWrite& write : transaction.writes) {
+      if (!written_keys.insert(write.key).second)
+        return Error{ErrorCode::kInvalidArgument, fmt::format("transaction writes key={} twice", write.key)};
     }
   }
   return kOk;
@@ -37,11 +45,18 @@ Status ValidateTransaction(const MetadataTransaction& transaction) {
 
 }  // namespace
 
-class SimulatedMetadataService::Client : public MetadataStore {
+class SimulatedMetadataService::Client : public BatchMetadataStore {
  public:
   Client(SimulatedMetadataService& service, SimulatedHost& host) : service_(service), host_(host) {}
 
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override {
+    ExecuteBatch({std::move(transaction)},
+                 [callback = std::move(callback)](Result<std::vector<MetadataResponse>> responses) {
+                   responses ? callback(std::move(responses->front())) : callback(responses.GetError());
+                 });
+  }
+
+  void ExecuteBatch(std::vector<MetadataTransaction> transactions, BatchCallback callback) override {
     if (host_.IsCrashed()) return;
     // The timeout task owns the request, so a crash of the host discards the response.
     const auto request = std::make_shared<Request>(Request{std::move(callback)});
@@ -61,12 +76,12 @@ class SimulatedMetadataService::Client : public MetadataStore {
       if (random.GenerateBoolean(0.5))
         delay += kTransactionTimeout + random.GenerateDelay(kTransactionTimeout);
     }
-    SendToService(delay, [this, transaction = std::move(transaction), weak_request]() mutable {
+    SendToService(delay, [this, transactions = std::move(transactions), weak_request]() mutable {
       if (!service_.is_available_) return;
-      const Timestamp apply_time = service_.QueueTransaction(transaction);
+      const Timestamp apply_time = service_.QueueBatch(transactions);
       service_.world_.GetEventQueue().ScheduleTask(
-          apply_time, [this, transaction = std::move(transaction), weak_request] {
-            ServeTransaction(transaction, weak_request);
+          apply_time, [this, transactions = std::move(transactions), weak_request] {
+            ServeBatch(transactions, weak_request);
           });
     });
   }
@@ -89,7 +104,7 @@ class SimulatedMetadataService::Client : public MetadataStore {
 
  private:
   struct Request {
-    Callback callback;
+    BatchCallback callback;
     TaskId timeout_task_id{};
   };
 
@@ -98,9 +113,10 @@ class SimulatedMetadataService::Client : public MetadataStore {
     world.SendTask(host_.GetShard(), world.GetSerialShard(), host_.GetNow() + delay, std::move(task));
   }
 
-  void ServeTransaction(const MetadataTransaction& transaction, const std::weak_ptr<Request>& weak_request) {
+  void ServeBatch(const std::vector<MetadataTransaction>& transactions,
+                  const std::weak_ptr<Request>& weak_request) {
     if (!service_.is_available_) return;
-    Result<MetadataResponse> response = service_.ApplyTransaction(transaction);
+    Result<std::vector<MetadataResponse>> response = service_.ApplyBatch(transactions);
     if (!service_.IsConnected(host_)) return;
     host_.ScheduleTask(service_.GenerateArrivalTime(), [this, weak_request, response = std::move(response)] {
       const std::shared_ptr<Request> request = weak_request.lock();
@@ -144,20 +160,45 @@ void SimulatedMetadataService::SetWatchesStalled(const SimulatedHost& host, bool
 }
 
 Result<MetadataResponse> SimulatedMetadataService::ApplyTransaction(const MetadataTransaction& transaction) {
-  if (const Status status = ValidateTransaction(transaction); !status) return status.GetError();
+  Result<std::vector<MetadataResponse>> responses = ApplyBatch({transaction});
+  if (!responses) return responses.GetError();
+  return std::move(responses->front());
+}
+
+Result<std::vector<MetadataResponse>> SimulatedMetadataService::ApplyBatch(
+    const std::vector<MetadataTransaction>& transactions) {
+  if (const Status status = ValidateBatch(transactions); !status) return status.GetError();
   ++transaction_count_;
-  MetadataResponse response;
-  response.conditions_held =
-      std::ranges::all_of(transaction.conditions, [&](const MetadataCondition& condition) {
-        const auto iterator = entries_.find(condition.key);
-        const Revision revision = iterator == entries_.end() ? 0 : iterator->second.revision;
-        return (revision == condition.revision) ==
-               (condition.comparison == MetadataCondition::Comparison::kEqual);
-      });
-  if (response.conditions_held) ApplyWrites(transaction.writes);
-  response.revision = revision_;
-  for (const MetadataRange& range : transaction.reads) response.reads.push_back(ReadRange(range));
-  return response;
+  std::vector<MetadataResponse> responses;
+  std::vector<MetadataWrite> writes;
+  for (const MetadataTransaction& transaction : transactions) {
+    responses.push_back({CheckConditions(transaction.conditions)});
+    if (responses.back().conditions_held) std::ranges::copy(transaction.writes, std::back_inserter(writes));
+  }
+  ApplyWrites(writes);
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    responses[index].revision = revision_;
+    for (const MetadataRange& range : transactions[index].reads)
+      responses[index].reads.push_back(ReadRange(range));
+  }
+  return responses;
+}
+
+bool SimulatedMetadataService::CheckConditions(const std::vector<MetadataCondition>& conditions) const {
+  return std::ranges::all_of(conditions, [&](const MetadataCondition& condition) {
+    const auto iterator = entries_.find(condition.key);
+    const Revision revision = iterator == entries_.end() ? 0 : iterator->second.revision;
+    return (revision == condition.revision) ==
+           (condition.comparison == MetadataCondition::Comparison::kEqual);
+  });
+}
+
+size_t SimulatedMetadataService::CountKeys(const MetadataRange& range) const {
+  size_t count = 0;
+  for (auto entry = entries_.lower_bound(std::max(range.key, range.start_after));
+       entry != entries_.end() && entry->first.starts_with(range.key); ++entry)
+    ++count;
+  return count;
 }
 
 std::vector<MetadataEntry> SimulatedMetadataService::ReadRange(const MetadataRange& range) const {
@@ -171,8 +212,17 @@ std::vector<MetadataEntry> SimulatedMetadataService::ReadRange(const MetadataRan
   return entries;
 }
 
-std::unique_ptr<MetadataStore> SimulatedMetadataService::CreateClient(SimulatedHost& host) {
+std::unique_ptr<BatchMetadataStore> SimulatedMetadataService::CreateClient(SimulatedHost& host) {
   return std::make_unique<Client>(*this, host);
+}
+
+std::unique_ptr<MetadataStore> SimulatedMetadataService::ApplyHostFaults(
+    SimulatedHost& host, std::unique_ptr<MetadataStore> store) const {
+  return CreateFaultyMetadataStore(
+      host,
+      {.is_partitioned = [this, &host] { return unreachable_ips_.contains(host.GetIp()); },
+       .is_watch_stalled = [this, &host] { return stalled_watch_ips_.contains(host.GetIp()); }},
+      std::move(store));
 }
 
 bool SimulatedMetadataService::IsConnected(const SimulatedHost& host) const {
@@ -183,15 +233,31 @@ bool SimulatedMetadataService::CanDeliverChanges(const SimulatedHost& host) cons
   return IsConnected(host) && !stalled_watch_ips_.contains(host.GetIp());
 }
 
-Timestamp SimulatedMetadataService::QueueTransaction(const MetadataTransaction& transaction) {
-  spdlog::trace("metadata transaction write_key={:?} read_key={:?}",
-                transaction.writes.empty() ? "" : transaction.writes.front().key,
-                transaction.reads.empty() ? "" : transaction.reads.front().key);
-  ++(transaction.writes.empty() ? load_.read_count : load_.write_count);
+Timestamp SimulatedMetadataService::QueueBatch(const std::vector<MetadataTransaction>& transactions) {
+  const bool is_read_only = std::ranges::all_of(
+      transactions, [](const MetadataTransaction& transaction) { return transaction.writes.empty(); });
+  ++(is_read_only ? load_.read_count : load_.write_count);
   if (!is_throughput_limited_) return world_.GetNow();
-  const TimeDelta cost = kTransactionCost + kKeyCost * (transaction.writes.size() + transaction.reads.size());
+  ServiceQueue::Cost cost =
+      kRequestCost + (is_read_only ? 0us : kCommitCost) + kNestedTransactionCost * (transactions.size() - 1);
+  for (const MetadataTransaction& transaction : transactions) {
+    cost += kConditionCost * transaction.conditions.size() + kWriteCost * transaction.writes.size() +
+            kReadCost * transaction.reads.size();
+    for (const MetadataWrite& write : transaction.writes)
+      cost += kByteCost * (write.value ? write.value->size() : 0);
+    for (const MetadataRange& range : transaction.reads) {
+      const size_t count = range.is_prefix ? CountKeys(range) : 0;
+      cost +=
+          kScannedKeyCost * count + kReturnedKeyCost * std::min(count, range.limit > 0 ? range.limit : count);
+    }
+  }
+  return AddWork(cost) + kCommitLatency;
+}
+
+Timestamp SimulatedMetadataService::AddWork(ServiceQueue::Cost cost) {
+  if (!is_throughput_limited_) return world_.GetNow();
   load_.busy_time += cost;
-  return log_queue_.AddJob(world_.GetNow(), cost) + kCommitLatency;
+  return log_queue_.AddJob(world_.GetNow(), cost);
 }
 
 Timestamp SimulatedMetadataService::GenerateArrivalTime() {
@@ -219,14 +285,21 @@ void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& wri
       }
     }
     if (changes.updated.empty() && changes.deleted_keys.empty()) continue;
-    watch.needs_snapshot = !CanDeliverChanges(*watch.host);
-    if (!watch.needs_snapshot) SendChanges(watch, std::move(changes));
+    if (CanDeliverChanges(*watch.host)) {
+      SendChanges(watch, std::move(changes));
+    } else if (watch.prefix.empty() && !watch.needs_snapshot) {
+      watch.missed_changes.push_back(std::move(changes));
+    } else {
+      watch.needs_snapshot = true;
+    }
   }
 }
 
 void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes) {
-  watch.last_delivery_time = std::max(watch.last_delivery_time, GenerateArrivalTime());
-  ++load_.watch_event_count;
+  const size_t event_count = changes.updated.size() + changes.deleted_keys.size();
+  load_.watch_event_count += event_count;
+  const TimeDelta queue_delay = AddWork(kWatchMessageCost + kWatchEventCost * event_count) - world_.GetNow();
+  watch.last_delivery_time = std::max(watch.last_delivery_time, GenerateArrivalTime() + queue_delay);
   watch.host->ScheduleTask(watch.last_delivery_time,
                            [weak_callback = watch.callback, changes = std::move(changes)] {
                              if (const auto callback = weak_callback.lock()) (*callback)(changes);
@@ -235,7 +308,10 @@ void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes
 
 void SimulatedMetadataService::SendMissingSnapshots() {
   for (auto& [watch_id, watch] : watches_) {
-    if (!watch.needs_snapshot || !CanDeliverChanges(*watch.host)) continue;
+    if (!CanDeliverChanges(*watch.host)) continue;
+    for (MetadataChanges& changes : std::exchange(watch.missed_changes, {}))
+      SendChanges(watch, std::move(changes));
+    if (!watch.needs_snapshot) continue;
     watch.needs_snapshot = false;
     SendChanges(watch, {.is_snapshot = true,
                         .revision = revision_,

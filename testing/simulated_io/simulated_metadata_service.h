@@ -25,7 +25,7 @@ class SimulatedMetadataService {
     uint64_t read_count = 0;   // Transactions without writes.
     uint64_t write_count = 0;  // The other transactions.
     uint64_t watch_event_count = 0;
-    TimeDelta busy_time{};
+    ServiceQueue::Cost busy_time{};
   };
 
   explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}
@@ -37,7 +37,8 @@ class SimulatedMetadataService {
 
   // A request, a response and a watch event each take `latency` plus up to `jitter`. The default is 1 ms.
   void SetLatency(TimeDelta latency, TimeDelta jitter = {});
-  // During an outage transactions time out and watches stall. A watch that missed changes gets a snapshot.
+  // During an outage transactions time out and watches stall. A watch of a prefix that missed changes gets a
+  // snapshot.
   void SetAvailable(bool is_available);
   void SetReachable(const SimulatedHost& host, bool is_reachable);
   // The host's watches deliver nothing, while its transactions are answered.
@@ -51,7 +52,10 @@ class SimulatedMetadataService {
   std::vector<MetadataEntry> ReadRange(const MetadataRange& range) const;
   uint64_t GetTransactionCount() const { return transaction_count_; }
 
-  std::unique_ptr<MetadataStore> CreateClient(SimulatedHost& host);
+  std::unique_ptr<BatchMetadataStore> CreateClient(SimulatedHost& host);
+  // Makes `SetReachable` and `SetWatchesStalled` apply to a `store` of `host` that has another path here.
+  std::unique_ptr<MetadataStore> ApplyHostFaults(SimulatedHost& host,
+                                                 std::unique_ptr<MetadataStore> store) const;
 
  private:
   class Client;
@@ -61,14 +65,21 @@ class SimulatedMetadataService {
     // Owned and called by the host's thread.
     std::weak_ptr<std::function<void(const MetadataChanges&)>> callback;
     bool needs_snapshot = true;
+    // A watch of the whole keyspace resumes with these after an interruption, instead of a snapshot.
+    std::vector<MetadataChanges> missed_changes;
     Timestamp last_delivery_time;
   };
 
   bool IsConnected(const SimulatedHost& host) const;
   bool CanDeliverChanges(const SimulatedHost& host) const;
   TimeDelta GenerateLatency(RandomSource& random) const { return latency_ + random.GenerateDelay(jitter_); }
-  // Returns when the transaction, which arrives now, is applied.
-  Timestamp QueueTransaction(const MetadataTransaction& transaction);
+  // Returns when the batch, which arrives now, is applied.
+  Timestamp QueueBatch(const std::vector<MetadataTransaction>& transactions);
+  // Returns when etcd has done this work, which starts now.
+  Timestamp AddWork(ServiceQueue::Cost cost);
+  Result<std::vector<MetadataResponse>> ApplyBatch(const std::vector<MetadataTransaction>& transactions);
+  bool CheckConditions(const std::vector<MetadataCondition>& conditions) const;
+  size_t CountKeys(const MetadataRange& range) const;
   // Returns when a message that the service sends now arrives.
   Timestamp GenerateArrivalTime();
   void ApplyWrites(const std::vector<MetadataWrite>& writes);

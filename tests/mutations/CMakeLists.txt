@@ -84,6 +84,26 @@ add_mutation_test(
 add_mutation_test(
   writer_lease_check encoding_test CompositorTest.WritesNothingWithoutLeaseAndResumesWithKeyframe
   pipeline/encoding/rendition_output.cc "if (environment_.membership.HasLease())" "if (true)")
+add_mutation_test(
+  batch_write_skew metadata_test MetadataProxyTest.OnlyOneOfTwoExclusiveWritesSucceeds
+  cluster/metadata/transaction_batcher.cc "is_too_large || HasConflict(transaction)" "is_too_large")
+set(linearizability_test MetadataProxyTest.IsLinearizableWhileProxiesPauseAndResponsesAreLost)
+add_mutation_test(
+  batch_compared_key metadata_test ${linearizability_test} cluster/metadata/transaction_batcher.cc
+  "return written_keys_.contains(condition.key)" "return false")
+add_mutation_test(batch_read_key metadata_test ${linearizability_test}
+                  cluster/metadata/transaction_batcher.cc "read_keys_.contains(write.key)" "false")
+add_mutation_test(
+  barrier_after_read metadata_test ${linearizability_test} cluster/metadata/synchronized_cache.cc
+  "barrier_number = last_sent_barrier_.number + 1" "barrier_number = last_sent_barrier_.number")
+add_mutation_test(
+  barrier_revision metadata_test MetadataProxyTest.ReadFailsInsteadOfUsingStaleCache
+  cluster/metadata/synchronized_cache.cc "answered_barriers_.front().revision <= cache_.GetRevision()" "true")
+add_mutation_test(
+  barrier_generation metadata_test MetadataProxyTest.DiscardsCacheOfEarlierGeneration
+  cluster/metadata/synchronized_cache.cc "if (generation != cache_.GetGeneration())" "if (false)")
+add_mutation_test(barrier_regression metadata_test MetadataProxyTest.DiscardsCacheThatIsAheadOfStore
+                  cluster/metadata/synchronized_cache.cc "response->revision < barrier.revision" "false")
 
 add_mutation_test(
   view_relay membership_test MetadataAccessTest.MonitorsRelayChangesThatWatchDoesNotDeliver

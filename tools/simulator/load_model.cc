@@ -67,10 +67,10 @@ void LoadModel::RecordSecond(RunTime end_time) {
   const simulation::SimulatedMetadataService& service = world_.GetMetadataService();
   const simulation::SimulatedMetadataService::Load load = service.GetLoad();
   const simulation::SimulatedMetadataService::Load previous = std::exchange(metadata_load_, load);
-  history_.simulation.metadata_loads.push_back({end_time, load.read_count - previous.read_count,
-                                                load.write_count - previous.write_count,
-                                                load.watch_event_count - previous.watch_event_count,
-                                                load.busy_time - previous.busy_time, service.GetKeyCount()});
+  history_.simulation.metadata_loads.push_back(
+      {end_time, load.read_count - previous.read_count, load.write_count - previous.write_count,
+       load.watch_event_count - previous.watch_event_count,
+       std::chrono::floor<TimeDelta>(load.busy_time - previous.busy_time), service.GetKeyCount()});
   ScheduleSecond(end_time + 1s);
 }
 

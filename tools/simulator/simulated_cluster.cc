@@ -108,32 +108,35 @@ void SimulatedCluster::StartNode(int node_index) {
           return Error{ErrorCode::kConflict, fmt::format("port={} is in use", port)};
         return host.BindDatagramSocket(port);
       }};
-  process.node.emplace(
-      NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                 .zone = fmt::format("zone-{}", node_index % config_.zone_count),
-                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-                 .peer_address = host.GetAddress(kPeerPort),
-                 .monitor_addresses = monitor_addresses_,
-                 .encoder_slots = config_.encoder_slots,
-                 .encoder_kind = EncoderKind::kSynthetic,
-                 .burn_ns_per_pixel = config_.burn_ns_per_pixel,
-                 .placement = config_.GetNodePlacement(),
-                 .webhook_secret = std::string(kWebhookSecret)},
-      node.keys,
-      NodeEnvironment{host,
-                      *process.webrtc_server,
-                      *process.peer_socket,
-                      host.GetMetadataStore(),
-                      host.GetDisk(),
-                      host.GetWorkerPool(),
-                      node.counters,
-                      {},
-                      &process.room_network,
-                      [this](const CallId& call_id) {
-                        return sample_ == nullptr || !sample_->calls_without_media.contains(call_id);
-                      },
-                      {},
-                      create_webhook_transport_ ? create_webhook_transport_(host) : nullptr});
+  process.node.emplace(NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
+                                  .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+                                  .peer_address = host.GetAddress(kPeerPort),
+                                  .monitor_addresses = monitor_addresses_,
+                                  .encoder_slots = config_.encoder_slots,
+                                  .encoder_kind = EncoderKind::kSynthetic,
+                                  .burn_ns_per_pixel = config_.burn_ns_per_pixel,
+                                  .placement = config_.GetNodePlacement(),
+                                  .webhook_secret = std::string(kWebhookSecret)},
+                       node.keys,
+                       NodeEnvironment{host,
+                                       *process.webrtc_server,
+                                       *process.peer_socket,
+                                       host.GetMetadataStore(),
+                                       host.GetDisk(),
+                                       host.GetWorkerPool(),
+                                       node.counters,
+                                       {},
+                                       &process.room_network,
+                                       [this](const CallId& call_id) {
+                                         return sample_ == nullptr ||
+                                                !sample_->calls_without_media.contains(call_id);
+                                       },
+                                       {},
+                                       create_webhook_transport_ ? create_webhook_transport_(host) : nullptr,
+                                       {},
+                                       std::bind_front(&simulation::SimulatedMetadataService::ApplyHostFaults,
+                                                       &world_.GetMetadataService(), std::ref(host))});
   process.node->SetLeaveCallback([this, node_index, &host](bool) {
     host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
   });
@@ -236,6 +239,8 @@ void SimulatedCluster::StartMonitor(int host_index) {
   process.messenger.emplace(host, *process.socket, control_host.keys.cluster_key, control_host.counters);
   process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_}, host,
                           *process.messenger, host.GetMetadataStore(), control_host.counters);
+  process.proxy.emplace(host, host.GetMetadataStore(), control_host.counters);
+  process.proxy_server.emplace(*process.messenger, *process.proxy, ProxyServer::Executors());
 }
 
 void SimulatedCluster::KillControlHost(int host_index) {

@@ -5,6 +5,7 @@
 
 #include "base/io/timer.h"
 #include "cluster/membership/monitor.h"
+#include "cluster/metadata/proxy_server.h"
 #include "gateway/sip/room_network.h"
 #include "server/node/node.h"
 #include "tools/loadgen/cluster_driver.h"
@@ -88,6 +89,8 @@ class SimulatedCluster : public ClusterDriver {
     std::unique_ptr<DatagramSocket> socket;
     std::optional<Messenger> messenger;
     std::optional<Monitor> monitor;
+    std::optional<MetadataProxy> proxy;
+    std::optional<ProxyServer> proxy_server;
   };
   struct ControlHost {
     simulation::SimulatedHost& host;

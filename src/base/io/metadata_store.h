@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -50,14 +51,25 @@ struct MetadataWrite {
   RONDE_SERIALIZE(key, value)
 };
 
+// Decides which writes wait when the store is busy.
+enum class MetadataPriority : uint8_t {
+  kUrgent,  // Live video waits for it.
+  kNormal,
+  kBackground,
+};
+
 // Applies `writes` if all `conditions` hold, and then evaluates `reads` whether they held or not. Each
 // list has at most 128 elements, as do `writes` and `reads` together; a key is written at most once.
 struct MetadataTransaction {
+  static constexpr size_t kMaxOperationCount = 128;
+
   std::vector<MetadataCondition> conditions;
   std::vector<MetadataWrite> writes;
   std::vector<MetadataRange> reads;
+  MetadataPriority priority = MetadataPriority::kNormal;
 
-  RONDE_SERIALIZE(conditions, writes, reads)
+  size_t GetOperationCount() const { return std::max(conditions.size(), writes.size() + reads.size()); }
+  RONDE_SERIALIZE(conditions, writes, reads, priority)
 };
 
 struct MetadataResponse {
@@ -74,6 +86,7 @@ struct MetadataChanges {
   std::vector<MetadataEntry> updated;
   std::vector<std::string> deleted_keys;  // Disjoint from `updated`.
 
+  bool IsEmpty() const { return !is_snapshot && updated.empty() && deleted_keys.empty(); }
   RONDE_SERIALIZE(is_snapshot, revision, updated, deleted_keys)
 };
 

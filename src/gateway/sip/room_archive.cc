@@ -121,7 +121,8 @@ void RoomArchive::SendBatch() {
   MetadataTransaction transaction{
       .conditions = {MakeRegisteredCondition(self_), {owner_key, owner_key_revision_}},
       .writes = {CreateOwnerWrite()},
-      .reads = {{owner_key}}};
+      .reads = {{owner_key}},
+      .priority = MetadataPriority::kBackground};
   std::map<ParticipantId, uint64_t> sent_writes;
   size_t batch_size = 0;
   for (const auto& [participant_id, write] : pending_writes_) {

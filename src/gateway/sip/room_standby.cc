@@ -111,7 +111,8 @@ void RoomStandby::ClaimOrphanedRooms() {
 
 void RoomStandby::SendClaims(ClaimBatch batch) {
   MetadataTransaction transaction{
-      .conditions = {MakeRegisteredCondition(context_.membership.GetSelf().identity)}};
+      .conditions = {MakeRegisteredCondition(context_.membership.GetSelf().identity)},
+      .priority = MetadataPriority::kUrgent};
   for (const auto& [participant_id, revision] : batch.revisions) {
     transaction.conditions.push_back({GetRoomClaimKey(participant_id), revision});
     transaction.reads.push_back({GetRoomClaimKey(participant_id)});

@@ -42,7 +42,8 @@ void OwnershipRegistry::WriteOwner(const AcquisitionPointer& acquisition, Revisi
   const std::string key = acquisition->id.GetOwnershipKey();
   MetadataTransaction transaction{.conditions = {MakeRegisteredCondition(self_), {key, expected_revision}},
                                   .writes = {{key, EncodeOwner(self_)}},
-                                  .reads = {{.key = key}}};
+                                  .reads = {{.key = key}},
+                                  .priority = MetadataPriority::kUrgent};
   // The store decides whether the owner is revoked, since the local view lags. A key that names this node is
   // left from an earlier attempt or run, and is written again for a new epoch.
   if (previous_owner && previous_owner != self_) {

@@ -40,7 +40,8 @@ void OwnershipSweeper::HandlePage(const Result<MetadataResponse>& response) {
     if (!ownership || membership_.IsLive(ownership->owner)) continue;
     metadata_store_.ExecuteTransaction(
         {.conditions = {{entry.key, entry.revision}, MakeRevokedCondition(ownership->owner)},
-         .writes = {{.key = entry.key}}},
+         .writes = {{.key = entry.key}},
+         .priority = MetadataPriority::kBackground},
         guard_.Bind([this](const Result<MetadataResponse>& deletion) {
           if (deletion && deletion->conditions_held) counters_.Increment("encoding_ownership_keys_swept");
         }));

@@ -4,6 +4,7 @@
 
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
+#include "cluster/metadata/node_metadata_store.h"
 #include "server/node/node_incarnation.h"
 
 namespace ronde {
@@ -29,11 +30,17 @@ Node::~Node() = default;
 void Node::StartRegistration() {
   messenger_ = std::make_unique<Messenger>(environment_.scheduler, environment_.peer_socket,
                                            keys_.cluster_key, environment_.counters);
+  metadata_store_ = std::make_unique<NodeMetadataStore>(
+      environment_.scheduler, *messenger_, config_.monitor_addresses, environment_.etcd,
+      environment_.counters,
+      [this] { return membership_agent_ ? membership_agent_->GetLiveNodes().size() : 0; });
+  if (environment_.wrap_metadata_store)
+    metadata_store_ = environment_.wrap_metadata_store(std::move(metadata_store_));
   const NodeRecord self{
       {config_.node_id}, config_.zone, config_.peer_address, config_.public_url, config_.encoder_slots};
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
-      environment_.metadata_store, environment_.counters,
+      *metadata_store_, environment_.counters,
       MembershipAgent::Callbacks{
           .on_registered =
               [this] {
@@ -53,6 +60,7 @@ void Node::HandleRevocation() {
   is_leaving_ |= incarnation_ && incarnation_->GetDrain().IsStarted();
   incarnation_.reset();
   membership_agent_.reset();
+  metadata_store_.reset();
   messenger_.reset();
   if (is_leaving_) {
     if (on_left_) std::exchange(on_left_, nullptr)(exit_ == NodeExit::kDecommissioned);

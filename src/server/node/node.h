@@ -27,7 +27,7 @@ struct NodeEnvironment {
   Scheduler& scheduler;
   WebRtcTransport& webrtc_transport;
   DatagramSocket& peer_socket;
-  MetadataStore& metadata_store;
+  MetadataStore& etcd;  // The node's roles reach it through the monitors' proxies.
   Disk& disk;
   WorkerPool& worker_pool;
   Counters& counters;
@@ -40,6 +40,8 @@ struct NodeEnvironment {
   std::function<ProcessUsage()> measure_process;           // Null in a simulation.
   WebhookTransport* webhook_transport = nullptr;           // Null disables webhooks.
   std::function<void(const NodeIdentity&)> on_registered;  // For each incarnation. May be null.
+  // Decorates the node's access to the metadata, whichever path it takes. May be null.
+  std::function<std::unique_ptr<MetadataStore>(std::unique_ptr<MetadataStore>)> wrap_metadata_store;
 };
 
 class MembershipAgent;
@@ -79,6 +81,7 @@ class Node : public HttpService {
   const ClusterKeyRings keys_;
   const NodeEnvironment environment_;
   std::unique_ptr<Messenger> messenger_;
+  std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;
   // Null until the node is registered.
   std::unique_ptr<NodeIncarnation> incarnation_;

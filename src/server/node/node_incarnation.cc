@@ -42,24 +42,22 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                  std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
-      metadata_limiter_(environment.scheduler, membership.GetMetadataStore(), environment.counters,
-                        [&membership] { return membership.GetLiveNodes().size(); }),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_(
-          {cluster_clock, metadata_limiter_.GetBackgroundStore(), environment.disk, messenger, membership,
+          {cluster_clock, membership.GetMetadataStore(), environment.disk, messenger, membership,
            environment.counters, config.recording_retention},
           [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
-                      messenger, metadata_limiter_.GetUrgentStore()),
+                      messenger, membership.GetMetadataStore()),
       webhooks_(environment.webhook_transport == nullptr
                     ? nullptr
                     : std::make_unique<WebhookService>(
                           ControllerContext{cluster_clock, messenger, membership, environment.counters},
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
       controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
-                          metadata_limiter_.GetUrgentStore(), webhooks_.get()),
+                          membership.GetMetadataStore(), webhooks_.get()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
             environment.webrtc_transport, keys.token_key, config.turn),
@@ -72,21 +70,21 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       call_routes_({cluster_clock, messenger, membership, environment.counters},
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
-          edge_, rendition_host_, recording_service_, environment.metadata_store,
+          edge_, rendition_host_, recording_service_, membership.GetMetadataStore(),
           [this] {
             if (rooms_) rooms_->RequestKeyframes();
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
-    rooms_.emplace(edge_, metadata_limiter_.GetUrgentStore(), *environment.room_network, keys.token_key);
+    rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddPlacementRoute(http_router_, edge_.GetContext());
-  AddMaintenanceRoutes(http_router_, edge_.GetContext(), environment.metadata_store);
+  AddMaintenanceRoutes(http_router_, edge_.GetContext(), membership.GetMetadataStore());
   AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));

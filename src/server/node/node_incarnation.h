@@ -6,7 +6,6 @@
 #include "call/controller/controller_service.h"
 #include "call/edge/edge_service.h"
 #include "cluster/membership/membership_agent.h"
-#include "cluster/membership/metadata_limiter.h"
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
 #include "gateway/api/http_router.h"
@@ -42,7 +41,6 @@ class NodeIncarnation {
 
   const NodeEnvironment& environment_;
   Membership& membership_;
-  MetadataLimiter metadata_limiter_;
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;

@@ -1,4 +1,4 @@
-#include "cluster/membership/metadata_limiter.h"
+#include "cluster/metadata/metadata_limiter.h"
 
 #include <gmock/gmock.h>
 
@@ -11,13 +11,14 @@ using testing::ElementsAre;
 
 class MetadataLimiterTest : public testing::Test {
  protected:
-  void Write(MetadataStore& store, const std::string& key) {
-    store.ExecuteTransaction({.writes = {{key, "value of " + key}}}, [this, key](const auto& response) {
-      outcomes_.push_back(response ? key : std::string(GetName(response.GetError().code)));
-    });
+  void Write(MetadataPriority priority, const std::string& key) {
+    limiter_.ExecuteTransaction(
+        {.writes = {{key, "value of " + key}}, .priority = priority}, [this, key](const auto& response) {
+          outcomes_.push_back(response ? key : std::string(GetName(response.GetError().code)));
+        });
   }
   void Read(const std::string& key) {
-    limiter_.GetBackgroundStore().ExecuteTransaction({.reads = {{key}}}, [this](const auto& response) {
+    limiter_.ExecuteTransaction({.reads = {{key}}}, [this](const auto& response) {
       const std::vector<MetadataEntry>& entries = response->reads.at(0);
       outcomes_.push_back(entries.empty() ? "absent" : entries.front().value);
     });
@@ -34,7 +35,7 @@ class MetadataLimiterTest : public testing::Test {
 
 TEST_F(MetadataLimiterTest, NodeOfSmallClusterKeepsFewTransactionsInFlight) {
   node_count_ = 5;
-  for (int count = 0; count < 200; ++count) Write(limiter_.GetBackgroundStore(), "a");
+  for (int count = 0; count < 200; ++count) Write(MetadataPriority::kNormal, "a");
   world_.RunFor(2ms);
   EXPECT_EQ(outcomes_.size(), MetadataLimiter::kMaxWindow);
   world_.RunFor(100ms);
@@ -42,9 +43,9 @@ TEST_F(MetadataLimiterTest, NodeOfSmallClusterKeepsFewTransactionsInFlight) {
 }
 
 TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {
-  Write(limiter_.GetBackgroundStore(), "a");
-  Write(limiter_.GetBackgroundStore(), "b");
-  Write(limiter_.GetUrgentStore(), "c");
+  Write(MetadataPriority::kNormal, "a");
+  Write(MetadataPriority::kNormal, "b");
+  Write(MetadataPriority::kUrgent, "c");
   for (const char* key : {"a", "b", "c"}) Read(key);
   world_.RunFor(1s);
   EXPECT_THAT(outcomes_, ElementsAre("a", "c", "value of a", "absent", "value of c", "b"));
@@ -52,7 +53,7 @@ TEST_F(MetadataLimiterTest, BackgroundWritesWaitForUrgentOnesAndForReads) {
 }
 
 TEST_F(MetadataLimiterTest, MergesSixteenDistinctReads) {
-  Write(limiter_.GetUrgentStore(), "19");
+  Write(MetadataPriority::kUrgent, "19");
   for (int count = 0; count < 200; ++count) Read(std::to_string(count % 20));
   world_.RunFor(1s);
   EXPECT_EQ(std::ranges::count(outcomes_, "absent"), 190);
@@ -62,11 +63,11 @@ TEST_F(MetadataLimiterTest, MergesSixteenDistinctReads) {
 
 TEST_F(MetadataLimiterTest, TimeoutFreesWindowAndExpiredTransactionIsNeverSent) {
   world_.GetMetadataService().SetAvailable(false);
-  for (const char* key : {"a", "b"}) Write(limiter_.GetUrgentStore(), key);
+  for (const char* key : {"a", "b"}) Write(MetadataPriority::kUrgent, key);
   world_.RunFor(700ms);
   EXPECT_THAT(outcomes_, ElementsAre("unavailable"));
   world_.GetMetadataService().SetAvailable(true);
-  Write(limiter_.GetUrgentStore(), "c");
+  Write(MetadataPriority::kUrgent, "c");
   world_.RunFor(1s);
   EXPECT_THAT(outcomes_, ElementsAre("unavailable", "timeout", "c"));
   EXPECT_EQ(CountTransactions(), 1);

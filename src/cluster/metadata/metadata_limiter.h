@@ -8,11 +8,11 @@
 
 namespace ronde {
 
-// Bounds the transactions that one node has in flight to its share of what etcd answers in time. When a zone
-// of a large cluster fails, the nodes would otherwise queue ten seconds of work in etcd, all of which times
+// Bounds the transactions that one node has in flight to its share of what etcd answers in time, for when the
+// nodes use etcd without a proxy. They would otherwise queue ten seconds of work in etcd, all of which times
 // out and is sent again. Transactions wait here instead, where reads merge into one transaction, and where
 // one that expires has cost etcd nothing.
-class MetadataLimiter {
+class MetadataLimiter final : public MetadataStore {
  public:
   // Of the whole cluster: about 0.2 s of etcd's writes.
   static constexpr size_t kClusterWindow = 1024;
@@ -25,10 +25,12 @@ class MetadataLimiter {
   MetadataLimiter(Scheduler& scheduler, MetadataStore& store, Counters& counters,
                   std::function<size_t()> get_node_count);
 
-  // For transactions that live video waits for.
-  MetadataStore& GetUrgentStore() { return urgent_store_; }
-  // Its writes and scans wait for all other transactions.
-  MetadataStore& GetBackgroundStore() { return background_store_; }
+  // Reads and urgent writes go before the other writes and scans.
+  void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
+  Registration WatchPrefix(std::string prefix,
+                           std::function<void(const MetadataChanges&)> callback) override {
+    return store_.WatchPrefix(std::move(prefix), std::move(callback));
+  }
 
  private:
   struct Request {
@@ -37,21 +39,6 @@ class MetadataLimiter {
     Timestamp expiry_time;
   };
   using Queue = std::deque<Request>;
-
-  class Store final : public MetadataStore {
-   public:
-    Store(MetadataLimiter& limiter, Queue& queue) : limiter_(limiter), queue_(queue) {}
-
-    void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
-    Registration WatchPrefix(std::string prefix,
-                             std::function<void(const MetadataChanges&)> callback) override {
-      return limiter_.store_.WatchPrefix(std::move(prefix), std::move(callback));
-    }
-
-   private:
-    MetadataLimiter& limiter_;
-    Queue& queue_;
-  };
 
   void SendRequests();
   void SendMergedReads();
@@ -65,8 +52,6 @@ class MetadataLimiter {
   Queue urgent_queue_;
   Queue read_queue_;
   Queue background_queue_;
-  Store urgent_store_{*this, urgent_queue_};
-  Store background_store_{*this, background_queue_};
   size_t in_flight_count_ = 0;
   Timer timer_;
   CallbackGuard guard_;

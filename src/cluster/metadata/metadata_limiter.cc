@@ -1,4 +1,4 @@
-#include "cluster/membership/metadata_limiter.h"
+#include "cluster/metadata/metadata_limiter.h"
 
 #include <fmt/format.h>
 
@@ -29,11 +29,11 @@ MetadataLimiter::MetadataLimiter(Scheduler& scheduler, MetadataStore& store, Cou
       get_node_count_(std::move(get_node_count)),
       timer_(scheduler, [this] { HandleTimeouts(); }) {}
 
-void MetadataLimiter::Store::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
-  Queue& queue = IsMergeable(transaction) ? limiter_.read_queue_ : queue_;
-  queue.push_back(
-      {std::move(transaction), std::move(callback), limiter_.scheduler_.GetNow() + kQueueTimeout});
-  limiter_.SendRequests();
+void MetadataLimiter::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
+  Queue& write_queue = transaction.priority == MetadataPriority::kUrgent ? urgent_queue_ : background_queue_;
+  Queue& queue = IsMergeable(transaction) ? read_queue_ : write_queue;
+  queue.push_back({std::move(transaction), std::move(callback), scheduler_.GetNow() + kQueueTimeout});
+  SendRequests();
 }
 
 void MetadataLimiter::SendRequests() {

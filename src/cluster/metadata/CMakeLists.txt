@@ -1,0 +1,1 @@
+ronde_add_module(metadata DEPENDS ronde_membership TEST_DEPENDS ronde_simulated_io ronde_metadata_checker)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "base/io/metadata_store.h"
+#include "base/units.h"
+#include "cluster/membership/message.h"
+
+// Messages between a node and the metadata proxies. docs/develop/metadata-proxy.md specifies the protocol.
+
+namespace ronde {
+
+// A request that has waited this long in a proxy fails without reaching etcd.
+inline constexpr TimeDelta kProxyQueueTimeout = 500ms;
+// A watch request without a change is answered after this time.
+inline constexpr TimeDelta kWatchPollDuration = 1s;
+
+struct ProxyProbe {
+  static constexpr MessageType kType{"metadata.probe", Lane::kUnreliable};
+};
+
+struct ProxyStatus {
+  static constexpr MessageType kType{"metadata.status", Lane::kUnreliable};
+
+  bool is_current = false;  // The proxy's cache has recently caught up with etcd.
+  RONDE_SERIALIZE(is_current)
+};
+
+struct ProxyTransactionRequest {
+  static constexpr MessageType kType{"metadata.transaction", Lane::kControl};
+  using Response = MetadataResponse;
+
+  MetadataTransaction transaction;
+  RONDE_SERIALIZE(transaction)
+};
+
+// The state that a watcher has. It is valid at every proxy.
+struct WatchPosition {
+  std::string generation;  // The value of the generation key.
+  Revision revision = 0;   // Zero before the first snapshot.
+
+  RONDE_SERIALIZE(generation, revision)
+};
+
+struct ProxyWatchResponse {
+  std::string generation;
+  MetadataChanges changes;
+
+  RONDE_SERIALIZE(generation, changes)
+};
+
+// A long poll, so that a proxy keeps no state for a watcher and a lost message loses no change.
+struct ProxyWatchRequest {
+  static constexpr MessageType kType{"metadata.watch", Lane::kControl};
+  using Response = ProxyWatchResponse;
+
+  std::string prefix;
+  WatchPosition position;
+  RONDE_SERIALIZE(prefix, position)
+};
+
+}  // namespace ronde

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <map>
+
+#include "base/counters.h"
+#include "base/io/metadata_store.h"
+#include "base/io/timer.h"
+#include "cluster/metadata/request_pacer.h"
+
+namespace ronde {
+
+// Commits transactions in batches, by priority, with a bounded number in flight. The transactions of a batch
+// commute, so the result is that of any serial order.
+class TransactionBatcher {
+ public:
+  // The references must outlive this object. Its destruction ends the callbacks.
+  TransactionBatcher(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters);
+
+  // `transaction` is valid. `callback` must not destroy this object.
+  void AddTransaction(MetadataTransaction transaction, MetadataStore::Callback callback);
+
+ private:
+  struct Request {
+    MetadataTransaction transaction;
+    MetadataStore::Callback callback;
+    Timestamp expiry_time;
+  };
+  using Queue = std::list<Request>;
+  class Batch;
+
+  void ProcessQueues();
+  void ExpireRequests();
+  // Returns when the window and the pacer allow the next batch.
+  Timestamp GetNextSendTime();
+  void SendBatch();
+
+  Scheduler& scheduler_;
+  BatchMetadataStore& store_;
+  Counters& counters_;
+  std::array<Queue, 3> queues_;  // By MetadataPriority.
+  size_t queued_count_ = 0;
+  // When each unanswered batch leaves the window, by its sequence number.
+  std::map<uint64_t, Timestamp> window_;
+  uint64_t batch_count_ = 0;
+  RequestPacer pacer_;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(metadata_checker DEPENDS ronde_io)
