@@ -17,8 +17,10 @@ export class Cluster {
   browsers = [];
   #process;
 
-  static async start(testContext, upArguments = []) {
+  /** `archive` holds a data directory to start from. */
+  static async start(testContext, upArguments = [], archive = undefined) {
     const cluster = new Cluster();
+    if (archive) execFileSync("tar", ["--extract", "--file", archive], { cwd: cluster.directory });
     testContext.after(async () => {
       await Promise.all(cluster.browsers.map((browser) => browser.close()));
       await cluster.interrupt();

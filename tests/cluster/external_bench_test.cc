@@ -32,7 +32,7 @@ class ExternalBenchTest : public testing::Test {
                              .encoder_kind = EncoderKind::kSynthetic,
                              .burn_ns_per_pixel = 1,
                              .enable_thinned_calls = true,
-                             .ronde_executable = RONDE_EXECUTABLE});
+                             .ronde_executable = GetExecutable()});
     ASSERT_TRUE(result) << result.GetError().message;
     cluster = *std::move(result);
     options.external_cluster = {cluster->GetHttpAddresses(), cluster->GetKeys(), cluster->GetSipAddresses()};
@@ -41,6 +41,22 @@ class ExternalBenchTest : public testing::Test {
   Result<BenchResult> RunWorkload(std::string_view text, const ProgressCallback& on_progress = {}) {
     return RunBench(*CreateRunPlan(*ParseWorkload(text, "workload.toml")), options, on_progress);
   }
+
+  Result<BenchResult> RunWorkloadAndKillEncoder() {
+    options.faults_path = directory.GetPath() / "faults.toml";
+    bool is_killed = false;
+    return RunWorkload(kWorkload, [&](const RunProgress&) {
+      if (std::exchange(is_killed, true)) return;
+      const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
+      cluster->KillNode(1);
+      EXPECT_TRUE(
+          WriteWholeFile(*options.faults_path,
+                         fmt::format("faults = [{{ action = 'kill_node', nodes = [1], start_unix_s = {} }}]",
+                                     unix_time.count())));
+    });
+  }
+
+  virtual std::filesystem::path GetExecutable() { return RONDE_EXECUTABLE; }
 
   std::string GetRunError(std::string_view text = kWorkload) {
     const Result<BenchResult> result = RunWorkload(text);
@@ -53,17 +69,7 @@ class ExternalBenchTest : public testing::Test {
 };
 
 TEST_F(ExternalBenchTest, JudgesFailoverByFaultFile) {
-  options.faults_path = directory.GetPath() / "faults.toml";
-  bool is_killed = false;
-  Result<BenchResult> result = RunWorkload(kWorkload, [&](const RunProgress&) {
-    if (std::exchange(is_killed, true)) return;
-    const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
-    cluster->KillNode(1);
-    EXPECT_TRUE(
-        WriteWholeFile(*options.faults_path,
-                       fmt::format("faults = [{{ action = 'kill_node', nodes = [1], start_unix_s = {} }}]",
-                                   unix_time.count())));
-  });
+  Result<BenchResult> result = RunWorkloadAndKillEncoder();
   ASSERT_TRUE(result) << result.GetError().message;
   const RunReport report = CreateRunReport(result->history);
   EXPECT_TRUE(report.is_successful) << report.summary;
@@ -71,6 +77,27 @@ TEST_F(ExternalBenchTest, JudgesFailoverByFaultFile) {
   ASSERT_TRUE(SetExternalFaults(TomlReader::ParseDocument("", "empty.toml"), result->history));
   const RunReport report_without_faults = CreateRunReport(result->history);
   EXPECT_FALSE(report_without_faults.is_successful) << report_without_faults.summary;
+}
+
+// The odd nodes and monitors run a build whose messages and records have one more field.
+class TwoReleasesTest : public ExternalBenchTest {
+ protected:
+  std::filesystem::path GetExecutable() override {
+    const std::filesystem::path script = directory.GetPath() / "select_release";
+    EXPECT_TRUE(WriteWholeFile(script,
+                               "#!/bin/sh\ncase $* in *[13].toml) exec '" RONDE_NEXT_EXECUTABLE
+                               "' \"$@\" ;; esac\n"
+                               "exec '" RONDE_EXECUTABLE "' \"$@\"\n",
+                               0755));
+    return script;
+  }
+};
+
+TEST_F(TwoReleasesTest, KeepPromisesWhenEncoderFailsOver) {
+  const Result<BenchResult> result = RunWorkloadAndKillEncoder();
+  ASSERT_TRUE(result) << result.GetError().message;
+  const RunReport report = CreateRunReport(result->history);
+  EXPECT_TRUE(report.is_successful) << report.summary;
 }
 
 TEST_F(ExternalBenchTest, MergesTwoGeneratorsWithThinnedCalls) {

@@ -9,9 +9,9 @@ function(add_mutated_source name file original replacement)
   file(GENERATE OUTPUT ${prefix}.cmake
        CONTENT "set(original [=[${original}]=])\nset(replacement [=[${replacement}]=])\n")
   add_custom_command(
-    OUTPUT ${name}.cc DEPENDS ${input} ${prefix}.cmake mutate.cmake
+    OUTPUT ${name}.cc DEPENDS ${input} ${prefix}.cmake ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/mutate.cmake
     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${prefix}.cc -DMUTATION=${prefix}.cmake -P
-            ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
+            ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/mutate.cmake)
 endfunction()
 
 # Links the objects of the executable `target` with the mutated sources that follow it. Those define every symbol of
