@@ -212,9 +212,9 @@ TEST(ReleasedFormatsTest, HistoryGivesFiguresOfItsReport) {
   const boost::json::value actual = CheckHistory(ReadFixture("history/history.bin"));
   for (const auto& figure : expected.as_object())
     EXPECT_TRUE(actual.as_object().contains(figure.key())) << figure.key();
-  for (const char* path :
-       {"/participants", "/served_share", "/forward_delay_ms", "/join_ms", "/resume_ms/count", "/keyframe_requests",
-        "/encoder/slots_mean", "/recording/segments_saved", "/recording/gap_ms", "/backbone_mbps"})
+  for (const char* path : {"/participants", "/served_share", "/forward_delay_ms", "/join_ms",
+                           "/resume_ms/count", "/keyframe_requests", "/encoder/slots_mean",
+                           "/recording/segments_saved", "/recording/gap_ms", "/backbone_mbps"})
     EXPECT_EQ(actual.at_pointer(path), expected.at_pointer(path)) << path;
 }
 
