@@ -182,10 +182,17 @@ bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
   return IsControlMajority(FindEvents(RemovesHosts, time, time));
 }
 
+// A node that has returned registers once the control hosts have had a quorum for the time of an election.
+int ClusterTimeline::CountUnregisteredNodes(RunTime time) const {
+  RunTime start = time - kElectionAllowance;
+  while (start > RunTime() && IsControlMajority(FindEvents(RemovesHosts, start, start + kElectionAllowance))) start -= kSlotUsageStep;
+  return FindNodes(RemovesHosts, start, time).size();
+}
+
 bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
   const auto are_both_absent = [&](RunTime time) {
     return IsControlMajorityAbsent(time) &&
-           2 * CountAbsentNodes(time) >= history_.plan.workload.cluster.node_count;
+           2 * CountUnregisteredNodes(time) >= history_.plan.workload.cluster.node_count;
   };
   const auto holds_from = [&](RunTime time) {
     if (start <= time && time <= end && are_both_absent(time)) return true;

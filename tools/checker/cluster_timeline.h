@@ -52,7 +52,7 @@ class ClusterTimeline {
   // both are back, or the end of the run. With `has_overlapping_faults`, each further fault that can
   // interrupt video counts like the end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
-  // Returns true if, at some time of the interval, both the monitors' majority and half the nodes are absent.
+  // Returns true if, at some time of the interval, the monitors' majority is absent and half the nodes are absent or have not registered since their return.
   // The remaining nodes cannot tell that from being cut off, and must stop writing. That lasts up to 1 s
   // beyond the monitors' return.
   bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
@@ -67,6 +67,7 @@ class ClusterTimeline {
 
   std::vector<const NodeEventRecord*> FindEvents(EventFilter filter, RunTime start, RunTime end) const;
   std::set<NodeId> FindNodes(EventFilter filter, RunTime start, RunTime end) const;
+  int CountUnregisteredNodes(RunTime time) const;
   bool IsControlMajorityAbsent(RunTime time) const;
   bool IsOutage(RunTime time) const;
   SlotUsage SumSlotUsage(RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const;

@@ -18,6 +18,12 @@ constexpr TimeDelta kAutomaticStopDeadline = 90s;
 // A longer interval without a frame is a hole, which needs a gap marker.
 constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
 
+// A node hands its renditions over when it drains, and when it cannot reach etcd while a monitor can.
+bool CanCauseHandover(EventAction action) {
+  return action == EventAction::kDrainNode || action == EventAction::kPartitionMetadata || action == EventAction::kStallWatch ||
+         action == EventAction::kPartitionControl || action == EventAction::kImpairMetadata;
+}
+
 bool IsIntact(const ReadSegmentRecord& segment) {
   return segment.read_error.empty() && segment.corrupt_frame_count == 0 && !segment.frames.empty() &&
          segment.frames.size() == segment.listing.frame_count;
@@ -173,8 +179,8 @@ class RecordingInspector {
   bool IsLosslessHandover(const RecordedFrameRecord& last, const RecordedFrameRecord& first) const {
     const bool was_drained =
         std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
-          return call_.plan.events[event.event_index].definition.action == EventAction::kDrainNode &&
-                 std::ranges::count(event.node_ids, last.writer.id) > 0;
+          return CanCauseHandover(call_.plan.events[event.event_index].definition.action) &&
+                 (event.node_ids.empty() || std::ranges::count(event.node_ids, last.writer.id) > 0);
         });
     const auto output = call_.GetRenditionOutputs().find({kMainComposite, last.epoch});
     const bool is_tail_missing =

@@ -18,12 +18,16 @@ bool ChangesPath(const FrameGap& gap) {
            gap.next_frame->stream->epoch != gap.previous_frame->stream->epoch));
 }
 
+RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
+  return cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) + kResumeDeadline;
+}
+
 // Where faults may overlap, an impaired link is one more fault. It explains an interval without video only if
 // it began before the resume deadline, and the interval ends within the link's recovery allowance.
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
   return viewer.call.plan.workload.has_overlapping_faults &&
-         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, start + kResumeDeadline) &&
+         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, GetResumeDeadline(viewer.call.cluster, start)) &&
          viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
 }
 
@@ -104,8 +108,7 @@ bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource>
 void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
                        RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
   const ClusterTimeline& cluster = viewer.call.cluster;
-  const RunTime deadline =
-      cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) + kResumeDeadline;
+  const RunTime deadline = GetResumeDeadline(cluster, fault_time);
   const std::optional<RunTime> resume_time = FindResumeTime(viewer, subscription.source, gap);
   const RunTime end_time = resume_time.value_or(gap.end);
   // The subscription ended before its deadline, so the outcome is unknown.

@@ -95,6 +95,24 @@ void OutageLease::HandleReport(const MessageSender& sender, const OutageReport& 
   UpdateExpiryTime();
 }
 
+size_t OutageLease::GetSampleSize() const {
+  const bool has_shrunk = shrink_time_ > *monitor_client_.GetRenewalTime() - kRevokedPeerRetention;
+  return std::max(sample_.size(), has_shrunk ? std::min(peak_view_size_, kPeerSampleSize) : 0);
+}
+
+// A majority's window has a lower end because peers with an old renewal may have been revoked, and the rest may
+// then attest. With reports from all peers there is no rest. This keeps the lease of a node that renewed once
+// more than the others, in a moment between two outages.
+Timestamp OutageLease::ComputeUnanimousExpiryTime() const {
+  if (reports_.size() + 1 < GetSampleSize()) return Timestamp::min();
+  Timestamp send_time = scheduler_.GetNow();
+  for (const auto& [peer, outage] : reports_) {
+    if (outage.max_renewal_time > *monitor_client_.GetRenewalTime() + kOutageWindow) return Timestamp::min();
+    send_time = std::min(send_time, outage.probe_send_time);
+  }
+  return send_time + kLeaseDuration;
+}
+
 Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
   const auto is_in_window = [&](Timestamp min_time, Timestamp max_time) {
     return min_time >= window_start_time && max_time <= window_start_time + kOutageWindow;
@@ -105,10 +123,8 @@ Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
       send_times.push_back(outage.probe_send_time);
   }
   const Timestamp renewal_time = *monitor_client_.GetRenewalTime();
-  const size_t recent_size =
-      shrink_time_ > renewal_time - kRevokedPeerRetention ? std::min(peak_view_size_, kPeerSampleSize) : 0;
   // The local node completes the majority.
-  const size_t required_count = std::max(sample_.size(), recent_size) / 2;
+  const size_t required_count = GetSampleSize() / 2;
   if (send_times.size() < required_count || !is_in_window(renewal_time, renewal_time))
     return Timestamp::min();
   std::ranges::sort(send_times, std::greater());
@@ -116,7 +132,7 @@ Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
 }
 
 void OutageLease::UpdateExpiryTime() {
-  Timestamp expiry_time = ComputeExpiryTime(*monitor_client_.GetRenewalTime());
+  Timestamp expiry_time = std::max(ComputeUnanimousExpiryTime(), ComputeExpiryTime(*monitor_client_.GetRenewalTime()));
   for (const auto& [peer, outage] : reports_) {
     expiry_time = std::max(expiry_time, ComputeExpiryTime(outage.min_renewal_time));
   }

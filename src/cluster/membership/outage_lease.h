@@ -39,6 +39,9 @@ class OutageLease {
   // The expiry time by the peers whose last renewal is in the outage window that starts at
   // `window_start_time`.
   Timestamp ComputeExpiryTime(Timestamp window_start_time) const;
+  Timestamp ComputeUnanimousExpiryTime() const;
+  // With the recently revoked nodes, which count as silent.
+  size_t GetSampleSize() const;
   void UpdateExpiryTime();
 
   const Membership& membership_;

@@ -61,6 +61,18 @@ TEST(OutageLeaseTest, KeepsEveryLeaseThroughControlPlaneOutageAndRestart) {
   }
 }
 
+TEST(OutageLeaseTest, KeepsLeaseOfNodeThatReachedMonitorsForLongerThanAllOthers) {
+  MembershipTestCluster cluster(5);
+  for (const size_t index : {1, 2, 3, 4}) {
+    for (const auto& monitor : cluster.monitors)
+      cluster.world.GetNetwork().SetPartitioned(cluster.nodes[index].host, monitor.host, true);
+  }
+  cluster.RunFor(1s);
+  cluster.SetControlPlaneRunning(false);
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
 TEST(OutageLeaseTest, EndsForNodeThatIsCutOffDuringOutageAndReturnsWithItsPeers) {
   MembershipTestCluster cluster(5);
   cluster.SetControlPlaneRunning(false);
