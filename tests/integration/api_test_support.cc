@@ -59,49 +59,50 @@ ScriptedParticipant::ScriptedParticipant(simulation::SimulatedHost& host, const 
 void ScriptedParticipant::Connect(int index, bool uses_join_token) {
   guard_.CancelCallbacks();
   connection_.reset();
-  web_socket_.reset();
+  signalling_.reset();
   last_messages_.clear();
   node_index = index;
   is_open = true;
-  host_.ConnectWebSocket(
-      endpoints_.http_addresses.at(index), "/v1/signal", 500ms,
-      guard_.Bind([this, uses_join_token](Result<std::unique_ptr<WebSocket>> web_socket) {
-        is_open = web_socket.IsOk();
-        if (!is_open) return;
-        web_socket_ = *std::move(web_socket);
-        web_socket_->SetCallbacks(
-            {std::bind_front(&ScriptedParticipant::HandleMessage, this), [this] { is_open = false; }});
-        SendJoin(uses_join_token || resume_token_.empty());
-      }));
+  host_.ConnectWebSocket(endpoints_.http_addresses.at(index), "/v1/signal", 500ms,
+                         guard_.Bind([this, uses_join_token](Result<std::unique_ptr<WebSocket>> web_socket) {
+                           is_open = web_socket.IsOk();
+                           if (is_open)
+                             SendJoin(*std::move(web_socket), uses_join_token || resume_token_.empty());
+                         }));
 }
 
-void ScriptedParticipant::SendJoin(bool uses_join_token) {
+void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool uses_join_token) {
   std::vector<OfferedTrack> tracks = has_sources ? ListSendingTracks() : std::vector<OfferedTrack>();
   tracks.push_back({MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}});
-  offer_.emplace(host_, GetDtlsContext(), tracks);
-  json::object join = json::parse(R"({"type": "join", "version": 1, "view": {"layout": "main"}, "sources": [
-      {"kind": "microphone", "mid": "0"},
-      {"kind": "camera", "mid": "1", "layers": [{"width": 320, "height": 180, "frame_rate": 15, "bitrate_kbps": 100}]}]})")
-                          .as_object();
-  if (!has_sources) join["sources"] = json::array();
-  join["sdp"] = offer_->GetSdp();
-  if (uses_join_token) {
-    join["token"] = join_token;
-  } else {
-    join["resume"] = {{"token", resume_token_}, {"generation", ++generation_}};
+  JoinMessage join{
+      .token = join_token, .layout = "main", .sdp = offer_.emplace(host_, GetDtlsContext(), tracks).GetSdp()};
+  if (has_sources)
+    join.sources = {{SourceKind::kMicrophone, 0},
+                    {SourceKind::kCamera, 1, {{320, 180, 15, 1, DataRate::FromKbps(100)}}}};
+  if (!uses_join_token) {
+    join.resume_token = resume_token_;
+    join.generation = ++generation_;
   }
-  SendMessage(json::serialize(join));
+  signalling_.emplace(
+      std::move(web_socket), join,
+      SignallingConnection::Callbacks{
+          .on_message =
+              [this](const json::value& message) {
+                last_messages_[std::string(message.at("type").as_string())] = message;
+              },
+          .on_resume_token = [this](const std::string& token, const auto&) { resume_token_ = token; },
+          .on_joined = std::bind_front(&ScriptedParticipant::AcceptAnswer, this),
+          .on_failed =
+              [this](const std::string& reason) {
+                EXPECT_EQ(reason, "websocket closed");
+                is_open = false;
+              }});
   if (!pipelined_message.empty()) SendMessage(pipelined_message);
 }
 
-void ScriptedParticipant::HandleMessage(std::string_view text) {
-  const json::value message = json::parse(text);
-  last_messages_[std::string(message.at("type").as_string())] = message;
-  if (const json::value* token = message.as_object().if_contains("resume_token"))
-    resume_token_ = token->as_string();
-  if (message.at("type") != "joined") return;
+void ScriptedParticipant::AcceptAnswer(const SignallingConnection::Joined& joined) {
   socket_ = host_.BindDatagramSocket();
-  connection_ = *offer_->AcceptAnswer(message.at("sdp").as_string(), *socket_, counters_, {}, {});
+  connection_ = *offer_->AcceptAnswer(joined.sdp, *socket_, counters_, {}, {});
 }
 
 json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {

@@ -7,6 +7,7 @@
 #include "base/io/webhook_transport.h"
 #include "rtc/webrtc/client_offer.h"
 #include "tests/integration/openapi_test_support.h"
+#include "tools/signalling_client/signalling_connection.h"
 #include "tools/simulator/simulated_cluster.h"
 
 namespace ronde::tools {
@@ -19,7 +20,7 @@ class ScriptedParticipant {
 
   // Resumes if it has joined before, unless `uses_join_token`.
   void Connect(int node_index, bool uses_join_token = false);
-  void SendMessage(std::string text) { web_socket_->SendMessage(std::move(text)); }
+  void SendMessage(std::string text) { signalling_->SendMessage(std::move(text)); }
   // Null if the current connection has had no such message.
   boost::json::value FindLastMessage(std::string_view type) const;
   bool IsInCall() const { return is_open && !FindLastMessage("call").is_null(); }
@@ -32,8 +33,8 @@ class ScriptedParticipant {
   std::string pipelined_message;
 
  private:
-  void SendJoin(bool uses_join_token);
-  void HandleMessage(std::string_view text);
+  void SendJoin(std::unique_ptr<WebSocket> web_socket, bool uses_join_token);
+  void AcceptAnswer(const SignallingConnection::Joined& joined);
 
   simulation::SimulatedHost& host_;
   const ClusterEndpoints& endpoints_;
@@ -41,7 +42,7 @@ class ScriptedParticipant {
   std::string resume_token_;
   uint32_t generation_ = 1;
   std::map<std::string, boost::json::value, std::less<>> last_messages_;
-  std::unique_ptr<WebSocket> web_socket_;
+  std::optional<SignallingConnection> signalling_;
   std::optional<ClientOffer> offer_;
   std::unique_ptr<DatagramSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;

@@ -17,7 +17,7 @@
 #include "rtc/srtp/srtp_receiver.h"
 #include "rtc/srtp/srtp_sender.h"
 #include "rtc/webrtc/webrtc_transport.h"
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {
@@ -111,8 +111,8 @@ class BareForwarder final : public HttpService, private WebRtcTransport {
         slots.erase(slot);
       }
     }
-    subscriber.web_socket->SendMessage(boost::json::serialize(
-        boost::json::object{{"type", "joined"}, {"sdp", subscriber.offer.answer_sdp}}));
+    subscriber.web_socket->SendMessage(boost::json::serialize(boost::json::object{
+        {"type", "joined"}, {"participant_id", 0}, {"node_id", 0}, {"sdp", subscriber.offer.answer_sdp}}));
   }
 
   void ReceiveDatagram(const SocketAddress& address, MutableByteView datagram) {

@@ -2,13 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/json/serialize.hpp>
-
 #include "media/model/audio_packet.h"
 #include "platform/event_loop.h"
 #include "rtc/rtp/rtp_time.h"
-#include "tools/loadgen/client_media.h"
-#include "tools/loadgen/json_fields.h"
 #include "tools/loadgen/speech_payload.h"
 
 namespace ronde::tools {
@@ -99,40 +95,23 @@ LoadClient::LoadClient(const Environment& environment, const SocketAddress& serv
       audio_timer_(environment.scheduler, [this] { SendAudioPacket(); }) {
   if (member_.camera) video_.emplace(Codec::kVp8, *member_.camera, member_.seed);
   start_timer_.StartAfter(TimeDelta(environment.scheduler.GenerateRandom() % kMaxStartDelay.count()));
-  environment.network.ConnectWebSocket(server, "/v1/signal", kConnectTimeout,
-                                       [this](Result<std::unique_ptr<WebSocket>> web_socket) {
-                                         web_socket_ = TakeValue(std::move(web_socket));
-                                         SendJoin();
-                                       });
+  environment.network.ConnectWebSocket(
+      server, "/v1/signal", kConnectTimeout,
+      [this](Result<std::unique_ptr<WebSocket>> web_socket) { SendJoin(TakeValue(std::move(web_socket))); });
 }
 
-void LoadClient::SendJoin() {
-  const auto handle_message = [this](const boost::json::value& message) {
-    const std::string type = GetString(message, "type");
-    if (type == "joined") AcceptAnswer(GetString(message, "sdp"));
-    if (type == "error") ExitWithError(GetString(message, "message"));
-  };
-  web_socket_->SetCallbacks({[handle_message](std::string_view text) {
-                               if (const Status status = ReadJson(text, handle_message); !status)
-                                 ExitWithError(status.GetError().message);
-                             },
-                             [] { ExitWithError("the server closed the WebSocket"); }});
-  boost::json::array sources;
-  if (member_.camera) {
-    boost::json::array layers;
-    layers.emplace_back(DescribeLayer(*member_.camera));
-    sources.push_back({{"kind", "camera"}, {"mid", "0"}, {"enabled", true}, {"layers", layers}});
-  }
-  if (member_.has_microphone)
-    sources.push_back({{"kind", "microphone"}, {"mid", std::to_string(sources.size())}, {"enabled", true}});
+void LoadClient::SendJoin(std::unique_ptr<WebSocket> web_socket) {
   // Ronde ignores `call_id` and `call_size`. The other servers answer once the whole call has joined.
-  web_socket_->SendMessage(boost::json::serialize(boost::json::object{{"type", "join"},
-                                                                      {"version", 1},
-                                                                      {"token", member_.token},
-                                                                      {"sdp", offer_.GetSdp()},
-                                                                      {"sources", sources},
-                                                                      {"call_id", member_.call_id},
-                                                                      {"call_size", member_.call_size}}));
+  JoinMessage join{.token = member_.token,
+                   .sdp = offer_.GetSdp(),
+                   .other_fields = {{"call_id", member_.call_id}, {"call_size", member_.call_size}}};
+  if (member_.camera) join.sources.push_back({SourceKind::kCamera, 0, {*member_.camera}});
+  if (member_.has_microphone) join.sources.push_back({SourceKind::kMicrophone, member_.camera ? 1 : 0});
+  signalling_.emplace(
+      std::move(web_socket), join,
+      SignallingConnection::Callbacks{.on_joined = [this](const auto& joined) { AcceptAnswer(joined.sdp); },
+                                      .on_error = [](const auto& error) { ExitWithError(error.message); },
+                                      .on_failed = ExitWithError});
 }
 
 void LoadClient::AcceptAnswer(std::string_view sdp) {

@@ -7,6 +7,7 @@
 #include "base/io/timer.h"
 #include "media/stamp/synthetic_video_stream.h"
 #include "rtc/webrtc/client_offer.h"
+#include "tools/signalling_client/signalling_connection.h"
 
 namespace ronde::tools {
 
@@ -59,7 +60,7 @@ class LoadClient {
   LoadClient(const Environment& environment, const SocketAddress& server, LoadMember member);
 
  private:
-  void SendJoin();
+  void SendJoin(std::unique_ptr<WebSocket> web_socket);
   void AcceptAnswer(std::string_view sdp);
   void SendVideoFrame();
   void SendAudioPacket();
@@ -69,7 +70,7 @@ class LoadClient {
   const Environment environment_;
   const LoadMember member_;
   const ClientOffer offer_;
-  std::unique_ptr<WebSocket> web_socket_;
+  std::optional<SignallingConnection> signalling_;
   std::unique_ptr<DatagramSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;
   std::optional<SyntheticVideoStream> video_;

@@ -7,8 +7,8 @@
 
 #include "platform/http_client.h"
 #include "platform/native_address.h"
-#include "tools/loadgen/json_fields.h"
 #include "tools/loadgen/node_sampler.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

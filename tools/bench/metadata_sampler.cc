@@ -1,7 +1,7 @@
 #include "tools/bench/metadata_sampler.h"
 
 #include "platform/etcd_messages.h"
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

@@ -185,7 +185,8 @@ bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
 // A node that has returned registers once the control hosts have had a quorum for the time of an election.
 int ClusterTimeline::CountUnregisteredNodes(RunTime time) const {
   RunTime start = time - kElectionAllowance;
-  while (start > RunTime() && IsControlMajority(FindEvents(RemovesHosts, start, start + kElectionAllowance))) start -= kSlotUsageStep;
+  while (start > RunTime() && IsControlMajority(FindEvents(RemovesHosts, start, start + kElectionAllowance)))
+    start -= kSlotUsageStep;
   return FindNodes(RemovesHosts, start, time).size();
 }
 

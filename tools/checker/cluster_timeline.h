@@ -52,9 +52,9 @@ class ClusterTimeline {
   // both are back, or the end of the run. With `has_overlapping_faults`, each further fault that can
   // interrupt video counts like the end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
-  // Returns true if, at some time of the interval, the monitors' majority is absent and half the nodes are absent or have not registered since their return.
-  // The remaining nodes cannot tell that from being cut off, and must stop writing. That lasts up to 1 s
-  // beyond the monitors' return.
+  // Returns true if, at some time of the interval, the monitors' majority is absent and half the nodes are
+  // absent or have not registered since their return. The remaining nodes cannot tell that from being cut
+  // off, and must stop writing. That lasts up to 1 s beyond the monitors' return.
   bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
 
   // Sums the latest samples of the nodes that are present and reach etcd.

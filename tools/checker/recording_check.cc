@@ -20,8 +20,9 @@ constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCom
 
 // A node hands its renditions over when it drains, and when it cannot reach etcd while a monitor can.
 bool CanCauseHandover(EventAction action) {
-  return action == EventAction::kDrainNode || action == EventAction::kPartitionMetadata || action == EventAction::kStallWatch ||
-         action == EventAction::kPartitionControl || action == EventAction::kImpairMetadata;
+  return action == EventAction::kDrainNode || action == EventAction::kPartitionMetadata ||
+         action == EventAction::kStallWatch || action == EventAction::kPartitionControl ||
+         action == EventAction::kImpairMetadata;
 }
 
 bool IsIntact(const ReadSegmentRecord& segment) {

@@ -19,7 +19,8 @@ bool ChangesPath(const FrameGap& gap) {
 }
 
 RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
-  return cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) + kResumeDeadline;
+  return cluster.FindOutageEnd(fault_time, fault_time + kResumeDeadline).value_or(fault_time) +
+         kResumeDeadline;
 }
 
 // Where faults may overlap, an impaired link is one more fault. It explains an interval without video only if
@@ -27,7 +28,8 @@ RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
   return viewer.call.plan.workload.has_overlapping_faults &&
-         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance, GetResumeDeadline(viewer.call.cluster, start)) &&
+         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance,
+                               GetResumeDeadline(viewer.call.cluster, start)) &&
          viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
 }
 

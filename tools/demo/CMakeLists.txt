@@ -1,1 +1,1 @@
-ronde_add_module(demo DEPENDS ronde_loadgen ronde_video_codec opus spdlog::spdlog)
+ronde_add_module(demo DEPENDS ronde_signalling_client ronde_webrtc ronde_video_codec opus spdlog::spdlog)

@@ -1,9 +1,6 @@
 #include "tools/demo/demo_camera.h"
 
-#include <boost/json/value.hpp>
-
 #include "media/video_codec/image_encoder.h"
-#include "tools/loadgen/client_media.h"
 
 namespace ronde::tools {
 namespace {
@@ -26,15 +23,7 @@ struct DemoCamera::LayerEncoder {
 
 std::vector<std::string> DemoCamera::ListRids() { return {"q", "h", "f"}; }
 
-boost::json::array DemoCamera::DescribeLayers() {
-  boost::json::array layers;
-  for (const VideoFormat& format : kFormats) {
-    boost::json::object layer = DescribeLayer(format);
-    layer["rid"] = ListRids()[layers.size()];
-    layers.emplace_back(std::move(layer));
-  }
-  return layers;
-}
+std::vector<VideoFormat> DemoCamera::ListFormats() { return {kFormats.begin(), kFormats.end()}; }
 
 DemoCamera::DemoCamera(Scheduler& scheduler, WorkerPool& worker_pool, MediaConnection& connection,
                        int track_index, PictureSource draw_picture)

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <boost/json/array.hpp>
 #include <memory>
 #include <vector>
 
 #include "base/io/timer.h"
 #include "base/io/worker_pool.h"
 #include "base/lifetime.h"
+#include "media/model/source.h"
 #include "media/video_codec/image.h"
 #include "rtc/rtp/media_connection.h"
 
@@ -22,7 +22,7 @@ class DemoCamera {
 
   static std::vector<std::string> ListRids();
   // The `layers` of its entry in a `join` message.
-  static boost::json::array DescribeLayers();
+  static std::vector<VideoFormat> ListFormats();
 
   // Starts to send at once. The references outlive this object.
   DemoCamera(Scheduler& scheduler, WorkerPool& worker_pool, MediaConnection& connection, int track_index,

@@ -2,16 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/json/serialize.hpp>
-#include <boost/json/value_to.hpp>
-
 #include "media/video_codec/test_pattern.h"
-#include "tools/loadgen/json_fields.h"
 
 namespace ronde::tools {
 namespace {
-
-namespace json = boost::json;
 
 constexpr TimeDelta kHandshakeTimeout = 1s;
 constexpr TimeDelta kPingInterval = 250ms;
@@ -44,8 +38,12 @@ void DemoParticipant::Leave() {
   guard_.CancelCallbacks();
   liveness_timer_.Stop();
   reconnect_timer_.Stop();
-  if (session_) session_->web_socket->SendMessage(R"({"type":"leave"})");
-  session_.reset();
+  if (!session_) return;
+  session_->signalling->Leave();
+  // The signalling connection may be on the call stack.
+  session_->camera.reset();
+  session_->microphone.reset();
+  session_->connection.reset();
 }
 
 void DemoParticipant::ConnectToNextServer() {
@@ -61,61 +59,43 @@ void DemoParticipant::ConnectToNextServer() {
 
 void DemoParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket) {
   session_ = std::make_unique<Session>();
-  session_->web_socket = std::move(web_socket);
-  session_->web_socket->SetCallbacks(
-      {.on_message = guard_.Bind([this](std::string_view text) {
-         const Status status = ReadJson(text, std::bind_front(&DemoParticipant::HandleMessage, this));
-         if (!status) ScheduleReconnect(status.GetError().message);
-       }),
-       .on_close = guard_.Bind([this] { ScheduleReconnect("the WebSocket closed"); })});
-
+  JoinMessage join{.token = options_.token, .resume_token = resume_token_, .generation = ++generation_};
   std::vector<OfferedTrack> tracks;
-  json::array sources;
   if (IsPublisher()) {
     tracks = {{MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}},
               {MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}, DemoCamera::ListRids()}};
-    sources.push_back({{"kind", "microphone"}, {"mid", std::to_string(kMicrophoneTrack)}, {"enabled", true}});
-    sources.push_back({{"kind", "camera"},
-                       {"mid", std::to_string(kCameraTrack)},
-                       {"enabled", true},
-                       {"layers", DemoCamera::DescribeLayers()}});
+    join.sources = {{SourceKind::kMicrophone, kMicrophoneTrack},
+                    {SourceKind::kCamera, kCameraTrack, DemoCamera::ListFormats(), DemoCamera::ListRids()}};
   }
-  if (options_.on_composite_frame)
+  if (options_.on_composite_frame) {
     tracks.push_back({MediaKind::kVideo, TrackDirection::kReceive, {Codec::kH264}});
-  session_->offer.emplace(environment_.scheduler, environment_.dtls_context, tracks);
-
-  json::object join = {
-      {"type", "join"}, {"version", 1}, {"sdp", session_->offer->GetSdp()}, {"sources", sources}};
-  join["view"].emplace_object()["layout"] = options_.on_composite_frame ? "composite" : "grid";
-  ++generation_;
-  if (resume_token_.empty()) {
-    join["token"] = options_.token;
-  } else {
-    join["resume"] = {{"token", resume_token_}, {"generation", generation_}, {"positions", json::array()}};
+    join.layout = "composite";
   }
-  session_->web_socket->SendMessage(json::serialize(join));
+  join.sdp = session_->offer.emplace(environment_.scheduler, environment_.dtls_context, tracks).GetSdp();
+  session_->signalling.emplace(std::move(web_socket), join, CreateSignallingCallbacks());
   last_message_time_ = environment_.scheduler.GetNow();
   liveness_timer_.StartPeriodic(kPingInterval);
 }
 
-void DemoParticipant::HandleMessage(const json::value& message) {
-  last_message_time_ = environment_.scheduler.GetNow();
-  const std::string type = GetString(message, "type");
-  if (type == "joined" || type == "resume_token") resume_token_ = GetString(message, "resume_token");
-  if (type == "joined") {
-    AcceptAnswer(GetString(message, "sdp"));
-  } else if (type == "layers") {
-    session_->active_layers = json::value_to<std::vector<bool>>(message.at("active"));
-    if (session_->camera) session_->camera->SetActiveLayers(session_->active_layers);
-  } else if (type == "reconnect" || (type == "error" && GetString(message, "code") == "unavailable")) {
-    ScheduleReconnect("the node is unavailable");
-  } else if (type == "error") {
-    const Error cause{ErrorCode::kPermissionDenied,
-                      fmt::format("the node answered code={}: {}", GetString(message, "code"),
-                                  GetString(message, "message"))};
-    Leave();
-    options_.on_rejected(cause);
-  }
+SignallingConnection::Callbacks DemoParticipant::CreateSignallingCallbacks() {
+  return {.on_message = [this](const auto&) { last_message_time_ = environment_.scheduler.GetNow(); },
+          .on_resume_token = [this](const std::string& token, const auto&) { resume_token_ = token; },
+          .on_joined = [this](const SignallingConnection::Joined& joined) { AcceptAnswer(joined.sdp); },
+          .on_reconnect = [this](const std::string& reason, const auto&) { ScheduleReconnect(reason); },
+          .on_error = std::bind_front(&DemoParticipant::HandleError, this),
+          .on_layers =
+              [this](SourceKind, const std::vector<bool>& active_layers) {
+                session_->active_layers = active_layers;
+                if (session_->camera) session_->camera->SetActiveLayers(active_layers);
+              },
+          .on_failed = std::bind_front(&DemoParticipant::ScheduleReconnect, this)};
+}
+
+void DemoParticipant::HandleError(const SignallingConnection::NodeError& error) {
+  if (error.code == "unavailable") return ScheduleReconnect(error.message);
+  Leave();
+  options_.on_rejected({ErrorCode::kPermissionDenied,
+                        fmt::format("the node answered code={}: {}", error.code, error.message)});
 }
 
 void DemoParticipant::AcceptAnswer(const std::string& sdp) {
@@ -152,13 +132,14 @@ void DemoParticipant::CheckLiveness() {
   if (environment_.scheduler.GetNow() - last_message_time_ > kSilenceTimeout) {
     return ScheduleReconnect("the node does not answer");
   }
-  if (session_->connection) session_->web_socket->SendMessage(R"({"type":"ping"})");
+  if (session_->connection) session_->signalling->SendPing();
 }
 
 // The session may be on the call stack, so the timer destroys it.
 void DemoParticipant::ScheduleReconnect(std::string_view reason) {
   if (IsConnected()) spdlog::warn("participant index={} reconnects: {}", options_.index, reason);
   guard_.CancelCallbacks();
+  if (session_) session_->signalling->IgnoreEvents();
   liveness_timer_.Stop();
   reconnect_timer_.StartAfter(kReconnectDelay);
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <boost/json/value.hpp>
-
 #include "base/io/client_network.h"
 #include "rtc/webrtc/client_offer.h"
 #include "tools/demo/demo_camera.h"
 #include "tools/demo/demo_microphone.h"
+#include "tools/signalling_client/signalling_connection.h"
 
 namespace ronde::tools {
 
@@ -44,7 +43,7 @@ class DemoParticipant {
 
  private:
   struct Session {
-    std::unique_ptr<WebSocket> web_socket;
+    std::optional<SignallingConnection> signalling;
     std::optional<ClientOffer> offer;
     std::unique_ptr<DatagramSocket> socket;
     std::unique_ptr<PeerConnection> connection;
@@ -56,7 +55,8 @@ class DemoParticipant {
   bool IsPublisher() const { return options_.publisher_count > 0; }
   void ConnectToNextServer();
   void SendJoin(std::unique_ptr<WebSocket> web_socket);
-  void HandleMessage(const boost::json::value& message);
+  SignallingConnection::Callbacks CreateSignallingCallbacks();
+  void HandleError(const SignallingConnection::NodeError& error);
   void AcceptAnswer(const std::string& sdp);
   void StartMedia();
   void CheckLiveness();

@@ -7,7 +7,7 @@
 
 #include "tools/loadgen/client_protocol.h"
 #include "tools/loadgen/frame_recorder.h"
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

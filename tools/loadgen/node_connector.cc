@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "tools/loadgen/json_fields.h"
 #include "tools/loadgen/random_draw.h"
 #include "tools/loadgen/reconnect_backoff.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

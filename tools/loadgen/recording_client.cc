@@ -8,7 +8,7 @@
 #include <map>
 
 #include "media/stamp/h264_bitstream.h"
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {

@@ -5,7 +5,7 @@
 #include "tools/loadgen/client_conditions.h"
 #include "tools/loadgen/client_group.h"
 #include "tools/loadgen/client_protocol.h"
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 #include "tools/simulator/sampled_transport.h"
 
 namespace ronde::tools {

@@ -110,7 +110,8 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
   for (const Participant& publisher : state.publishers) {
     // An older session of the identity may hold the entry, and passes the rank on to this one.
     const auto holder = participant_ids_by_identity_.find(publisher.identity);
-    const auto entry = holder == participant_ids_by_identity_.end() ? entries_.end() : entries_.find(holder->second);
+    const auto entry =
+        holder == participant_ids_by_identity_.end() ? entries_.end() : entries_.find(holder->second);
     if (is_newest && entry != entries_.end() && entry->second.speaker_rank == 0)
       entry->second.speaker_rank = speaker_rank;
     if (speaker_rank > 0) --speaker_rank;

@@ -100,9 +100,9 @@ size_t OutageLease::GetSampleSize() const {
   return std::max(sample_.size(), has_shrunk ? std::min(peak_view_size_, kPeerSampleSize) : 0);
 }
 
-// A majority's window has a lower end because peers with an old renewal may have been revoked, and the rest may
-// then attest. With reports from all peers there is no rest. This keeps the lease of a node that renewed once
-// more than the others, in a moment between two outages.
+// A majority's window has a lower end because peers with an old renewal may have been revoked, and the rest
+// may then attest. With reports from all peers there is no rest. This keeps the lease of a node that renewed
+// once more than the others, in a moment between two outages.
 Timestamp OutageLease::ComputeUnanimousExpiryTime() const {
   if (reports_.size() + 1 < GetSampleSize()) return Timestamp::min();
   Timestamp send_time = scheduler_.GetNow();
@@ -132,7 +132,8 @@ Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
 }
 
 void OutageLease::UpdateExpiryTime() {
-  Timestamp expiry_time = std::max(ComputeUnanimousExpiryTime(), ComputeExpiryTime(*monitor_client_.GetRenewalTime()));
+  Timestamp expiry_time =
+      std::max(ComputeUnanimousExpiryTime(), ComputeExpiryTime(*monitor_client_.GetRenewalTime()));
   for (const auto& [peer, outage] : reports_) {
     expiry_time = std::max(expiry_time, ComputeExpiryTime(outage.min_renewal_time));
   }

@@ -131,7 +131,8 @@ async function subscribeAndAnswer(router, member, members) {
       }),
     );
   }
-  member.webSocket.send(JSON.stringify({ type: "joined", sdp: `${lines.join("\r\n")}\r\n` }));
+  const sdp = `${lines.join("\r\n")}\r\n`;
+  member.webSocket.send(JSON.stringify({ type: "joined", participant_id: 0, node_id: 0, sdp }));
 }
 
 async function startCall(members) {

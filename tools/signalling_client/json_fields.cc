@@ -1,4 +1,4 @@
-#include "tools/loadgen/json_fields.h"
+#include "tools/signalling_client/json_fields.h"
 
 #include <fmt/format.h>
 
