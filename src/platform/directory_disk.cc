@@ -19,7 +19,8 @@ namespace {
 using Path = std::filesystem::path;
 
 // Files of different shards are synced concurrently. A sync delays the other files of its own shard.
-constexpr size_t kShardCount = 8;
+// A node at the peak makes 25 syncs a second, so with 32 shards they can take 600 ms each.
+constexpr size_t kShardCount = 32;
 constexpr size_t kMaxDurablePathCount = 1024;
 
 // One thread, which keeps the operations on each of its files in order.
@@ -34,10 +35,26 @@ Status WriteRange(const Path& path, uint64_t offset, ByteView data) {
   return WriteAtOffset(file.GetValue(), data, offset, path);
 }
 
+Status PunchHole(const Path& path, uint64_t offset, size_t size) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (file.IsValid() && fallocate(file.GetValue(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                  static_cast<off_t>(offset), static_cast<off_t>(size)) == 0)
+    return kOk;
+  return errno == EOPNOTSUPP ? WriteRange(path, offset, Bytes(size))
+                             : MakeSystemError("discard", path.native());
+}
+
 // fdatasync also covers writes through closed descriptors, and reports their writeback errors.
 Status SyncPath(const Path& path, Shard& shard) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file.IsValid() || fdatasync(file.GetValue()) != 0) return MakeSystemError("sync", path.native());
+  if (!file.IsValid()) return MakeSystemError("sync", path.native());
+  if (fdatasync(file.GetValue()) != 0) {
+    const Error error = MakeSystemError("sync", path.native());
+    // Linux marks the pages clean, so a later process would read them from the cache and take them for
+    // durable.
+    posix_fadvise(file.GetValue(), 0, 0, POSIX_FADV_DONTNEED);
+    return error;
+  }
   if (shard.durable_paths.contains(path)) return kOk;
   if (Status status = SyncDirectory(path.parent_path()); !status) return status;
   if (shard.durable_paths.size() == kMaxDurablePathCount) shard.durable_paths.clear();
@@ -103,6 +120,11 @@ class DirectoryDisk final : public Disk {
                 std::function<void(Result<Bytes>)> callback) override {
     RunFileOperation(name, std::move(callback),
                      [offset, size](const Path& path, Shard&) { return ReadRange(path, offset, size); });
+  }
+
+  void DiscardRange(std::string name, uint64_t offset, size_t size, StatusCallback callback) override {
+    RunFileOperation(name, std::move(callback),
+                     [offset, size](const Path& path, Shard&) { return PunchHole(path, offset, size); });
   }
 
   void RemoveFile(std::string name, StatusCallback callback) override {

@@ -50,7 +50,7 @@ TEST_F(WebhookTest, ReportsEachChangeOnceAndInOrder) {
   RequestJson("POST", "/v1/calls/call/end");
   world_.RunFor(30s);
   ASSERT_EQ(events_.size(), 10);
-  EXPECT_THAT(DescribeEvents(events_), testing::Contains("recording.stopped"));
+  EXPECT_THAT(DescribeEvents(events_), testing::Contains("recording.stopped call_ended"));
   std::erase_if(events_, [](const json::value& event) { return event.at("type") == "recording.stopped"; });
   EXPECT_THAT(
       DescribeEvents(events_),

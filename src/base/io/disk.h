@@ -25,11 +25,16 @@ class Disk {
 
   // Creates the file if necessary. The data may be lost in a crash until `SyncFile` succeeds.
   virtual void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) = 0;
-  // Makes the file's earlier writes and its directory entry durable (fdatasync).
+  // Makes the file's earlier writes and its directory entry durable (fdatasync). After a failure they may
+  // never become durable, although they are readable and a later call succeeds: write them again.
   virtual void SyncFile(std::string name, StatusCallback callback) = 0;
   // Returns fewer than `size` bytes at the end of the file.
   virtual void ReadFile(std::string name, uint64_t offset, size_t size,
                         std::function<void(Result<Bytes>)> callback) = 0;
+  // Replaces a range of the file with zeros, and frees its space if the disk can. The range must exist.
+  virtual void DiscardRange(std::string name, uint64_t offset, size_t size, StatusCallback callback) {
+    WriteFile(std::move(name), offset, Bytes(size), std::move(callback));
+  }
   virtual void RemoveFile(std::string name, StatusCallback callback) = 0;
   // Returns the files sorted by name.
   virtual void ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) = 0;

@@ -20,23 +20,21 @@ constexpr size_t kTimelineCapacityPerType = 100;
 
 }  // namespace
 
-CallController::CallController(const ControllerContext& context, RecordingService& recording_service,
+CallController::CallController(const ControllerContext& context, RecordingSupervisor& recording,
                                SettingsStore& settings_store, CallObserver* observer, CallId call_id)
     : context_(context),
       observer_(observer),
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
-      recording_(context, recording_service, call_id_,
-                 std::bind_front(&CallController::HandleRecordingRefresh, this)),
-      last_occupied_time_(creation_time_),
+      recording_(recording),
       update_timer_(context.scheduler, [this] { UpdateState(); }),
       settings_loader_(context.scheduler, settings_store, call_id_,
                        std::bind_front(&CallController::ApplySettings, this)),
       confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)),
       timeline_(kTimelineCapacityPerType) {
   state_.controller = context.membership.GetSelf().identity;
-  RefreshRecording();
+  recording_attachment_ = recording_.AttachController([this] { ScheduleUpdate(); });
 }
 
 bool CallController::IsYoung() const {
@@ -119,6 +117,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
       return std::ranges::count(response.superseded_generations,
                                 std::pair(participant.id, participant.generation)) > 0;
     });
+    recording_.HandleReport(report);
     if (observer_ != nullptr) observer_->HandleReport(report);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
@@ -179,11 +178,6 @@ void CallController::HandleNodeRevoked(NodeIdentity node) {
   }
 }
 
-void CallController::HandleRecordingRefresh(bool has_changed) {
-  if (has_changed && observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
-  ScheduleUpdate();
-}
-
 RosterPage CallController::GetRosterPage(uint32_t offset) const {
   return {static_cast<uint32_t>(roster_.GetParticipantCount()),
           roster_.ListParticipants(offset, RosterRequest::kPageSize)};
@@ -194,7 +188,7 @@ CallSummary CallController::GetSummary() const {
                       .controller_node = state_.controller.id,
                       .participant_count = static_cast<uint32_t>(roster_.GetParticipantCount()),
                       .edge_count = static_cast<uint32_t>(edges_.size()),
-                      .recording_id = recording_.GetRecordingId()};
+                      .recording_id = state_.recording_id};
   for (const RenditionStatus& status : state_.renditions) {
     ++(status.location ? summary.rendition_count : summary.refused_rendition_count);
     if (status.location && status.key == kMainComposite) summary.composite_node = status.location->origin.id;
@@ -228,15 +222,9 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
     ScheduleUpdate();
     return true;
   });
-  if (!edges_.empty()) last_occupied_time_ = now;
-  if (!edges_.empty() || recording_.IsAwaitingParticipants(now - last_occupied_time_)) return true;
-  EndCall();
-  return false;
-}
-
-void CallController::EndCall() {
+  if (!edges_.empty()) return true;
   renditions_.StopAllRenditions();
-  recording_.HandleCallEnd();
+  return false;
 }
 
 void CallController::ScheduleUpdate() {
@@ -253,10 +241,11 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
+  recording_.FillState(roster_.FindEarliestParticipant(), has_resumed_participant_, state);
   if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }
-  recording_.FillState(state, renditions_.IsRefused(kMainComposite));
+  recording_.SetCompositeRefused(renditions_.IsRefused(kMainComposite));
   state.renditions = renditions_.ListStatuses();
   state.settings_version = settings_.version;
 
@@ -272,7 +261,7 @@ void CallController::UpdateState() {
 
 RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   RenditionDemand demand{.sources = state.ListSources(),
-                         .recording_id = recording_.GetRecordingId(),
+                         .recording_id = state.recording_id,
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
                          .is_recovering = has_resumed_participant_ && IsYoung()};

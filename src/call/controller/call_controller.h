@@ -15,22 +15,12 @@
 
 namespace ronde {
 
-// Follows the calls that this node controls.
-class CallObserver {
- public:
-  virtual ~CallObserver() = default;
-  // For each accepted report. `report.participants` has only those who are in the call.
-  virtual void HandleReport(const EdgeReport& report) = 0;
-  // A recording of the call may have started or stopped.
-  virtual void HandleRecordingChange(const CallId& call_id) = 0;
-};
-
 // Controls one call: merges the reports of its edge nodes into the call's state, sends that state back, and
 // keeps the renditions running that subscribers and the recording need. All its state is rebuilt from the
 // edges and the metadata store. Destruction leaves the renditions to the next controller.
 class CallController {
  public:
-  CallController(const ControllerContext& context, RecordingService& recording_service,
+  CallController(const ControllerContext& context, RecordingSupervisor& recording,
                  SettingsStore& settings_store, CallObserver* observer, CallId call_id);
 
   // Answers once the call's settings are known, unless the edge reports again before that.
@@ -48,8 +38,6 @@ class CallController {
   Status PublishData(const DataMessage& message);
   void HandleNodeRevoked(NodeIdentity node);
   void HandleLeaseChange() { ScheduleUpdate(); }
-  // Reads the call's active recording from the metadata store, until that succeeds.
-  void RefreshRecording() { recording_.RefreshRecording(); }
   RosterPage GetRosterPage(uint32_t offset) const;
   std::map<NodeId, int> CountParticipantsByEdge() const;
 
@@ -75,11 +63,9 @@ class CallController {
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
   void UpdateState();
-  void HandleRecordingRefresh(bool has_changed);
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
   std::vector<NodeId> ListReportingEdges() const;
-  void EndCall();
 
   const ControllerContext& context_;
   CallObserver* const observer_;  // May be null.
@@ -94,11 +80,10 @@ class CallController {
   // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
   bool is_adoption_pending_ = false;
   DataLimiter data_limiter_;
-  RecordingSupervisor recording_;
+  RecordingSupervisor& recording_;
 
   Timestamp speaker_change_time_;
   Timestamp publish_time_;
-  Timestamp last_occupied_time_;
   Timer update_timer_;
 
   CallSettings settings_;
@@ -107,6 +92,7 @@ class CallController {
   CallTimeline timeline_;
   // The renditions as the timeline last described them.
   CallState described_state_;
+  Registration recording_attachment_;
 };
 
 }  // namespace ronde

@@ -8,9 +8,6 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 250ms;
-constexpr TimeDelta kNoticeTimeout = 500ms;
-constexpr TimeDelta kNoticeRetryDelay = 100ms;
-constexpr int kMaxNoticeAttempts = 100;
 
 }  // namespace
 
@@ -38,12 +35,6 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
         if (CallController* controller = FindController(claim.call_id))
           controller->HandleSpeakerClaim(claim.participant_id);
-      }));
-  registrations_.push_back(messenger.RegisterRequestHandler<RecordingChangeNotice>(
-      [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
-        if (CallController* controller = FindController(notice.call_id)) controller->RefreshRecording();
-        if (observer_ != nullptr) observer_->HandleRecordingChange(notice.call_id);
-        responder(CheckOwnership(notice.call_id));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
       [this](const MessageSender&, const RosterRequest& request, const auto& responder) {
@@ -150,8 +141,8 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
   if (controller == nullptr) {
     if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
     controller = &controllers_
-                      .try_emplace(report.call_id, context_, recording_service_, settings_store_, observer_,
-                                   report.call_id)
+                      .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
+                                   settings_store_, observer_, report.call_id)
                       .first->second;
     if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
       controller->ApplySettings(*settings);
@@ -161,31 +152,11 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
 
 void ControllerService::SetRecording(const SetRecordingRequest& request,
                                      const std::function<void(Status)>& responder) {
-  const auto respond = [responder](const Result<RecordingSummary>& summary) {
+  if (!request.is_enabled)
+    return recording_service_.StopCallRecording(request.call_id, StopReason::kRequested, responder);
+  recording_service_.StartRecording(request.call_id, [responder](const Result<RecordingSummary>& summary) {
     responder(summary ? Status(kOk) : summary.GetError());
-  };
-  if (request.is_enabled) return recording_service_.StartRecording(request.call_id, respond);
-  recording_service_.FindActiveRecording(
-      request.call_id, guard_.Bind([this, responder, respond](const Result<std::optional<RecordingId>>& id) {
-        if (!id) return responder(id.GetError());
-        if (!*id) return responder(kOk);
-        recording_service_.StopRecording(**id, respond);
-      }));
-}
-
-void ControllerService::SendRecordingNotice(const CallId& call_id, int attempt_index) {
-  context_.messenger.Call(
-      SelectController(context_.membership, call_id).id, RecordingChangeNotice{call_id}, kNoticeTimeout,
-      guard_.Bind([this, call_id, attempt_index](const Status& status) {
-        if (status) return;
-        if (attempt_index + 1 == kMaxNoticeAttempts) {
-          return spdlog::error("recording change did not reach the controller call_id={}: {}", call_id,
-                               status.GetError().message);
-        }
-        context_.scheduler.ScheduleTask(
-            context_.scheduler.GetNow() + kNoticeRetryDelay,
-            guard_.Bind([this, call_id, attempt_index] { SendRecordingNotice(call_id, attempt_index + 1); }));
-      }));
+  });
 }
 
 void ControllerService::RunMaintenance() {

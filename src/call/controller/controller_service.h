@@ -6,6 +6,7 @@
 #include "call/controller/call_controller.h"
 #include "call/controller/call_placer.h"
 #include "call/controller/edge_coverage.h"
+#include "call/controller/recording_supervisors.h"
 
 namespace ronde {
 
@@ -16,13 +17,11 @@ class ControllerService {
   ControllerService(const ControllerContext& context, RecordingService& recording_service,
                     MetadataStore& metadata_store, CallObserver* observer = nullptr);
 
-  // Tells the call's controller, on whichever node, that the call's recording was started or stopped.
-  void AnnounceRecordingChange(const CallId& call_id) { SendRecordingNotice(call_id, 0); }
-
   std::vector<CallId> ListCalls() const;
   // Returns the calls that have participants, in order of ID.
   std::vector<CallSummary> ListActiveCalls(const CallId& start_after, size_t max_count) const;
   SettingsStore& GetSettingsStore() { return settings_store_; }
+  std::vector<RecordingId> ListUnsavedRecordings() const { return recordings_.ListUnsavedRecordings(); }
 
  private:
   Status CheckOwnership(const CallId& call_id) const;
@@ -32,7 +31,6 @@ class ControllerService {
   void HandleSettingsNotice(const CallSettingsNotice& notice,
                             const Messenger::ResponseCallback<CallSettingsNotice>& responder);
   Result<std::optional<CallDescription>> DescribeCall(const DescribeCallRequest& request);
-  void SendRecordingNotice(const CallId& call_id, int attempt_index);
   void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
 
@@ -41,12 +39,12 @@ class ControllerService {
   CallObserver* const observer_;
   SettingsStore settings_store_;
   SettingsCache settings_cache_;
+  RecordingSupervisors recordings_{context_, recording_service_, observer_};
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};
   EdgeCoverage edge_coverage_{context_};
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
-  CallbackGuard guard_;
 };
 
 }  // namespace ronde

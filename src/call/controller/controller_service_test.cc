@@ -23,8 +23,7 @@ struct TestNode {
   TestNode(simulation::FakeNode& fake_node, FakeEncoders& encoders)
       : node(fake_node),
         recording({node.host, node.host.GetMetadataStore(), node.host.GetDisk(), *node.messenger,
-                   *node.membership, node.counters},
-                  [this](const CallId& call_id) { controllers.AnnounceRecordingChange(call_id); }),
+                   *node.membership, node.counters}),
         controllers({node.host, *node.messenger, *node.membership, node.counters}, recording,
                     node.host.GetMetadataStore()),
         link(kCallId, node.host, *node.messenger, *node.membership,
@@ -136,8 +135,8 @@ TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge)
   world_.RunFor(500ms);
   simulation::FakeNode& node = GetNode(3).node;
   const ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
-  CallController successor(context, GetNode(3).recording, GetNode(3).controllers.GetSettingsStore(), nullptr,
-                           "other");
+  RecordingSupervisor recording(context, GetNode(3).recording, nullptr, "other");
+  CallController successor(context, recording, GetNode(3).controllers.GetSettingsStore(), nullptr, "other");
   const auto send_report = [&](NodeIdentity edge_node, const EdgeReport& report) {
     std::optional<EdgeReportResponse> response;
     successor.HandleReport(edge_node, report, [&](const auto& result) { response = *result; });

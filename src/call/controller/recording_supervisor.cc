@@ -1,76 +1,299 @@
 #include "call/controller/recording_supervisor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
-#include "call/protocol/call_messages.h"
+#include "call/controller/recording_announcer.h"
 
 namespace ronde {
 namespace {
 
-// A recording survives this long without participants, so that one who rejoins continues it.
-constexpr TimeDelta kEmptyCallTimeout = 10s;
-constexpr TimeDelta kRetryInterval = 250ms;
+using Change = RecordingCatalog::Change;
+
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 250ms, .max_delay = 4s};
+// A call is empty for a moment when its only participant moves to another edge.
+constexpr TimeDelta kPendingStopDelay = 200ms;
+// In this time a pending stop reaches the current controller, and that withdraws it.
+constexpr TimeDelta kMinPendingStopAge = 5s;
+// A recording whose writer is silent for this long is not being saved. It outlasts the failover of a writer.
+constexpr TimeDelta kWriterTimeout = 4500ms;
+static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
+// Without any notice for this long, the announcers may have missed the stop.
+constexpr TimeDelta kConfirmationTimeout = 5 * RecordingAnnouncer::kRefreshInterval / 2;
 
 }  // namespace
 
 RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
-                                         RecordingService& recording_service, const CallId& call_id,
-                                         std::function<void(bool)> on_refreshed)
+                                         RecordingService& recording_service, CallObserver* observer,
+                                         CallId call_id)
     : context_(context),
       recording_service_(recording_service),
-      call_id_(call_id),
-      on_refreshed_(std::move(on_refreshed)),
+      observer_(observer),
+      call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
-      retry_timer_(context.scheduler, [this] { RefreshRecording(); }) {}
+      confirmation_time_(creation_time_),
+      backoff_(kRetryPolicy),
+      tasks_(context.scheduler) {}
 
-void RecordingSupervisor::RefreshRecording() {
-  retry_timer_.Stop();
-  read_guard_.CancelCallbacks();
-  recording_service_.FindActiveRecording(
-      call_id_, read_guard_.Bind([this](const Result<std::optional<RecordingId>>& id) {
-        if (id) {
-          knowledge_ = Knowledge::kRead;
-          return on_refreshed_(std::exchange(recording_id_, *id) != *id);
-        }
-        knowledge_ = std::max(knowledge_, Knowledge::kPresumed);
-        retry_timer_.StartAfter(kRetryInterval +
-                                TimeDelta(context_.scheduler.GenerateRandom() % kRetryInterval.count()));
-        on_refreshed_(false);
-      }));
+Registration RecordingSupervisor::AttachController(std::function<void()> on_changed) {
+  on_changed_ = std::move(on_changed);
+  needs_read_ |= !record_;
+  Reconcile();
+  return Registration([this] {
+    on_changed_ = nullptr;
+    has_video_ = is_composite_refused_ = false;
+    meeting_.SetRoster(std::nullopt, false, context_.scheduler.GetWallTime());
+  });
+}
+
+void RecordingSupervisor::HandleReport(const EdgeReport& report) {
+  // Departures count also between two recordings.
+  if (recording_id_ || knowledge_ != Knowledge::kRead || !report.departures.empty())
+    meeting_.HandleReport(report, context_.scheduler.GetWallTime());
 }
 
 void RecordingSupervisor::AdoptState(const CallState& state) {
-  if (knowledge_ == Knowledge::kRead) return;
-  recording_id_ = state.recording_id;
-  knowledge_ = Knowledge::kPresumed;
+  if (knowledge_ != Knowledge::kRead) {
+    knowledge_ = Knowledge::kPresumed;
+    if (state.recording_id) SetRecordingId(state.recording_id);
+  }
+  if (recording_id_ && state.recording_id == recording_id_ && state.participant_count > 0)
+    meeting_.AdoptState(state, context_.scheduler.GetWallTime());
 }
 
-void RecordingSupervisor::FillState(CallState& state, bool is_composite_refused) {
-  if (recording_id_ && !state.publishers.empty())
-    ReportVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
-  const bool is_encoder_missing = recording_id_ && is_composite_refused;
-  if (!std::exchange(has_reported_missing_encoder_, is_encoder_missing) && is_encoder_missing)
-    recording_service_.ReportMissingEncoder(*recording_id_);
-  state.recording_id = recording_id_;
+void RecordingSupervisor::FillState(const Participant* earliest, bool has_resumed_participant,
+                                    CallState& state) {
+  meeting_.SetRoster(earliest != nullptr ? std::optional(earliest->join_time) : std::nullopt,
+                     has_resumed_participant, context_.scheduler.GetWallTime());
+  UpdateMeeting();
+  if (!std::exchange(has_video_, is_recording_ && !state.publishers.empty()))
+    writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
+  if (has_video_) UpdateVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
+  state.recording_id = is_recording_ ? recording_id_ : std::nullopt;
+  state.recording_fault = save_fault_;
+  Reconcile();
+}
+
+void RecordingSupervisor::SetCompositeRefused(bool is_refused) {
+  is_refused &= is_recording_;
+  if (std::exchange(is_composite_refused_, is_refused) == is_refused) return;
+  needs_encoder_gap_ = is_refused;
+  Reconcile();
+}
+
+void RecordingSupervisor::HandleChange(const RecordingChange& change) {
+  if (change.recording_id == recording_id_) confirmation_time_ = context_.scheduler.GetNow();
+  if (change.revision <= known_revision_) return;
+  if (change.recording_id) {
+    announced_revision_ = std::max(announced_revision_, change.revision);
+    next_attempt_time_ = {};
+    return Reconcile();
+  }
+  // A recording may have started and stopped unseen.
+  if (!recording_id_ && knowledge_ != Knowledge::kRead && observer_ != nullptr)
+    observer_->HandleRecordingChange(call_id_);
+  known_revision_ = change.revision;
+  knowledge_ = Knowledge::kRead;
+  SetRecordingId(std::nullopt);
+  if (on_changed_) on_changed_();
+}
+
+void RecordingSupervisor::HandleWriterStatus(const WriterStatus& status) {
+  if (status.recording_id != recording_id_ || status.epoch < writer_epoch_ || !meeting_.IsInProgress())
+    return;
+  writer_epoch_ = status.epoch;
+  writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
+  SetSaveFault(status.fault, status.detail);
+  Reconcile();
+}
+
+void RecordingSupervisor::RunMaintenance() {
+  const Timestamp now = context_.scheduler.GetNow();
+  // The writer's silence says nothing while this node is cut off.
+  if (!context_.membership.HasAuthority()) writer_deadline_ = now + kWriterTimeout;
+  if (recording_id_) {
+    UpdateMeeting();
+    if (has_video_ && now >= writer_deadline_)
+      SetSaveFault(is_composite_refused_ ? SaveFault::kNoEncoder : SaveFault::kNoWriter);
+    needs_read_ |= tasks_.GetTaskCount() == 0 && now - confirmation_time_ >= kConfirmationTimeout;
+  }
+  Reconcile();
+}
+
+bool RecordingSupervisor::IsFinished() const {
+  // A start request that was made during the call can arrive after it, and must not arm for the next meeting.
+  return !HasController() && !recording_id_ && announced_revision_ <= known_revision_ &&
+         context_.scheduler.GetNow() - creation_time_ >= kRejoinTimeout &&
+         meeting_.GetLastOccupiedTime() <= context_.scheduler.GetWallTime() - kRejoinTimeout;
+}
+
+void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recording_id) {
+  if (recording_id == recording_id_) return;
+  recording_id_ = recording_id;
+  record_.reset();
+  meeting_.Reset();
+  stop_time_.reset();
+  video_start_time_.reset();
+  corrected_video_start_time_.reset();
+  save_fault_.reset();
+  is_recording_ = has_video_ = is_composite_refused_ = needs_encoder_gap_ = false;
+  writer_epoch_ = {};
+  if (observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
+}
+
+void RecordingSupervisor::ObserveRecord(const RecordingRecord& record) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!record_ && !save_fault_) save_fault_ = record.save_fault;
+  if (!record.pending_stop) {
+    if (stop_time_ && meeting_.GetPendingStop()) next_pending_stop_time_ = now + kMinPendingStopAge;
+    stop_time_.reset();
+  } else if (!stop_time_ || record_->pending_stop != record.pending_stop) {
+    stop_time_ = now + std::clamp(record.pending_stop->deadline - context_.scheduler.GetWallTime(),
+                                  kMinPendingStopAge, kResumeTimeout);
+  }
+  record_ = record;
+  UpdateMeeting();
+}
+
+void RecordingSupervisor::UpdateMeeting() {
+  if (!recording_id_) return;
+  const bool was_in_progress = meeting_.IsInProgress();
+  meeting_.Update(record_ ? &*record_ : nullptr);
+  if (was_in_progress && !meeting_.IsInProgress())
+    next_pending_stop_time_ = context_.scheduler.GetNow() + kPendingStopDelay;
+  if (meeting_.GetPendingStop()) save_fault_.reset();
+  if (std::exchange(is_recording_, meeting_.MayRecord()) != is_recording_ && on_changed_) on_changed_();
 }
 
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
-void RecordingSupervisor::ReportVideoStart(const Participant& earliest_publisher) {
+void RecordingSupervisor::UpdateVideoStart(const Participant& earliest_publisher) {
   const WallTime time = earliest_publisher.join_time;
-  const bool is_first = std::exchange(recording_id_with_video_, recording_id_) != recording_id_;
-  const bool is_young = context_.scheduler.GetNow() - creation_time_ < kResumeGracePeriod;
-  if (!is_first && !(is_young && earliest_publisher.generation > 1 && time < video_start_time_)) return;
-  recording_service_.ReportVideoStart(*recording_id_, time,
-                                      is_first ? std::nullopt : std::optional(video_start_time_));
+  if (video_start_time_) {
+    const bool is_young = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
+    if (!is_young || earliest_publisher.generation == 1 || time >= *video_start_time_) return;
+    if (!corrected_video_start_time_) corrected_video_start_time_ = video_start_time_;
+  }
   video_start_time_ = time;
 }
 
-bool RecordingSupervisor::IsAwaitingParticipants(TimeDelta empty_duration) const {
-  return recording_id_ && empty_duration < kEmptyCallTimeout;
+void RecordingSupervisor::SetSaveFault(std::optional<SaveFault> fault, std::string_view detail) {
+  if (std::exchange(save_fault_, fault) == fault) return;
+  if (fault) {
+    context_.counters.Increment("recording_save_faults");
+    spdlog::error("event=recording_not_saving recording_id={} cause={} detail={:?}", *recording_id_,
+                  GetName(*fault), detail);
+  } else {
+    spdlog::info("event=recording_saving recording_id={}", *recording_id_);
+  }
+  if (observer_ != nullptr) observer_->HandleSaveFault(*recording_id_, fault);
+  if (on_changed_) on_changed_();
 }
 
-void RecordingSupervisor::HandleCallEnd() {
-  if (recording_id_) recording_service_.StopRecording(*recording_id_, [](const Result<RecordingSummary>&) {});
+bool RecordingSupervisor::EditRecord(RecordingRecord& record) const {
+  const Timestamp now = context_.scheduler.GetNow();
+  const WallTime wall_time = context_.scheduler.GetWallTime();
+  if (meeting_.IsArmed())
+    return wall_time - *record.armed_time >= kArmedTimeout &&
+           record.SetStopTime(record.start_time, StopReason::kNeverStarted);
+  if (meeting_.NeedsLastActivityTime()) return false;
+  const std::optional<PendingStop>& pending_stop = meeting_.GetPendingStop();
+  if (pending_stop && stop_time_ && now >= *stop_time_)
+    return record.SetStopTime(pending_stop->empty_time, pending_stop->reason);
+
+  bool has_changed = false;
+  const auto assign = [&](auto& field, const auto& value) {
+    has_changed |= std::exchange(field, value) != value;
+  };
+  if (record.armed_time) {
+    assign(record.armed_time, std::nullopt);
+    record.meeting_time = wall_time;
+  }
+  if (!pending_stop || now >= next_pending_stop_time_) assign(record.pending_stop, pending_stop);
+  if (video_start_time_ &&
+      (!record.video_start_time || record.video_start_time == corrected_video_start_time_))
+    assign(record.video_start_time, std::max(*video_start_time_, record.start_time));
+  assign(record.save_fault, save_fault_);
+  if (needs_encoder_gap_) has_changed |= record.MarkMissingEncoder(wall_time);
+  return has_changed;
+}
+
+void RecordingSupervisor::Reconcile() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (tasks_.GetTaskCount() > 0 || now < next_attempt_time_) return;
+  const auto handle_outcome = [this](const Status& status) {
+    if (status) {
+      backoff_.Reset();
+      return Reconcile();
+    }
+    next_attempt_time_ = context_.scheduler.GetNow() + backoff_.TakeDelay(context_.scheduler);
+  };
+  if (needs_read_ || announced_revision_ > known_revision_)
+    return tasks_.AddTask(ReadRecord(), handle_outcome);
+  if (!record_ || !context_.membership.HasAuthority()) return;
+  // After a failover the participants resume, which saves reading the timeline.
+  if (meeting_.NeedsLastActivityTime() &&
+      (meeting_.IsOccupied() || now - creation_time_ >= kResumeGracePeriod))
+    return tasks_.AddTask(ReadLastActivityTime(), handle_outcome);
+  // `record_` lacks the writers' changes of the ledgers.
+  if (RecordingRecord record = *record_; needs_encoder_gap_ || EditRecord(record))
+    tasks_.AddTask(WriteRecord(), handle_outcome);
+}
+
+Task<Status> RecordingSupervisor::ReadRecord() {
+  const Revision min_revision = announced_revision_;
+  const Result<ActiveRecord> active = co_await recording_service_.ReadActiveRecord(call_id_);
+  knowledge_ = std::max(knowledge_, active ? Knowledge::kRead : Knowledge::kPresumed);
+  if (on_changed_) on_changed_();
+  if (!active) co_return active.GetError();
+  needs_read_ = false;
+  confirmation_time_ = context_.scheduler.GetNow();
+  if (active->revision < known_revision_ && !recording_id_) co_return kOk;
+  known_revision_ = std::max({known_revision_, active->revision, min_revision});
+  SetRecordingId(active->recording ? std::optional(active->recording->id) : std::nullopt);
+  if (active->recording) ObserveRecord(active->recording->record);
+  co_return kOk;
+}
+
+Task<Status> RecordingSupervisor::ReadLastActivityTime() {
+  const RecordingId recording_id = *recording_id_;
+  const Result<WallTime> time = co_await recording_service_.FindLastActivityTime(recording_id);
+  if (!time) co_return time.GetError();
+  if (recording_id != recording_id_) co_return kOk;
+  meeting_.SetLastActivityTime(std::max(*time, record_->meeting_time.value_or(*time)),
+                               context_.scheduler.GetWallTime());
+  UpdateMeeting();
+  co_return kOk;
+}
+
+Task<Status> RecordingSupervisor::WriteRecord() {
+  const RecordingId recording_id = *recording_id_;
+  bool has_checked_encoder_gap = false;
+  const RecordingCatalog::Mutation edit_record = [&](RecordingRecord& record) -> Result<Change> {
+    if (record.stop_time || recording_id != recording_id_) return Change::kNone;
+    if (!context_.membership.HasAuthority())
+      return Error{ErrorCode::kUnavailable, "the node has no authority"};
+    ObserveRecord(record);
+    has_checked_encoder_gap = needs_encoder_gap_;
+    return EditRecord(record) ? Change::kWrite : Change::kNone;
+  };
+  const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(recording_id, edit_record);
+  if (!stored) {
+    needs_read_ |= stored.GetError().code == ErrorCode::kNotFound;
+    co_return stored.GetError();
+  }
+  if (recording_id != recording_id_) co_return kOk;
+  if (has_checked_encoder_gap) needs_encoder_gap_ = false;
+  if (!stored->record.stop_time) {
+    known_revision_ = std::max(known_revision_, stored->revision);
+    ObserveRecord(stored->record);
+    co_return kOk;
+  }
+  spdlog::info("event=recording_stopped recording_id={} reason={}", recording_id,
+               GetName(stored->record.stop_reason));
+  SetRecordingId(std::nullopt);
+  if (on_changed_) on_changed_();
+  co_return kOk;
 }
 
 }  // namespace ronde

@@ -1,52 +1,100 @@
 #pragma once
 
-#include "base/io/timer.h"
+#include "base/io/backoff.h"
+#include "call/controller/call_observer.h"
 #include "call/controller/controller_context.h"
-#include "call/protocol/call_state.h"
+#include "call/controller/meeting_tracker.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {
 
-// A call controller's part in recording: follows the call's active recording in the catalog, reports what
-// only the controller knows about it, and ends it with the call.
+// Keeps one call and its active recording in agreement: it decides whether the call is recorded now, writes
+// what only the controller knows into the record, and stops the recording once its meeting is over. It exists
+// while the call has a controller or an active recording, and a successor needs only the record.
+//
+// A stop takes two writes. The first, a pending stop, reaches the call's current controller, which withdraws
+// it if the meeting is in progress there. So a superseded supervisor, which sees an empty call, stops
+// nothing.
 class RecordingSupervisor {
  public:
-  // `on_refreshed` runs after each attempt to read the catalog. Its argument is true if the recording
-  // changed.
+  // `observer` may be null.
   RecordingSupervisor(const ControllerContext& context, RecordingService& recording_service,
-                      const CallId& call_id, std::function<void(bool)> on_refreshed);
+                      CallObserver* observer, CallId call_id);
 
-  // Reads the call's active recording from the metadata store, until that succeeds.
-  void RefreshRecording();
+  // For the call's controller. `on_changed` asks it to call `FillState` from a later task.
+  Registration AttachController(std::function<void()> on_changed);
+  void HandleReport(const EdgeReport& report);
   // Presumes the recording of an earlier controller's `state`, until the catalog has been read.
   void AdoptState(const CallState& state);
   // Until then renditions must be left alone, because a request without the recording would end its writer.
   bool IsRecordingKnown() const { return knowledge_ != Knowledge::kUnknown; }
-  const std::optional<RecordingId>& GetRecordingId() const { return recording_id_; }
+  // Writes the recording into `state`, whose publishers are current. `earliest` is null if the call is empty.
+  void FillState(const Participant* earliest, bool has_resumed_participant, CallState& state);
+  void SetCompositeRefused(bool is_refused);
 
-  // Writes the recording into `state`, whose publishers are current.
-  void FillState(CallState& state, bool is_composite_refused);
-  // Whether the controller must keep running although its call has had no edge for `empty_duration`.
-  bool IsAwaitingParticipants(TimeDelta empty_duration) const;
-  void HandleCallEnd();
+  void HandleChange(const RecordingChange& change);
+  void HandleWriterStatus(const WriterStatus& status);
+  // Call a few times per second.
+  void RunMaintenance();
+
+  bool HasController() const { return on_changed_ != nullptr; }
+  bool IsFinished() const;
+  // Returns the recording if it is not being saved.
+  std::optional<RecordingId> FindUnsavedRecording() const {
+    return save_fault_ ? recording_id_ : std::nullopt;
+  }
 
  private:
   enum class Knowledge { kUnknown, kPresumed, kRead };
 
-  void ReportVideoStart(const Participant& earliest_publisher);
+  void SetRecordingId(const std::optional<RecordingId>& recording_id);
+  void ObserveRecord(const RecordingRecord& record);
+  void UpdateMeeting();
+  void UpdateVideoStart(const Participant& earliest_publisher);
+  void SetSaveFault(std::optional<SaveFault> fault, std::string_view detail = {});
+  // Returns true if it has changed `record`.
+  bool EditRecord(RecordingRecord& record) const;
+
+  // Starts the next operation on the metadata store, unless one is running.
+  void Reconcile();
+  Task<Status> ReadRecord();
+  Task<Status> ReadLastActivityTime();
+  Task<Status> WriteRecord();
 
   const ControllerContext& context_;
   RecordingService& recording_service_;
-  const CallId& call_id_;
-  const std::function<void(bool)> on_refreshed_;
+  CallObserver* const observer_;
+  const CallId call_id_;
   const Timestamp creation_time_;
-  std::optional<RecordingId> recording_id_;
+  std::function<void()> on_changed_;
+
   Knowledge knowledge_ = Knowledge::kUnknown;
-  std::optional<RecordingId> recording_id_with_video_;
-  WallTime video_start_time_;  // As last reported.
-  bool has_reported_missing_encoder_ = false;
-  Timer retry_timer_;
-  CallbackGuard read_guard_;
+  std::optional<RecordingId> recording_id_;
+  std::optional<RecordingRecord> record_;
+  // Of the newest change that is included above, and of the newest one that a notice has named.
+  Revision known_revision_ = 0;
+  Revision announced_revision_ = 0;
+  bool needs_read_ = false;
+  Timestamp confirmation_time_;  // Of the last read or notice.
+
+  MeetingTracker meeting_;
+  bool is_recording_ = false;
+  // When the record's pending stop may be executed, and when a withdrawn one may be written again.
+  std::optional<Timestamp> stop_time_;
+  Timestamp next_pending_stop_time_;
+
+  bool has_video_ = false;
+  std::optional<WallTime> video_start_time_;
+  std::optional<WallTime> corrected_video_start_time_;
+  bool is_composite_refused_ = false;
+  bool needs_encoder_gap_ = false;
+  std::optional<SaveFault> save_fault_;
+  Epoch writer_epoch_{};
+  Timestamp writer_deadline_;
+
+  Backoff backoff_;
+  Timestamp next_attempt_time_;
+  TaskSet tasks_;
 };
 
 }  // namespace ronde

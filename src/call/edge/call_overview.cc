@@ -8,6 +8,7 @@ CallOverview CreateCallOverview(const CallState& state) {
     for (const VideoSource& source : publisher.sources)
       overview.sources.push_back({source.id, publisher.identity, publisher.name});
   }
+  overview.recording_fault = state.recording_fault;
   return overview;
 }
 

@@ -179,7 +179,8 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
     BroadcastParticipantList();
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
-      state.recording_id != previous_state.recording_id) {
+      state.recording_id != previous_state.recording_id ||
+      state.recording_fault != previous_state.recording_fault) {
     BroadcastOverview();
   } else {
     overview_timer_.StartNoLaterThan(

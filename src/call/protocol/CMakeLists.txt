@@ -1,1 +1,1 @@
-ronde_add_module(call_protocol DEPENDS ronde_membership ronde_policy)
+ronde_add_module(call_protocol DEPENDS ronde_recording_model ronde_membership ronde_policy)

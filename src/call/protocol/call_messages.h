@@ -74,16 +74,6 @@ struct SpeakerClaim {
   RONDE_SERIALIZE(call_id, participant_id)
 };
 
-// The call's recording was started or stopped: the controller reads it from the metadata store.
-struct RecordingChangeNotice {
-  static constexpr MessageType kType{"call.recording_change", Lane::kControl};
-  using Response = std::monostate;
-
-  CallId call_id;
-
-  RONDE_SERIALIZE(call_id)
-};
-
 // A participant with the grant starts or stops the call's recording.
 struct SetRecordingRequest {
   static constexpr MessageType kType{"call.set_recording", Lane::kControl};

@@ -6,6 +6,7 @@
 
 #include "media/model/rendition.h"
 #include "media/policy/delivery_decision.h"
+#include "recording/model/recording_types.h"
 
 namespace ronde {
 
@@ -60,6 +61,8 @@ struct CallState {
   std::optional<std::vector<Participant>> attendees;
   // An edge applies the state only together with these settings or newer ones.
   Epoch settings_version{};
+  // Set while the recording is not being saved.
+  std::optional<SaveFault> recording_fault;
 
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
@@ -69,7 +72,7 @@ struct CallState {
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
-                  recording_id, speaker_change_count, attendees, settings_version)
+                  recording_id, speaker_change_count, attendees, settings_version, recording_fault)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -89,10 +89,13 @@ std::string FormatResumeToken(const ResumeInfo& resume) {
 std::string FormatCall(const CallOverview& overview) {
   json::value active_speaker;
   if (overview.active_speaker) active_speaker = ToInteger(*overview.active_speaker);
-  return FormatMessage("call", {{"participant_count", overview.participant_count},
-                                {"active_speaker", active_speaker},
-                                {"recording", overview.is_recording},
-                                {"sources", ConvertToArray(overview.sources, ConvertSource)}});
+  return FormatMessage(
+      "call", {{"participant_count", overview.participant_count},
+               {"active_speaker", active_speaker},
+               {"recording", overview.is_recording},
+               {"recording_fault",
+                overview.recording_fault ? json::value(GetName(*overview.recording_fault)) : nullptr},
+               {"sources", ConvertToArray(overview.sources, ConvertSource)}});
 }
 
 std::string FormatParticipants(const ParticipantList& list) {

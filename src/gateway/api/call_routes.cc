@@ -198,16 +198,9 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
 }
 
 Task<Status> CallRoutes::StopActiveRecording(CallId call_id) {
-  Channel<Result<std::optional<RecordingId>>> lookups;
-  recording_service_.FindActiveRecording(call_id, lookups.CreateCallback());
-  const Result<std::optional<RecordingId>> recording_id = co_await lookups.Receive();
-  if (!recording_id) co_return recording_id.GetError();
-  if (!*recording_id) co_return kOk;
-  Channel<Result<RecordingSummary>> stops;
-  recording_service_.StopRecording(**recording_id, stops.CreateCallback());
-  const Result<RecordingSummary> summary = co_await stops.Receive();
-  if (!summary) co_return summary.GetError();
-  co_return kOk;
+  Channel<Status> stops;
+  recording_service_.StopCallRecording(call_id, StopReason::kCallEnded, stops.CreateCallback());
+  co_return co_await stops.Receive();
 }
 
 }  // namespace ronde

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/api/integer_parameter.h"
+#include "gateway/api/recording_requests.h"
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
 
@@ -51,11 +52,11 @@ void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> crea
 
 void SendPlaylist(RecordingService& service, PlaylistKind kind, const ApiRequest& request,
                   HttpResponder responder) {
-  service.GetRecording(request.path_parameters.at("id"), [kind, responder = std::move(responder)](
-                                                             const Result<RecordingTimeline>& timeline) {
-    if (!timeline) return responder(MakeErrorResponse(timeline.GetError()));
-    responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(CreatePlaylist(*timeline, kind))});
-  });
+  GetRequestedTimeline(
+      service, request, [kind, responder = std::move(responder)](const Result<RecordingTimeline>& timeline) {
+        if (!timeline) return responder(MakeErrorResponse(timeline.GetError()));
+        responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(CreatePlaylist(*timeline, kind))});
+      });
 }
 
 void SendMediaSegment(RecordingService& service, WorkerPool& worker_pool, const ApiRequest& request,

@@ -6,41 +6,16 @@
 
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
-#include "gateway/api/page_query.h"
+#include "gateway/api/recording_requests.h"
 
 namespace ronde {
 namespace {
 
 namespace json = boost::json;
 
-std::string_view GetName(RecordingState state) {
-  switch (state) {
-    case RecordingState::kRecording:
-      return "recording";
-    case RecordingState::kStopping:
-      return "stopping";
-    case RecordingState::kStopped:
-      break;
-  }
-  return "stopped";
-}
-
-std::string_view GetName(GapReason reason) {
-  switch (reason) {
-    case GapReason::kWriterFailed:
-      return "writer_failed";
-    case GapReason::kRecovering:
-      return "recovering";
-    case GapReason::kNoVideo:
-      return "no_video";
-    case GapReason::kNoEncoder:
-      return "no_encoder";
-    case GapReason::kNotSaved:
-      return "not_saved";
-    case GapReason::kNoReadableCopy:
-      break;
-  }
-  return "no_readable_copy";
+template <typename Enum>
+json::value ToNullableName(const std::optional<Enum>& value) {
+  return value ? json::value(GetName(*value)) : nullptr;
 }
 
 json::object ToJson(std::monostate) { return {}; }
@@ -49,6 +24,9 @@ json::object ToJson(const RecordingSummary& summary) {
   return {{"recording_id", summary.id},
           {"call_id", summary.call_id},
           {"state", GetName(summary.state)},
+          {"health", GetName(summary.health)},
+          {"not_saving_reason", ToNullableName(summary.save_fault)},
+          {"stop_reason", ToNullableName(summary.stop_reason)},
           {"started_at_us", ToMicroseconds(summary.start_time)},
           {"stopped_at_us", ToNullable(summary.stop_time)},
           {"writer_node", ToNullable(summary.writer_node)},
@@ -93,8 +71,10 @@ json::object ToJson(const VerificationReport& report) {
     intact_copy_count += copy_count;
   }
   return {{"recording_id", report.recording_id},
+          {"health", GetName(report.health)},
           {"is_intact",
-           report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
+           !report.intact_copy_counts.empty() && report.health != RecordingHealth::kNotSaving &&
+               report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
           {"segment_count", report.intact_copy_counts.size()},
           {"intact_copies", intact_copy_count},
           {"corrupt_copies", report.corrupt_copy_count},
@@ -107,26 +87,6 @@ auto RespondWithJson(HttpResponder responder) {
   return [responder = std::move(responder)](const auto& result) {
     responder(result ? MakeJsonResponse(ToJson(*result)) : MakeErrorResponse(result.GetError()));
   };
-}
-
-Result<CallId> ParseStartRequest(const ApiRequest& request) {
-  const Result<json::object> body = request.ParseJsonBody();
-  if (!body) return body.GetError();
-  const json::value* call_id = body->if_contains("call_id");
-  if (call_id == nullptr || !call_id->is_string()) {
-    return Error{ErrorCode::kInvalidArgument, "the request body needs the string field \"call_id\""};
-  }
-  return CallId(call_id->get_string());
-}
-
-Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {
-  const Result<PageQuery> page = ParsePageQuery(request, "call_id");
-  if (!page) return page.GetError();
-  RecordingQuery query{.limit = page->limit};
-  if (!page->start_after.empty()) query.start_after = page->start_after;
-  const auto call_id = request.query_parameters.find("call_id");
-  if (call_id != request.query_parameters.end() && !call_id->second.empty()) query.call_id = call_id->second;
-  return query;
 }
 
 }  // namespace
@@ -149,7 +109,10 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
           (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
         });
   };
-  add_recording_route("GET", "/v1/recordings/{id}", &RecordingService::GetRecording);
+  router.AddRoute("GET", "/v1/recordings/{id}",
+                  [&service](const ApiRequest& request, HttpResponder responder) {
+                    GetRequestedTimeline(service, request, RespondWithJson(std::move(responder)));
+                  });
   add_recording_route("DELETE", "/v1/recordings/{id}", &RecordingService::DeleteRecording);
   add_recording_route("POST", "/v1/recordings/{id}/stop", &RecordingService::StopRecording);
   add_recording_route("POST", "/v1/recordings/{id}/verify", &RecordingService::VerifyRecording);

@@ -18,8 +18,7 @@ class RecordingRoutesTest : public testing::Test {
     for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
       simulation::FakeNode& node = cluster.GetNode(index);
       services.emplace_back(RecordingEnvironment{node.host, node.host.GetMetadataStore(), node.host.GetDisk(),
-                                                 *node.messenger, *node.membership, node.counters},
-                            [](const CallId&) {});
+                                                 *node.messenger, *node.membership, node.counters});
     }
     AddRecordingRoutes(router, services[0]);
     AddPlaybackRoutes(router, services[0], cluster.GetNode(0).host.GetWorkerPool());

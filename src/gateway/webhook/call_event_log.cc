@@ -115,20 +115,36 @@ void CallEventLog::EndSession(std::string_view reason) {
   state_.session_id = 0;
 }
 
-void CallEventLog::ApplyRecordings(std::set<std::string> recent_ids,
-                                   const std::optional<std::string>& active_id) {
+std::optional<RecordingId> CallEventLog::FindFirstActiveRecording() const {
+  for (const auto& [id, has_stopped] : state_.has_stopped_by_recording) {
+    if (!has_stopped) return id;
+  }
+  return std::nullopt;
+}
+
+void CallEventLog::ReportSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
+  const std::string_view action = fault ? "not_saving" : "saving";
+  json::object fields = {{"recording_id", recording_id}};
+  if (fault) fields["reason"] = GetName(*fault);
+  AddEvent(FormatEventId(scheduler_.GenerateRandom(), action), fmt::format("recording.{}", action),
+           std::move(fields));
+}
+
+void CallEventLog::ApplyRecordings(std::span<const RecordingSummary> summaries) {
   auto& recordings = state_.has_stopped_by_recording;
-  if (active_id) recent_ids.insert(*active_id);
-  // These were forgotten, not missed.
-  if (recordings.size() >= kMaxRecordingCount)
-    std::erase_if(recent_ids,
-                  [&](const std::string& id) { return id < recordings.begin()->first && id != active_id; });
-  for (const auto& [id, has_stopped] : recordings) recent_ids.insert(id);
-  for (const std::string& id : recent_ids) {
+  // One that is no longer listed was deleted, which only a stop request can precede so closely.
+  std::map<RecordingId, std::optional<StopReason>> stop_reasons;
+  for (const auto& [id, has_stopped] : recordings) stop_reasons[id] = StopReason::kRequested;
+  for (const RecordingSummary& summary : summaries) {
+    const bool was_forgotten = recordings.size() >= kMaxRecordingCount &&
+                               summary.id < recordings.begin()->first && summary.stop_reason;
+    if (!was_forgotten) stop_reasons[summary.id] = summary.stop_reason;
+  }
+  for (const auto& [id, reason] : stop_reasons) {
     const auto [entry, is_new] = recordings.try_emplace(id, false);
     if (is_new) AddEvent(id + "-started", "recording.started", {{"recording_id", id}});
-    if (id != active_id && !std::exchange(entry->second, true))
-      AddEvent(id + "-stopped", "recording.stopped", {{"recording_id", id}});
+    if (reason && !std::exchange(entry->second, true))
+      AddEvent(id + "-stopped", "recording.stopped", {{"recording_id", id}, {"reason", GetName(*reason)}});
   }
   while (recordings.size() > kMaxRecordingCount && recordings.begin()->second)
     recordings.erase(recordings.begin());

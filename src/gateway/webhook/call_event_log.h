@@ -60,8 +60,10 @@ class CallEventLog {
                std::function<size_t()> get_capacity);
 
   void ApplyReport(std::span<const Participant> participants, std::span<const Departure> departures);
-  // `recent_ids` must have been read before `active_id`.
-  void ApplyRecordings(std::set<std::string> recent_ids, const std::optional<std::string>& active_id);
+  // `recordings` are all of the call from `FindFirstActiveRecording` on, and may include earlier ones.
+  void ApplyRecordings(std::span<const RecordingSummary> recordings);
+  std::optional<RecordingId> FindFirstActiveRecording() const;
+  void ReportSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   // Call if the previous owner failed, since it may have had events that it had not yet copied.
   void ReportRecovery();
   // Call about once a second.

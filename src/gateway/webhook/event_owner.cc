@@ -63,6 +63,11 @@ void EventOwner::HandleReport(const EdgeReport& report) {
   }
 }
 
+void EventOwner::HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
+  if (log_) return log_->ReportSaveFault(recording_id, fault);
+  early_save_fault_ = {recording_id, fault};
+}
+
 bool EventOwner::Advance() {
   const Timestamp now = context_.scheduler.GetNow();
   if (!context_.membership.HasLease()) {
@@ -78,7 +83,7 @@ bool EventOwner::Advance() {
     log_->ExpireParticipants();
   }
   ReadRecordings();
-  const bool is_finished = log_->IsFinished() && !is_reading_recordings_;
+  const bool is_finished = log_->IsFinished() && !is_reading_recordings_ && !needs_recording_read_;
   ReplicateState(is_finished);
   DeliverEvents();
   return !is_finished ||
@@ -127,29 +132,34 @@ void EventOwner::FetchCopies() {
     participants.push_back(std::move(participant));
   std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
   log_->ApplyReport(participants, std::exchange(early_departures_, {}));
+  if (early_save_fault_) log_->ReportSaveFault(early_save_fault_->first, early_save_fault_->second);
 }
 
 void EventOwner::ReadRecordings() {
-  if (is_reading_recordings_ || !std::exchange(needs_recording_read_, false)) return;
+  if (is_reading_recordings_ || context_.scheduler.GetNow() < next_read_time_ ||
+      !std::exchange(needs_recording_read_, false))
+    return;
   is_reading_recordings_ = true;
-  const auto finish_read = [this](bool is_ok) {
-    is_reading_recordings_ = false;
-    needs_recording_read_ |= !is_ok;
+  const auto list_recordings = [this](const Result<std::optional<RecordingId>>& active_id) {
+    if (!active_id) return FinishRecordingRead(false);
+    WallTime start_time = context_.scheduler.GetWallTime() - kRecordingLookback;
+    for (const std::optional<RecordingId>& id : {*active_id, log_->FindFirstActiveRecording()}) {
+      if (id) start_time = std::min(start_time, GetCreationTime(*id) - 1ms);
+    }
+    context_.recording_service.ListRecordings({call_id_, CreateRecordingId(call_id_, start_time, 0), 1000},
+                                              guard_.Bind([this](const Result<RecordingPage>& page) {
+                                                if (page) log_->ApplyRecordings(page->recordings);
+                                                FinishRecordingRead(page.IsOk());
+                                              }));
   };
-  const RecordingId first_id =
-      CreateRecordingId(call_id_, context_.scheduler.GetWallTime() - kRecordingLookback, 0);
-  context_.recording_service.ListRecordings(
-      {call_id_, first_id, 1000}, guard_.Bind([this, finish_read](const Result<RecordingPage>& page) {
-        if (!page) return finish_read(false);
-        std::set<RecordingId> recent_ids;
-        for (const RecordingSummary& summary : page->recordings) recent_ids.insert(summary.id);
-        context_.recording_service.FindActiveRecording(
-            call_id_,
-            guard_.Bind([this, finish_read, recent_ids](const Result<std::optional<RecordingId>>& active_id) {
-              if (active_id) log_->ApplyRecordings(recent_ids, *active_id);
-              finish_read(active_id.IsOk());
-            }));
-      }));
+  context_.recording_service.FindActiveRecording(call_id_, guard_.Bind(list_recordings));
+}
+
+void EventOwner::FinishRecordingRead(bool is_ok) {
+  is_reading_recordings_ = false;
+  if (is_ok) return read_backoff_.Reset();
+  needs_recording_read_ = true;
+  next_read_time_ = context_.scheduler.GetNow() + read_backoff_.TakeDelay(context_.scheduler);
 }
 
 void EventOwner::ReplicateState(bool is_finished) {

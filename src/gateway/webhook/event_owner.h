@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/io/backoff.h"
 #include "call/controller/controller_context.h"
 #include "gateway/webhook/webhook_messages.h"
 #include "gateway/webhook/webhook_sender.h"
@@ -27,6 +28,7 @@ class EventOwner {
 
   void HandleReport(const EdgeReport& report);
   void HandleRecordingChange() { needs_recording_read_ = true; }
+  void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   void AddCopyHolder(NodeId node_id);
   void HandleMembershipChange();
   // Starts whatever is due. Returns false once this object may be destroyed.
@@ -54,6 +56,7 @@ class EventOwner {
   bool IsDue(const Peer& peer) const;
   void FetchCopies();
   void ReadRecordings();
+  void FinishRecordingRead(bool is_ok);
   void ReplicateState(bool is_finished);
   void DeliverEvents();
 
@@ -64,11 +67,14 @@ class EventOwner {
   // The reports that arrived during the fetch.
   std::map<ParticipantId, Participant> early_participants_;
   std::vector<Departure> early_departures_;
+  std::optional<std::pair<RecordingId, std::optional<SaveFault>>> early_save_fault_;
   std::optional<CallEventLog> log_;
   Timestamp next_expiry_time_;
 
   bool needs_recording_read_ = true;
   bool is_reading_recordings_ = false;
+  Backoff read_backoff_{{.initial_delay = 100ms, .max_delay = 4s}};
+  Timestamp next_read_time_;
   bool is_delivering_ = false;
   Timestamp next_delivery_time_;
   TimeDelta retry_delay_{};

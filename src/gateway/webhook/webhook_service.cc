@@ -55,6 +55,10 @@ void WebhookService::HandleRecordingChange(const CallId& call_id) {
   if (EventOwner* owner = GetOwner(call_id)) owner->HandleRecordingChange();
 }
 
+void WebhookService::HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
+  if (EventOwner* owner = GetOwner(*ParseCallId(recording_id))) owner->HandleSaveFault(recording_id, fault);
+}
+
 Status WebhookService::CheckOwner(const CallId& call_id, const NodeIdentity& node) const {
   if (SelectController(context_.membership, call_id) == node) return kOk;
   return Error{ErrorCode::kUnavailable,

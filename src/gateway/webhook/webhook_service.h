@@ -1,6 +1,6 @@
 #pragma once
 
-#include "call/controller/call_controller.h"
+#include "call/controller/call_observer.h"
 #include "gateway/webhook/event_owner.h"
 
 namespace ronde {
@@ -14,6 +14,7 @@ class WebhookService : public CallObserver {
 
   void HandleReport(const EdgeReport& report) override;
   void HandleRecordingChange(const CallId& call_id) override;
+  void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) override;
 
   size_t GetPendingEventCount() const { return context_.pending_event_count; }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/hash.h"
 #include "base/record_format.h"
@@ -68,6 +69,13 @@ Result<PageReference> DecodePageLookup(const std::vector<MetadataEntry>& entries
   if (!page_id) return page_id.GetError();
   if (const Result<CallId> call_id = ParseCallId(*page_id); !call_id) return call_id.GetError();
   return PageReference{entry.key.substr(kPageIndexPrefix.size()), *page_id, entry.revision};
+}
+
+WallTime DecodePurgeTime(const std::vector<MetadataEntry>& entries) {
+  int64_t time_us = TimeDelta::min().count();
+  for (const MetadataEntry& entry : entries)
+    std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), time_us);
+  return WallTime(TimeDelta(time_us));
 }
 
 Segment EncodePage(const ArchivePage& page) {

@@ -12,12 +12,21 @@
 namespace ronde {
 
 inline constexpr std::string_view kRecordingPrefix = "recordings/";
+// Followed by a call ID. The value is the ID of the call's active recording. The key is written again
+// whenever the record changes in a way that the call's controller must learn of.
+inline constexpr std::string_view kActivePrefix = "active-recordings/";
+// The latest deletion time of a tombstone that was removed, in microseconds and decimal.
+inline constexpr std::string_view kPurgeTimeKey = "recording-purge-time";
 // Followed by a page's end key.
 inline constexpr std::string_view kPageIndexPrefix = "recording-pages/";
 // Appended to a prefix, it sorts after every record key with that prefix.
 inline constexpr std::string_view kPrefixEnd = "~";
 // Each page is stored, repaired and deleted as a recording of this call, with one segment.
 inline constexpr std::string_view kArchiveCallId = "__ronde.archive__";
+
+// A backup of the metadata store that is younger than this finds the pages that it names, and the copies of
+// the records that have changed since.
+inline constexpr TimeDelta kMaxBackupAge = 30 * 24h;
 
 struct StoredRecording {
   RecordingId id;
@@ -51,6 +60,9 @@ Result<StoredRecording> DecodeEntry(const MetadataEntry& entry);
 MetadataRange CreatePageLookup(const std::string& key);
 std::string EncodePageReference(const RecordingId& page_id);
 Result<PageReference> DecodePageLookup(const std::vector<MetadataEntry>& entries);
+
+// Returns the minimum if `entries`, the result of reading kPurgeTimeKey, is empty.
+WallTime DecodePurgeTime(const std::vector<MetadataEntry>& entries);
 
 Segment EncodePage(const ArchivePage& page);
 Result<ArchivePage> DecodePage(const Segment& segment);

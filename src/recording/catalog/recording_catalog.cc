@@ -8,13 +8,18 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kRetryTimeout = 2s;
-constexpr TimeDelta kRetryDelay = 100ms;
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500ms};
 // Each conflict means that another node's transaction succeeded.
 constexpr int kMaxConflictCount = 16;
 // About 8 MB. Repair and scrub visit recordings in the order of their keys.
 constexpr size_t kMaxCachedPageCount = 16;
 
-std::string GetActiveKey(const CallId& call_id) { return "active-recordings/" + call_id; }
+std::string GetActiveKey(const CallId& call_id) { return std::string(kActivePrefix) + call_id; }
+
+// What a controller must learn of, apart from the stop.
+auto GetMeetingState(const RecordingRecord& record) {
+  return std::pair(record.armed_time, record.pending_stop);
+}
 
 }  // namespace
 
@@ -22,36 +27,55 @@ Error CreateNotFoundError(const RecordingId& recording_id) {
   return {ErrorCode::kNotFound, fmt::format("recording_id={} does not exist", recording_id)};
 }
 
-Task<Result<StoredRecording>> RecordingCatalog::CreateRecording(CallId call_id) {
-  if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
-  if (call_id == kArchiveCallId)
-    co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id)};
-  const RecordingRecord record{.start_time = scheduler_.GetWallTime()};
-  const RecordingId recording_id = CreateRecordingId(call_id, record.start_time, scheduler_.GenerateRandom());
-  const std::string active_key = GetActiveKey(call_id);
-  const std::string record_key = GetRecordKey(recording_id);
+Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording recording) {
+  const bool is_active = !recording.record.stop_time;
+  const std::string active_key = GetActiveKey(*ParseCallId(recording.id));
+  const std::string record_key = GetRecordKey(recording.id);
   MetadataTransaction transaction;
-  transaction.conditions = {{.key = active_key}, {.key = record_key}};
-  transaction.writes = {{active_key, recording_id}, {record_key, EncodeRecord(record)}};
-  transaction.reads = {{.key = active_key}};
+  transaction.conditions = {{.key = record_key}};
+  transaction.writes = {{record_key, EncodeRecord(recording.record)}};
+  if (is_active) {
+    transaction.conditions.push_back({.key = active_key});
+    transaction.writes.push_back({active_key, recording.id});
+    transaction.reads = {{.key = active_key}};
+  }
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  if (response->conditions_held) co_return StoredRecording{recording_id, record, response->revision};
-  // Without an active recording, an earlier attempt created `recording_id` and it is already stopped.
-  const std::vector<MetadataEntry>& active_entries = response->reads.at(0);
-  const RecordingId existing_id = active_entries.empty() ? recording_id : active_entries.front().value;
-  co_return co_await ReadRecording(existing_id);
+  if (response->conditions_held) {
+    recording.revision = response->revision;
+    on_written_(recording, is_active);
+  }
+  // Without an active recording, an earlier attempt has added the record.
+  co_return is_active && !response->reads.at(0).empty() ? response->reads[0].front().value : recording.id;
 }
 
-Task<Result<std::optional<RecordingId>>> RecordingCatalog::FindActiveRecording(CallId call_id) {
+Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_id) {
   if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
   MetadataTransaction transaction;
   transaction.reads = {{.key = GetActiveKey(call_id)}};
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  std::optional<RecordingId> recording_id;
-  if (!response->reads.at(0).empty()) recording_id = response->reads[0].front().value;
-  co_return recording_id;
+  const std::vector<MetadataEntry>& entries = response->reads.at(0);
+  if (entries.empty()) co_return ActiveRecording{.revision = response->revision};
+  co_return ActiveRecording{entries.front().value, entries.front().revision};
+}
+
+Registration RecordingCatalog::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
+  auto handle_changes = [callback = std::move(callback),
+                         active_keys = std::set<std::string>()](const MetadataChanges& changes) mutable {
+    std::set<std::string> deleted_keys(changes.deleted_keys.begin(), changes.deleted_keys.end());
+    if (changes.is_snapshot) deleted_keys = active_keys;
+    for (const MetadataEntry& entry : changes.updated) {
+      deleted_keys.erase(entry.key);
+      active_keys.insert(entry.key);
+      callback({entry.key.substr(kActivePrefix.size()), entry.value, entry.revision});
+    }
+    for (const std::string& key : deleted_keys) {
+      active_keys.erase(key);
+      callback({key.substr(kActivePrefix.size()), std::nullopt, changes.revision});
+    }
+  };
+  return store_.WatchPrefix(std::string(kActivePrefix), std::move(handle_changes));
 }
 
 Task<Result<StoredRecording>> RecordingCatalog::ReadRecording(RecordingId recording_id) {
@@ -62,9 +86,47 @@ Task<Result<StoredRecording>> RecordingCatalog::ReadRecording(RecordingId record
   transaction.reads = {{.key = key}, CreatePageLookup(key)};
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  if (!response->reads.at(0).empty()) co_return DecodeEntry(response->reads[0].front());
+  co_return co_await ResolveRecording(recording_id, response->reads.at(0), response->reads.at(1));
+}
 
-  const Result<PageReference> reference = DecodePageLookup(response->reads.at(1));
+// A page lookup costs the metadata store more than a key, so only the second transaction has any.
+Task<std::vector<Result<StoredRecording>>> RecordingCatalog::ReadRecordings(
+    std::vector<RecordingId> recording_ids) {
+  using Results = std::vector<Result<StoredRecording>>;
+  MetadataTransaction transaction;
+  for (const RecordingId& id : recording_ids) transaction.reads.push_back({.key = GetRecordKey(id)});
+  const Result<MetadataResponse> keys = co_await ExecuteTransaction(transaction);
+  if (!keys) co_return Results(recording_ids.size(), keys.GetError());
+  transaction.reads.clear();
+  for (size_t index = 0; index < recording_ids.size(); ++index) {
+    if (!keys->reads.at(index).empty()) continue;
+    transaction.reads.push_back({.key = GetRecordKey(recording_ids[index])});
+    transaction.reads.push_back(CreatePageLookup(transaction.reads.back().key));
+  }
+  Result<MetadataResponse> lookups = MetadataResponse();
+  if (!transaction.reads.empty()) lookups = co_await ExecuteTransaction(transaction);
+  if (!lookups) co_return Results(recording_ids.size(), lookups.GetError());
+
+  Results results;
+  for (size_t index = 0, lookup_index = 0; index < recording_ids.size(); ++index) {
+    if (!keys->reads[index].empty()) {
+      results.push_back(DecodeEntry(keys->reads[index].front()));
+      continue;
+    }
+    Result<StoredRecording> stored = co_await ResolveRecording(
+        recording_ids[index], lookups->reads.at(lookup_index), lookups->reads.at(lookup_index + 1));
+    results.push_back(std::move(stored));
+    lookup_index += 2;
+  }
+  co_return results;
+}
+
+Task<Result<StoredRecording>> RecordingCatalog::ResolveRecording(RecordingId recording_id,
+                                                                 std::vector<MetadataEntry> entries,
+                                                                 std::vector<MetadataEntry> page_lookup) {
+  if (!entries.empty()) co_return DecodeEntry(entries.front());
+  const std::string key = GetRecordKey(recording_id);
+  const Result<PageReference> reference = DecodePageLookup(page_lookup);
   if (!reference) co_return reference.GetError();
   const Result<PagePointer> page = co_await LoadPage(*reference);
   if (!page) co_return page.GetError();
@@ -100,13 +162,20 @@ Task<Result<RecordingCatalog::PagePointer>> RecordingCatalog::LoadPage(PageRefer
 }
 
 Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId recording_id, Mutation mutation) {
+  bool has_sent_write = false;
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     Result<StoredRecording> stored = co_await ReadRecording(recording_id);
     if (!stored) co_return stored;
-    const bool was_active = !stored->record.stop_time;
+    const bool was_active = !stored->record.stop_time && !IsArchivePage(recording_id);
+    const auto meeting_state = GetMeetingState(stored->record);
     const Result<Change> change = mutation(stored->record);
     if (!change) co_return change.GetError();
-    if (*change == Change::kNone) co_return stored;
+    if (*change == Change::kNone) {
+      // The repeat of a write whose outcome was unknown conflicts with that write.
+      if (has_sent_write) on_written_(*stored, false);
+      co_return stored;
+    }
+    has_sent_write = true;
     stored->record.UpdateStorageNodes();
 
     const CallId call_id = *ParseCallId(recording_id);
@@ -116,12 +185,18 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     // The key can be absent again because another update has been archived since.
     if (stored->page_condition) transaction.conditions.push_back(*stored->page_condition);
     transaction.writes = {{record_key, EncodeRecord(stored->record)}};
-    if (was_active && stored->record.stop_time) transaction.writes.push_back({.key = GetActiveKey(call_id)});
+    const bool is_active = !stored->record.stop_time;
+    const bool affects_controller =
+        was_active && (!is_active || GetMeetingState(stored->record) != meeting_state);
+    if (affects_controller)
+      transaction.writes.push_back(
+          {GetActiveKey(call_id), is_active ? std::optional(recording_id) : std::nullopt});
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {
       stored->revision = response->revision;
       stored->page_condition.reset();
+      on_written_(*stored, affects_controller);
       co_return stored;
     }
   }
@@ -161,52 +236,21 @@ Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::
   co_return range;
 }
 
-Task<Result<std::vector<StoredRecording>>> RecordingCatalog::ListRecordings(
-    std::optional<CallId> call_id, std::optional<RecordingId> start_after, int limit) {
-  std::string prefix(kRecordingPrefix);
-  if (call_id) {
-    if (const Status status = ValidateCallId(*call_id); !status) co_return status.GetError();
-    prefix += *call_id + "/";
-  }
-  std::string cursor = prefix;
-  if (start_after) {
-    const Result<CallId> start_call_id = ParseCallId(*start_after);
-    if (!start_call_id) co_return start_call_id.GetError();
-    cursor = GetRecordKey(*start_after);
-    if (!cursor.starts_with(prefix)) {
-      co_return Error{ErrorCode::kInvalidArgument,
-                      fmt::format("start_after={} is not a recording of call_id={}", *start_after, *call_id)};
-    }
-  }
-  const std::string archive_prefix = fmt::format("{}{}/", kRecordingPrefix, kArchiveCallId);
-  std::vector<StoredRecording> recordings;
-  for (bool is_last = false; !is_last && std::ssize(recordings) < limit;) {
-    if (cursor.starts_with(archive_prefix)) cursor = archive_prefix + std::string(kPrefixEnd);
-    Result<CatalogRange> range = co_await ReadRange(prefix, cursor, limit);
-    if (!range || !range->page) co_return range ? range->page.GetError() : range.GetError();
-    for (StoredRecording& stored : range->recordings) {
-      if (!IsArchivePage(stored.id) && std::ssize(recordings) < limit)
-        recordings.push_back(std::move(stored));
-    }
-    cursor = range->end_key;
-    is_last = range->is_last;
-  }
-  co_return recordings;
-}
-
 // Every write is conditional on the revision of a key that it changes, so a repeat applies at most once.
 Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTransaction transaction) {
   const Timestamp deadline = scheduler_.GetNow() + kRetryTimeout;
+  Backoff backoff(kRetryPolicy);
+  retry_budget_.RecordFirstAttempt();
   while (true) {
     Channel<Result<MetadataResponse>> responses;
     store_.ExecuteTransaction(transaction, responses.CreateCallback());
     Result<MetadataResponse> response = co_await responses.Receive();
     if (response) co_return response;
-    if (scheduler_.GetNow() >= deadline) {
+    if (scheduler_.GetNow() >= deadline || !retry_budget_.TakeRetry(scheduler_.GetNow())) {
       co_return Error{ErrorCode::kUnavailable,
                       "the metadata store is unavailable: " + response.GetError().message};
     }
-    co_await SleepFor(scheduler_, kRetryDelay);
+    co_await SleepFor(scheduler_, backoff.TakeDelay(scheduler_));
   }
 }
 

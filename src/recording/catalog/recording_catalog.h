@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/io/backoff.h"
 #include "base/io/task.h"
 #include "recording/catalog/catalog_format.h"
 
@@ -17,6 +18,11 @@ struct CatalogRange {
   std::vector<StoredRecording> recordings;
 };
 
+struct ActiveRecording {
+  std::optional<RecordingId> id;
+  Revision revision = 0;  // Each change up to this one is included.
+};
+
 // The recordings' records: their keys in the metadata store, and else their entries in the archive. A failed
 // transaction is retried for about 2 s, which covers the election of an etcd leader.
 class RecordingCatalog {
@@ -29,20 +35,30 @@ class RecordingCatalog {
   // Reads the first segment of a ledger from one of the nodes.
   using PageFetcher = std::function<Task<Result<Segment>>(const LedgerId&, const std::vector<NodeId>&)>;
 
-  RecordingCatalog(Scheduler& scheduler, MetadataStore& store, PageFetcher fetch_page)
-      : scheduler_(scheduler), store_(store), fetch_page_(std::move(fetch_page)) {}
+  // Runs after each write of a record by this node. `affects_controller` is true if its active key was
+  // written.
+  using WriteObserver = std::function<void(const StoredRecording&, bool affects_controller)>;
 
-  // Returns the call's active recording, which it creates if there is none.
-  Task<Result<StoredRecording>> CreateRecording(CallId call_id);
-  Task<Result<std::optional<RecordingId>>> FindActiveRecording(CallId call_id);
+  static constexpr size_t kMaxBatchSize = 64;
+
+  RecordingCatalog(Scheduler& scheduler, MetadataStore& store, PageFetcher fetch_page,
+                   WriteObserver on_written)
+      : scheduler_(scheduler),
+        store_(store),
+        fetch_page_(std::move(fetch_page)),
+        on_written_(std::move(on_written)) {}
+
+  // Adds `recording`, and returns its ID. If both are active, it adds nothing and returns the ID of the
+  // call's active recording. It never replaces a record.
+  Task<Result<RecordingId>> InsertRecording(StoredRecording recording);
+  Task<Result<ActiveRecording>> FindActiveRecording(CallId call_id);
+  Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
   // Also returns the tombstone of a deleted recording.
   Task<Result<StoredRecording>> ReadRecording(RecordingId recording_id);
+  // Reads at most kMaxBatchSize valid IDs in two transactions. The results are in their order.
+  Task<std::vector<Result<StoredRecording>>> ReadRecordings(std::vector<RecordingId> recording_ids);
   // Applies `mutation` by compare-and-swap. Setting `stop_time` also ends the recording's being active.
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation);
-  // Includes tombstones.
-  Task<Result<std::vector<StoredRecording>>> ListRecordings(std::optional<CallId> call_id,
-                                                            std::optional<RecordingId> start_after,
-                                                            int limit);
   // Reads at most `limit` keys of the metadata store. Includes tombstones and the records of pages.
   Task<Result<CatalogRange>> ReadRange(std::string prefix, std::string start_after, int limit);
   Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction);
@@ -51,10 +67,15 @@ class RecordingCatalog {
   using PagePointer = std::shared_ptr<const ArchivePage>;
 
   Task<Result<PagePointer>> LoadPage(PageReference reference);
+  // `entries` and `page_lookup` are the results of one transaction.
+  Task<Result<StoredRecording>> ResolveRecording(RecordingId recording_id, std::vector<MetadataEntry> entries,
+                                                 std::vector<MetadataEntry> page_lookup);
 
   Scheduler& scheduler_;
   MetadataStore& store_;
   const PageFetcher fetch_page_;
+  const WriteObserver on_written_;
+  RetryBudget retry_budget_;
   std::map<RecordingId, PagePointer> cached_pages_;  // A page never changes.
 };
 

@@ -3,6 +3,7 @@
 #include "base/counters.h"
 #include "base/io/task.h"
 #include "cluster/membership/membership.h"
+#include "cluster/membership/membership_keys.h"
 #include "cluster/membership/messenger.h"
 #include "recording/catalog/recording_catalog.h"
 
@@ -15,6 +16,12 @@ struct RecordingContext {
   Membership& membership;
   Counters& counters;
   RecordingCatalog catalog;
+  const Timestamp start_time = scheduler.GetNow();
+
+  NodeId GetSelfId() const { return membership.GetSelf().identity.id; }
+  bool IsNodeLive(NodeId node_id) const { return membership.FindNode(node_id) != nullptr; }
+  // The number of times that the metadata store was restored from a backup.
+  uint32_t GetClusterGeneration() const { return GetGeneration(membership.GetSelf().identity.incarnation); }
 
   // `request` is serialized before this returns.
   template <typename Request>

@@ -18,7 +18,11 @@ void AppendFragment(std::vector<Fragment>& fragments, Fragment fragment) {
 }  // namespace
 
 void Ledger::SealSegments(uint32_t end_index, const std::vector<NodeIdentity>& replicas) {
-  AppendFragment(fragments, {GetSealedCount(), end_index, GetNodeIds(replicas)});
+  ExtendFragments({0, end_index, GetNodeIds(replicas)});
+}
+
+void Ledger::ExtendFragments(const Fragment& fragment) {
+  AppendFragment(fragments, {GetSealedCount(), fragment.end_index, fragment.nodes});
 }
 
 bool Ledger::MoveFragment(const Fragment& fragment, const std::vector<NodeIdentity>& replicas) {
@@ -42,6 +46,8 @@ bool Ledger::MoveFragment(const Fragment& fragment, const std::vector<NodeIdenti
 void Ledger::CloseLedger(LedgerState closed_state) {
   state = closed_state;
   write_set.clear();
+  recovery_start_time.reset();
+  fenced_nodes.clear();
 }
 
 Ledger* RecordingRecord::FindLedger(const LedgerId& ledger_id) {
@@ -62,6 +68,49 @@ void RecordingRecord::UpdateStorageNodes() {
       storage_nodes.insert(fragment.nodes.begin(), fragment.nodes.end());
     for (const NodeIdentity& replica : ledger.write_set) storage_nodes.insert(replica.id);
   }
+}
+
+uint64_t RecordingRecord::CountSealedSegments() const {
+  uint64_t segment_count = 0;
+  for (const Ledger& ledger : ledgers) segment_count += ledger.GetSealedCount();
+  return segment_count;
+}
+
+bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
+  if (stop_time) return false;
+  stop_time = std::max(time, start_time);
+  stop_reason = reason;
+  armed_time.reset();
+  meeting_time.reset();
+  pending_stop.reset();
+  save_fault.reset();
+  return true;
+}
+
+void RecordingRecord::MarkDeleted(WallTime time) {
+  deletion_time = time;
+  ledgers.clear();
+  if (upload) upload = UploadState{upload->attempt_count, upload->key_prefix};
+}
+
+bool RecordingRecord::MarkMissingEncoder(WallTime time) {
+  // After a ledger in any other state, the timeline has a gap already or a writer is running.
+  if (stop_time || (!ledgers.empty() && ledgers.back().state != LedgerState::kFinished)) return false;
+  ledgers.push_back({.state = LedgerState::kNoEncoder, .open_time = time});
+  return true;
+}
+
+bool RecordingRecord::AreReplicasDropped() const {
+  return std::ranges::any_of(ledgers, [](const Ledger& ledger) {
+    return !ledger.fragments.empty() && ledger.fragments.front().nodes.empty();
+  });
+}
+
+void RecordingRecord::DropReplicas() {
+  for (Ledger& ledger : ledgers) {
+    if (!ledger.fragments.empty()) ledger.fragments = {{0, ledger.GetSealedCount(), {}}};
+  }
+  has_failed_repair = false;
 }
 
 std::vector<NodeId> GetNodeIds(const std::vector<NodeIdentity>& replicas) {

@@ -25,7 +25,7 @@ struct LedgerId {
 struct Fragment {
   uint32_t begin_index = 0;
   uint32_t end_index = 0;     // Exclusive.
-  std::vector<NodeId> nodes;  // Sorted.
+  std::vector<NodeId> nodes;  // Sorted. Empty once the segments are only in object storage.
 
   bool operator==(const Fragment&) const = default;
   RONDE_SERIALIZE(begin_index, end_index, nodes)
@@ -52,21 +52,55 @@ struct Ledger {
   std::optional<CaptureTime> end_time;
   // Consecutive from index 0.
   std::vector<Fragment> fragments;
-  // The replicas of the segments after the last fragment. Empty once the ledger is closed.
+  // The replicas of the segments after the last fragment. Empty once the ledger's end is final.
   std::vector<NodeIdentity> write_set;
+  // The writer dropped frames that it was given. Set only in kFinished.
+  bool has_dropped_frames = false;
+  // Of the first attempt that could not find the end, and the members of `write_set` that have answered
+  // since.
+  std::optional<WallTime> recovery_start_time;
+  std::set<NodeId> fenced_nodes;
   Bytes unknown_fields;
 
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
+  // False also for a ledger that was closed without the answer of a replica, which can return with more
+  // segments.
+  bool IsFinal() const { return IsClosed() && write_set.empty(); }
   // Returns the number of segments in `fragments`.
   uint32_t GetSealedCount() const { return fragments.empty() ? 0 : fragments.back().end_index; }
   // Declares the segments from `GetSealedCount()` to `end_index` saved on `replicas`, if there are any.
   void SealSegments(uint32_t end_index, const std::vector<NodeIdentity>& replicas);
+  // Appends the part of `fragment` from `GetSealedCount()` on.
+  void ExtendFragments(const Fragment& fragment);
   // Sets the nodes of the sealed range of `fragment`. Returns false and changes nothing unless that whole
   // range is still on `fragment.nodes`.
   bool MoveFragment(const Fragment& fragment, const std::vector<NodeIdentity>& replicas);
   void CloseLedger(LedgerState closed_state);
 
-  RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set)
+  RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
+                  has_dropped_frames, recovery_start_time, fenced_nodes)
+};
+
+// The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.
+struct PendingStop {
+  WallTime empty_time;
+  WallTime deadline;
+  StopReason reason = StopReason::kParticipantsLeft;
+
+  bool operator==(const PendingStop&) const = default;
+  RONDE_SERIALIZE(empty_time, deadline, reason)
+};
+
+struct UploadState {
+  // Each attempt writes its own objects, so two uploaders never write the same key.
+  uint32_t attempt_count = 0;
+  std::string key_prefix;
+  std::optional<NodeIdentity> uploader;  // Of the last attempt, while it runs.
+  std::optional<UploadedCopy> copy;
+  // The webhook of `copy` is queued, and the objects of earlier attempts are deleted.
+  bool is_announced = false;
+
+  RONDE_SERIALIZE(attempt_count, key_prefix, uploader, copy, is_announced)
 };
 
 // The value of a recording's metadata key.
@@ -80,6 +114,23 @@ struct RecordingRecord {
   std::set<NodeId> storage_nodes;
   // When the call first had video during the recording, whether or not a writer received it.
   std::optional<WallTime> video_start_time;
+  StopReason stop_reason = StopReason::kRequested;
+  // The cluster generation in which the record was created, or last compared with its copies on the disks.
+  uint32_t generation = 0;
+  // Of the last start request, until the controller has seen a participant. Meanwhile any meeting is
+  // recorded.
+  std::optional<WallTime> armed_time;
+  // When the controller saw that participant.
+  std::optional<WallTime> meeting_time;
+  std::optional<PendingStop> pending_stop;
+  std::optional<SaveFault> save_fault;
+  // Raised before a node removes surplus copies, which invalidates every earlier listing of copies.
+  uint32_t trim_count = 0;
+  // As of the last repair: the segments without an intact copy, and whether it failed to restore others.
+  uint32_t lost_segment_count = 0;
+  bool has_failed_repair = false;
+  // In a tombstone, it is set until the objects are deleted.
+  std::optional<UploadState> upload;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -89,8 +140,18 @@ struct RecordingRecord {
   Ledger* FindLedger(const LedgerId& ledger_id);
   RecordingState GetState() const;
   void UpdateStorageNodes();
+  uint64_t CountSealedSegments() const;
+  // Does nothing if the recording is stopped already. Returns true if it was active.
+  bool SetStopTime(WallTime time, StopReason reason);
+  void MarkDeleted(WallTime time);
+  // Starts a gap that lasts until the next writer or the stop. Returns false if none is needed.
+  bool MarkMissingEncoder(WallTime time);
+  bool AreReplicasDropped() const;
+  void DropReplicas();
 
-  RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time)
+  RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
+                  generation, armed_time, meeting_time, pending_stop, save_fault, trim_count,
+                  lost_segment_count, has_failed_repair, upload)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -20,6 +20,18 @@ struct AppendSegmentRequest {
   RONDE_SERIALIZE(ledger_id, write_set, segment)
 };
 
+// From a ledger's writer to each member of the write set: the segments before `end_index` are saved. The
+// writer reports them to readers only once all three have responded. kStaleEpoch means that the ledger is
+// fenced.
+struct ConfirmSegmentsRequest {
+  static constexpr MessageType kType{"recording.confirm_segments", Lane::kControl};
+  using Response = std::monostate;
+
+  LedgerId ledger_id;
+  uint32_t end_index = 0;
+  RONDE_SERIALIZE(ledger_id, end_index)
+};
+
 // From recovery or repair. Unlike an append it passes a fence, since it cannot make a writer report anything.
 struct CopySegmentRequest {
   static constexpr MessageType kType{"recording.copy_segment", Lane::kBulk};
@@ -35,7 +47,8 @@ struct FenceLedgerResponse {
   // acknowledged no segment from `end_index` on. Otherwise `end_index` only follows the last one on its disk.
   bool is_authoritative = false;
   uint32_t end_index = 0;
-  RONDE_SERIALIZE(is_authoritative, end_index)
+  uint32_t confirmed_end_index = 0;  // See ConfirmSegmentsRequest.
+  RONDE_SERIALIZE(is_authoritative, end_index, confirmed_end_index)
 };
 
 // Fences and reads in one step, so that no answer comes from a store that the fence did not reach.
@@ -56,7 +69,9 @@ struct ListSegmentsRequest {
   LedgerId ledger_id;
   uint32_t begin_index = 0;
   uint32_t end_index = 0;
-  RONDE_SERIALIZE(ledger_id, begin_index, end_index)
+  // Set by repair, which counts on the listed copies. A reader need not wait for the sync that this takes.
+  bool needs_durability = false;
+  RONDE_SERIALIZE(ledger_id, begin_index, end_index, needs_durability)
 };
 
 // The store verifies the checksum. It answers kNotFound or kDataCorrupted if it has no intact copy.
@@ -81,6 +96,41 @@ struct QueryWriterRequest {
   uint64_t writer_sequence = 0;
   bool should_finish = false;
   RONDE_SERIALIZE(writer, writer_sequence, should_finish)
+};
+
+// To the writer of a stopped recording, which responds once it has saved its last frames and ended.
+struct FinishWriterRequest {
+  static constexpr MessageType kType{"recording.finish_writer", Lane::kControl};
+  using Response = std::monostate;
+
+  NodeIdentity writer;
+  uint64_t writer_sequence = 0;
+  RONDE_SERIALIZE(writer, writer_sequence)
+};
+
+// From the node that changed a record to its storage nodes, which keep a copy for a restore of the metadata
+// store.
+struct RecordChangeMessage {
+  static constexpr MessageType kType{"recording.record_change", Lane::kControl};
+
+  RecordingId recording_id;
+  RecordingRecord record;
+  RONDE_SERIALIZE(recording_id, record)
+};
+
+// The response is the copy of the record on the node's disk, if there is one.
+struct ReadRecordCopyRequest {
+  static constexpr MessageType kType{"recording.read_record_copy", Lane::kControl};
+  using Response = std::optional<RecordingRecord>;
+
+  RecordingId recording_id;
+  RONDE_SERIALIZE(recording_id)
+};
+
+// The response is an error if the node's disk does not accept a segment.
+struct ProbeDiskRequest {
+  static constexpr MessageType kType{"recording.probe_disk", Lane::kControl};
+  using Response = std::monostate;
 };
 
 // The response is true if the node's disk has files of the recording.

@@ -2,17 +2,23 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 namespace ronde {
+namespace {
+
+constexpr int kRandomBitCount = 20;
+constexpr size_t kSuffixLength = 16;
+
+}  // namespace
 
 RecordingId CreateRecordingId(const CallId& call_id, WallTime now, uint64_t random_value) {
-  constexpr int kRandomBitCount = 20;
   const auto unix_time_ms = static_cast<uint64_t>(now.time_since_epoch() / 1ms);
   return fmt::format("{}-{:016x}", call_id,
                      (unix_time_ms << kRandomBitCount) | (random_value % (1U << kRandomBitCount)));
 }
 
 Result<CallId> ParseCallId(std::string_view recording_id) {
-  constexpr size_t kSuffixLength = 16;
   const size_t separator_index = recording_id.find_last_not_of("0123456789abcdef");
   if (separator_index == std::string_view::npos || recording_id[separator_index] != '-' ||
       recording_id.size() != separator_index + 1 + kSuffixLength ||
@@ -22,6 +28,13 @@ Result<CallId> ParseCallId(std::string_view recording_id) {
                              recording_id.substr(0, 200), kSuffixLength)};
   }
   return CallId(recording_id.substr(0, separator_index));
+}
+
+WallTime GetCreationTime(std::string_view recording_id) {
+  const std::string_view suffix = recording_id.substr(recording_id.size() - kSuffixLength);
+  uint64_t value = 0;
+  std::from_chars(suffix.data(), suffix.data() + suffix.size(), value, 16);
+  return WallTime(1ms * static_cast<int64_t>(value >> kRandomBitCount));
 }
 
 }  // namespace ronde

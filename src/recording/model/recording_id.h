@@ -16,4 +16,7 @@ RecordingId CreateRecordingId(const CallId& call_id, WallTime now, uint64_t rand
 // Returns kInvalidArgument unless `recording_id` is well-formed, and so safe in keys, paths and log lines.
 Result<CallId> ParseCallId(std::string_view recording_id);
 
+// Returns the time from which `recording_id`, which must be valid, was created.
+WallTime GetCreationTime(std::string_view recording_id);
+
 }  // namespace ronde

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,12 +18,61 @@ inline constexpr uint32_t kMaxLedgerSegments = 1'000'000;
 enum class RecordingState : uint8_t { kRecording, kStopping, kStopped };
 
 enum class GapReason : uint8_t {
-  kWriterFailed,   // The writing node failed or was fenced.
-  kRecovering,     // As kWriterFailed, but the ledger's end is not final: segments may still appear.
-  kNoVideo,        // The composite produced no frames.
-  kNoEncoder,      // The composite could not be started.
-  kNotSaved,       // Frames were dropped because three nodes did not accept them in time.
-  kNoReadableCopy  // Segments were saved, but no reachable node has an intact copy.
+  kWriterFailed,    // The writing node failed or was fenced.
+  kRecovering,      // As kWriterFailed, but the ledger's end is not final: segments may still appear.
+  kNoVideo,         // The composite produced no frames.
+  kNoEncoder,       // The composite could not be started.
+  kNotSaved,        // Three nodes did not accept the frames in time.
+  kNoReadableCopy,  // Segments were saved, and all their nodes answered that they have no intact copy.
+  kUnreachable,     // Segments were saved, and a node that may have them did not answer.
+};
+
+// Stored values: append only.
+enum class StopReason : uint8_t {
+  kRequested,
+  kCallEnded,  // Through the API.
+  kParticipantsLeft,
+  kParticipantsLost,  // A participant lost its connection, and did not resume in time.
+  kNeverStarted,      // Nobody joined the call.
+  kCatalogRestored,   // The metadata store lost the record, and the disks did not know the stop.
+};
+
+// Why an active recording is not being saved. Stored values: append only.
+enum class SaveFault : uint8_t { kNoWriter, kNoEncoder, kStorageUnavailable, kMetadataUnavailable };
+
+// In order of severity. A recording has the most severe one that applies.
+enum class RecordingHealth : uint8_t {
+  kOk,
+  kIncomplete,   // A fault left a gap.
+  kEmpty,        // It stopped without a segment.
+  kDegraded,     // A segment has fewer than three copies on live nodes.
+  kUnreachable,  // All nodes of a segment are down.
+  kDamaged,      // A saved segment has no intact copy.
+  kNotSaving,
+};
+
+// These return the names that the API, the webhooks and the log use.
+std::string_view GetName(RecordingState state);
+std::string_view GetName(GapReason reason);
+std::string_view GetName(StopReason reason);
+std::string_view GetName(SaveFault fault);
+std::string_view GetName(RecordingHealth health);
+
+// A verified copy of a recording in object storage. Stored: append only.
+struct UploadedCopy {
+  uint32_t attempt = 0;
+  WallTime time;
+  std::string location;  // Of the directory with the objects, such as "s3://bucket/prefix/ID/1/".
+  uint64_t byte_count = 0;
+  std::string sha256;  // Of the MP4 file, in hexadecimal.
+  // The record's number of saved segments at the time, including the lost ones.
+  uint64_t segment_count = 0;
+  uint64_t lost_segment_count = 0;
+  TimeDelta duration{};
+  TimeDelta lost_duration{};  // Of the gaps other than kNoVideo.
+
+  RONDE_SERIALIZE(attempt, time, location, byte_count, sha256, segment_count, lost_segment_count, duration,
+                  lost_duration)
 };
 
 struct RecordingSummary {
@@ -35,12 +85,46 @@ struct RecordingSummary {
   std::optional<NodeId> writer_node;
   // The nodes that store the newest segments.
   std::vector<NodeId> replicas;
+  RecordingHealth health = RecordingHealth::kOk;
+  std::optional<StopReason> stop_reason;
+  std::optional<SaveFault> save_fault;
+  std::optional<UploadedCopy> uploaded_copy;
+};
+
+// A call's active recording as of `revision`.
+struct RecordingChange {
+  CallId call_id;
+  std::optional<RecordingId> recording_id;
+  int64_t revision = 0;
+
+  RONDE_SERIALIZE(call_id, recording_id, revision)
+};
+
+// What a running writer reports on each change, and every kWriterStatusInterval.
+struct WriterStatus {
+  RecordingId recording_id;
+  Epoch epoch{};
+  std::optional<SaveFault> fault;
+  std::string detail;  // The last error, if there is a fault.
+
+  RONDE_SERIALIZE(recording_id, epoch, fault, detail)
+};
+inline constexpr TimeDelta kWriterStatusInterval = 2s;
+
+// The recordings with a missing copy that one node answers for. The nodes' counts add up to the cluster's.
+struct DegradedRecordings {
+  uint32_t count = 0;
+  std::vector<RecordingId> first_ids;
 };
 
 struct RecordingQuery {
   std::optional<CallId> call_id;
   std::optional<RecordingId> start_after;
   int limit = 100;  // 1 to 1000.
+  // The half-open interval of the start time.
+  WallTime min_start_time = WallTime::min();
+  WallTime max_start_time = WallTime::max();
+  std::set<RecordingHealth> healths;  // Empty selects all.
 };
 
 struct RecordingPage {
@@ -66,6 +150,8 @@ struct TimelineGap {
   CaptureTime start_time;
   CaptureTime end_time;
   GapReason reason = GapReason::kWriterFailed;
+  // The recovery of its ledger is in progress, so its length is about to change.
+  bool is_pending = false;
 };
 
 // Segments and gaps are each sorted by time, and together cover one interval without overlap.
@@ -73,7 +159,12 @@ struct RecordingTimeline {
   RecordingSummary summary;
   std::vector<TimelineSegment> segments;
   std::vector<TimelineGap> gaps;
+  // Saved segments within the gaps, of which a node that did not answer may have a copy.
+  uint64_t unreachable_segment_count = 0;
 };
+
+// What reading a timeline does if no node that stores some segment answers.
+enum class UnreachableSegments : uint8_t { kFail, kMarkAsGap };
 
 struct VerificationReport {
   RecordingId recording_id;
@@ -81,6 +172,7 @@ struct VerificationReport {
   uint64_t corrupt_copy_count = 0;
   uint64_t missing_copy_count = 0;
   uint64_t unreachable_copy_count = 0;
+  RecordingHealth health = RecordingHealth::kOk;
 };
 
 }  // namespace ronde

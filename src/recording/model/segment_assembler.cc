@@ -30,6 +30,7 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
     if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxFrameInterval) {
       CompleteSegment(std::min(*GetEndTime(), time));
       has_dropped_frames_ |= !is_consecutive;
+      has_lost_frames_ |= !is_consecutive;
     } else if (is_full ||
                (frame->is_keyframe && time - frames_.front()->position.capture_time >= kMinSegmentDuration)) {
       CompleteSegment(time);
@@ -105,7 +106,7 @@ void SegmentAssembler::PrependSegments(std::vector<Segment> segments) {
 }
 
 void SegmentAssembler::DropFrames(size_t frame_count) {
-  has_dropped_frames_ = true;
+  has_dropped_frames_ = has_lost_frames_ = true;
   dropped_frame_count_ += frame_count;
 }
 

@@ -34,6 +34,8 @@ class SegmentAssembler {
   // Returns the end of the newest frame since the first keyframe, whether it was kept or dropped.
   std::optional<CaptureTime> GetEndTime() const;
   uint64_t GetDroppedFrameCount() const { return dropped_frame_count_; }
+  // True if frames were dropped or are still unsaved.
+  bool HasLostFrames() const { return has_lost_frames_ || !queue_.empty(); }
 
  private:
   void CompleteSegment(CaptureTime end_time);
@@ -45,7 +47,8 @@ class SegmentAssembler {
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
   std::optional<CaptureTime> keyframe_request_time_;
-  bool has_dropped_frames_ = false;
+  bool has_dropped_frames_ = false;  // Since the last segment.
+  bool has_lost_frames_ = false;
   uint64_t dropped_frame_count_ = 0;
 
   std::deque<std::shared_ptr<const Segment>> queue_;

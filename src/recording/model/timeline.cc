@@ -1,6 +1,6 @@
 #include "recording/model/timeline.h"
 
-#include "recording/model/segment_assembler.h"
+#include <algorithm>
 
 namespace ronde {
 namespace {
@@ -9,6 +9,8 @@ namespace {
 constexpr TimeDelta kMinGapDuration = 1ms;
 // An ordinary start takes a connection setup and a placement, which is not a gap.
 constexpr TimeDelta kMaxStartDelay = 1500ms;
+// The most by which the time of a request may differ from that of the first or last frame without a gap.
+constexpr TimeDelta kMaxRequestDelay = 500ms;
 
 // A composite's capture time starts at the cluster clock's wall time.
 CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
@@ -17,18 +19,19 @@ class TimelineBuilder {
  public:
   explicit TimelineBuilder(RecordingTimeline& timeline) : timeline_(timeline) {}
 
-  void AppendLedger(uint64_t number, const Ledger& ledger, const SegmentListing& listing) {
+  void AppendLedger(uint64_t number, const Ledger& ledger, const LedgerListing& listing) {
     const CaptureTime open_time = ToCaptureTime(ledger.open_time);
     std::optional<TimeDelta> offset;
     bool is_tail_missing = false;
     for (const Fragment& fragment : ledger.fragments) {
       for (uint32_t index = fragment.begin_index; index < fragment.end_index; ++index) {
-        const auto entry = listing.find(index);
-        is_tail_missing = entry == listing.end();
+        const auto entry = listing.segments.find(index);
+        is_tail_missing = entry == listing.segments.end();
         if (is_tail_missing) {
-          BeginGap(GapReason::kNoReadableCopy, open_time);
-          // The gap may have begun for a final reason, which would hide that it holds saved segments.
-          if (gap_reason_ != GapReason::kRecovering) gap_reason_ = GapReason::kNoReadableCopy;
+          const bool is_unreachable = listing.unreachable_fragments.contains(fragment.begin_index);
+          timeline_.unreachable_segment_count += is_unreachable ? 1 : 0;
+          BeginGapWithSegments(is_unreachable ? GapReason::kUnreachable : GapReason::kNoReadableCopy,
+                               open_time);
           continue;
         }
         const SegmentInfo& info = entry->second;
@@ -52,11 +55,13 @@ class TimelineBuilder {
       case LedgerState::kOpen:
         break;
       case LedgerState::kRecovering:
-        BeginGap(GapReason::kRecovering, open_time);
-        gap_reason_ = GapReason::kRecovering;
-        break;
       case LedgerState::kRecovered:
-        BeginGap(GapReason::kWriterFailed, open_time);
+        if (ledger.IsFinal()) {
+          BeginGap(GapReason::kWriterFailed, open_time);
+        } else {
+          BeginGapWithSegments(GapReason::kRecovering, open_time);
+        }
+        is_gap_pending_ |= !ledger.IsClosed();
         break;
       case LedgerState::kNoEncoder:
         BeginGap(GapReason::kNoEncoder, open_time);
@@ -72,13 +77,19 @@ class TimelineBuilder {
     }
   }
 
+  // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
+  void BeginGap(GapReason reason, CaptureTime first_time) {
+    if (!gap_reason_) gap_reason_ = reason;
+    if (!end_time_) end_time_ = first_time;
+  }
+
   void EndPendingGap(CaptureTime end_time) {
     if (gap_reason_) EndGap(std::max(end_time, *end_time_ + kMinGapDuration));
   }
 
   // Marks the time from the last entry to the stop, or the whole recording if it has no entry.
   void MarkMissingEnd(CaptureTime start_time, CaptureTime stop_time) {
-    if (!end_time_ || stop_time - *end_time_ > SegmentAssembler::kMaxFrameInterval) {
+    if (!end_time_ || stop_time - *end_time_ > kMaxRequestDelay) {
       BeginGap(GapReason::kNoVideo, start_time);
     }
   }
@@ -93,29 +104,32 @@ class TimelineBuilder {
   // The first writer saved nothing, but its frames were recovered from the first one on.
   void CancelGapBeforeFirstFrame(CaptureTime start_time) {
     if (!timeline_.segments.empty() || !timeline_.gaps.empty() || gap_reason_ != GapReason::kWriterFailed ||
-        start_time - *end_time_ > SegmentAssembler::kMaxFrameInterval)
+        start_time - *end_time_ > kMaxRequestDelay)
       return;
     gap_reason_.reset();
     end_time_.reset();
   }
 
-  // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
-  void BeginGap(GapReason reason, CaptureTime first_time) {
-    if (!gap_reason_) gap_reason_ = reason;
-    if (!end_time_) end_time_ = first_time;
+  // The gap may have begun for a final reason, which would hide that it holds saved segments.
+  void BeginGapWithSegments(GapReason reason, CaptureTime first_time) {
+    BeginGap(reason, first_time);
+    if (gap_reason_ != GapReason::kRecovering && gap_reason_ != GapReason::kUnreachable) gap_reason_ = reason;
   }
 
   void EndGap(CaptureTime end_time) {
     if (end_time_ && end_time > *end_time_) {
-      timeline_.gaps.push_back({*end_time_, end_time, gap_reason_.value_or(GapReason::kNoVideo)});
+      timeline_.gaps.push_back(
+          {*end_time_, end_time, gap_reason_.value_or(GapReason::kNoVideo), is_gap_pending_});
       end_time_ = end_time;
     }
     gap_reason_.reset();
+    is_gap_pending_ = false;
   }
 
   RecordingTimeline& timeline_;
   std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
+  bool is_gap_pending_ = false;
   // Of the previous ledger.
   Epoch previous_epoch_{};
   std::optional<TimeDelta> previous_offset_;
@@ -129,25 +143,70 @@ void MarkMissingStart(CaptureTime video_start_time, RecordingTimeline& timeline)
   timeline.gaps.insert(timeline.gaps.begin(), {video_start_time, first_time, GapReason::kNoEncoder});
 }
 
+bool HasFaultGap(const RecordingRecord& record) {
+  if (record.video_start_time && !record.ledgers.empty() &&
+      record.ledgers.front().open_time - *record.video_start_time > kMaxStartDelay)
+    return true;
+  return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
+    return ledger.has_dropped_frames ||
+           (ledger.state != LedgerState::kOpen && ledger.state != LedgerState::kFinished);
+  });
+}
+
+RecordingHealth ComputeHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes) {
+  if (record.save_fault) return RecordingHealth::kNotSaving;
+  if (record.lost_segment_count > 0) return RecordingHealth::kDamaged;
+  size_t min_copy_count = kReplicaCount;
+  for (const Ledger& ledger : record.ledgers) {
+    for (const Fragment& fragment : ledger.fragments) {
+      if (fragment.nodes.empty()) continue;
+      min_copy_count =
+          std::min<size_t>(min_copy_count, std::ranges::count_if(fragment.nodes, [&](NodeId node_id) {
+                             return FindNodeById(live_nodes, node_id) != nullptr;
+                           }));
+    }
+  }
+  if (min_copy_count == 0) return RecordingHealth::kUnreachable;
+  if (min_copy_count < kReplicaCount || record.has_failed_repair) return RecordingHealth::kDegraded;
+  if (record.GetState() == RecordingState::kStopped && record.CountSealedSegments() == 0)
+    return RecordingHealth::kEmpty;
+  return HasFaultGap(record) ? RecordingHealth::kIncomplete : RecordingHealth::kOk;
+}
+
+// The listing is newer than the record, whose loss is that of the last repair.
+void UpdateHealth(RecordingTimeline& timeline) {
+  RecordingHealth& health = timeline.summary.health;
+  for (const TimelineGap& gap : timeline.gaps) {
+    if (gap.reason == GapReason::kNoReadableCopy) health = std::max(health, RecordingHealth::kDamaged);
+    if (gap.reason == GapReason::kUnreachable) health = std::max(health, RecordingHealth::kUnreachable);
+    if (gap.reason != GapReason::kNoVideo) health = std::max(health, RecordingHealth::kIncomplete);
+  }
+}
+
 }  // namespace
 
-RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record) {
+RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record,
+                               std::span<const NodeRecord> live_nodes) {
   RecordingSummary summary{.id = recording_id,
                            .call_id = *ParseCallId(recording_id),
                            .state = record.GetState(),
                            .start_time = record.start_time,
-                           .stop_time = record.stop_time};
+                           .stop_time = record.stop_time,
+                           .health = ComputeHealth(record, live_nodes),
+                           .save_fault = record.save_fault};
+  if (record.stop_time) summary.stop_reason = record.stop_reason;
+  if (record.upload) summary.uploaded_copy = record.upload->copy;
   for (const Ledger& ledger : record.ledgers) {
     if (ledger.state == LedgerState::kOpen) summary.writer_node = ledger.writer.id;
     if (!ledger.fragments.empty()) summary.replicas = ledger.fragments.back().nodes;
-    if (!ledger.write_set.empty()) summary.replicas = GetNodeIds(ledger.write_set);
+    if (!ledger.IsClosed() && !ledger.write_set.empty()) summary.replicas = GetNodeIds(ledger.write_set);
   }
   return summary;
 }
 
-RecordingTimeline CreateTimeline(const RecordingId& recording_id, const RecordingRecord& record,
-                                 const std::vector<SegmentListing>& listings, WallTime now) {
-  RecordingTimeline timeline{.summary = CreateSummary(recording_id, record)};
+RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord& record,
+                                 const std::vector<LedgerListing>& listings, WallTime now) {
+  RecordingTimeline timeline{.summary = std::move(summary)};
   TimelineBuilder builder(timeline);
   for (size_t number = 0; number < record.ledgers.size(); ++number) {
     builder.AppendLedger(number, record.ledgers[number], listings.at(number));
@@ -155,8 +214,14 @@ RecordingTimeline CreateTimeline(const RecordingId& recording_id, const Recordin
   if (record.GetState() == RecordingState::kStopped) {
     builder.MarkMissingEnd(ToCaptureTime(record.start_time), ToCaptureTime(*record.stop_time));
   }
+  if (record.save_fault) {
+    builder.BeginGap(
+        record.save_fault == SaveFault::kNoEncoder ? GapReason::kNoEncoder : GapReason::kNotSaved,
+        ToCaptureTime(record.video_start_time.value_or(record.start_time)));
+  }
   builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
   if (record.video_start_time) MarkMissingStart(ToCaptureTime(*record.video_start_time), timeline);
+  UpdateHealth(timeline);
   return timeline;
 }
 

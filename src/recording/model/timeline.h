@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/membership/node_record.h"
 #include "recording/model/ledger.h"
 #include "recording/model/segment.h"
 
@@ -10,11 +11,19 @@ namespace ronde {
 // The segments of one ledger that some replica listed, by index.
 using SegmentListing = std::map<uint32_t, SegmentInfo>;
 
-RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record);
+struct LedgerListing {
+  SegmentListing segments;
+  // The first indexes of the fragments whose listing is incomplete because a node did not answer.
+  std::set<uint32_t> unreachable_fragments;
+};
+
+// `live_nodes` is sorted by node ID.
+RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record,
+                               std::span<const NodeRecord> live_nodes);
 
 // Orders the sealed segments of `record`, and marks every hole with a gap. `listings` has one element per
 // ledger. `now` ends a gap at the end of an active recording.
-RecordingTimeline CreateTimeline(const RecordingId& recording_id, const RecordingRecord& record,
-                                 const std::vector<SegmentListing>& listings, WallTime now);
+RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord& record,
+                                 const std::vector<LedgerListing>& listings, WallTime now);
 
 }  // namespace ronde

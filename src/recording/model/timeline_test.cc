@@ -11,11 +11,10 @@ TEST(TimelineTest, ReportsUnreadableSegmentsThatFollowAnotherGap) {
   ledger.fragments.emplace_back().end_index = 1;
   RecordingRecord record;
   record.ledgers = {ledger, ledger};
-  std::vector<SegmentListing> listings(2);
-  listings[0][0].end_time = CaptureTime(2s);
+  std::vector<LedgerListing> listings(2);
+  listings[0].segments[0].end_time = CaptureTime(2s);
 
-  const RecordingTimeline timeline =
-      CreateTimeline("standup-1a2f3c4d5e6f7081", record, listings, WallTime(10s));
+  const RecordingTimeline timeline = CreateTimeline({}, record, listings, WallTime(10s));
   ASSERT_EQ(timeline.gaps.size(), 1);
   EXPECT_EQ(timeline.gaps[0].reason, GapReason::kNoReadableCopy);
 }

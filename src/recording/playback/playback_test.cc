@@ -139,7 +139,8 @@ RC_GTEST_PROP(PlaylistTest, KeepsOrderAndLengthAndAudioAlignment, ()) {
 }
 
 RC_GTEST_PROP(PlaylistTest, LivePlaylistOmitsWhatMayStillChange, ()) {
-  const RecordingTimeline timeline = GenerateTimeline(GapReason::kRecovering);
+  RecordingTimeline timeline = GenerateTimeline(GapReason::kRecovering);
+  for (TimelineGap& gap : timeline.gaps) gap.is_pending = true;
   const Playlist playlist = CreatePlaylist(timeline, PlaylistKind::kLive);
   const CaptureTime gap_time = timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time;
   RC_ASSERT(!playlist.has_ended);

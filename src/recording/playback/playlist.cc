@@ -49,7 +49,7 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
                                  timeline.summary.state == RecordingState::kStopped};
   if (timeline.segments.empty() && timeline.gaps.empty()) return playlist;
   const CaptureTime origin = floor<AudioPacketCount>(GetStartTime(timeline));
-  const auto recovering_gap = std::ranges::find(timeline.gaps, GapReason::kRecovering, &TimelineGap::reason);
+  const auto recovering_gap = std::ranges::find_if(timeline.gaps, &TimelineGap::is_pending);
 
   for (const TimelineSegment& segment : timeline.segments) {
     if (!playlist.has_ended && recovering_gap != timeline.gaps.end() &&
@@ -74,7 +74,8 @@ std::string FormatPlaylist(const Playlist& playlist) {
   TimeDelta max_duration = kMaxGapEntryDuration;
   for (const PlaylistEntry& entry : playlist.entries) max_duration = std::max(max_duration, entry.duration);
   std::string text = fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-PLAYLIST-TYPE:EVENT\n"
+      "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n"
+      "#EXT-X-PLAYLIST-TYPE:EVENT\n"
       "#EXT-X-INDEPENDENT-SEGMENTS\n{}init.mp4\"\n",
       ceil<std::chrono::seconds>(max_duration).count(), kMapPrefix);
   for (const PlaylistEntry& entry : playlist.entries) {

@@ -10,9 +10,11 @@ constexpr TimeDelta kPassInterval = 1s;
 
 }  // namespace
 
-Task<Status> EvacuateSegments(RecordingContext& context, LedgerFiles& files, size_t& remaining_count) {
+Task<Status> EvacuateSegments(RepairContext& repair_context, LedgerFiles& files, size_t& remaining_count) {
+  RecordingContext& context = repair_context.recording;
   const NodeId self = context.membership.GetSelf().identity.id;
   std::map<RecordingId, ReplicaSelector> selectors;
+  const RepairOptions options;
   while (true) {
     co_await SleepFor(context.scheduler, kPassInterval);
     const Result<std::map<LedgerId, uint32_t>> ledgers = co_await files.ListLedgers();
@@ -24,7 +26,9 @@ Task<Status> EvacuateSegments(RecordingContext& context, LedgerFiles& files, siz
     for (auto& entry : selectors) {
       // The first attempt copies, and the second confirms.
       for (int attempt_index = 0; attempt_index < 2; ++attempt_index) {
-        const RepairResult result = co_await RepairRecording(context, entry.first, entry.second, false);
+        const Result<StoredRecording> stored = co_await context.catalog.ReadRecording(entry.first);
+        RepairResult result{.is_healthy = !stored && stored.GetError().code == ErrorCode::kNotFound};
+        if (stored) result = co_await RepairRecording(repair_context, *stored, entry.second, options);
         if (result.is_healthy && !result.nodes.contains(self)) {
           --remaining_count;
           break;

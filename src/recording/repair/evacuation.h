@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recording/catalog/recording_context.h"
+#include "recording/repair/fragment_repair.h"
 #include "recording/store/ledger_files.h"
 
 namespace ronde {
@@ -9,6 +9,6 @@ namespace ronde {
 // of each segment on other nodes. A repair copies a range before it moves it. The node must be marked as
 // draining. `remaining_count` is the number of recordings that are not yet known to be independent of this
 // node.
-Task<Status> EvacuateSegments(RecordingContext& context, LedgerFiles& files, size_t& remaining_count);
+Task<Status> EvacuateSegments(RepairContext& repair_context, LedgerFiles& files, size_t& remaining_count);
 
 }  // namespace ronde

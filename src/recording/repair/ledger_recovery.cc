@@ -14,19 +14,27 @@ namespace {
 using Change = RecordingCatalog::Change;
 
 constexpr int kMaxTailCopyAttempts = 3;
+// Until then the recording does not stop, and its live playlist ends before the gap. After it, the timeline
+// can still gain segments, which a live playlist then inserts.
+constexpr TimeDelta kAbsentReplicaTimeout = 25s;
 
 // A writer sends a segment only once its predecessor is saved. So all segments before `end_index - 1` are
 // saved, and that last one, the tail, may or may not be.
 struct LedgerEnd {
   uint32_t end_index = 0;
-  // True if no later segment can have been saved.
-  bool is_final = false;
   // The write set, starting with a node that has the tail.
   std::vector<NodeId> tail_sources;
+  // Includes those that answered an earlier attempt.
+  std::set<NodeId> fenced_nodes;
+  // Set by authoritative answers: no reader was told of a segment from this index on.
+  std::optional<uint32_t> listed_end_index;
+
+  // True if no later segment can have been saved. One authoritative answer is enough, since a saved segment
+  // was acknowledged by all three stores. Without one, any of the three disks may be the only one that is not
+  // old.
+  bool IsFinal() const { return listed_end_index || fenced_nodes.size() == tail_sources.size(); }
 };
 
-// One authoritative answer is enough, since a saved segment was acknowledged by all three stores. Without
-// one, any of the three disks may be the only one that is not old, so all must answer.
 Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Ledger ledger) {
   Channel<std::pair<NodeId, Result<FenceLedgerResponse>>> responses;
   for (const NodeIdentity& replica : ledger.write_set) {
@@ -37,22 +45,17 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
                              callback(std::pair(node_id, std::move(response)));
                            });
   }
-  LedgerEnd end{ledger.GetSealedCount(), true, GetNodeIds(ledger.write_set)};
-  for (size_t response_count = 0; response_count < ledger.write_set.size(); ++response_count) {
+  LedgerEnd end{ledger.GetSealedCount(), GetNodeIds(ledger.write_set), ledger.fenced_nodes};
+  for (size_t count = 0; count < ledger.write_set.size() && !end.listed_end_index; ++count) {
     const std::pair<NodeId, Result<FenceLedgerResponse>> reply = co_await responses.Receive();
     const Result<FenceLedgerResponse>& response = reply.second;
-    if (!response) {
-      end.is_final = false;
-      continue;
-    }
+    if (!response) continue;
+    end.fenced_nodes.insert(reply.first);
     if (response->end_index > end.end_index) {
       end.end_index = response->end_index;
       std::iter_swap(end.tail_sources.begin(), std::ranges::find(end.tail_sources, reply.first));
     }
-    if (response->is_authoritative) {
-      end.is_final = true;
-      break;
-    }
+    if (response->is_authoritative) end.listed_end_index = response->confirmed_end_index;
   }
   co_return end;
 }
@@ -75,7 +78,37 @@ Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context,
   co_return Error{ErrorCode::kUnavailable, "three nodes did not acknowledge the ledger's last segment"};
 }
 
+// Applies the outcome of one attempt. `tail_replicas` is empty if there is no tail.
+void SealLedger(const LedgerEnd& end, const Result<std::vector<NodeIdentity>>& tail_replicas, WallTime now,
+                Ledger& ledger) {
+  bool is_tail_resolved = true;
+  if (end.end_index > 0) ledger.SealSegments(end.end_index - 1, ledger.write_set);
+  if (tail_replicas) {
+    if (!tail_replicas->empty()) ledger.SealSegments(end.end_index, *tail_replicas);
+  } else if (end.listed_end_index.value_or(end.end_index) >= end.end_index) {
+    // A reader may have been told of the tail, so it stays readable, and repair restores its copies.
+    ledger.SealSegments(end.end_index, ledger.write_set);
+  } else {
+    // If all three stores answer that they have no intact tail, there is nothing to wait for.
+    is_tail_resolved = tail_replicas.GetError().code == ErrorCode::kDataCorrupted;
+  }
+  if (end.IsFinal()) {
+    if (is_tail_resolved) ledger.CloseLedger(LedgerState::kRecovered);
+    return;
+  }
+  ledger.fenced_nodes.insert(end.fenced_nodes.begin(), end.fenced_nodes.end());
+  if (ledger.fenced_nodes.empty()) return;
+  ledger.recovery_start_time = std::min(now, ledger.recovery_start_time.value_or(now));
+  if (now - *ledger.recovery_start_time >= kAbsentReplicaTimeout) ledger.state = LedgerState::kRecovered;
+}
+
 }  // namespace
+
+bool NeedsRecovery(const RecordingContext& context, const Ledger& ledger) {
+  return !ledger.IsClosed() || std::ranges::any_of(ledger.write_set, [&](const NodeIdentity& replica) {
+    return context.IsNodeLive(replica.id) && !ledger.fenced_nodes.contains(replica.id);
+  });
+}
 
 Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
   // From here on the writer can neither change the write set nor close the ledger.
@@ -90,28 +123,27 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
       co_await context.catalog.UpdateRecording(ledger_id.recording_id, mark_recovering);
   if (!stored) co_return stored.GetError();
   const Ledger marked_ledger = *stored->record.FindLedger(ledger_id);
-  if (marked_ledger.IsClosed()) co_return kOk;
+  if (marked_ledger.IsFinal()) co_return kOk;
 
   const LedgerEnd end = co_await FenceWriteSet(context, ledger_id, marked_ledger);
-  const bool has_tail = end.end_index > marked_ledger.GetSealedCount();
   Result<std::vector<NodeIdentity>> tail_replicas = std::vector<NodeIdentity>();
-  if (has_tail) tail_replicas = co_await ReplicateTail(context, ledger_id, end);
-  // If all three stores answer that they have no intact tail, there is nothing to wait for.
-  const bool should_close =
-      end.is_final && (tail_replicas || tail_replicas.GetError().code == ErrorCode::kDataCorrupted);
+  if (end.end_index > marked_ledger.GetSealedCount())
+    tail_replicas = co_await ReplicateTail(context, ledger_id, end);
 
-  const RecordingCatalog::Mutation seal_segments = [&](RecordingRecord& record) -> Result<Change> {
+  bool is_closed = true;
+  const RecordingCatalog::Mutation seal_ledger = [&](RecordingRecord& record) -> Result<Change> {
     Ledger* ledger = record.FindLedger(ledger_id);
-    if (ledger == nullptr || ledger->IsClosed()) return Change::kNone;
-    const uint32_t previous_count = ledger->GetSealedCount();
-    if (has_tail) ledger->SealSegments(end.end_index - 1, ledger->write_set);
-    if (has_tail && tail_replicas) ledger->SealSegments(end.end_index, *tail_replicas);
-    if (should_close) ledger->CloseLedger(LedgerState::kRecovered);
-    return should_close || ledger->GetSealedCount() != previous_count ? Change::kWrite : Change::kNone;
+    is_closed = true;
+    if (ledger == nullptr || ledger->IsFinal() || ledger->write_set != marked_ledger.write_set)
+      return Change::kNone;
+    const std::string previous_record = EncodeRecord(record);
+    SealLedger(end, tail_replicas, context.scheduler.GetWallTime(), *ledger);
+    is_closed = ledger->IsClosed();
+    return EncodeRecord(record) != previous_record ? Change::kWrite : Change::kNone;
   };
-  stored = co_await context.catalog.UpdateRecording(ledger_id.recording_id, seal_segments);
+  stored = co_await context.catalog.UpdateRecording(ledger_id.recording_id, seal_ledger);
   if (!stored) co_return stored.GetError();
-  if (!should_close) {
+  if (!is_closed) {
     co_return Error{
         ErrorCode::kUnavailable,
         fmt::format("recovery of ledger={} of recording_id={} is incomplete: {}", ledger_id.number,
@@ -119,8 +151,8 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
                     tail_replicas ? "too few replicas answered" : tail_replicas.GetError().message)};
   }
   context.counters.Increment("recording_recoveries");
-  spdlog::info("event=recording_ledger_recovered recording_id={} ledger={}", ledger_id.recording_id,
-               ledger_id.number);
+  spdlog::info("event=recording_ledger_recovered recording_id={} ledger={} is_final={}",
+               ledger_id.recording_id, ledger_id.number, end.IsFinal());
   co_return kOk;
 }
 

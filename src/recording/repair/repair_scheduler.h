@@ -3,24 +3,27 @@
 #include <map>
 #include <set>
 
-#include "recording/repair/recording_repair.h"
-#include "recording/store/ledger_files.h"
+#include "recording/repair/local_recordings.h"
 
 namespace ronde {
 
 // Decides when one node checks the recordings on its disk: after its start, and after a node that shares one
 // of them fails or returns. So no node scans the whole catalog, and the work after a failure is spread over
 // the nodes that hold the remaining copies.
+//
+// A job first counts the missing copies, which is quick. If this node must copy, it then waits in a second
+// queue.
 class RepairScheduler {
  public:
-  RepairScheduler(RecordingContext& context, LedgerFiles& files);
+  RepairScheduler(RecordingContext& context, LocalRecordings& recordings);
 
   // `nodes` are the other parties to the ledger. If it is empty, a check finds them.
   void AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
   // Checks the recording within `delay`, and again until it is healthy.
   void ScheduleCheck(const RecordingId& recording_id, TimeDelta delay);
-  // Counts the recordings whose last check found that copies were missing.
-  size_t CountDegradedRecordings() const;
+  // The same, except that it can wait for the end of an outage of many nodes.
+  void ScheduleRoutineCheck(const RecordingId& recording_id, TimeDelta delay);
+  DegradedRecordings ListDegradedRecordings() const;
 
  private:
   // Exists from the first request for a check until a check finds the recording healthy.
@@ -29,38 +32,51 @@ class RepairScheduler {
 
     ReplicaSelector selector;
     std::optional<Timestamp> due_time;
-    bool is_queued = false;  // In `ready_jobs_` or running.
+    bool is_queued = false;  // In a queue, or running.
+    bool is_urgent = false;
     int failed_attempt_count = 0;
+    // Of the last attempt.
     size_t missing_copy_count = 0;
+    std::optional<NodeId> reporting_node;
   };
-  struct LocalRecording {
-    std::set<LedgerId> ledgers;
-    std::set<NodeId> nodes;
+  struct Queue {
+    const bool may_copy;
+    const size_t max_running_count;
+    // By the negated number of failed nodes, so that the recordings with the fewest copies go first.
+    std::set<std::pair<int, RecordingId>> jobs;
+    // The records of jobs that are about to run.
+    std::map<RecordingId, Result<StoredRecording>> records;
+    Timestamp read_time;
+    bool is_reading = false;
+    size_t running_count = 0;
   };
 
-  Task<Status> LoadLedgers();
-  void HandleNodeChange(NodeId node_id);
-  void StartDueJobs();
+  Task<Status> SweepDisk();
+  void SetDueTime(const RecordingId& recording_id, RepairJob& job, Timestamp due_time);
+  void HandleNodeChange(NodeId node_id, bool is_live);
+  void CheckChangedNodes();
+  void QueueDueJobs();
+  void StartJobs(Queue& queue);
+  Task<std::vector<Result<StoredRecording>>> ReadRecords(std::vector<RecordingId> recording_ids);
+  void FinishJob(const RecordingId& recording_id, const RepairResult& result);
   int CountFailedNodes(const RecordingId& recording_id) const;
-  Task<RepairResult> CheckRecording(RecordingId recording_id, RepairJob& job);
-  void FinishCheck(const RecordingId& recording_id, const RepairResult& result);
+  bool ShouldDefer(const RecordingId& recording_id, const RepairJob& job) const;
 
   RecordingContext& context_;
-  LedgerFiles& files_;
-  std::map<RecordingId, LocalRecording> recordings_;
-
+  LocalRecordings& recordings_;
   std::map<RecordingId, RepairJob> jobs_;
   std::set<std::pair<Timestamp, RecordingId>> waiting_jobs_;
-  // By the number of failed nodes, so that the recordings with the fewest copies go first.
-  std::set<std::pair<int, RecordingId>, std::greater<>> ready_jobs_;
-  size_t running_job_count_ = 0;
+  Queue inspections_;
+  Queue repairs_;
+  Pacer read_pacer_;
 
-  bool has_listed_disk_ = false;
+  std::set<NodeId> changed_nodes_;
+  std::map<NodeId, Timestamp> revocation_times_;  // Of the nodes that have not returned.
+  Timestamp deferral_end_time_ = Timestamp::min();
 
-  Timer timer_;
-  Registration membership_observer_;
-  Registration check_handler_;
-  Registration query_handler_;
+  Timer due_timer_;
+  Timer change_timer_;
+  std::vector<Registration> registrations_;
   TaskSet tasks_;
 };
 

@@ -10,8 +10,9 @@ namespace ronde {
 // moves data away from busy disks; calls to a failed node end sooner, when it is revoked.
 inline constexpr TimeDelta kStoreTimeout = 2s;
 
-// Tries `nodes` in order. kDataCorrupted means that every node answered and none has an intact copy;
-// kUnavailable means that a node which did not answer may have one.
+// Tries `nodes` in order, the live ones first, and does not wait for a slow one. kDataCorrupted means that
+// every node answered and none has an intact copy; kUnavailable means that a node which did not answer may
+// have one.
 Task<Result<Segment>> FetchSegment(RecordingContext& context, ReadSegmentRequest request,
                                    std::vector<NodeId> nodes);
 
@@ -19,8 +20,12 @@ Task<Result<Segment>> FetchSegment(RecordingContext& context, ReadSegmentRequest
 Task<std::vector<NodeIdentity>> CopySegment(RecordingContext& context, LedgerId ledger_id, Segment segment,
                                             std::vector<NodeIdentity> targets);
 
+// Adds the segments of `fragment` that any of its nodes lists to `listing`.
+Task<bool> ListFragment(RecordingContext& context, LedgerId ledger_id, Fragment fragment,
+                        LedgerListing& listing);
+
 // Returns the segments from `begin_index` to `end_index` that one node holds durably.
-Task<Result<SegmentListing>> ListSegments(RecordingContext& context, LedgerId ledger_id, uint32_t begin_index,
-                                          uint32_t end_index, NodeId node_id);
+Task<Result<SegmentListing>> ListDurableSegments(RecordingContext& context, LedgerId ledger_id,
+                                                 uint32_t begin_index, uint32_t end_index, NodeId node_id);
 
 }  // namespace ronde

@@ -13,11 +13,12 @@ namespace {
 // Longer than the detection of a failed node.
 constexpr TimeDelta kWriterTimeout = 3s;
 constexpr TimeDelta kQueryTimeout = 1s;
-constexpr TimeDelta kRetryDelay = 100ms;
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500ms};
 
 // Returns the writer's number of saved segments, or kNotFound if the writer is gone.
 Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest request) {
   const Timestamp deadline = context.scheduler.GetNow() + kWriterTimeout;
+  Backoff backoff(kRetryPolicy);
   while (!context.membership.IsRevoked(request.writer)) {
     if (context.scheduler.GetNow() >= deadline) {
       co_return Error{
@@ -26,7 +27,7 @@ Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest
     }
     const Result<uint32_t> saved_count = co_await context.CallNode(request.writer.id, request, kQueryTimeout);
     if (saved_count || saved_count.GetError().code == ErrorCode::kNotFound) co_return saved_count;
-    co_await SleepFor(context.scheduler, kRetryDelay);
+    co_await SleepFor(context.scheduler, backoff.TakeDelay(context.scheduler));
   }
   co_return Error{ErrorCode::kNotFound, "the ledger's writer is revoked"};
 }
@@ -36,12 +37,19 @@ Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest
 Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id) {
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
   if (!stored) co_return stored.GetError();
-  if (std::ranges::all_of(stored->record.ledgers, &Ledger::IsClosed)) co_return std::move(stored->record);
+  co_return co_await ExtendToSavedSegments(context, *stored);
+}
+
+Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording) {
+  if (std::ranges::none_of(recording.record.ledgers, std::bind_front(NeedsRecovery, std::cref(context))))
+    co_return std::move(recording.record);
+  const RecordingId recording_id = recording.id;
+  Result<StoredRecording> stored = std::move(recording);
 
   std::map<LedgerId, uint32_t> saved_counts;
   for (uint32_t number = 0; number < stored->record.ledgers.size(); ++number) {
     const Ledger& ledger = stored->record.ledgers[number];
-    if (ledger.IsClosed()) continue;
+    if (!NeedsRecovery(context, ledger)) continue;
     const LedgerId ledger_id = stored->record.GetLedgerId(recording_id, number);
     if (ledger.state == LedgerState::kOpen) {
       const QueryWriterRequest request{ledger.writer, ledger.writer_sequence,

@@ -10,5 +10,7 @@ namespace ronde {
 //
 // Returns kUnavailable, rather than too few segments, if a writer neither answers nor is revoked within 3 s.
 Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id);
+// The same for a record that the caller has read.
+Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording);
 
 }  // namespace ronde

@@ -6,13 +6,10 @@ namespace ronde {
 
 // The operations of RecordingService that change a recording's state. It documents them.
 
-// Makes the stop durable. It does not wait for the writer.
-Task<Result<StoredRecording>> RequestStop(RecordingContext& context, RecordingId recording_id);
-Task<Result<RecordingSummary>> WaitUntilStopped(RecordingContext& context,
-                                                StoredRecording stopping_recording);
+Task<Result<StoredRecording>> StartRecording(RecordingContext& context, CallId call_id);
+Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, RecordingId recording_id,
+                                             StopReason reason);
+Task<Status> StopCallRecording(RecordingContext& context, CallId call_id, StopReason reason);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);
-Task<Status> MarkVideoStart(RecordingContext& context, RecordingId recording_id, WallTime time,
-                            std::optional<WallTime> corrected_time);
-Task<Result<StoredRecording>> MarkMissingEncoder(RecordingContext& context, RecordingId recording_id);
 
 }  // namespace ronde

@@ -306,7 +306,13 @@ TEST_F(RecordingFaultTest, ReportsUnreachableSegmentsUntilReplicaReturns) {
   StopAndCheckRecording();
   for (const size_t replica : replicas) cluster.KillNode(replica);
   world.RunFor(10s);
-  EXPECT_THAT(GetGapReasons(GetTimeline()), ElementsAre(GapReason::kNoReadableCopy));
+  EXPECT_EQ(
+      cluster.CallService<RecordingTimeline>(reader, &RecordingService::GetRecording, id).GetError().code,
+      ErrorCode::kUnavailable);
+  const auto reachable_part =
+      cluster.CallService<RecordingTimeline>(reader, &RecordingService::GetReachablePart, id);
+  EXPECT_THAT(GetGapReasons(*reachable_part), ElementsAre(GapReason::kUnreachable));
+  EXPECT_EQ(reachable_part->summary.health, RecordingHealth::kUnreachable);
   cluster.RestartNode(replicas[1]);
   ExpectRepairWithin(10s);
   EXPECT_THAT(StopAndCheckRecording().gaps, IsEmpty());
@@ -321,7 +327,7 @@ TEST_F(RecordingFaultTest, DeletionReachesReplicaThatWasDown) {
   cluster.RestartNode(replicas[0]);
   world.RunFor(5s);
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
-    EXPECT_THAT(cluster.GetDisk(index).TakeSnapshot(), IsEmpty()) << "node index=" << index;
+    EXPECT_THAT(cluster.ReadLedgerFiles(index), IsEmpty()) << "node index=" << index;
   }
 }
 
@@ -340,7 +346,7 @@ TEST_F(RecordingFaultTest, KeepsTombstoneUntilEveryFormerReplicaHasDeletedItsFil
   EXPECT_EQ(count_records(), 1);
   cluster.RestartNode(replicas[0]);
   ASSERT_TRUE(world.RunUntil([&] { return count_records() == 0; }, 60s));
-  EXPECT_THAT(cluster.GetDisk(replicas[0]).TakeSnapshot(), IsEmpty());
+  EXPECT_THAT(cluster.ReadLedgerFiles(replicas[0]), IsEmpty());
 }
 
 TEST_F(RecordingFaultTest, KeepsFilesWhenMetadataKeyIsMissing) {

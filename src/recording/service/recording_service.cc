@@ -1,108 +1,158 @@
 #include "recording/service/recording_service.h"
 
-#include "recording/model/timeline.h"
+#include "recording/reader/recording_listing.h"
+#include "recording/reader/recording_reader.h"
 #include "recording/repair/evacuation.h"
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
 #include "recording/service/recording_control.h"
-#include "recording/service/recording_reader.h"
 #include "recording/service/recording_sweeper.h"
+#include "recording/store/disk_probe.h"
 #include "recording/store/scrubber.h"
-#include "recording/store/segment_store.h"
 #include "recording/writer/writer_host.h"
 
 namespace ronde {
 
 struct RecordingService::Components {
-  Components(const RecordingEnvironment& environment, std::function<void(const CallId&)> change_callback)
-      : on_recording_changed(std::move(change_callback)),
-        context{environment.scheduler, environment.messenger, environment.membership, environment.counters,
-                RecordingCatalog(environment.scheduler, environment.metadata_store,
-                                 [this](const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
-                                   return FetchSegment(context, {ledger_id}, nodes);
-                                 })},
+  explicit Components(const RecordingEnvironment& environment)
+      : context{environment.scheduler, environment.messenger, environment.membership, environment.counters,
+                RecordingCatalog(
+                    environment.scheduler, environment.metadata_store,
+                    [this](const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
+                      return FetchSegment(context, {ledger_id}, nodes);
+                    },
+                    std::bind_front(&Components::AnnounceWrite, this))},
+        repair_context{context, environment.repair_rate},
         files(environment.disk),
-        repair_scheduler(context, files),
-        store(context, files,
-              {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
-               .on_corruption_found = CreateCheckCallback()}),
+        record_files(context, environment.disk),
+        disk_probe(context, environment.disk),
+        store(
+            context, files,
+            {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
+             .on_corruption_found = [this](const RecordingId& id) { repair_scheduler.ScheduleCheck(id, 0s); },
+             .on_write_finished = std::bind_front(&DiskProbe::ReportWrite, &disk_probe)}),
+        local_recordings(repair_context, files, record_files, store, nullptr),
+        repair_scheduler(context, local_recordings),
         tail_store(context),
-        writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler)),
+        writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler),
+                    [this](const WriterStatus& status) {
+                      if (observer.on_writer_status) observer.on_writer_status(status);
+                    }),
+        reader(context),
         tasks(environment.scheduler) {
     tasks.AddTask(SweepRecordings(context, environment.retention));
-    tasks.AddTask(ScrubSegments(context, files, store, CreateCheckCallback()));
+    tasks.AddTask(ScrubSegments(context, files, store, [this](const RecordingId& id) {
+      repair_scheduler.ScheduleRoutineCheck(id, 1s);
+    }));
   }
 
-  std::function<void(const RecordingId&)> CreateCheckCallback() {
-    return [this](const RecordingId& recording_id) { repair_scheduler.ScheduleCheck(recording_id, 0s); };
+  void AnnounceWrite(const StoredRecording& stored, bool affects_controller) {
+    context.messenger.SendToMany(stored.record.storage_nodes, RecordChangeMessage{stored.id, stored.record});
+    if (!affects_controller || !observer.on_changed) return;
+    observer.on_changed({*ParseCallId(stored.id),
+                         stored.record.stop_time ? std::nullopt : std::optional(stored.id), stored.revision});
   }
 
   // Starts `create_task` for a client's `recording_id`, which cannot name a page of the archive.
-  template <typename T, typename... Arguments>
-  void RunRequest(Task<Result<T>> (*create_task)(RecordingContext&, RecordingId, Arguments...),
-                  const RecordingId& recording_id, std::type_identity_t<Callback<T>> callback,
-                  Arguments... arguments) {
+  template <typename T, typename Function>
+  void RunRequest(const RecordingId& recording_id, Callback<T> callback, Function create_task) {
     const auto reject_request = [](RecordingId page_id) -> Task<Result<T>> {
       co_return CreateNotFoundError(page_id);
     };
-    tasks.AddTask(IsArchivePage(recording_id) ? reject_request(recording_id)
-                                              : create_task(context, recording_id, arguments...),
+    tasks.AddTask(IsArchivePage(recording_id) ? reject_request(recording_id) : create_task(),
                   std::move(callback));
   }
 
-  const std::function<void(const CallId&)> on_recording_changed;
+  RecordingObserver observer;
   RecordingContext context;
+  RepairContext repair_context;
   LedgerFiles files;
-  RepairScheduler repair_scheduler;
+  RecordFiles record_files;
+  DiskProbe disk_probe;
   SegmentStore store;
+  LocalRecordings local_recordings;
+  RepairScheduler repair_scheduler;
   TailStore tail_store;
   WriterHost writer_host;
+  RecordingReader reader;
   size_t unevacuated_count = 0;
   TaskSet tasks;
 };
 
-RecordingService::RecordingService(RecordingEnvironment environment,
-                                   std::function<void(const CallId&)> on_recording_changed)
-    : components_(std::make_unique<Components>(environment, std::move(on_recording_changed))) {}
+RecordingService::RecordingService(RecordingEnvironment environment)
+    : components_(std::make_unique<Components>(environment)) {}
 
 RecordingService::~RecordingService() = default;
 
+Registration RecordingService::SetObserver(RecordingObserver observer) {
+  components_->observer = std::move(observer);
+  return Registration([this] { components_->observer = {}; });
+}
+
 void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
+  RecordingContext& context = components_->context;
   components_->tasks.AddTask(
-      components_->context.catalog.CreateRecording(call_id),
-      [this, call_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+      ronde::StartRecording(context, call_id),
+      [&context, callback = std::move(callback)](const Result<StoredRecording>& stored) {
         if (!stored) return callback(stored.GetError());
-        components_->on_recording_changed(call_id);
-        callback(CreateSummary(stored->id, stored->record));
+        callback(CreateSummary(stored->id, stored->record, context.membership.GetLiveNodes()));
       });
 }
 
 void RecordingService::StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
-  components_->RunRequest(RequestStop, recording_id,
-                          [this, callback = std::move(callback)](const Result<StoredRecording>& stored) {
-                            if (!stored) return callback(stored.GetError());
-                            components_->tasks.AddTask(WaitUntilStopped(components_->context, *stored),
-                                                       callback);
-                            components_->on_recording_changed(*ParseCallId(stored->id));
-                          });
+  components_->RunRequest(recording_id, std::move(callback), [&] {
+    return ronde::StopRecording(components_->context, recording_id, StopReason::kRequested);
+  });
+}
+
+void RecordingService::StopCallRecording(const CallId& call_id, StopReason reason,
+                                         Callback<std::monostate> callback) {
+  components_->tasks.AddTask(ronde::StopCallRecording(components_->context, call_id, reason),
+                             std::move(callback));
 }
 
 void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {
-  components_->RunRequest(ronde::DeleteRecording, recording_id, std::move(callback));
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return ronde::DeleteRecording(components_->context, recording_id); });
 }
 
 void RecordingService::FindActiveRecording(const CallId& call_id,
                                            Callback<std::optional<RecordingId>> callback) {
-  components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id), std::move(callback));
+  components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id),
+                             [callback = std::move(callback)](const Result<ActiveRecording>& active) {
+                               if (!active) return callback(active.GetError());
+                               callback(active->id);
+                             });
 }
 
-void RecordingService::ReportVideoStart(const RecordingId& recording_id, WallTime time,
-                                        std::optional<WallTime> corrected_time) {
-  components_->tasks.AddTask(MarkVideoStart(components_->context, recording_id, time, corrected_time));
+Task<Result<ActiveRecord>> RecordingService::ReadActiveRecord(CallId call_id) {
+  RecordingContext& context = components_->context;
+  const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
+  if (!active) co_return active.GetError();
+  if (!active->id) co_return ActiveRecord{.revision = active->revision};
+  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
+  if (stored) stored = co_await ConfirmGeneration(context, *stored);
+  if (!stored) co_return stored.GetError();
+  if (stored->record.stop_time) co_return ActiveRecord{.revision = active->revision};
+  co_return ActiveRecord{*stored, stored->revision};
 }
 
-void RecordingService::ReportMissingEncoder(const RecordingId& recording_id) {
-  components_->tasks.AddTask(MarkMissingEncoder(components_->context, recording_id));
+Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recording_id,
+                                                             RecordingCatalog::Mutation mutation) {
+  return components_->context.catalog.UpdateRecording(std::move(recording_id), std::move(mutation));
+}
+
+Task<Result<WallTime>> RecordingService::FindLastActivityTime(RecordingId recording_id) {
+  const Result<RecordingTimeline> timeline =
+      co_await components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
+  if (!timeline) co_return timeline.GetError();
+  if (timeline->segments.empty()) co_return timeline->summary.start_time;
+  const TimelineSegment& segment = timeline->segments.back();
+  co_return WallTime((segment.end_time - segment.time_offset).time_since_epoch());
+}
+
+Registration RecordingService::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
+  return components_->context.catalog.WatchActiveRecordings(std::move(callback));
 }
 
 std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId& recording_id, Epoch epoch,
@@ -112,14 +162,14 @@ std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId&
 
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
 
-size_t RecordingService::CountDegradedRecordings() const {
-  return components_->repair_scheduler.CountDegradedRecordings();
+DegradedRecordings RecordingService::ListDegradedRecordings() const {
+  return components_->repair_scheduler.ListDegradedRecordings();
 }
 
 void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
-  components_->tasks.AddTask(
-      ronde::EvacuateSegments(components_->context, components_->files, components_->unevacuated_count),
-      std::move(callback));
+  components_->tasks.AddTask(ronde::EvacuateSegments(components_->repair_context, components_->files,
+                                                     components_->unevacuated_count),
+                             std::move(callback));
 }
 
 size_t RecordingService::GetUnevacuatedCount() const { return components_->unevacuated_count; }
@@ -130,7 +180,16 @@ void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPa
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
-  components_->RunRequest(ReadTimeline, recording_id, std::move(callback));
+  components_->RunRequest(recording_id, std::move(callback), [&] {
+    return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kFail);
+  });
+}
+
+void RecordingService::GetReachablePart(const RecordingId& recording_id,
+                                        Callback<RecordingTimeline> callback) {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
+    return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
+  });
 }
 
 void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,
@@ -143,12 +202,14 @@ void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t seg
 
 void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
                                          Callback<Segment> callback) {
-  components_->RunRequest(ReadSavedSegment, recording_id, std::move(callback), segment_index);
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return components_->reader.ReadSavedSegment(recording_id, segment_index); });
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,
                                        Callback<VerificationReport> callback) {
-  components_->RunRequest(VerifyCopies, recording_id, std::move(callback));
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return components_->reader.VerifyCopies(recording_id); });
 }
 
 }  // namespace ronde

@@ -9,6 +9,7 @@
 #include "base/io/metadata_store.h"
 #include "base/io/scheduler.h"
 #include "media/model/recording_sink.h"
+#include "recording/catalog/recording_catalog.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 
@@ -27,6 +28,21 @@ struct RecordingEnvironment {
   Counters& counters;
   // A recording is deleted this long after its stop. Without it, only a request deletes one.
   std::optional<TimeDelta> retention;
+  // Of the copies that this node sends for repair: a tenth of a 10 Gbps link.
+  DataRate repair_rate = DataRate::FromKbps(1'000'000);
+};
+
+// What the controllers of the calls must learn. Any callback may be null.
+struct RecordingObserver {
+  // This node has made the change durable.
+  std::function<void(const RecordingChange&)> on_changed;
+  // Of a writer on this node.
+  std::function<void(const WriterStatus&)> on_writer_status;
+};
+
+struct ActiveRecord {
+  std::optional<StoredRecording> recording;
+  Revision revision = 0;  // Each RecordingChange up to this one is included.
 };
 
 // One node's part in recording: it writes ledgers, stores and repairs replicas, and answers for any
@@ -39,29 +55,34 @@ class RecordingService {
   template <typename T>
   using Callback = std::function<void(Result<T>)>;
 
-  // `on_recording_changed` runs on the node that started or stopped a recording, once the change is durable.
-  RecordingService(RecordingEnvironment environment, std::function<void(const CallId&)> on_recording_changed);
+  explicit RecordingService(RecordingEnvironment environment);
   ~RecordingService();
 
-  // Returns the call's active recording if it has one. The call need not have participants.
+  // There is one observer at a time. The registration must not outlive the service.
+  Registration SetObserver(RecordingObserver observer);
+
+  // Has the call's current meeting recorded, or its next one if it is empty. Returns the recording that is
+  // active already, unless its meeting is over. kResourceExhausted means that too few disks accept writes.
   void StartRecording(const CallId& call_id, Callback<RecordingSummary> callback);
   // Returns once the last frames are saved and every ledger is closed, also if the writer has failed. If
   // that takes longer than 10 s, the state is kStopping and the replicas complete it later. Idempotent.
   void StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback);
+  // The same for the call's active recording, if it has one.
+  void StopCallRecording(const CallId& call_id, StopReason reason, Callback<std::monostate> callback);
   // Deletes a recording that is no longer active. Replicas that are down delete their copy on return.
   void DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback);
 
   // One metadata read.
   void FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback);
-  // Records that the call has video but its composite could not be started, so that the timeline has a gap
-  // from now until the next writer or the stop. Repeat it every few seconds while that lasts: each repeat
-  // costs one metadata read.
-  void ReportMissingEncoder(const RecordingId& recording_id);
-  // Records that the call has had video since `time`, so that the timeline starts with a gap if no writer
-  // saved that video. The first report counts, unless a later one names it as `corrected_time`. It is retried
-  // until the metadata store answers.
-  void ReportVideoStart(const RecordingId& recording_id, WallTime time,
-                        std::optional<WallTime> corrected_time = {});
+
+  // For the controller of the call. The tasks must not outlive the service.
+  Task<Result<ActiveRecord>> ReadActiveRecord(CallId call_id);
+  Task<Result<StoredRecording>> UpdateRecord(RecordingId recording_id, RecordingCatalog::Mutation mutation);
+  // Returns the latest time at which the recording is known to have had participants.
+  Task<Result<WallTime>> FindLastActivityTime(RecordingId recording_id);
+  // Reports the active recordings of all calls, and then each change. The registration must not outlive the
+  // service.
+  Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the
   // background. `request_keyframe` is called only from inside `RecordingSink::WriteFrame`. The sink may
@@ -70,8 +91,7 @@ class RecordingService {
                                               std::function<void()> request_keyframe);
   // Returns the number of writers that are open or still flushing. A draining node waits for zero.
   size_t GetWriterCount() const;
-  // Counts the recordings on this node's disk that lack a third copy.
-  size_t CountDegradedRecordings() const;
+  DegradedRecordings ListDegradedRecordings() const;
 
   // Calls `callback` once no segment depends on this node's disk. The node must be marked as draining.
   void EvacuateSegments(Callback<std::monostate> callback);
@@ -79,8 +99,10 @@ class RecordingService {
   size_t GetUnevacuatedCount() const;
 
   void ListRecordings(RecordingQuery query, Callback<RecordingPage> callback);
-  // Shows saved segments only; works while recording.
+  // Shows saved segments only; works while recording. Fails with kUnavailable rather than omit one.
   void GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
+  // The same, with a gap in place of the segments whose nodes do not answer.
+  void GetReachablePart(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
   // Returns a saved segment as an H.264 Annex B stream that starts with a keyframe.
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
   // Returns a saved segment with all its tracks.

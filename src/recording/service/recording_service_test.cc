@@ -39,7 +39,7 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 60);
   cluster.StopRecording(0, id);
   EXPECT_EQ(
-      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(), 79);
+      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(), 93);
 }
 
 TEST_F(RecordingServiceTest, StartReturnsActiveRecordingUntilItIsStopped) {
@@ -61,7 +61,7 @@ TEST_F(RecordingServiceTest, PlannedHandoverLosesNoFrame) {
 }
 
 TEST_F(RecordingServiceTest, MarksGapsForMissingEncoderAtStartAndMissingVideoAtEnd) {
-  cluster.GetService(0).ReportMissingEncoder(id);
+  cluster.EditRecord(id, [&](RecordingRecord& record) { record.MarkMissingEncoder(record.start_time); });
   world.RunFor(3s);
   cluster.StartEncoder(1, id);
   world.RunFor(3s);
@@ -73,12 +73,10 @@ TEST_F(RecordingServiceTest, MarksGapsForMissingEncoderAtStartAndMissingVideoAtE
   cluster.ExpectValidTimeline(0, timeline);
 }
 
-TEST_F(RecordingServiceTest, MarksGapAtStartWhenNoWriterOpenedALedgerDuringMetadataOutage) {
+TEST_F(RecordingServiceTest, MarksGapAtStartWhenFirstLedgerOpensLongAfterFirstVideo) {
   const WallTime video_start_time = cluster.GetNode(0).host.GetWallTime();
-  world.GetMetadataService().SetAvailable(false);
-  cluster.GetService(0).ReportVideoStart(id, video_start_time);
+  cluster.EditRecord(id, [&](RecordingRecord& record) { record.video_start_time = video_start_time; });
   world.RunFor(5s);
-  world.GetMetadataService().SetAvailable(true);
   cluster.StartEncoder(1, id);
   world.RunFor(3s);
   const RecordingTimeline timeline = cluster.GetTimeline(0, id);

@@ -13,8 +13,6 @@ namespace {
 constexpr TimeDelta kMinTombstoneAge = 7 * 24h;
 // Most reads and repairs of a recording are over by then.
 constexpr TimeDelta kMinArchiveAge = 24h;
-// A backup of the metadata store that is younger than this still finds the pages that it names.
-constexpr TimeDelta kRetiredPageRetention = 30 * 24h;
 // A page is replaced once it has this many changes. A higher value leaves more keys in the metadata store.
 constexpr size_t kMinPageChangeCount = 16;
 constexpr int kMaxRangeKeyCount = 1000;
@@ -24,6 +22,7 @@ constexpr TimeDelta kPassInterval = 10s;
 Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone) {
   const QueryFilesRequest request{tombstone.id};
   for (const NodeId node_id : tombstone.record.storage_nodes) {
+    if (!context.IsNodeLive(node_id)) co_return false;
     const Result<bool> has_files = co_await context.CallNode(node_id, request, kStoreTimeout);
     if (!has_files || *has_files) co_return false;
   }
@@ -32,7 +31,7 @@ Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone)
 
 bool HasExpired(const StoredRecording& stored, std::optional<TimeDelta> retention, WallTime now) {
   const RecordingRecord& record = stored.record;
-  if (IsArchivePage(stored.id)) retention = kRetiredPageRetention;
+  if (IsArchivePage(stored.id)) retention = kMaxBackupAge;
   return retention && !record.deletion_time && record.stop_time && now - *record.stop_time >= *retention;
 }
 
@@ -51,11 +50,27 @@ bool IsDueForArchive(const StoredRecording& stored, WallTime now) {
          now - record.deletion_time.value_or(*record.stop_time) >= kMinArchiveAge;
 }
 
+// It must precede the removal of the tombstones, or files that turn up later would restore their recordings.
+Task<Status> RaisePurgeTime(RecordingContext& context, WallTime time) {
+  MetadataTransaction transaction;
+  transaction.reads = {{.key = std::string(kPurgeTimeKey)}};
+  Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
+  while (response && DecodePurgeTime(response->reads.at(0)) < time) {
+    const std::vector<MetadataEntry>& entries = response->reads[0];
+    transaction.conditions = {{std::string(kPurgeTimeKey), entries.empty() ? 0 : entries.front().revision}};
+    transaction.writes = {{std::string(kPurgeTimeKey), std::to_string(time.time_since_epoch().count())}};
+    response = co_await context.catalog.ExecuteTransaction(transaction);
+  }
+  if (!response) co_return response.GetError();
+  co_return kOk;
+}
+
 Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::optional<TimeDelta> retention) {
   if (!range.page) co_return range.page.GetError();
   ArchivePage page = **range.page;
   std::vector<StoredRecording> page_changes;
   std::vector<StoredRecording> unarchived_tombstones;
+  std::optional<WallTime> purge_time;
   for (const StoredRecording& stored : range.recordings) {
     const WallTime now = context.scheduler.GetWallTime();
     if (HasExpired(stored, retention, now)) {
@@ -66,6 +81,7 @@ Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::opti
     bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
     if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
     if (is_removable) {
+      purge_time = std::max(purge_time, deletion_time);
       (page.erase(GetRecordKey(stored.id)) > 0 ? page_changes : unarchived_tombstones).push_back(stored);
     } else if (IsDueForArchive(stored, now)) {
       page[GetRecordKey(stored.id)] = EncodeRecord(stored.record);
@@ -73,7 +89,9 @@ Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::opti
     }
   }
   const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
-  Status status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
+  Status status = kOk;
+  if (purge_time) status = co_await RaisePurgeTime(context, *purge_time);
+  if (status) status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
   if (!status) co_return status;
   context.counters.GetCounter("recording_tombstones_removed") += unarchived_tombstones.size();
 
@@ -92,8 +110,8 @@ Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta>
   std::string cursor = prefix;
   while (true) {
     co_await SleepFor(context.scheduler, cursor == prefix ? kPassInterval : kRangeInterval);
-    const std::vector<NodeRecord>& live_nodes = context.membership.GetLiveNodes();
-    if (live_nodes.empty() || live_nodes.front() != context.membership.GetSelf()) continue;
+    const std::vector<NodeRecord>& nodes = context.membership.GetSchedulableNodes();
+    if (nodes.empty() || nodes.front().identity != context.membership.GetSelf().identity) continue;
     Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, cursor, kMaxRangeKeyCount);
     if (!range) continue;
     cursor = range->is_last ? prefix : range->end_key;

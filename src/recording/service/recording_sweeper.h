@@ -6,7 +6,7 @@ namespace ronde {
 
 // Deletes the recordings that stopped more than `retention` ago, removes the tombstones of deleted recordings
 // once their files are gone, and moves the records of stopped ones from the metadata store to the archive. It
-// runs forever, and is idle except on the live node with the lowest ID.
+// runs forever, and is idle except on the schedulable node with the lowest ID.
 Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta> retention);
 
 }  // namespace ronde

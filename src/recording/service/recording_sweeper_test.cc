@@ -33,7 +33,7 @@ TEST(RecordingSweeperTest, RetentionDeletesOnlyRecordingsThatStoppedLongEnoughAg
   EXPECT_FALSE(HasRecording(cluster, stopped_id));
   EXPECT_TRUE(HasRecording(cluster, active_id));
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
-    EXPECT_THAT(cluster.GetDisk(index).TakeSnapshot(), testing::IsEmpty());
+    EXPECT_THAT(cluster.ReadLedgerFiles(index), testing::IsEmpty());
 }
 
 TEST(RecordingSweeperTest, KeepsRecordingsWithoutRetention) {

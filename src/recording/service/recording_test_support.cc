@@ -79,6 +79,12 @@ RecordingCluster::RecordingCluster(size_t node_count, uint64_t seed, std::option
   for (size_t index = 0; index < node_count; ++index) StartService(index);
 }
 
+simulation::SimulatedDisk::Snapshot RecordingCluster::ReadLedgerFiles(size_t index) {
+  simulation::SimulatedDisk::Snapshot files = GetDisk(index).TakeSnapshot();
+  std::erase_if(files, [](const auto& file) { return file.first.ends_with(".record"); });
+  return files;
+}
+
 uint64_t RecordingCluster::GetCounter(std::string_view name) {
   uint64_t sum = 0;
   for (size_t index = 0; index < GetNodeCount(); ++index) sum += GetNode(index).counters.GetCounter(name);
@@ -119,6 +125,15 @@ RecordingId RecordingCluster::StartRecording(size_t index, const CallId& call_id
 RecordingState RecordingCluster::StopRecording(size_t index, const RecordingId& recording_id) {
   return RequireValue(CallService<RecordingSummary>(index, &RecordingService::StopRecording, recording_id))
       .state;
+}
+
+void RecordingCluster::EditRecord(const RecordingId& recording_id,
+                                  const std::function<void(RecordingRecord&)>& edit) {
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  const std::string key = GetRecordKey(recording_id);
+  StoredRecording stored = RequireValue(DecodeEntry(metadata.ReadRange({key}).at(0)));
+  edit(stored.record);
+  RequireValue(metadata.ApplyTransaction({.writes = {{key, EncodeRecord(stored.record)}}}));
 }
 
 RecordingTimeline RecordingCluster::GetTimeline(size_t index, const RecordingId& recording_id) {
@@ -172,8 +187,7 @@ void RecordingCluster::StartService(size_t index) {
   simulation::FakeNode& node = GetNode(index);
   services_[index] = std::make_unique<RecordingService>(
       RecordingEnvironment{node.host, node.host.GetMetadataStore(), node.host.GetDisk(), *node.messenger,
-                           *node.membership, node.counters, retention_},
-      [](const CallId&) {});
+                           *node.membership, node.counters, retention_});
 }
 
 void ExpectSegmentsKept(const std::vector<TimelineSegment>& expected_segments,

@@ -40,6 +40,8 @@ class RecordingCluster {
   simulation::SimulatedWorld& GetWorld() { return world_; }
   simulation::FakeNode& GetNode(size_t index) { return cluster_.GetNode(index); }
   simulation::SimulatedDisk& GetDisk(size_t index) { return GetNode(index).host.GetDisk(); }
+  // The files of ledgers, without the copies of records.
+  simulation::SimulatedDisk::Snapshot ReadLedgerFiles(size_t index);
   size_t GetNodeCount() const { return cluster_.GetNodeCount(); }
   RecordingService& GetService(size_t index) { return *services_.at(index); }
   bool IsRunning(size_t index) const { return services_.at(index) != nullptr; }
@@ -68,6 +70,8 @@ class RecordingCluster {
   // These abort unless the operation succeeds.
   RecordingId StartRecording(size_t index, const CallId& call_id = "call");
   RecordingState StopRecording(size_t index, const RecordingId& recording_id);
+  // Edits the record directly in the metadata store.
+  void EditRecord(const RecordingId& recording_id, const std::function<void(RecordingRecord&)>& edit);
   RecordingTimeline GetTimeline(size_t index, const RecordingId& recording_id);
   VerificationReport VerifyRecording(size_t index, const RecordingId& recording_id);
 

@@ -76,11 +76,15 @@ std::optional<SegmentInfo> DecodeEntry(ByteView entry, std::string_view file_nam
 Task<Status> LedgerFiles::WriteSegment(LedgerId ledger_id, Segment segment) {
   const std::string data_file_name = GetFileName(ledger_id, kDataExtension);
   Status status = co_await WriteDurably(data_file_name, segment.info.file_offset, std::move(segment.data));
-  if (!status) co_return status;
   const std::string index_file_name = GetFileName(ledger_id, kIndexExtension);
   const Bytes entry = EncodeEntry(segment.info, index_file_name);
-  status = co_await WriteDurably(index_file_name, segment.info.index * kEntrySize, entry);
-  if (status) corrupt_segments_.erase({ledger_id, segment.info.index});
+  if (status) status = co_await WriteDurably(index_file_name, segment.info.index * kEntrySize, entry);
+  if (status) {
+    corrupt_segments_.erase({ledger_id, segment.info.index});
+    unsynced_segments_.erase({ledger_id, segment.info.index});
+  } else {
+    unsynced_segments_.emplace(ledger_id, segment.info.index);
+  }
   co_return status;
 }
 
@@ -108,15 +112,30 @@ Task<Result<Segment>> LedgerFiles::ReadSegment(LedgerId ledger_id, uint32_t inde
 
 Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ListSegments(LedgerId ledger_id, uint32_t begin_index,
                                                                  uint32_t end_index) {
+  const std::string file_name = GetFileName(ledger_id, kIndexExtension);
+  const uint64_t failure_count = GetSyncFailureCount(file_name);
   Result<std::vector<SegmentInfo>> entries = co_await ReadIndex(ledger_id, begin_index, end_index);
   if (!entries || entries->empty()) co_return entries;
   // An entry can be in the page cache only, if its writer was killed or is still syncing.
-  Channel<Status> syncs;
-  disk_.SyncFile(GetFileName(ledger_id, kIndexExtension), syncs.CreateCallback());
-  const Status status = co_await syncs.Receive();
-  if (!status) co_return status.GetError();
-  std::erase_if(*entries, [&](const SegmentInfo& info) { return IsKnownCorrupt(ledger_id, info.index); });
+  const Status status = co_await SyncFile(file_name, failure_count);
+  if (!status) {
+    for (const SegmentInfo& info : *entries) unsynced_segments_.emplace(ledger_id, info.index);
+    co_return status.GetError();
+  }
+  std::erase_if(*entries, [&](const SegmentInfo& info) {
+    return IsKnownCorrupt(ledger_id, info.index) || unsynced_segments_.contains({ledger_id, info.index});
+  });
   co_return entries;
+}
+
+Task<Result<uint32_t>> LedgerFiles::FindEndIndex(LedgerId ledger_id, uint32_t begin_index) {
+  for (uint32_t end_index = begin_index;;) {
+    const Result<std::vector<SegmentInfo>> page =
+        co_await ReadIndex(ledger_id, end_index, kMaxLedgerSegments);
+    if (!page) co_return page.GetError();
+    if (page->empty()) co_return end_index;
+    end_index = page->back().index + 1;
+  }
 }
 
 Task<Result<std::map<LedgerId, uint32_t>>> LedgerFiles::ListLedgers() {
@@ -142,17 +161,52 @@ Task<Status> LedgerFiles::RemoveLedger(LedgerId ledger_id) {
     const Status status = co_await removals.Receive();
     if (!status && status.GetError().code != ErrorCode::kNotFound) co_return status;
   }
-  std::erase_if(corrupt_segments_, [&](const auto& segment) { return segment.first == ledger_id; });
+  for (auto* segments : {&corrupt_segments_, &unsynced_segments_})
+    segments->erase(segments->lower_bound({ledger_id, 0}),
+                    segments->lower_bound({ledger_id, kMaxLedgerSegments}));
+  co_return kOk;
+}
+
+// The index entries go first, so that no listed segment lacks its data.
+Task<Status> LedgerFiles::RemoveSegments(LedgerId ledger_id, std::vector<SegmentInfo> segments) {
+  for (const std::string_view extension : {kIndexExtension, kDataExtension}) {
+    const std::string file_name = GetFileName(ledger_id, extension);
+    const uint64_t failure_count = GetSyncFailureCount(file_name);
+    const bool is_index = extension == kIndexExtension;
+    Channel<Status> completions;
+    for (const SegmentInfo& info : segments) {
+      disk_.DiscardRange(file_name, is_index ? info.index * kEntrySize : info.file_offset,
+                         is_index ? kEntrySize : info.size, completions.CreateCallback());
+      const Status status = co_await completions.Receive();
+      if (!status) co_return status;
+    }
+    const Status status = co_await SyncFile(file_name, failure_count);
+    if (!status) co_return status;
+  }
   co_return kOk;
 }
 
 Task<Status> LedgerFiles::WriteDurably(std::string file_name, uint64_t offset, Bytes data) {
-  Channel<Status> completions;
-  disk_.WriteFile(file_name, offset, std::move(data), completions.CreateCallback());
-  const Status status = co_await completions.Receive();
+  const uint64_t failure_count = GetSyncFailureCount(file_name);
+  Channel<Status> writes;
+  disk_.WriteFile(file_name, offset, std::move(data), writes.CreateCallback());
+  const Status status = co_await writes.Receive();
   if (!status) co_return status;
+  co_return co_await SyncFile(file_name, failure_count);
+}
+
+Task<Status> LedgerFiles::SyncFile(std::string file_name, uint64_t failure_count) {
+  Channel<Status> completions;
   disk_.SyncFile(file_name, completions.CreateCallback());
-  co_return co_await completions.Receive();
+  const Status status = co_await completions.Receive();
+  if (!status) ++sync_failure_counts_[file_name];
+  if (!status || GetSyncFailureCount(file_name) == failure_count) co_return status;
+  co_return Error{ErrorCode::kUnavailable, fmt::format("a concurrent sync of file={} failed", file_name)};
+}
+
+uint64_t LedgerFiles::GetSyncFailureCount(const std::string& file_name) const {
+  const auto entry = sync_failure_counts_.find(file_name);
+  return entry != sync_failure_counts_.end() ? entry->second : 0;
 }
 
 Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ReadIndex(LedgerId ledger_id, uint32_t begin_index,

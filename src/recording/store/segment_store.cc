@@ -10,12 +10,14 @@ namespace {
 
 // Bounds the memory that a stalled disk can hold: about 100 MB of typical segments.
 constexpr size_t kMaxPendingRequests = 256;
+constexpr TimeDelta kWarningInterval = 10s;
 
 }  // namespace
 
 SegmentStore::SegmentStore(RecordingContext& context, LedgerFiles& files, Callbacks callbacks)
     : context_(context), files_(files), callbacks_(std::move(callbacks)), requests_(context.scheduler) {
   AddHandler(&SegmentStore::HandleAppend);
+  AddHandler(&SegmentStore::HandleConfirm);
   AddHandler(&SegmentStore::HandleCopy);
   AddHandler(&SegmentStore::HandleFence);
   AddHandler(&SegmentStore::HandleList);
@@ -52,6 +54,11 @@ Task<Result<Segment>> SegmentStore::ReadSegment(LedgerId ledger_id, uint32_t ind
   co_return segment;
 }
 
+Registration SegmentStore::HideFromRepair(const RecordingId& recording_id) {
+  hidden_recordings_.insert(recording_id);
+  return Registration([this, recording_id] { hidden_recordings_.erase(recording_id); });
+}
+
 Task<Status> SegmentStore::HandleAppend(NodeId sender, AppendSegmentRequest request) {
   Status status = CheckFence(request.ledger_id);
   if (!status) co_return status;
@@ -68,13 +75,22 @@ Task<Status> SegmentStore::HandleAppend(NodeId sender, AppendSegmentRequest requ
   // A fence that arrived during the write has already reported this segment as absent.
   status = CheckFence(request.ledger_id);
   if (!status) co_return status;
+  context_.counters.Increment("recording_copies_appended");
   LedgerProgress& progress = ledgers_[request.ledger_id];
   progress.acknowledged_end_index = std::max(progress.acknowledged_end_index, end_index);
   co_return kOk;
 }
 
+Task<Status> SegmentStore::HandleConfirm(NodeId, ConfirmSegmentsRequest request) {
+  const auto ledger = ledgers_.find(request.ledger_id);
+  if (ledger == ledgers_.end() || ledger->second.is_fenced)
+    co_return Error{ErrorCode::kStaleEpoch, "confirmation rejected: the ledger is fenced"};
+  ledger->second.confirmed_end_index = std::max(ledger->second.confirmed_end_index, request.end_index);
+  co_return kOk;
+}
+
 Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
-  callbacks_.on_segment_received(request.ledger_id, {});
+  if (const Status status = CheckVisibility(request.ledger_id); !status) co_return status;
   // An intact, durable copy needs no write, so a store with a full disk can still confirm it.
   const uint32_t index = request.segment.info.index;
   const Result<Segment> local_copy = co_await files_.ReadSegment(request.ledger_id, index);
@@ -83,7 +99,10 @@ Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
         co_await files_.ListSegments(request.ledger_id, index, index + 1);
     if (listed && !listed->empty()) co_return kOk;
   }
-  co_return co_await WriteSegment(request.ledger_id, std::move(request.segment));
+  const Status status = co_await WriteSegment(request.ledger_id, std::move(request.segment));
+  // Only now, because a check may have removed the ledger during the write.
+  callbacks_.on_segment_received(request.ledger_id, {});
+  co_return status;
 }
 
 Task<Result<FenceLedgerResponse>> SegmentStore::HandleFence(NodeId, FenceLedgerRequest request) {
@@ -91,20 +110,25 @@ Task<Result<FenceLedgerResponse>> SegmentStore::HandleFence(NodeId, FenceLedgerR
   LedgerProgress& progress = ledgers_[request.ledger_id];
   progress.is_fenced = true;
   if (request.replica == context_.membership.GetSelf().identity) {
-    co_return FenceLedgerResponse{true, progress.acknowledged_end_index};
+    co_return FenceLedgerResponse{true, progress.acknowledged_end_index, progress.confirmed_end_index};
   }
-  FenceLedgerResponse response{false, request.begin_index};
-  while (true) {
-    const Result<std::vector<SegmentInfo>> page =
-        co_await files_.ListSegments(request.ledger_id, response.end_index, kMaxLedgerSegments);
-    if (!page) co_return page.GetError();
-    if (page->empty()) co_return response;
-    response.end_index = page->back().index + 1;
-  }
+  const Result<uint32_t> end_index = co_await files_.FindEndIndex(request.ledger_id, request.begin_index);
+  if (!end_index) co_return end_index.GetError();
+  co_return FenceLedgerResponse{false, *end_index};
 }
 
 Task<Result<std::vector<SegmentInfo>>> SegmentStore::HandleList(NodeId, ListSegmentsRequest request) {
-  co_return co_await files_.ListSegments(request.ledger_id, request.begin_index, request.end_index);
+  if (request.needs_durability) {
+    if (const Status status = CheckVisibility(request.ledger_id); !status) co_return status.GetError();
+    co_return co_await files_.ListSegments(request.ledger_id, request.begin_index, request.end_index);
+  }
+  Result<std::vector<SegmentInfo>> entries =
+      co_await files_.ReadIndex(request.ledger_id, request.begin_index, request.end_index);
+  if (entries)
+    std::erase_if(*entries, [&](const SegmentInfo& info) {
+      return files_.IsKnownCorrupt(request.ledger_id, info.index);
+    });
+  co_return entries;
 }
 
 Task<Result<Segment>> SegmentStore::HandleRead(NodeId, ReadSegmentRequest request) {
@@ -112,6 +136,11 @@ Task<Result<Segment>> SegmentStore::HandleRead(NodeId, ReadSegmentRequest reques
   Result<Segment> segment = co_await ReadSegment(request.ledger_id, request.index);
   if (segment && request.should_omit_data) segment->data.clear();
   co_return segment;
+}
+
+Status SegmentStore::CheckVisibility(const LedgerId& ledger_id) const {
+  if (!hidden_recordings_.contains(ledger_id.recording_id)) return kOk;
+  return Error{ErrorCode::kUnavailable, "the node is removing its surplus copies of the recording"};
 }
 
 Status SegmentStore::CheckFence(const LedgerId& ledger_id) {
@@ -130,6 +159,11 @@ Task<Status> SegmentStore::WriteSegment(LedgerId ledger_id, Segment segment) {
   if (!segment.IsIntact()) co_return Error{ErrorCode::kDataCorrupted, "write rejected: checksum mismatch"};
   const Status status = co_await files_.WriteSegment(ledger_id, std::move(segment));
   context_.counters.Increment(status ? "recording_copies_stored" : "recording_disk_write_errors");
+  callbacks_.on_write_finished(status);
+  if (!status && context_.scheduler.GetNow() >= next_warning_time_) {
+    next_warning_time_ = context_.scheduler.GetNow() + kWarningInterval;
+    spdlog::error("event=recording_disk_write_failed error={:?}", status.GetError().message);
+  }
   co_return status;
 }
 

@@ -19,29 +19,35 @@ class SegmentStore {
     // `nodes` are the ledger's writer and write set. It is empty for a copy from recovery or repair.
     std::function<void(const LedgerId&, const std::vector<NodeId>& nodes)> on_segment_received;
     std::function<void(const RecordingId&)> on_corruption_found;
+    std::function<void(Status)> on_write_finished;
   };
 
   SegmentStore(RecordingContext& context, LedgerFiles& files, Callbacks callbacks);
 
   // Reads and verifies the local copy.
   Task<Result<Segment>> ReadSegment(LedgerId ledger_id, uint32_t index);
+  // Until the registration ends, repair can neither count on the local copies of the recording nor add any.
+  Registration HideFromRepair(const RecordingId& recording_id);
 
  private:
   struct LedgerProgress {
     bool is_fenced = false;
     uint32_t acknowledged_end_index = 0;
+    uint32_t confirmed_end_index = 0;
   };
 
   template <typename Request>
   void AddHandler(Task<Result<typename Request::Response>> (SegmentStore::*handler)(NodeId, Request));
 
   Task<Status> HandleAppend(NodeId sender, AppendSegmentRequest request);
+  Task<Status> HandleConfirm(NodeId sender, ConfirmSegmentsRequest request);
   Task<Status> HandleCopy(NodeId sender, CopySegmentRequest request);
   Task<Result<FenceLedgerResponse>> HandleFence(NodeId sender, FenceLedgerRequest request);
   Task<Result<std::vector<SegmentInfo>>> HandleList(NodeId sender, ListSegmentsRequest request);
   Task<Result<Segment>> HandleRead(NodeId sender, ReadSegmentRequest request);
 
   Status CheckFence(const LedgerId& ledger_id);
+  Status CheckVisibility(const LedgerId& ledger_id) const;
   Task<Status> WriteSegment(LedgerId ledger_id, Segment segment);
 
   RecordingContext& context_;
@@ -49,6 +55,8 @@ class SegmentStore {
   const Callbacks callbacks_;
   // Kept for the whole incarnation, since an append can be delayed for any time. About 150 bytes a ledger.
   std::map<LedgerId, LedgerProgress> ledgers_;
+  std::set<RecordingId> hidden_recordings_;
+  Timestamp next_warning_time_;
   std::vector<Registration> handlers_;
   TaskSet requests_;
 };

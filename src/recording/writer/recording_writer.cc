@@ -18,8 +18,13 @@ using Change = RecordingCatalog::Change;
 constexpr TimeDelta kHandoverTimeout = 1s;
 // Segments that are still unsaved this long after the finish become a gap.
 constexpr TimeDelta kFlushTimeout = 7s;
-constexpr TimeDelta kMinRetryDelay = 50ms;
-constexpr TimeDelta kMaxRetryDelay = 1s;
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 50ms, .max_delay = 1s};
+// If every disk is slow, replacing one only adds load, so the timeout of an append follows their latency up
+// to this.
+constexpr TimeDelta kMaxAppendTimeout = 8s;
+// A writer is behind once a complete segment has waited this long, and until none waits for half of it. A
+// lower value would report the replacement of a replica that hangs.
+constexpr TimeDelta kMaxSaveDelay = kStoreTimeout + 400ms;
 
 bool IsRetryable(const Status& status) {
   return !status && status.GetError().code == ErrorCode::kUnavailable;
@@ -33,6 +38,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
       ledger_id_{config_.recording_id, config_.epoch},
       tail_sender_(context),
       selector_(config_.recording_id),
+      append_timeout_(kStoreTimeout),
       membership_observer_(
           context.membership.AddObserver({.on_node_revoked =
                                               [this](const NodeIdentity& node) {
@@ -42,10 +48,12 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
                                               [this](const NodeRecord& node) {
                                                 if (std::ranges::count(write_set_, node.identity) > 0)
                                                   WakeTask();
-                                              }})) {}
+                                              }})),
+      confirmations_(context.scheduler) {}
 
 Task<Status> RecordingWriter::WriteLedger() {
   Status status = co_await OpenLedger();
+  is_open_ = true;
   if (status) status = co_await SaveSegments();
   if (status) status = co_await CloseLedger();
   spdlog::log(status ? spdlog::level::info : spdlog::level::warn,
@@ -57,6 +65,7 @@ Task<Status> RecordingWriter::WriteLedger() {
 
 bool RecordingWriter::AddFrame(const FramePointer& frame) {
   if (flush_deadline_) return false;
+  last_frame_time_ = context_.scheduler.GetNow();
   const uint64_t previous_dropped_count = assembler_.GetDroppedFrameCount();
   const bool needs_keyframe = assembler_.AddFrame(frame);
   if (const uint64_t dropped_count = assembler_.GetDroppedFrameCount() - previous_dropped_count) {
@@ -90,9 +99,26 @@ void RecordingWriter::FinishLedger() {
   WakeTask();
 }
 
+std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
+  if (flush_deadline_) return std::nullopt;
+  TimeDelta delay{};
+  if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
+    delay = assembler_.GetEndTime().value_or(segment->info.end_time) - segment->info.end_time +
+            (context_.scheduler.GetNow() - last_frame_time_);
+  }
+  is_behind_ = delay > (is_behind_ ? kMaxSaveDelay / 2 : kMaxSaveDelay);
+  WriterStatus status{config_.recording_id, config_.epoch};
+  if (!is_behind_) return status;
+  status.fault =
+      !is_open_ || is_write_set_uncertain_ ? SaveFault::kMetadataUnavailable : SaveFault::kStorageUnavailable;
+  status.detail = last_error_;
+  return status;
+}
+
 // It outlasts the flush deadline: without a ledger, nothing would mark the unsaved frames as a gap.
 Task<Status> RecordingWriter::OpenLedger() {
   const Timestamp handover_deadline = context_.scheduler.GetNow() + kHandoverTimeout;
+  Backoff backoff(kRetryPolicy);
   const WallTime open_time = context_.scheduler.GetWallTime();
   const RecordingCatalog::Mutation append_ledger = [&](RecordingRecord& record) {
     return AppendLedger(record, open_time, context_.scheduler.GetNow() >= handover_deadline);
@@ -108,7 +134,8 @@ Task<Status> RecordingWriter::OpenLedger() {
       co_return status;
     }
     if (!IsRetryable(stored.GetError())) co_return stored.GetError();
-    co_await SleepFor(context_.scheduler, kMinRetryDelay);
+    last_error_ = stored.GetError().message;
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
 }
 
@@ -155,7 +182,7 @@ Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
 }
 
 Task<Status> RecordingWriter::SaveSegments() {
-  TimeDelta retry_delay = kMinRetryDelay;
+  Backoff backoff(kRetryPolicy);
   while (!IsFlushOverdue() && (!flush_deadline_ || assembler_.GetOldestSegment())) {
     const std::vector<NodeIdentity> write_set = SelectWriteSet();
     const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment();
@@ -168,16 +195,18 @@ Task<Status> RecordingWriter::SaveSegments() {
 
     Status status = Error{ErrorCode::kUnavailable, "no lease, or fewer than three live nodes"};
     if (context_.membership.HasLease() && !write_set.empty()) {
-      if (needs_replacement) status = co_await ReplaceWriteSet(write_set);
+      if (needs_replacement) status = co_await ProbeNewReplicas(write_set, segment);
+      if (needs_replacement && status) status = co_await ReplaceWriteSet(write_set);
       // While the metadata store is down, the old write set may still work.
       const bool can_append = segment && !is_write_set_uncertain_ && !write_set_.empty();
       if (can_append && (status || IsRetryable(status))) status = co_await AppendSegment(segment);
     }
     if (status) {
-      retry_delay = kMinRetryDelay;
+      backoff.Reset();
+      last_error_.clear();
     } else if (IsRetryable(status)) {
-      co_await SleepFor(context_.scheduler, retry_delay);
-      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+      last_error_ = status.GetError().message;
+      co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
     } else {
       co_return status;
     }
@@ -186,12 +215,13 @@ Task<Status> RecordingWriter::SaveSegments() {
 }
 
 Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segment) {
+  const Timestamp start_time = context_.scheduler.GetNow();
   std::vector<std::pair<NodeIdentity, Task<Status>>> calls;
   {
     const AppendSegmentRequest request{ledger_id_, write_set_, *segment};
     for (const NodeIdentity& replica : write_set_) {
       if (acknowledging_nodes_.contains(replica)) continue;
-      calls.emplace_back(replica, context_.CallNode(replica.id, request, kStoreTimeout));
+      calls.emplace_back(replica, context_.CallNode(replica.id, request, append_timeout_));
     }
   }
   Status result = kOk;
@@ -206,7 +236,12 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
     if (status.GetError().code == ErrorCode::kStaleEpoch) co_return status;
     context_.counters.Increment("recording_append_failures");
     selector_.ReportFailure(replica, context_.scheduler.GetNow());
-    result = Error{ErrorCode::kUnavailable, status.GetError().message};
+    result = Error{ErrorCode::kUnavailable,
+                   fmt::format("node_id={}: {}", ToInteger(replica.id), status.GetError().message)};
+  }
+  if (calls.size() == kReplicaCount && (result || acknowledging_nodes_.size() < kReplicaCount - 1)) {
+    append_timeout_ =
+        std::clamp(2 * (context_.scheduler.GetNow() - start_time), kStoreTimeout, kMaxAppendTimeout);
   }
   if (!result) co_return result;
   ++saved_count_;
@@ -214,7 +249,38 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
   context_.counters.Increment("recording_segments_saved");
   acknowledging_nodes_.clear();
   assembler_.RemoveOldestSegment();
+  confirmations_.AddTask(ConfirmSegments());
   co_return kOk;
+}
+
+// Recovery can then tell a last segment that a reader may have seen from one that three nodes never had.
+// After a failure, the next confirmation or the next change of the record covers these segments.
+Task<Status> RecordingWriter::ConfirmSegments() {
+  const ConfirmSegmentsRequest request{ledger_id_, saved_count_};
+  std::vector<Task<Status>> calls;
+  calls.reserve(write_set_.size());
+  for (const NodeIdentity& replica : write_set_)
+    calls.push_back(context_.CallNode(replica.id, request, kStoreTimeout));
+  for (const Task<Status>& call : calls) {
+    const Status status = co_await call;
+    if (!status) co_return status;
+  }
+  confirmed_count_ = std::max(confirmed_count_, request.end_index);
+  co_return kOk;
+}
+
+// Once only nodes that have failed remain, each retry would write another set of them to the metadata store.
+Task<Status> RecordingWriter::ProbeNewReplicas(std::vector<NodeIdentity> write_set,
+                                               std::shared_ptr<const Segment> segment) {
+  std::erase_if(write_set, [&](const NodeIdentity& node) {
+    return !selector_.HasFailed(node) || std::ranges::count(write_set_, node) > 0;
+  });
+  if (write_set.empty() || !segment) co_return kOk;
+  const std::vector<NodeIdentity> failed_nodes =
+      co_await CopySegment(context_, ledger_id_, *segment, write_set);
+  for (const NodeIdentity& node : failed_nodes) selector_.ReportFailure(node, context_.scheduler.GetNow());
+  if (failed_nodes.empty()) co_return kOk;
+  co_return Error{ErrorCode::kUnavailable, "fewer than three nodes accept segments"};
 }
 
 // Writes even an unchanged set: that invalidates an earlier transaction whose outcome is unknown.
@@ -245,15 +311,17 @@ Task<Status> RecordingWriter::CloseLedger() {
     const Result<Ledger*> ledger = SealOwnLedger(record);
     if (!ledger) return ledger.GetError();
     (*ledger)->end_time = assembler_.GetEndTime();
+    (*ledger)->has_dropped_frames = assembler_.HasLostFrames();
     (*ledger)->CloseLedger(LedgerState::kFinished);
     return Change::kWrite;
   };
+  Backoff backoff(kRetryPolicy);
   while (true) {
     const Result<StoredRecording> stored =
         co_await context_.catalog.UpdateRecording(config_.recording_id, close_ledger);
     if (stored) co_return kOk;
     if (!IsRetryable(stored.GetError())) co_return stored.GetError();
-    co_await SleepFor(context_.scheduler, kMaxRetryDelay);
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
 }
 

@@ -31,7 +31,10 @@ class RecordingWriter {
   void AddAudio(CaptureTime time, const FramePointer& packet);
   // Takes no more frames, saves the buffered ones and closes the ledger.
   void FinishLedger();
-  uint32_t GetSavedCount() const { return saved_count_; }
+  // The saved segments that readers may be told of.
+  uint32_t GetConfirmedCount() const { return confirmed_count_; }
+  // Returns nothing once the writer is finishing.
+  std::optional<WriterStatus> UpdateStatus();
 
  private:
   Task<Status> OpenLedger();
@@ -40,6 +43,8 @@ class RecordingWriter {
   Task<Status> AdoptUnsavedTail(StoredRecording recording);
   Task<Status> SaveSegments();
   Task<Status> AppendSegment(std::shared_ptr<const Segment> segment);
+  Task<Status> ConfirmSegments();
+  Task<Status> ProbeNewReplicas(std::vector<NodeIdentity> write_set, std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
   Task<Status> CloseLedger();
   // Returns the ledger if this writer may still change it, with the saved segments sealed.
@@ -56,6 +61,8 @@ class RecordingWriter {
   TailSender tail_sender_;
   ReplicaSelector selector_;
   uint32_t saved_count_ = 0;
+  uint32_t confirmed_count_ = 0;
+  TimeDelta append_timeout_;
   std::optional<Timestamp> flush_deadline_;
 
   std::vector<NodeIdentity> write_set_;
@@ -63,9 +70,15 @@ class RecordingWriter {
   bool is_write_set_uncertain_ = false;
   std::set<NodeIdentity> acknowledging_nodes_;  // Of the oldest unsaved segment.
 
+  Timestamp last_frame_time_;
+  bool is_open_ = false;
+  bool is_behind_ = false;
+  std::string last_error_;
+
   Channel<bool> wakeups_;
   bool is_idle_ = false;
   Registration membership_observer_;
+  TaskSet confirmations_;
 };
 
 }  // namespace ronde

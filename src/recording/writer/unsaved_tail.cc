@@ -61,16 +61,15 @@ Task<std::optional<CaptureTime>> FindFinalEndTime(RecordingContext& context, Led
   std::ignore = co_await RecoverLedger(context, ledger_id);
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(ledger_id.recording_id);
   const Ledger* ledger = stored ? stored->record.FindLedger(ledger_id) : nullptr;
-  if (ledger == nullptr || ledger->state != LedgerState::kRecovered) co_return std::nullopt;
+  if (ledger == nullptr || ledger->state != LedgerState::kRecovered || !ledger->IsFinal())
+    co_return std::nullopt;
   if (ledger->fragments.empty()) co_return CaptureTime();
-  const Fragment& fragment = ledger->fragments.back();
-  for (const NodeId node_id : fragment.nodes) {
-    if (context.membership.FindNode(node_id) == nullptr) continue;
-    const Result<SegmentListing> listing =
-        co_await ListSegments(context, ledger_id, fragment.end_index - 1, fragment.end_index, node_id);
-    if (listing && !listing->empty()) co_return listing->begin()->second.end_time;
-  }
-  co_return std::nullopt;
+  Fragment fragment = ledger->fragments.back();
+  fragment.begin_index = fragment.end_index - 1;
+  LedgerListing listing;
+  co_await ListFragment(context, ledger_id, fragment, listing);
+  if (listing.segments.empty()) co_return std::nullopt;
+  co_return listing.segments.begin()->second.end_time;
 }
 
 Task<std::vector<Segment>> AssembleTail(RecordingContext& context, LedgerId ledger_id,

@@ -3,6 +3,11 @@
 namespace ronde {
 namespace {
 
+// Adds to the time until a writer that is behind says so.
+constexpr TimeDelta kStatusCheckInterval = 250ms;
+// Further requests are refused, and their senders then read the catalog.
+constexpr size_t kMaxEndCallbackCount = 16;
+
 class WriterSink : public RecordingSink {
  public:
   WriterSink(std::weak_ptr<RecordingWriter> writer, std::function<void()> request_keyframe)
@@ -28,12 +33,27 @@ class WriterSink : public RecordingSink {
 
 }  // namespace
 
-WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check)
+WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
+                       std::function<void(const WriterStatus&)> on_status)
     : context_(context),
       schedule_check_(std::move(schedule_check)),
+      on_status_(std::move(on_status)),
+      status_timer_(context.scheduler, [this] { ReportStatuses(); }),
       query_handler_(context.messenger.RegisterRequestHandler<QueryWriterRequest>(
           [this](const MessageSender&, const QueryWriterRequest& request, const auto& responder) {
-            responder(QueryWriter(request));
+            const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
+            if (!entry) return responder(entry.GetError());
+            if (request.should_finish) (*entry)->writer->FinishLedger();
+            responder((*entry)->writer->GetConfirmedCount());
+          })),
+      finish_handler_(context.messenger.RegisterRequestHandler<FinishWriterRequest>(
+          [this](const MessageSender&, const FinishWriterRequest& request, const auto& responder) {
+            const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
+            if (!entry) return responder(entry.GetError());
+            if ((*entry)->end_callbacks.size() == kMaxEndCallbackCount)
+              return responder(Error{ErrorCode::kUnavailable, "the writer is finishing"});
+            (*entry)->end_callbacks.emplace_back(responder);
+            (*entry)->writer->FinishLedger();
           })),
       tasks_(context.scheduler) {}
 
@@ -43,24 +63,36 @@ std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recor
   const auto writer = std::make_shared<RecordingWriter>(
       context_,
       RecordingWriter::Config{recording_id, epoch, sequence, std::bind_front(schedule_check_, recording_id)});
-  writers_.emplace(sequence, writer);
+  writers_.emplace(sequence, Entry{writer});
+  if (!status_timer_.IsRunning()) status_timer_.StartPeriodic(kStatusCheckInterval);
   tasks_.AddTask(writer->WriteLedger(), [this, sequence](const Status& status) {
     if (!status && status.GetError().code == ErrorCode::kStaleEpoch) {
       context_.counters.Increment("recording_writers_fenced");
     }
-    writers_.erase(sequence);
+    const auto entry = writers_.extract(sequence);
+    for (const auto& callback : entry.mapped().end_callbacks) callback(kOk);
   });
   return std::make_unique<WriterSink>(writer, std::move(request_keyframe));
 }
 
-Result<uint32_t> WriterHost::QueryWriter(const QueryWriterRequest& request) {
-  if (const Status status = context_.CheckAddressee(request.writer); !status) return status.GetError();
-  const auto entry = writers_.find(request.writer_sequence);
-  if (entry == writers_.end() || request.writer != context_.membership.GetSelf().identity) {
+Result<WriterHost::Entry*> WriterHost::FindWriter(const NodeIdentity& node, uint64_t sequence) {
+  if (const Status status = context_.CheckAddressee(node); !status) return status.GetError();
+  const auto entry = writers_.find(sequence);
+  if (entry == writers_.end() || node != context_.membership.GetSelf().identity)
     return Error{ErrorCode::kNotFound, "the ledger's writer has ended"};
+  return &entry->second;
+}
+
+void WriterHost::ReportStatuses() {
+  if (writers_.empty()) status_timer_.Stop();
+  const Timestamp now = context_.scheduler.GetNow();
+  for (auto& [sequence, entry] : writers_) {
+    const std::optional<WriterStatus> status = entry.writer->UpdateStatus();
+    if (!status || (status->fault == entry.reported_fault && now < entry.next_status_time)) continue;
+    entry.reported_fault = status->fault;
+    entry.next_status_time = now + kWriterStatusInterval - kStatusCheckInterval / 2;
+    on_status_(*status);
   }
-  if (request.should_finish) entry->second->FinishLedger();
-  return entry->second->GetSavedCount();
 }
 
 }  // namespace ronde

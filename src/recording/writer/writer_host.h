@@ -15,20 +15,33 @@ class WriterHost {
  public:
   using CheckScheduler = std::function<void(const RecordingId&, TimeDelta delay)>;
 
-  WriterHost(RecordingContext& context, CheckScheduler schedule_check);
+  WriterHost(RecordingContext& context, CheckScheduler schedule_check,
+             std::function<void(const WriterStatus&)> on_status);
 
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
   size_t GetWriterCount() const { return writers_.size(); }
 
  private:
-  Result<uint32_t> QueryWriter(const QueryWriterRequest& request);
+  struct Entry {
+    std::shared_ptr<RecordingWriter> writer;
+    std::vector<std::function<void(Status)>> end_callbacks;
+    std::optional<SaveFault> reported_fault;
+    Timestamp next_status_time;
+  };
+
+  // Returns kNotFound if the writer has ended.
+  Result<Entry*> FindWriter(const NodeIdentity& node, uint64_t sequence);
+  void ReportStatuses();
 
   RecordingContext& context_;
   const CheckScheduler schedule_check_;
+  const std::function<void(const WriterStatus&)> on_status_;
   uint64_t last_sequence_ = 0;
-  std::map<uint64_t, std::shared_ptr<RecordingWriter>> writers_;  // By sequence.
+  std::map<uint64_t, Entry> writers_;  // By sequence.
+  Timer status_timer_;
   Registration query_handler_;
+  Registration finish_handler_;
   TaskSet tasks_;
 };
 

@@ -43,10 +43,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     : environment_(environment),
       membership_(membership),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
-      recording_service_(
-          {cluster_clock, membership.GetMetadataStore(), environment.disk, messenger, membership,
-           environment.counters, config.recording_retention},
-          [this](const CallId& call_id) { controller_service_.AnnounceRecordingChange(call_id); }),
+      recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
+                          membership, environment.counters, config.recording_retention}),
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
@@ -114,7 +112,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
                     .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
                     .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
                     .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
-  status.degraded_recording_count = static_cast<uint32_t>(recording_service_.CountDegradedRecordings());
+  status.degraded_recording_count = recording_service_.ListDegradedRecordings().count;
   if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "call/protocol/call_messages.h"
+
+namespace ronde {
+
+// Follows the calls that this node controls.
+class CallObserver {
+ public:
+  virtual ~CallObserver() = default;
+  // For each accepted report. `report.participants` has only those who are in the call.
+  virtual void HandleReport(const EdgeReport& report) = 0;
+  // A recording of the call may have started or stopped.
+  virtual void HandleRecordingChange(const CallId& call_id) = 0;
+  // The recording is no longer being saved, or without `fault`, is being saved again.
+  virtual void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,80 @@
+#include "call/controller/meeting_tracker.h"
+
+namespace ronde {
+
+void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool has_resumed_participant,
+                               WallTime now) {
+  if (IsOccupied() || earliest_join_time) last_occupied_time_ = now;
+  earliest_join_time_ = earliest_join_time;
+  has_resumed_participant_ = has_resumed_participant;
+}
+
+void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
+  for (const auto& [participant, reason] : report.departures) {
+    if (reason != DepartureReason::kReplaced) last_seen_times_.erase(participant.identity);
+  }
+  for (const Participant& participant : report.participants) last_seen_times_[participant.identity] = now;
+  if (now < next_pruning_time_) return;
+  next_pruning_time_ = now + kResumeTimeout;
+  std::erase_if(last_seen_times_, [&](const auto& entry) { return now - entry.second > kResumeTimeout; });
+}
+
+void MeetingTracker::AdoptState(const CallState& state, WallTime now) {
+  for (const Participant* participant : state.ListParticipants())
+    last_seen_times_.try_emplace(participant->identity, now);
+  last_occupied_time_ = now;
+  is_in_progress_ = true;
+  pending_stop_.reset();
+}
+
+void MeetingTracker::Reset() {
+  is_in_progress_ = is_armed_ = false;
+  accepted_armed_time_.reset();
+  pending_stop_.reset();
+}
+
+void MeetingTracker::Update(const RecordingRecord* record) {
+  is_armed_ = record != nullptr && record->armed_time && record->armed_time != accepted_armed_time_;
+  if (is_armed_) {
+    pending_stop_.reset();
+    is_in_progress_ = IsOccupied() || last_occupied_time_ >= *record->armed_time;
+    if (!is_in_progress_) return;
+    accepted_armed_time_ = record->armed_time;
+    is_armed_ = false;
+  }
+  if (is_in_progress_ && !IsOccupied()) {
+    is_in_progress_ = false;
+    pending_stop_ = CreatePendingStop();
+  }
+  if (is_in_progress_) return;
+  if (!pending_stop_ && record != nullptr) pending_stop_ = record->pending_stop;
+  if (!IsOccupied()) return;
+  // A participant who resumes keeps the time of its first join.
+  if (pending_stop_) {
+    is_in_progress_ = *earliest_join_time_ <= pending_stop_->empty_time + kRejoinTimeout;
+  } else if (record != nullptr) {
+    is_in_progress_ =
+        has_resumed_participant_ ||
+        *earliest_join_time_ <= record->meeting_time.value_or(record->start_time) + kRejoinTimeout;
+  }
+  if (is_in_progress_) pending_stop_.reset();
+}
+
+void MeetingTracker::SetLastActivityTime(WallTime time, WallTime now) {
+  if (!NeedsLastActivityTime()) return;
+  time = std::min(time, now);
+  pending_stop_ = {time, std::max(time + kResumeTimeout, now + kRejoinTimeout),
+                   StopReason::kParticipantsLost};
+}
+
+PendingStop MeetingTracker::CreatePendingStop() const {
+  PendingStop stop{last_occupied_time_, last_occupied_time_ + kRejoinTimeout, StopReason::kParticipantsLeft};
+  for (const auto& [identity, time] : last_seen_times_) {
+    if (time + kResumeTimeout <= stop.deadline) continue;
+    stop.deadline = time + kResumeTimeout;
+    stop.reason = StopReason::kParticipantsLost;
+  }
+  return stop;
+}
+
+}  // namespace ronde

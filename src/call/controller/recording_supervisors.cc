@@ -1,0 +1,76 @@
+#include "call/controller/recording_supervisors.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/controller_link.h"
+#include "call/protocol/recording_messages.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaintenanceInterval = 250ms;
+constexpr TimeDelta kNoticeTimeout = 1s;
+
+}  // namespace
+
+RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
+                                           RecordingService& recording_service, CallObserver* observer)
+    : context_(context),
+      recording_service_(recording_service),
+      observer_(observer),
+      announcer_(context, recording_service),
+      maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
+  registrations_.push_back(context.messenger.RegisterRequestHandler<RecordingChangeNotice>(
+      [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
+        const CallId& call_id = notice.change.call_id;
+        // A controller that is about to be replaced still acts on it.
+        if (IsController(call_id) || supervisors_.contains(call_id))
+          GetSupervisor(call_id).HandleChange(notice.change);
+        if (IsController(call_id)) return responder(kOk);
+        responder(
+            Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved", call_id)});
+      }));
+  registrations_.push_back(context.messenger.RegisterHandler<WriterStatusMessage>(
+      [this](const MessageSender&, const WriterStatusMessage& message) {
+        const Result<CallId> call_id = ParseCallId(message.status.recording_id);
+        const auto entry = call_id ? supervisors_.find(*call_id) : supervisors_.end();
+        if (entry != supervisors_.end()) entry->second.HandleWriterStatus(message.status);
+      }));
+  // The announcers repeat a change that this shortcut loses.
+  const auto send_change = [this](const RecordingChange& change) {
+    context_.messenger.Call(SelectController(context_.membership, change.call_id).id,
+                            RecordingChangeNotice{change}, kNoticeTimeout, [](const Status&) {});
+  };
+  const auto send_status = [this](const WriterStatus& status) {
+    if (const Result<CallId> call_id = ParseCallId(status.recording_id))
+      context_.messenger.Send(SelectController(context_.membership, *call_id).id,
+                              WriterStatusMessage{status});
+  };
+  registrations_.push_back(recording_service.SetObserver({send_change, send_status}));
+  maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+}
+
+RecordingSupervisor& RecordingSupervisors::GetSupervisor(const CallId& call_id) {
+  return supervisors_.try_emplace(call_id, context_, recording_service_, observer_, call_id).first->second;
+}
+
+std::vector<RecordingId> RecordingSupervisors::ListUnsavedRecordings() const {
+  std::vector<RecordingId> recording_ids;
+  for (const auto& [call_id, supervisor] : supervisors_) {
+    if (const std::optional<RecordingId> id = supervisor.FindUnsavedRecording()) recording_ids.push_back(*id);
+  }
+  return recording_ids;
+}
+
+bool RecordingSupervisors::IsController(const CallId& call_id) const {
+  return SelectController(context_.membership, call_id) == context_.membership.GetSelf().identity;
+}
+
+void RecordingSupervisors::RunMaintenance() {
+  std::erase_if(supervisors_, [this](const auto& entry) {
+    return entry.second.IsFinished() || (!entry.second.HasController() && !IsController(entry.first));
+  });
+  for (auto& [call_id, supervisor] : supervisors_) supervisor.RunMaintenance();
+}
+
+}  // namespace ronde

@@ -1,0 +1,26 @@
+#pragma once
+
+// What a call's controller is told about the call's recording. A node that is not the controller refuses
+// each.
+
+#include "cluster/membership/message.h"
+#include "recording/model/recording_types.h"
+
+namespace ronde {
+
+struct RecordingChangeNotice {
+  static constexpr MessageType kType{"call.recording_change", Lane::kControl};
+  using Response = std::monostate;
+
+  RecordingChange change;
+  RONDE_SERIALIZE(change)
+};
+
+struct WriterStatusMessage {
+  static constexpr MessageType kType{"call.writer_status", Lane::kControl};
+
+  WriterStatus status;
+  RONDE_SERIALIZE(status)
+};
+
+}  // namespace ronde

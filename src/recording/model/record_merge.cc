@@ -1,0 +1,84 @@
+#include "recording/model/record_merge.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+// Stands for a ledger of which nothing is known yet, so that the later ones keep their numbers.
+bool IsPlaceholder(const Ledger& ledger) {
+  return ledger.state == LedgerState::kRecovered && ledger.epoch == Epoch{} && ledger.fragments.empty();
+}
+
+bool MergeLedger(const Ledger& copy, Ledger& ledger) {
+  if (IsPlaceholder(ledger) && !IsPlaceholder(copy)) {
+    ledger = copy;
+    return true;
+  }
+  if (copy.epoch != ledger.epoch) return false;
+  const bool is_longer = copy.GetSealedCount() > ledger.GetSealedCount();
+  const bool is_closed_later =
+      copy.IsFinal() && !ledger.IsFinal() && copy.GetSealedCount() >= ledger.GetSealedCount();
+  if (!is_longer && !is_closed_later) return false;
+  for (const Fragment& fragment : copy.fragments) ledger.ExtendFragments(fragment);
+  std::vector<Fragment> fragments = std::move(ledger.fragments);
+  ledger = copy;
+  ledger.fragments = std::move(fragments);
+  return true;
+}
+
+bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
+  if (!copy.upload || record.deletion_time) return false;
+  if (!record.upload) record.upload.emplace().key_prefix = copy.upload->key_prefix;
+  UploadState& upload = *record.upload;
+  bool has_changed = upload.attempt_count < copy.upload->attempt_count;
+  upload.attempt_count = std::max(upload.attempt_count, copy.upload->attempt_count);
+  if (copy.upload->copy && (!upload.copy || upload.copy->attempt < copy.upload->copy->attempt)) {
+    upload.copy = copy.upload->copy;
+    upload.is_announced = copy.upload->is_announced;
+    has_changed = true;
+  }
+  if (copy.AreReplicasDropped() && !record.AreReplicasDropped()) {
+    record.DropReplicas();
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+}  // namespace
+
+bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
+  if (record.deletion_time) return false;
+  bool has_changed = copy.stop_time && record.SetStopTime(*copy.stop_time, copy.stop_reason);
+  for (size_t number = 0; number < copy.ledgers.size(); ++number) {
+    if (number == record.ledgers.size()) {
+      record.ledgers.push_back(copy.ledgers[number]);
+      if (record.armed_time <= copy.ledgers[number].open_time) record.armed_time.reset();
+      has_changed = true;
+    }
+    has_changed |= MergeLedger(copy.ledgers[number], record.ledgers[number]);
+  }
+  for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
+  has_changed |= MergeUpload(copy, record);
+  if (copy.deletion_time) record.MarkDeleted(*copy.deletion_time);
+  return has_changed || copy.deletion_time;
+}
+
+bool AddStoredSegments(const LedgerId& ledger_id, uint32_t end_index, NodeId node_id,
+                       RecordingRecord& record) {
+  if (record.deletion_time || record.AreReplicasDropped()) return false;
+  if (record.ledgers.size() <= ledger_id.number)
+    record.ledgers.resize(ledger_id.number + 1,
+                          {.state = LedgerState::kRecovered, .open_time = record.start_time});
+  Ledger& ledger = record.ledgers[ledger_id.number];
+  if (IsPlaceholder(ledger)) ledger.epoch = ledger_id.epoch;
+  // One segment past the end that a writer or a recovery determined is an unsaved tail.
+  const uint32_t tail_count = ledger.writer == NodeIdentity() ? 0 : 1;
+  if (ledger.epoch != ledger_id.epoch || !ledger.IsFinal() ||
+      end_index <= ledger.GetSealedCount() + tail_count)
+    return record.storage_nodes.insert(node_id).second;
+  ledger.ExtendFragments({0, end_index, {node_id}});
+  return true;
+}
+
+}  // namespace ronde

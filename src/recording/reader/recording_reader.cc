@@ -1,0 +1,160 @@
+#include "recording/reader/recording_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "recording/repair/replica_client.h"
+#include "recording/repair/saved_record.h"
+
+namespace ronde {
+namespace {
+
+// The copies that a record names can be moved and removed during a read, so a failure counts only if it
+// repeats.
+constexpr int kMaxAttemptCount = 2;
+
+const Fragment* FindFragment(const RecordingRecord& record, uint64_t segment_index) {
+  if (segment_index / kMaxLedgerSegments >= record.ledgers.size()) return nullptr;
+  for (const Fragment& fragment : record.ledgers[segment_index / kMaxLedgerSegments].fragments) {
+    if (segment_index % kMaxLedgerSegments < fragment.end_index) return &fragment;
+  }
+  return nullptr;
+}
+
+Error CreateUnlistedError(const RecordingId& recording_id, const RecordingRecord& record,
+                          uint64_t segment_index) {
+  const uint64_t number = segment_index / kMaxLedgerSegments;
+  if (number < record.ledgers.size() && record.ledgers[number].state != LedgerState::kOpen &&
+      !record.ledgers[number].IsFinal()) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("recording_id={} may have a segment with index={} on a node that does not answer",
+                        recording_id, segment_index)};
+  }
+  return {ErrorCode::kNotFound,
+          fmt::format("recording_id={} has no saved segment with index={}", recording_id, segment_index)};
+}
+
+bool HasGap(const RecordingTimeline& timeline, GapReason reason) {
+  return std::ranges::count(timeline.gaps, reason, &TimelineGap::reason) > 0;
+}
+
+}  // namespace
+
+Task<Result<RecordingRecord>> RecordingReader::ReadExistingRecord(RecordingId recording_id) {
+  Result<RecordingRecord> record = co_await ReadSavedRecord(context_, recording_id);
+  if (record && record->deletion_time) co_return CreateNotFoundError(recording_id);
+  co_return record;
+}
+
+Task<Result<RecordingTimeline>> RecordingReader::ReadTimeline(RecordingId recording_id,
+                                                              UnreachableSegments unreachable) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<RecordingRecord> record = co_await ReadExistingRecord(recording_id);
+    if (!record) co_return record.GetError();
+    Result<RecordingTimeline> timeline = co_await ListTimeline(recording_id, *record);
+    if (!timeline) co_return timeline;
+    if (timeline->unreachable_segment_count > 0 && unreachable == UnreachableSegments::kFail) {
+      co_return Error{ErrorCode::kUnavailable,
+                      fmt::format("no node that stores {} saved segments of recording_id={} answers; "
+                                  "allow_partial=true returns the others",
+                                  timeline->unreachable_segment_count, recording_id)};
+    }
+    if (attempt_count == kMaxAttemptCount || !HasGap(*timeline, GapReason::kNoReadableCopy))
+      co_return timeline;
+  }
+}
+
+Task<Result<RecordingTimeline>> RecordingReader::ListTimeline(RecordingId recording_id,
+                                                              RecordingRecord record) {
+  std::vector<LedgerListing> listings(record.ledgers.size());
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
+    const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
+    for (const Fragment& fragment : record.ledgers[number].fragments)
+      co_await ListFragment(context_, ledger_id, fragment, listings[number]);
+  }
+  co_return CreateTimeline(CreateSummary(recording_id, record, context_.membership.GetLiveNodes()), record,
+                           listings, context_.scheduler.GetWallTime());
+}
+
+Task<Result<Segment>> RecordingReader::ReadSavedSegment(RecordingId recording_id, uint64_t segment_index) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(recording_id);
+    if (!stored) co_return stored.GetError();
+    // A sealed segment does not depend on the writer or on recovery.
+    Result<RecordingRecord> record = stored->record;
+    if (FindFragment(*record, segment_index) == nullptr)
+      record = co_await ExtendToSavedSegments(context_, *stored);
+    if (!record) co_return record.GetError();
+    if (record->deletion_time) co_return CreateNotFoundError(recording_id);
+    Result<Segment> segment = co_await FetchSavedSegment(recording_id, *record, segment_index);
+    if (segment || segment.GetError().code != ErrorCode::kDataCorrupted || attempt_count == kMaxAttemptCount)
+      co_return segment;
+  }
+}
+
+// It reads its arguments before it first suspends.
+Task<Result<Segment>> RecordingReader::FetchSavedSegment(const RecordingId& recording_id,
+                                                         const RecordingRecord& record,
+                                                         uint64_t segment_index) {
+  const Fragment* fragment = FindFragment(record, segment_index);
+  if (fragment == nullptr) co_return CreateUnlistedError(recording_id, record, segment_index);
+  const ReadSegmentRequest request{record.GetLedgerId(recording_id, segment_index / kMaxLedgerSegments),
+                                   static_cast<uint32_t>(segment_index % kMaxLedgerSegments)};
+  std::vector<NodeId> nodes = fragment->nodes;
+  // The local disk is fastest. Otherwise consecutive segments come from different nodes.
+  auto first_node = std::ranges::find(nodes, context_.GetSelfId());
+  if (first_node == nodes.end()) first_node = nodes.begin() + request.index % std::ssize(nodes);
+  std::ranges::rotate(nodes, first_node);
+  co_return co_await FetchSegment(context_, request, nodes);
+}
+
+Task<Result<VerificationReport>> RecordingReader::VerifyCopies(RecordingId recording_id) {
+  const Result<RecordingRecord> record = co_await ReadExistingRecord(recording_id);
+  if (!record) co_return record.GetError();
+  VerificationReport report{
+      .recording_id = recording_id,
+      .health = CreateSummary(recording_id, *record, context_.membership.GetLiveNodes()).health};
+  for (uint32_t number = 0; number < record->ledgers.size(); ++number) {
+    const LedgerId ledger_id = record->GetLedgerId(recording_id, number);
+    for (const Fragment& fragment : record->ledgers[number].fragments) {
+      const bool is_intact = co_await VerifyFragment(ledger_id, fragment, report);
+      if (!is_intact) context_.messenger.SendToMany(fragment.nodes, CheckRecordingMessage{recording_id});
+    }
+  }
+  co_return report;
+}
+
+// A node that does not answer once is not asked again for this fragment.
+Task<bool> RecordingReader::VerifyFragment(LedgerId ledger_id, Fragment fragment,
+                                           VerificationReport& report) {
+  std::set<NodeId> reachable_nodes(fragment.nodes.begin(), fragment.nodes.end());
+  ReadSegmentRequest request{ledger_id, fragment.begin_index, true};
+  bool is_intact = true;
+  for (; request.index < fragment.end_index; ++request.index) {
+    const std::vector<NodeId> nodes(reachable_nodes.begin(), reachable_nodes.end());
+    std::vector<Task<Result<Segment>>> reads;
+    reads.reserve(nodes.size());
+    for (const NodeId node_id : nodes) reads.push_back(context_.CallNode(node_id, request, kStoreTimeout));
+    uint32_t intact_count = 0;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      const Result<Segment> copy = co_await reads[index];
+      if (copy) {
+        ++intact_count;
+      } else if (copy.GetError().code == ErrorCode::kDataCorrupted) {
+        ++report.corrupt_copy_count;
+      } else if (copy.GetError().code == ErrorCode::kNotFound) {
+        ++report.missing_copy_count;
+      } else {
+        reachable_nodes.erase(nodes[index]);
+      }
+    }
+    report.unreachable_copy_count += fragment.nodes.size() - reachable_nodes.size();
+    report.intact_copy_counts[uint64_t{ledger_id.number} * kMaxLedgerSegments + request.index] = intact_count;
+    is_intact &= intact_count == kReplicaCount;
+  }
+  co_return is_intact;
+}
+
+}  // namespace ronde

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "recording/catalog/recording_context.h"
+#include "recording/model/timeline.h"
+
+namespace ronde {
+
+// The read operations of RecordingService, which documents them.
+class RecordingReader {
+ public:
+  explicit RecordingReader(RecordingContext& context) : context_(context) {}
+
+  Task<Result<RecordingTimeline>> ReadTimeline(RecordingId recording_id, UnreachableSegments unreachable);
+  Task<Result<Segment>> ReadSavedSegment(RecordingId recording_id, uint64_t segment_index);
+  Task<Result<VerificationReport>> VerifyCopies(RecordingId recording_id);
+
+  // The same for a record that the caller has read. Segments may have moved since.
+  Task<Result<RecordingTimeline>> ListTimeline(RecordingId recording_id, RecordingRecord record);
+  Task<Result<Segment>> FetchSavedSegment(const RecordingId& recording_id, const RecordingRecord& record,
+                                          uint64_t segment_index);
+
+ private:
+  Task<Result<RecordingRecord>> ReadExistingRecord(RecordingId recording_id);
+  Task<bool> VerifyFragment(LedgerId ledger_id, Fragment fragment, VerificationReport& report);
+
+  RecordingContext& context_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,142 @@
+#include "recording/repair/fragment_repair.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "recording/repair/replica_client.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMaxCopyBurst = 20ms;
+
+}  // namespace
+
+FragmentRepair::FragmentRepair(RepairContext& context, ReplicaSelector& selector,
+                               const RecordingRecord& record, LedgerId ledger_id, Fragment fragment)
+    : repair_context_(context),
+      context_(context.recording),
+      selector_(selector),
+      ledger_id_(std::move(ledger_id)),
+      fragment_(std::move(fragment)),
+      trim_count_(record.trim_count),
+      replicas_(selector.SelectReplicas(context_.membership.GetLiveNodes(), fragment_.nodes,
+                                        context_.scheduler.GetNow())) {
+  std::set<NodeId> sources(fragment_.nodes.begin(), fragment_.nodes.end());
+  sources.insert(context_.GetSelfId());
+  for (const NodeId node_id : record.storage_nodes) {
+    if (context_.IsNodeLive(node_id)) sources.insert(node_id);
+  }
+  sources_.assign(sources.begin(), sources.end());
+}
+
+Task<bool> FragmentRepair::InspectCopies() {
+  std::vector<NodeId> nodes = GetNodeIds(replicas_);
+  for (const NodeId node_id : fragment_.nodes) {
+    if (std::ranges::count(nodes, node_id) == 0 && context_.IsNodeLive(node_id)) nodes.push_back(node_id);
+  }
+  std::vector<Task<Result<SegmentListing>>> requests;
+  requests.reserve(nodes.size());
+  for (const NodeId node_id : nodes) {
+    requests.push_back(
+        ListDurableSegments(context_, ledger_id_, fragment_.begin_index, fragment_.end_index, node_id));
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    Result<SegmentListing> listing = co_await requests[index];
+    if (listing) listings_.emplace(nodes[index], std::move(*listing));
+  }
+  co_return CountMissingCopies() == 0 && !NeedsMove();
+}
+
+size_t FragmentRepair::CountMissingCopies() const {
+  size_t missing_count = kReplicaCount * (fragment_.end_index - fragment_.begin_index);
+  for (const NodeIdentity& replica : replicas_) {
+    if (listings_.contains(replica.id)) missing_count -= listings_.at(replica.id).size();
+  }
+  return missing_count;
+}
+
+std::optional<NodeId> FragmentRepair::SelectCoordinator() const {
+  if (!FindFirstHolder()) return std::nullopt;
+  const auto get_rank = [&](const auto& entry) {
+    return std::pair(entry.second.size(),
+                     ComputeHash(AsBytes(ledger_id_.recording_id), ToInteger(entry.first)));
+  };
+  return std::ranges::max_element(listings_, {}, get_rank)->first;
+}
+
+std::optional<NodeId> FragmentRepair::FindFirstHolder() const {
+  for (const NodeId node_id : fragment_.nodes) {
+    if (listings_.contains(node_id) && !listings_.at(node_id).empty()) return node_id;
+  }
+  return std::nullopt;
+}
+
+Task<Result<uint32_t>> FragmentRepair::RestoreCopies() {
+  if (replicas_.empty()) co_return Error{ErrorCode::kUnavailable, "fewer than three nodes are live"};
+  uint32_t begin_index = fragment_.begin_index;
+  uint32_t lost_count = 0;
+  bool has_unreachable_segment = false;
+  for (uint32_t index = begin_index; index <= fragment_.end_index; ++index) {
+    if (index < fragment_.end_index) {
+      const Result<Outcome> outcome = co_await RestoreSegment(index);
+      if (!outcome) co_return outcome.GetError();
+      lost_count += *outcome == Outcome::kLost ? 1 : 0;
+      if (*outcome != Outcome::kUnreachable) continue;
+      has_unreachable_segment = true;
+    }
+    const Status status = co_await MoveRange(begin_index, index);
+    if (!status) co_return status.GetError();
+    begin_index = index + 1;
+  }
+  if (has_unreachable_segment) co_return Error{ErrorCode::kUnavailable, "no node with a copy answered"};
+  co_return lost_count;
+}
+
+bool FragmentRepair::HasCopy(NodeId node_id, uint32_t index) const {
+  const auto listing = listings_.find(node_id);
+  return listing != listings_.end() && listing->second.contains(index);
+}
+
+Task<Result<FragmentRepair::Outcome>> FragmentRepair::RestoreSegment(uint32_t index) {
+  std::vector<NodeIdentity> targets = replicas_;
+  std::erase_if(targets, [&](const NodeIdentity& replica) { return HasCopy(replica.id, index); });
+  if (targets.empty()) co_return Outcome::kRestored;
+  std::ranges::sort(sources_, {}, [&](NodeId node_id) {
+    return std::tuple(!HasCopy(node_id, index), node_id != context_.GetSelfId(), node_id);
+  });
+  const ReadSegmentRequest request{ledger_id_, index};
+  Result<Segment> segment = co_await FetchSegment(context_, request, sources_);
+  if (!segment)
+    co_return segment.GetError().code == ErrorCode::kDataCorrupted ? Outcome::kLost : Outcome::kUnreachable;
+
+  const TimeDelta cost =
+      repair_context_.max_rate.GetTransmissionTime(segment->info.size * std::ssize(targets));
+  co_await repair_context_.pacer.WaitForTurn(cost, kMaxCopyBurst);
+  const std::vector<NodeIdentity> failed_nodes =
+      co_await CopySegment(context_, ledger_id_, std::move(*segment), targets);
+  context_.counters.GetCounter("recording_copies_repaired") += targets.size() - failed_nodes.size();
+  for (const NodeIdentity& node : failed_nodes) selector_.ReportFailure(node, context_.scheduler.GetNow());
+  if (!failed_nodes.empty()) co_return Error{ErrorCode::kUnavailable, "a replica did not store its copy"};
+  co_return Outcome::kRestored;
+}
+
+Task<Status> FragmentRepair::MoveRange(uint32_t begin_index, uint32_t end_index) {
+  using Change = RecordingCatalog::Change;
+  if (begin_index == end_index || !NeedsMove()) co_return kOk;
+  const Fragment range{begin_index, end_index, fragment_.nodes};
+  const RecordingCatalog::Mutation move_range = [&](RecordingRecord& record) -> Result<Change> {
+    if (record.trim_count != trim_count_)
+      return Error{ErrorCode::kConflict, "a node has removed copies since they were listed"};
+    Ledger* ledger = record.FindLedger(ledger_id_);
+    return ledger != nullptr && ledger->MoveFragment(range, replicas_) ? Change::kWrite : Change::kNone;
+  };
+  const Result<StoredRecording> stored =
+      co_await context_.catalog.UpdateRecording(ledger_id_.recording_id, move_range);
+  if (!stored) co_return stored.GetError();
+  // A replica may have restarted with an empty disk before the others knew that they must watch it.
+  context_.messenger.SendToMany(GetNodeIds(replicas_), CheckRecordingMessage{ledger_id_.recording_id});
+  co_return kOk;
+}
+
+}  // namespace ronde

@@ -1,0 +1,153 @@
+#include "recording/repair/local_recordings.h"
+
+#include "recording/repair/surplus_copies.h"
+
+namespace ronde {
+namespace {
+
+// Bounds the memory that a stalled disk can hold. A later check writes a copy that was dropped.
+constexpr size_t kMaxPendingCopyCount = 1024;
+
+Task<Result<std::optional<RecordingRecord>>> ReadRecordCopy(RecordFiles& files, RecordingId recording_id) {
+  const Result<std::optional<RecordCopy>> copy = co_await files.ReadCopy(recording_id);
+  if (!copy) co_return copy.GetError();
+  co_return *copy ? std::optional((*copy)->record) : std::nullopt;
+}
+
+}  // namespace
+
+LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_files, RecordFiles& record_files,
+                                 SegmentStore& store, RecordObserver on_record)
+    : repair_context_(context),
+      context_(context.recording),
+      ledger_files_(ledger_files),
+      record_files_(record_files),
+      store_(store),
+      on_record_(std::move(on_record)),
+      files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
+          [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
+            if (!has_listed_disk_)
+              return responder(Error{ErrorCode::kUnavailable, "the disk is not listed yet"});
+            responder(entries_.contains(request.recording_id));
+          })),
+      copy_handler_(context_.messenger.RegisterRequestHandler<ReadRecordCopyRequest>(
+          [this](const MessageSender&, const ReadRecordCopyRequest& request, const auto& responder) {
+            tasks_.AddTask(ReadRecordCopy(record_files_, request.recording_id), responder);
+          })),
+      tasks_(context_.scheduler) {}
+
+bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
+  Entry& entry = entries_[ledger_id.recording_id];
+  entry.ledgers.insert(ledger_id);
+  bool has_absent_node = false;
+  for (const NodeId node_id : nodes)
+    has_absent_node |= entry.watched_nodes.insert(node_id).second && !context_.IsNodeLive(node_id);
+  return has_absent_node;
+}
+
+Task<Status> LocalRecordings::LoadLedgers() {
+  const Result<std::map<LedgerId, uint32_t>> ledgers = co_await ledger_files_.ListLedgers();
+  if (!ledgers) co_return ledgers.GetError();
+  for (const auto& ledger : *ledgers) AddLedger(ledger.first, {});
+  has_listed_disk_ = true;
+  co_return kOk;
+}
+
+Task<Result<std::vector<RecordingId>>> LocalRecordings::SweepRecordCopies() {
+  std::vector<RecordingId> recording_ids;
+  recording_ids.reserve(entries_.size());
+  for (const auto& entry : entries_) recording_ids.push_back(entry.first);
+  const Result<std::vector<RecordCopy>> copies = co_await record_files_.ListCopies(recording_ids);
+  if (!copies) co_return copies.GetError();
+  recording_ids.clear();
+  for (const RecordCopy& copy : *copies) {
+    if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
+      std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
+    } else if (copy.generation != context_.GetClusterGeneration()) {
+      recording_ids.push_back(copy.recording_id);
+    }
+  }
+  co_return recording_ids;
+}
+
+bool LocalRecordings::HandleRecordChange(const StoredRecording& recording) {
+  const RecordingRecord& record = recording.record;
+  if (!IsArchivePage(recording.id) && tasks_.GetTaskCount() < kMaxPendingCopyCount)
+    tasks_.AddTask(record_files_.SaveCopy(recording.id, record));
+  ObserveRecord(recording);
+  const auto entry = entries_.find(recording.id);
+  if (entry == entries_.end()) return false;
+  bool needs_check = record.deletion_time.has_value();
+  for (const LedgerId& ledger_id : entry->second.ledgers)
+    needs_check |= !IsFullReplica(record, ledger_id, context_.GetSelfId());
+  for (const NodeId node_id : ListInvolvedNodes(record))
+    needs_check |= entry->second.watched_nodes.insert(node_id).second && !context_.IsNodeLive(node_id);
+  return needs_check;
+}
+
+Task<RepairResult> LocalRecordings::CheckRecording(RecordingId recording_id, Result<StoredRecording> stored,
+                                                   ReplicaSelector& selector, RepairOptions options) {
+  const LocalFiles files{record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
+  stored = co_await ReconcileWithLocalFiles(context_, files, stored);
+  RepairResult result;
+  if (stored) ObserveRecord(*stored);
+  if (stored ? stored->record.deletion_time.has_value() : stored.GetError().code == ErrorCode::kNotFound) {
+    const Status status = co_await RemoveLedgers(recording_id);
+    result.is_healthy = status.IsOk();
+    co_return result;
+  }
+  if (!stored) co_return result;
+
+  result = co_await RepairRecording(repair_context_, *stored, selector, options);
+  const auto entry = entries_.find(recording_id);
+  if (entry == entries_.end()) co_return result;
+  std::set<NodeId>& watched_nodes = entry->second.watched_nodes;
+  // An append may have named newer nodes since the record was read, so only failed nodes are forgotten.
+  if (result.is_healthy)
+    std::erase_if(watched_nodes, [&](NodeId node_id) { return !context_.IsNodeLive(node_id); });
+  watched_nodes.insert(result.nodes.begin(), result.nodes.end());
+  if (!result.is_healthy) co_return result;
+
+  const Result<std::vector<LedgerId>> removed_ids =
+      co_await RemoveSurplusCopies(context_, ledger_files_, store_, *stored, files.ledger_ids);
+  result.is_healthy = removed_ids.IsOk();
+  if (!removed_ids) co_return result;
+  for (const LedgerId& ledger_id : *removed_ids) ForgetLedger(ledger_id);
+  co_return result;
+}
+
+std::set<LedgerId> LocalRecordings::ListLedgers(const RecordingId& recording_id) const {
+  const auto entry = entries_.find(recording_id);
+  return entry != entries_.end() ? entry->second.ledgers : std::set<LedgerId>();
+}
+
+void LocalRecordings::ObserveRecord(const StoredRecording& recording) {
+  const auto entry = entries_.find(recording.id);
+  if (entry != entries_.end()) {
+    entry->second.is_stopped = recording.record.GetState() == RecordingState::kStopped;
+    entry->second.replicas.clear();
+    for (const Ledger& ledger : recording.record.ledgers) {
+      for (const Fragment& fragment : ledger.fragments)
+        entry->second.replicas.insert(fragment.nodes.begin(), fragment.nodes.end());
+    }
+  }
+  if (on_record_) on_record_(recording, entry != entries_.end());
+}
+
+void LocalRecordings::ForgetLedger(const LedgerId& ledger_id) {
+  const auto entry = entries_.find(ledger_id.recording_id);
+  entry->second.ledgers.erase(ledger_id);
+  if (entry->second.ledgers.empty()) entries_.erase(entry);
+}
+
+Task<Status> LocalRecordings::RemoveLedgers(RecordingId recording_id) {
+  const std::set<LedgerId> ledger_ids = ListLedgers(recording_id);
+  for (const LedgerId& ledger_id : ledger_ids) {
+    const Status status = co_await ledger_files_.RemoveLedger(ledger_id);
+    if (!status) co_return status;
+    ForgetLedger(ledger_id);
+  }
+  co_return kOk;
+}
+
+}  // namespace ronde

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "recording/repair/catalog_restore.h"
+#include "recording/repair/recording_repair.h"
+#include "recording/store/segment_store.h"
+
+namespace ronde {
+
+// The recordings on one node's disk, and the check that makes the disk and the catalog agree on one of them.
+class LocalRecordings {
+ public:
+  struct Entry {
+    std::set<LedgerId> ledgers;
+    // Whose failure or return calls for a check.
+    std::set<NodeId> watched_nodes;
+    // As of the last record that this node saw.
+    std::set<NodeId> replicas;
+    bool is_stopped = false;
+  };
+  // Runs for each record that the node learns of.
+  using RecordObserver = std::function<void(const StoredRecording&, bool has_ledgers)>;
+
+  LocalRecordings(RepairContext& context, LedgerFiles& ledger_files, RecordFiles& record_files,
+                  SegmentStore& store, RecordObserver on_record);
+
+  const std::map<RecordingId, Entry>& GetEntries() const { return entries_; }
+  // `nodes` are the other parties to the ledger. Returns true if one of them is new and not live.
+  bool AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
+  // Adds the ledgers on the disk.
+  Task<Status> LoadLedgers();
+  // Removes the old record copies without ledgers, and returns the IDs of those that predate a restore.
+  Task<Result<std::vector<RecordingId>>> SweepRecordCopies();
+  // Stores a record that another node has written. Returns true if it calls for a check.
+  bool HandleRecordChange(const StoredRecording& recording);
+
+  // `stored` is the result of reading the catalog. `selector` must outlive the task.
+  Task<RepairResult> CheckRecording(RecordingId recording_id, Result<StoredRecording> stored,
+                                    ReplicaSelector& selector, RepairOptions options);
+
+ private:
+  std::set<LedgerId> ListLedgers(const RecordingId& recording_id) const;
+  void ObserveRecord(const StoredRecording& recording);
+  void ForgetLedger(const LedgerId& ledger_id);
+  Task<Status> RemoveLedgers(RecordingId recording_id);
+
+  RepairContext& repair_context_;
+  RecordingContext& context_;
+  LedgerFiles& ledger_files_;
+  RecordFiles& record_files_;
+  SegmentStore& store_;
+  const RecordObserver on_record_;
+  std::map<RecordingId, Entry> entries_;
+  bool has_listed_disk_ = false;
+  Registration files_handler_;
+  Registration copy_handler_;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde

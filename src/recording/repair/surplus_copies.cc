@@ -1,0 +1,96 @@
+#include "recording/repair/surplus_copies.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+using Change = RecordingCatalog::Change;
+
+struct Surplus {
+  LedgerId ledger_id;
+  bool is_whole_ledger = false;
+  std::vector<SegmentInfo> segments;  // Otherwise.
+};
+
+bool HasNode(NodeId node_id, const Fragment& fragment) {
+  return std::ranges::count(fragment.nodes, node_id) > 0;
+}
+
+Task<Result<Surplus>> FindSurplus(LedgerFiles& files, LedgerId ledger_id, Ledger ledger, NodeId self) {
+  Surplus surplus{ledger_id};
+  surplus.is_whole_ledger =
+      ledger.IsFinal() && std::ranges::none_of(ledger.fragments, std::bind_front(HasNode, self));
+  if (surplus.is_whole_ledger) co_return surplus;
+  for (const Fragment& fragment : ledger.fragments) {
+    if (HasNode(self, fragment)) continue;
+    for (uint32_t index = fragment.begin_index; index < fragment.end_index;
+         index += LedgerFiles::kMaxListedSegments) {
+      const Result<std::vector<SegmentInfo>> page =
+          co_await files.ReadIndex(ledger_id, index, fragment.end_index);
+      if (!page) co_return page.GetError();
+      surplus.segments.insert(surplus.segments.end(), page->begin(), page->end());
+    }
+  }
+  co_return surplus;
+}
+
+Task<Status> RaiseTrimCount(RecordingContext& context, StoredRecording recording,
+                            std::vector<Surplus> surpluses) {
+  const RecordingCatalog::Mutation raise_trim_count = [&](RecordingRecord& record) -> Result<Change> {
+    for (const Surplus& surplus : surpluses) {
+      const Ledger* ledger = record.FindLedger(surplus.ledger_id);
+      if (ledger == nullptr || ledger->fragments != recording.record.FindLedger(surplus.ledger_id)->fragments)
+        return Error{ErrorCode::kConflict, "the segments have moved since the check"};
+    }
+    ++record.trim_count;
+    return Change::kWrite;
+  };
+  const Result<StoredRecording> stored =
+      co_await context.catalog.UpdateRecording(recording.id, raise_trim_count);
+  if (!stored) co_return stored.GetError();
+  co_return kOk;
+}
+
+}  // namespace
+
+bool IsFullReplica(const RecordingRecord& record, const LedgerId& ledger_id, NodeId node_id) {
+  if (ledger_id.number >= record.ledgers.size()) return true;
+  const Ledger& ledger = record.ledgers[ledger_id.number];
+  return ledger.fragments.empty() ? !ledger.IsFinal()
+                                  : std::ranges::all_of(ledger.fragments, std::bind_front(HasNode, node_id));
+}
+
+Task<Result<std::vector<LedgerId>>> RemoveSurplusCopies(RecordingContext& context, LedgerFiles& files,
+                                                        SegmentStore& store, StoredRecording recording,
+                                                        std::set<LedgerId> ledger_ids) {
+  std::vector<Surplus> surpluses;
+  for (const LedgerId& ledger_id : ledger_ids) {
+    const Ledger* ledger = recording.record.FindLedger(ledger_id);
+    if (ledger == nullptr || IsFullReplica(recording.record, ledger_id, context.GetSelfId())) continue;
+    Result<Surplus> surplus = co_await FindSurplus(files, ledger_id, *ledger, context.GetSelfId());
+    if (!surplus) co_return surplus.GetError();
+    if (surplus->is_whole_ledger || !surplus->segments.empty()) surpluses.push_back(*std::move(surplus));
+  }
+  std::vector<LedgerId> removed_ids;
+  if (surpluses.empty()) co_return removed_ids;
+
+  const Registration hiding = store.HideFromRepair(recording.id);
+  Status status = kOk;
+  // No repair assigns a segment that is only in object storage.
+  if (!recording.record.AreReplicasDropped()) status = co_await RaiseTrimCount(context, recording, surpluses);
+  for (const Surplus& surplus : surpluses) {
+    if (!status) break;
+    context.counters.Increment("recording_ledgers_trimmed");
+    if (surplus.is_whole_ledger) {
+      status = co_await files.RemoveLedger(surplus.ledger_id);
+      removed_ids.push_back(surplus.ledger_id);
+    } else {
+      status = co_await files.RemoveSegments(surplus.ledger_id, surplus.segments);
+    }
+  }
+  if (!status) co_return status.GetError();
+  co_return removed_ids;
+}
+
+}  // namespace ronde

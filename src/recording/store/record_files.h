@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/io/disk.h"
+#include "recording/catalog/recording_context.h"
+
+namespace ronde {
+
+struct RecordCopy {
+  RecordingId recording_id;
+  RecordingRecord record;
+  // The cluster generation and the time of the last change.
+  uint32_t generation = 0;
+  WallTime write_time;
+
+  RONDE_SERIALIZE(recording_id, record, generation, write_time)
+};
+
+// The copies of records on one node's disk, from which a restored metadata store regains its later changes. A
+// copy outlives its recording's segments, since it then proves the deletion or names the uploaded objects.
+class RecordFiles {
+ public:
+  RecordFiles(RecordingContext& context, Disk& disk) : context_(context), disk_(disk) {}
+
+  // A file that a crash has torn counts as absent.
+  Task<Result<std::optional<RecordCopy>>> ReadCopy(const RecordingId& recording_id) {
+    return ReadFile(GetFileName(recording_id));
+  }
+  // Stores `record`, together with whatever only the existing copy knows.
+  Task<Status> SaveCopy(RecordingId recording_id, RecordingRecord record);
+  // Returns the copies of all recordings other than `excluded_ids`.
+  Task<Result<std::vector<RecordCopy>>> ListCopies(std::vector<RecordingId> excluded_ids);
+  Task<Status> RemoveCopy(RecordingId recording_id);
+
+ private:
+  static std::string GetFileName(const RecordingId& recording_id);
+  Task<Result<std::optional<RecordCopy>>> ReadFile(std::string file_name);
+  Task<Status> MergeIntoFile(RecordingId recording_id, RecordingRecord record);
+
+  RecordingContext& context_;
+  Disk& disk_;
+  // Has an entry while a copy is being written. The value is the record to write next.
+  std::map<RecordingId, std::optional<RecordingRecord>> queued_records_;
+};
+
+}  // namespace ronde
