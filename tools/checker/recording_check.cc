@@ -13,8 +13,9 @@ constexpr TimeDelta kRepairDeadline = 10s;
 constexpr TimeDelta kStartDeadline = 2s;
 // What a failed writer may not have saved: the open segment, and the one that is being appended.
 constexpr TimeDelta kMaxUnsavedDuration = 2500ms;
-// A recording outlasts its call for as long as a participant can resume.
-constexpr TimeDelta kAutomaticStopDeadline = 90s;
+// A recording outlasts its call by 10 s, or by 125 s if a fault hides that the participants have left.
+constexpr TimeDelta kAutomaticStopDeadline = 20s;
+constexpr TimeDelta kStopDeadlineAfterFault = 140s;
 // A longer interval without a frame is a hole, which needs a gap marker.
 constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
 
@@ -348,9 +349,12 @@ class RecordingInspector {
       });
     }
     if (!recording_.stopped_time) return;
-    const RunTime fault_end = call_.cluster.FindOutageEnd(end, end + kAutomaticStopDeadline).value_or(end);
+    RunTime deadline = end + kAutomaticStopDeadline;
+    if (call_.cluster.HasFault(end - kAnswerDeadline, deadline) ||
+        std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) { return call_.links.IsImpaired(index, LinkSide::kUplink, end - kAnswerDeadline, end); }))
+      deadline = call_.cluster.FindOutageEnd(end, deadline).value_or(end) + kStopDeadlineAfterFault;
     CheckFact(
-        end <= *recording_.stopped_time && *recording_.stopped_time <= fault_end + kAutomaticStopDeadline,
+        end <= *recording_.stopped_time && *recording_.stopped_time <= deadline,
         nullptr, [&] {
           return fmt::format("stopped at {:.3f} s, and the call ended at {:.3f} s",
                              ToSeconds(*recording_.stopped_time), ToSeconds(end));

@@ -23,7 +23,7 @@ constexpr TimeDelta kLongRequestTimeout = 15s;
 // How long the stop, the final listing, the segment reads together, and the verification are each retried.
 constexpr TimeDelta kRetryDuration = 20s;
 // How long after its call a recording that the cluster must stop is polled. The checker has the deadline.
-constexpr TimeDelta kAutomaticStopTimeout = 150s;
+constexpr TimeDelta kAutomaticStopTimeout = 180s;
 
 // The polls are not part of the workload, so the thousands of calls outside a media sample send few.
 TimeDelta GetStatePollInterval(bool has_media) { return has_media ? kPollInterval : 30s; }
