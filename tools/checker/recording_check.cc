@@ -351,14 +351,14 @@ class RecordingInspector {
     if (!recording_.stopped_time) return;
     RunTime deadline = end + kAutomaticStopDeadline;
     if (call_.cluster.HasFault(end - kAnswerDeadline, deadline) ||
-        std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) { return call_.links.IsImpaired(index, LinkSide::kUplink, end - kAnswerDeadline, end); }))
+        std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) {
+          return call_.links.IsImpaired(index, LinkSide::kUplink, end - kAnswerDeadline, end);
+        }))
       deadline = call_.cluster.FindOutageEnd(end, deadline).value_or(end) + kStopDeadlineAfterFault;
-    CheckFact(
-        end <= *recording_.stopped_time && *recording_.stopped_time <= deadline,
-        nullptr, [&] {
-          return fmt::format("stopped at {:.3f} s, and the call ended at {:.3f} s",
-                             ToSeconds(*recording_.stopped_time), ToSeconds(end));
-        });
+    CheckFact(end <= *recording_.stopped_time && *recording_.stopped_time <= deadline, nullptr, [&] {
+      return fmt::format("stopped at {:.3f} s, and the call ended at {:.3f} s",
+                         ToSeconds(*recording_.stopped_time), ToSeconds(end));
+    });
   }
 
   void MeasureSavedShare() {

@@ -185,6 +185,22 @@ TEST(MembershipAgentTest, KeepsLeaseThroughMonitorThatForwardsItsHeartbeats) {
   }
 }
 
+TEST(MembershipAgentTest, ForwardsHeartbeatsWhileMonitorThatRepliesCannotWithdrawItsVote) {
+  MembershipTestCluster cluster(5);
+  const auto set_partitioned = [&](size_t monitor_index, bool is_partitioned) {
+    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.monitors[monitor_index].host,
+                                              is_partitioned);
+  };
+  cluster.world.GetMetadataService().SetAvailable(false);
+  set_partitioned(0, true);
+  cluster.RunFor(2s);
+  set_partitioned(0, false);
+  cluster.RunFor(1s);
+  for (const size_t monitor_index : {1, 2}) set_partitioned(monitor_index, true);
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
 struct TestNotice {
   static constexpr MessageType kType{"test.notice", Lane::kControl};
 };

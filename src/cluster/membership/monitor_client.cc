@@ -55,8 +55,10 @@ bool MonitorClient::IsReplyingDirectly(const MonitorState& monitor) const {
 // The forwarders take turns, since one of them may be cut from the other monitors too.
 void MonitorClient::SelectForwarder() {
   const size_t previous_index = std::exchange(forwarder_index_, std::nullopt).value_or(load_monitor_index_);
-  const size_t direct_count =
-      std::ranges::count_if(monitors_, std::bind_front(&MonitorClient::IsReplyingDirectly, this));
+  // A monitor that has voted replies without a grant, and cannot withdraw its vote while etcd is down.
+  const size_t direct_count = std::ranges::count_if(monitors_, [this](const MonitorState& monitor) {
+    return IsReplyingDirectly(monitor) && monitor.granted_send_time > scheduler_.GetNow() - kReplyTimeout;
+  });
   if (2 * direct_count > monitors_.size()) return;
   for (size_t offset = 1; offset <= monitors_.size() && !forwarder_index_; ++offset) {
     const size_t index = (previous_index + offset) % monitors_.size();

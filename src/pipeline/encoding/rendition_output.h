@@ -37,6 +37,7 @@ class RenditionOutput {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);
   }
   void RequestKeyframe() { keyframe_limiter_.AddRequest(); }
+  bool NeedsKeyframe() const { return needs_keyframe_ || keyframe_limiter_.HasPendingRequest(); }
 
   const RenditionKey& GetKey() const { return key_; }
   StreamLocation GetLocation() const { return publication_->GetLocation(); }

@@ -16,15 +16,14 @@ Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput&
     : environment_(environment),
       output_(output),
       format_(output.GetKey().GetFormat()),
-      last_input_time_(environment.scheduler.GetNow()) {
-  output.SetCallbacks({.on_ready = [this] { EncodeQueuedPictures(); },
-                       .on_keyframe_request =
-                           [this] {
-                             if (reader_ &&
-                                 environment_.scheduler.GetNow() - last_input_time_ > kStaticSourceTimeout) {
-                               reader_->RequestKeyframe();
-                             }
-                           }});
+      last_input_time_(environment.scheduler.GetNow()),
+      static_source_timer_(environment.scheduler, [this] {
+        if (reader_ && output_.NeedsKeyframe()) reader_->RequestKeyframe();
+      }) {
+  output.SetCallbacks(
+      {.on_ready = [this] { EncodeQueuedPictures(); },
+       .on_keyframe_request =
+           [this] { static_source_timer_.StartAt(last_input_time_ + kStaticSourceTimeout); }});
 }
 
 void Transcoder::SetContent(const StartRenditionRequest& request) {
@@ -39,6 +38,7 @@ void Transcoder::SetContent(const StartRenditionRequest& request) {
 void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_input_time_ = environment_.scheduler.GetNow();
   has_input_ = true;
+  if (output_.IsWriting() && output_.NeedsKeyframe()) static_source_timer_.StartAfter(kStaticSourceTimeout);
   if (!output_.IsWriting() || frame.position <= predecessor_position_ || !AdmitPosition(frame.position))
     return;
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);

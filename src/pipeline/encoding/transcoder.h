@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/io/timer.h"
 #include "pipeline/encoding/picture_producer.h"
 #include "pipeline/encoding/rendition_output.h"
 
@@ -35,6 +36,8 @@ class Transcoder : public PictureProducer {
   std::optional<FramePosition> predecessor_position_;
   bool has_input_ = false;
   std::deque<Picture> queue_;
+  // Asks the source for a picture if none arrives while a subscriber waits for a keyframe.
+  Timer static_source_timer_;
 };
 
 }  // namespace ronde

@@ -71,6 +71,18 @@ TEST(TranscoderTest, ReadsSmallestSufficientLayer) {
   EXPECT_FALSE(browser.HasSubscribers(1) || browser.HasSubscribers(2));
 }
 
+TEST(TranscoderTest, PassesKeyframeRequestOnThatArrivesJustAfterLastFrameOfSource) {
+  EncodingCluster cluster(2);
+  TestSender& room = AddRoom(cluster);
+  const TestViewer& viewer = ViewTranscode(cluster, room, Codec::kVp8, Rung::k180p);
+  cluster.world.RunFor(1s);
+  room.is_sending = false;
+  cluster.world.RunFor(100ms);
+  viewer.subscription->RequestKeyframe();
+  cluster.world.RunFor(1s);
+  EXPECT_EQ(room.keyframe_request_count, 2);
+}
+
 TEST(TranscoderTest, PassesKeyframeRequestOnOnlyIfSourceIsStatic) {
   EncodingCluster cluster(2);
   TestSender& room = AddRoom(cluster);

@@ -49,8 +49,10 @@ struct RouteMessage {
   Route parent_route;
   // Set if the parent has no capacity: the child subscribes to this node instead.
   std::optional<NodeIdentity> redirect_node;
+  // In an answer: `FrameMessage::sequence` of the parent's newest frame, or zero.
+  uint64_t last_sequence = 0;
 
-  RONDE_SERIALIZE(location, parent_route, redirect_node)
+  RONDE_SERIALIZE(location, parent_route, redirect_node, last_sequence)
 };
 
 struct FrameMessage {

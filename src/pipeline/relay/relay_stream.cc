@@ -73,7 +73,7 @@ void RelayStream::ReportPosition(FramePosition position) {
 void RelayStream::HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message) {
   const bool is_current_location = AdoptLocation(message.location);
   if (message.position) ReportPosition(*message.position);
-  RouteMessage response{*location_, GetRoute()};
+  RouteMessage response{.location = *location_, .parent_route = GetRoute(), .last_sequence = last_sequence_};
   if (!is_current_location || std::ranges::count(response.parent_route.ancestors, sender.id) > 0) {
     children_.RemoveChild(sender);
     ScheduleUpdate();
@@ -95,7 +95,18 @@ void RelayStream::HandleRoute(const NodeIdentity& sender, const RouteMessage& me
   AdoptLocation(message.location);
   if (!upstream_) return;
   upstream_->HandleRoute(sender, message);
+  if (message.location == location_) DetectLostLastFrame(message.last_sequence);
   UpdateUpstream();
+}
+
+// A subscriber notices a lost frame at the next one, which a static screen may not send for minutes. A frame
+// that two answers in a row name as the newest is no longer on its way.
+void RelayStream::DetectLostLastFrame(uint64_t parent_sequence) {
+  if (parent_sequence <= last_sequence_) return;
+  missing_frame_report_count_ = std::exchange(missing_sequence_, parent_sequence) == parent_sequence
+                                    ? missing_frame_report_count_ + 1
+                                    : 1;
+  if (missing_frame_report_count_ == 2) RequestKeyframe();
 }
 
 void RelayStream::HandleFrame(const NodeIdentity& sender, const FrameMessage& message) {

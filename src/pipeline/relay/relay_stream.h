@@ -62,6 +62,7 @@ class RelayStream {
   bool AdoptLocation(const StreamLocation& location);
   void SetLocation(const StreamLocation& location);
   Route GetRoute() const;
+  void DetectLostLastFrame(uint64_t parent_sequence);
   void DistributeFrame(const FrameMessage& message);
 
   // Sends and callbacks that follow from a change of state run in a task of their own.
@@ -77,6 +78,9 @@ class RelayStream {
   // Has the highest epoch that this node has seen.
   std::optional<StreamLocation> location_;
   uint64_t last_sequence_ = 0;
+  // The parent's newest frame, if it has not arrived, and how many answers have named it.
+  uint64_t missing_sequence_ = 0;
+  uint64_t missing_frame_report_count_ = 0;
   std::optional<FramePosition> highest_position_;
   bool has_unreported_position_ = false;
 

@@ -23,6 +23,22 @@ uint64_t CountLostFrames(const RelayCluster& cluster, const TestSubscriber& subs
          subscriber.frames.size();
 }
 
+TEST(RouteRepairTest, RequestsOneKeyframeIfLastFrameOfSilentStreamWasLost) {
+  for (const bool is_frame_lost : {false, true}) {
+    RelayCluster cluster(2);
+    BuildChain(cluster);
+    TestPublisher& publisher = cluster.publishers.front();
+    cluster.SetPartitioned(0, 1, is_frame_lost);
+    cluster.world.RunFor(50ms);
+    publisher.frame_timer.Stop();
+    cluster.world.RunFor(300ms);
+    cluster.SetPartitioned(0, 1, false);
+    publisher.events.clear();
+    cluster.world.RunFor(10s);
+    EXPECT_EQ(std::ranges::count(publisher.events, "keyframe"), is_frame_lost ? 1 : 0);
+  }
+}
+
 TEST(RouteRepairTest, ReplacesRevokedParentAtOnce) {
   RelayCluster cluster(4, {.max_child_count = 1});
   BuildChain(cluster);
