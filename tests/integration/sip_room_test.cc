@@ -472,20 +472,22 @@ TEST_F(SipRoomTest, DeletesTheArchivedRecordOfARoomThatHasVanished) {
   EXPECT_THAT(ListRoomKeys(), SizeIs(1));
 }
 
-TEST_F(SipRoomTest, KeepsADelayedCameraFlaggedAfterATakeover) {
+TEST_F(SipRoomTest, KeepsACameraWithJitterFlaggedAfterATakeoverUntilItIsSteady) {
   ScriptedRoom& room = DialRoomBehindLink();
-  link_->uplink.SetConditions({DataRate::FromKbps(4000), 400ms});
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 15ms, 400ms});
   world_.RunFor(2s);
   cluster_.KillNode(0);
-  world_.RunFor(4s);
-  const auto get_tiles = [&] {
-    return ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload)->tiles;
+  world_.RunFor(5s);
+  const auto count_recent_late_frames = [&] {
+    return std::count_if(room.frames.end() - 30, room.frames.end(), [](const auto& received) {
+      return ReadFrameStamp(Codec::kH264, received.frame->payload)->tiles.at(0).is_late;
+    });
   };
   ASSERT_EQ(SumCounter("sip_takeovers"), 1);
-  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, true)));
-  link_->uplink.SetConditions({DataRate::FromKbps(4000), 15ms});
-  world_.RunFor(1s);
-  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::is_late, false)));
+  EXPECT_GE(count_recent_late_frames(), 25);
+  link_->uplink.SetConditions({DataRate::FromKbps(4000), 400ms});
+  world_.RunFor(3s);
+  EXPECT_EQ(count_recent_late_frames(), 0);
 }
 
 TEST_F(SipRoomTest, RegainsItsRungSoonWithoutTransportFeedback) {

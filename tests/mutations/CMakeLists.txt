@@ -74,10 +74,10 @@ add_mutation_test(
   "true")
 add_mutation_test(
   tile_silence_deadline encoding_test CompositorTest.FlagsTileOfPausedNodeAndOmitsTileWithoutFrames
-  pipeline/encoding/tile_state.cc "now - arrival_time_ > source_frame_interval + kDeadline" "false")
+  pipeline/encoding/tile_state.cc "now - arrival_time_ > *source_frame_interval + kDeadline" "false")
 add_mutation_test(
   tile_transit_deadline encoding_test CompositorTest.KeepsFrameRateAndFlagsOnlyTheTileWithJitter
-  media/model/transit_window.cc "transit_time - arrivals_.front().transit_time > kMaxExcess" "false")
+  media/model/transit_window.cc "return GetExcess() > kMaxExcess" "return false")
 add_mutation_test(
   slot_limit encoding_test RenditionHostTest.RefusesBeyondSlotCountUntilSlotIsFreed
   pipeline/encoding/rendition_host.cc "GetUsedSlotCount() >= membership.GetSelf().encoder_slots" "false")

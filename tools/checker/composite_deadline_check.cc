@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <deque>
+#include <boost/circular_buffer.hpp>
 
 #include "tools/checker/promise_checks.h"
 #include "tools/checker/thresholds.h"
@@ -7,7 +7,11 @@
 namespace ronde::tools {
 namespace {
 
-constexpr TimeDelta kTransitWindow = 30s;
+// A source's recent transit time is the minimum over this long, allowing for a clock that loses this share.
+constexpr TimeDelta kTransitWindow = 1s;
+constexpr double kMaxClockDrift = 0.25;
+// A tile whose frames arrive moves again within this time.
+constexpr TimeDelta kMaxFreezeDuration = 2s;
 // The compositor measures arrival at its own node, and the checker at the cluster's ingress.
 constexpr TimeDelta kTransitTolerance = 50ms;
 
@@ -35,8 +39,10 @@ class CompositeInspector {
     TileRecord shown;
     uint32_t frame_number = 0;
     const ReceivedFrameRecord* first_showing = nullptr;
-    // Pairs of capture time and transit time, both ascending: the front is the minimum of the window.
-    std::deque<std::pair<RunTime, TimeDelta>> transit_times;
+    // The latest output at which the tile was on time, absent, or without frames.
+    RunTime unfrozen_time{};
+    // Of the frames that were shown on time.
+    boost::circular_buffer<RunTime> recent_capture_times{kCompositeFrameRate};
   };
 
   template <typename Describe>
@@ -108,53 +114,91 @@ class CompositeInspector {
     const auto describe_tile = [&] { return call_.DescribeSource(source, record.exit_time); };
     if (is_new) state.first_showing = &record;
 
+    const bool was_shown = is_consecutive && state.frame_number + 1 == record.frame_number;
+    if (!tile.is_late || !was_shown || !AreFramesArriving(source)) state.unfrozen_time = record.exit_time;
     if (tile.is_late) {
-      const bool was_late =
-          is_consecutive && state.shown.is_late && state.frame_number + 1 == record.frame_number;
-      CheckFact(!was_late || !is_new,
+      CheckFact(!was_shown || !state.shown.is_late || !is_new,
                 [&] { return fmt::format("{} is flagged but not frozen", describe_tile()); });
+      const TimeDelta duration = record.exit_time - state.unfrozen_time;
+      CheckFact(duration <= kMaxFreezeDuration, [&] {
+        return fmt::format("{} has been flagged for {:.0f} ms while its frames arrive", describe_tile(),
+                           ToMilliseconds(duration));
+      });
     } else {
       // The compositor decides once per output frame.
       const TimeDelta max_age = kTileDeadline +
                                 GetFrameInterval(GetSourceLayers(call_.plan, source).back().frame_rate) +
                                 GetFrameInterval(kCompositeFrameRate);
       const TimeDelta age = GetElapsedTime(*state.first_showing, record);
-      CheckFact(age <= max_age, [&] {
+      CheckFact(age <= max_age || CanBeStaticScreen(source, tile, max_age), [&] {
         return fmt::format("{} has been frozen for {:.0f} ms without a flag", describe_tile(),
                            ToMilliseconds(age));
       });
-      if (is_new) CheckTransitTime(source, tile, state);
+      if (is_new) {
+        CheckTransitTime(source, tile, state);
+        state.recent_capture_times.push_back(tile.capture_time);
+      }
     }
     state.shown = tile;
     state.frame_number = record.frame_number;
   }
 
+  // True if nothing in the workload can keep the source's frames from being decodable at the compositor.
+  bool IsPathIntact(PlannedSource source) const {
+    const RunTime time = current_->record->exit_time;
+    return !call_.cluster.IsFailingOver(time - kAnswerDeadline, time) &&
+           !call_.links.IsImpaired(source.client_index, LinkSide::kUplink, time - kAnswerDeadline, time) &&
+           !call_.links.IsImpaired(source.client_index, LinkSide::kDownlink, time - kAnswerDeadline, time);
+  }
+
+  bool HasEnteredFrame(PlannedSource source, RunTime min_capture_time, RunTime start, RunTime end) const {
+    return std::ranges::any_of(call_.FindSentFrames(source, min_capture_time, end), [&](const auto& sent) {
+      return sent.entry_time >= start && sent.entry_time <= end;
+    });
+  }
+
+  bool AreFramesArriving(PlannedSource source) const {
+    const RunTime time = current_->record->exit_time;
+    return IsPathIntact(source) && HasEnteredFrame(source, time - kAnswerDeadline, time - kTileDeadline, time);
+  }
+
+  // The compositor cannot tell a screen with nothing new from one whose frames do not reach it.
+  bool CanBeStaticScreen(PlannedSource source, const TileRecord& tile, TimeDelta max_age) const {
+    return source.kind == SourceKind::kScreen &&
+           (!IsPathIntact(source) ||
+            !HasEnteredFrame(source, tile.capture_time + 1us, {}, current_->record->exit_time - max_age));
+  }
+
   // A tile does not name its simulcast layer, so this compares its fastest layer with the slowest layers of
   // the earlier frames.
-  void CheckTransitTime(PlannedSource source, const TileRecord& tile, TileState& state) {
-    TimeDelta fastest = TimeDelta::max();
-    TimeDelta slowest = TimeDelta::min();
-    for (const SentFrameRecord& sent : call_.FindSentFrames(source, tile.capture_time)) {
-      if (!sent.entry_time) continue;
-      fastest = std::min(fastest, *sent.entry_time - sent.capture_time);
-      slowest = std::max(slowest, *sent.entry_time - sent.capture_time);
-    }
-    if (fastest > slowest) return;
-    auto& window = state.transit_times;
-    // The window ends at this frame's arrival. A reconnect starts a new timeline at the cluster, and so a new
-    // window.
+  void CheckTransitTime(PlannedSource source, const TileRecord& tile, const TileState& state) {
+    const auto find_transit_times = [&](RunTime capture_time) {
+      std::pair range(TimeDelta::max(), TimeDelta::min());
+      for (const SentFrameRecord& sent : call_.FindSentFrames(source, capture_time)) {
+        if (!sent.entry_time) continue;
+        range = {std::min(range.first, *sent.entry_time - capture_time),
+                 std::max(range.second, *sent.entry_time - capture_time)};
+      }
+      return range;
+    };
+    const auto [fastest, slowest] = find_transit_times(tile.capture_time);
+    if (fastest > slowest || fastest <= kTileDeadline) return;
+    // A late frame that no other follows is a screen's correct picture.
+    if (current_->record->exit_time - tile.capture_time - slowest > kTransitWindow) return;
+    // A reconnect starts a new timeline at the cluster, and so a new window.
     const RunTime window_start =
-        std::max(tile.capture_time + slowest - kTransitWindow, FindLatestJoinTime(source, tile));
-    while (!window.empty() && window.front().first < window_start) window.pop_front();
-    if (!window.empty()) {
-      const TimeDelta excess = fastest - window.front().second;
-      CheckFact(excess <= kTileDeadline + kTransitTolerance, [&] {
-        return fmt::format("{} arrived {:.0f} ms later than its minimum transit time and has no flag",
-                           call_.DescribeSource(source, tile.capture_time), ToMilliseconds(excess));
-      });
+        std::max(tile.capture_time + fastest - kTransitWindow, FindLatestJoinTime(source, tile));
+    TimeDelta excess{};
+    for (const RunTime capture_time : state.recent_capture_times) {
+      const TimeDelta transit_time = find_transit_times(capture_time).second;
+      if (capture_time < window_start || transit_time < 0us) continue;
+      const auto drift = std::chrono::round<TimeDelta>((tile.capture_time - capture_time) * kMaxClockDrift);
+      excess = std::max(excess, fastest - transit_time - drift);
     }
-    while (!window.empty() && window.back().second >= slowest) window.pop_back();
-    window.emplace_back(tile.capture_time, slowest);
+    CheckFact(excess <= kTileDeadline + kTransitTolerance, [&] {
+      return fmt::format("{} arrived {:.0f} ms later than its recent transit time and has no flag",
+                         call_.DescribeSource(source, tile.capture_time), ToMilliseconds(excess));
+    });
   }
 
   RunTime FindLatestJoinTime(PlannedSource source, const TileRecord& tile) const {

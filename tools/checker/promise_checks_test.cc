@@ -414,7 +414,14 @@ TEST_F(PromiseCheckTest, RejectsDelayedTileWithoutFlag) {
   for (SentFrameRecord& frame : history_.clients[kSpeakingBrowser].sent_frames) {
     if (frame.capture_time > 8s) *frame.entry_time += 300ms;
   }
-  ExpectViolation("composite_deadline", "arrived 300 ms later than its minimum transit time");
+  ExpectViolation("composite_deadline", "arrived 292 ms later than its recent transit time");
+}
+
+TEST_F(PromiseCheckTest, RejectsTileThatStaysFlaggedWhileItsFramesArrive) {
+  EditTiles(4s, 6'500ms, [](TileRecord& tile, const TileRecord& first) {
+    tile = {first.capture_time, tile.source_index, true};
+  });
+  ExpectViolation("composite_deadline", "while its frames arrive");
 }
 
 TEST_F(PromiseCheckTest, RejectsNodeAboveItsSlotCount) {

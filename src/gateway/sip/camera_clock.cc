@@ -1,26 +1,29 @@
 #include "gateway/sip/camera_clock.h"
 
-#include "media/model/transit_window.h"
-
 namespace ronde {
 namespace {
 
 constexpr int64_t kRtpClockRate = 90'000;
-// A frame this close to the minimum renews it.
-constexpr TimeDelta kRenewalTolerance = 20ms;
 
 }  // namespace
 
 bool CameraClock::AddFrame(uint32_t frame_rtp_timestamp, WallTime frame_arrival_time) {
   const TimeDelta age = frame_arrival_time - arrival_time;
-  const TimeDelta excess =
-      age - TimeDelta(1s) * static_cast<int32_t>(frame_rtp_timestamp - rtp_timestamp) / kRtpClockRate;
+  const TimeDelta interval =
+      TimeDelta(1s) * static_cast<int32_t>(frame_rtp_timestamp - rtp_timestamp) / kRtpClockRate;
   // A room that restarts its RTP clock is almost always outside this range.
-  const bool is_valid = std::max(age, excess) <= TransitWindow::kDuration;
-  if (is_valid && excess > kRenewalTolerance)
-    return !is_measured_locally && excess > TransitWindow::kMaxExcess;
-  *this = {frame_rtp_timestamp, frame_arrival_time - (is_valid ? std::max(excess, 0us) : 0us), true};
-  return false;
+  if (std::max(age, std::chrono::abs(age - interval)) > TransitWindow::kDuration) {
+    *this = {frame_rtp_timestamp, frame_arrival_time, true};
+    return false;
+  }
+  if (capture_time == CaptureTime())
+    transit_window.AddFrame({.capture_time = capture_time}, Timestamp(arrival_time.time_since_epoch()));
+  capture_time += interval;
+  const bool is_late =
+      transit_window.AddFrame({.capture_time = capture_time}, Timestamp(frame_arrival_time.time_since_epoch()));
+  rtp_timestamp = frame_rtp_timestamp;
+  arrival_time = frame_arrival_time - transit_window.GetExcess();
+  return is_late && !is_measured_locally;
 }
 
 }  // namespace ronde

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "base/serializable.h"
-#include "base/units.h"
+#include "media/model/transit_window.h"
 
 namespace ronde {
 
-// Relates a room's RTP clock to the cluster's clock at the minimum transit time. A new owner starts a new
+// Relates a room's RTP clock to the cluster's clock at its recent transit time. A new owner starts a new
 // capture timeline, so without this it would take a camera that is already delayed for one that is on time.
 struct CameraClock {
   // Returns true if the frame is late by the previous owner's measurement.
@@ -15,6 +15,9 @@ struct CameraClock {
   WallTime arrival_time;
   // Not serialized, so it is false in a standby's copy.
   bool is_measured_locally = false;
+  TransitWindow transit_window;
+  // The RTP time of the newest frame, on a timeline that does not wrap around.
+  CaptureTime capture_time;
 
   RONDE_SERIALIZE(rtp_timestamp, arrival_time)
 };

@@ -1,26 +1,84 @@
 #include "media/model/transit_window.h"
 
-#include <utility>
+#include <algorithm>
 
 namespace ronde {
 namespace {
 
-// A window of 30 s at 240 frames/s. It fills only if every frame takes longer than the one before.
-constexpr size_t kMaxArrivalCount = 7200;
+// A clock that is slower than this is late once, until its steady drift has been measured.
+constexpr float kInitialMaxDrift = 0.25;
+// A pause in the frames says nothing about the clock, so it raises the reference no more than this one.
+constexpr TimeDelta kMaxDriftInterval = 200ms;
+// A steady stream's transit time changes by less than this share of the frame interval, on average. Jitter
+// of 400 ms that keeps the packets in order changes it by 0.6 to 1.1.
+constexpr double kMaxSteadyJitter = 0.35;
+constexpr int kJitterSmoothingCount = 64;
+// `kSteadyDuration` at 240 frames/s.
+constexpr size_t kMaxArrivalCount = 360;
 
 }  // namespace
 
 bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
-  // A sender that reconnects has a new path, and its timeline a new offset.
-  if (std::exchange(generation_, position.generation) != position.generation) arrivals_.clear();
   const TimeDelta transit_time = now.time_since_epoch() - position.capture_time.time_since_epoch();
-  while (!arrivals_.empty() && now - arrivals_.front().time > kDuration) arrivals_.pop_front();
-  while (!arrivals_.empty() &&
-         (arrivals_.back().transit_time >= transit_time || arrivals_.size() == kMaxArrivalCount)) {
-    arrivals_.pop_back();
+  // A sender that reconnects has a new path, and its timeline a new offset.
+  if (!position_ || position_->generation != position.generation) {
+    *this = {};
+    position_ = position;
+    transit_time_ = reference_ = transit_time;
+    max_drift_ = kInitialMaxDrift;
   }
-  arrivals_.push_back({now, transit_time});
-  return transit_time - arrivals_.front().transit_time > kMaxExcess;
+  const TimeDelta interval =
+      std::clamp<TimeDelta>(position.capture_time - position_->capture_time, 0us, kMaxDriftInterval);
+  const TimeDelta change = std::chrono::abs(transit_time - transit_time_);
+  position_ = position;
+  transit_time_ = transit_time;
+  reference_ = std::min(reference_, transit_time);
+  if (arrivals_.empty() && GetExcess() <= kMaxExcess) {
+    reference_ += std::min(GetExcess(), std::chrono::round<TimeDelta>(interval * max_drift_));
+    usual_jitter_ += (std::min(change, interval) - usual_jitter_) / kJitterSmoothingCount;
+  } else {
+    HoldReference(now);
+  }
+  return GetExcess() > kMaxExcess;
+}
+
+void TransitWindow::HoldReference(Timestamp now) {
+  if (arrivals_.empty()) hold_start_time_ = now;
+  if (GetExcess() > kMaxExcess) last_late_time_ = now;
+  arrivals_.push_back({now, transit_time_});
+  while (arrivals_.size() > kMaxArrivalCount ||
+         (arrivals_.size() > 2 && now - arrivals_[1].time >= kSteadyDuration))
+    arrivals_.erase(arrivals_.begin());
+  if (now - hold_start_time_ > kDuration) {
+    reference_ = transit_time_ - GetRecentExcess();
+    hold_start_time_ = now;
+  }
+  if (now - last_late_time_ > kSteadyDuration) {
+    arrivals_ = {};
+  } else if (now - arrivals_.front().time >= kSteadyDuration) {
+    AdoptSteadyTransitTime();
+  }
+}
+
+void TransitWindow::AdoptSteadyTransitTime() {
+  const int64_t interval_count = std::ssize(arrivals_) - 1;
+  const TimeDelta duration = arrivals_.back().time - arrivals_.front().time;
+  const TimeDelta rise = transit_time_ - arrivals_.front().transit_time;
+  TimeDelta deviation{};
+  for (int64_t index = 0; index < interval_count; ++index) {
+    deviation += std::chrono::abs(arrivals_[index + 1].transit_time - arrivals_[index].transit_time -
+                                  rise / interval_count);
+  }
+  if (deviation > duration * kMaxSteadyJitter && deviation > 2 * usual_jitter_ * interval_count) return;
+  const double drift = ToSeconds(rise) / ToSeconds(std::max(duration - rise, duration / 10));
+  max_drift_ = kInitialMaxDrift + static_cast<float>(std::max(drift, 0.0));
+  reference_ = transit_time_;
+  arrivals_ = {};
+}
+
+TimeDelta TransitWindow::GetRecentExcess() const {
+  if (arrivals_.empty()) return GetExcess();
+  return transit_time_ - std::ranges::min(arrivals_, {}, &Arrival::transit_time).transit_time;
 }
 
 }  // namespace ronde

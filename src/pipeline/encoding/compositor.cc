@@ -61,6 +61,7 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
     const StreamTarget target = SelectInputLayer(source, tile.cell.height, format_.frame_rate);
     tile.reader->SetTarget(target);
     tile.frame_interval = GetFrameInterval(source.layers[*target.layer_index].format);
+    tile.ingress_node = source.ingress_node;
     tile.removal_time.reset();
     visible_tiles_.push_back(&tile);
   }
@@ -127,12 +128,12 @@ void Compositor::ComposeDuePicture() {
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};
   for (Tile* tile : visible_tiles_) {
-    const std::optional<TileStamp> stamp = tile->state.SelectFrame(tile->frame_interval, now);
+    // A screen sends nothing while its content is static, so its silence counts only once its node has failed.
+    const bool can_be_static = tile->is_screen && !environment_.membership.IsRevoked(tile->ingress_node);
+    const std::optional<TileStamp> stamp =
+        tile->state.SelectFrame(can_be_static ? std::nullopt : std::optional(tile->frame_interval), now);
     if (stamp) picture.stamp.tiles.push_back(*stamp);
-    // A screen sends nothing while its content is static, and its last image is then still correct.
-    const bool is_frozen =
-        tile->state.IsHidden() ||
-        (stamp && stamp->is_late && (stamp->source.kind != SourceKind::kScreen || tile->state.IsDelayed()));
+    const bool is_frozen = tile->state.IsHidden() || (stamp && stamp->is_late);
     picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
   output_.EncodePicture(std::move(picture));

@@ -25,9 +25,11 @@ class Compositor : public PictureProducer {
 
  private:
   struct Tile {
-    explicit Tile(SourceId source) : state(source) {}
+    explicit Tile(SourceId source) : state(source), is_screen(source.kind == SourceKind::kScreen) {}
 
     TileState state;
+    const bool is_screen;
+    NodeIdentity ingress_node;
     // Null while the tile is not in the composite.
     std::unique_ptr<SourceReader> reader;
     Rectangle cell;

@@ -64,11 +64,14 @@ TEST(CompositorTest, KeepsFrameRateAndFlagsOnlyTheTileWithJitter) {
 
   ASSERT_EQ(viewer.frames.size(), 300);
   int late_count = 0;
+  Timestamp on_time_time = viewer.frames.front().arrival_time;
   for (size_t index = 1; index < viewer.frames.size(); ++index) {
     const ViewedFrame& previous = viewer.frames[index - 1];
     const TileStamps& tiles = viewer.frames[index].stamp.tiles;
     EXPECT_LT(viewer.frames[index].arrival_time - previous.arrival_time, 35ms);
     EXPECT_FALSE(tiles.at(0).is_late || tiles.at(1).is_late || tiles.at(3).is_late);
+    if (!tiles[2].is_late) on_time_time = viewer.frames[index].arrival_time;
+    EXPECT_LT(viewer.frames[index].arrival_time - on_time_time, 2s);
     if (!tiles[2].is_late) continue;
     ++late_count;
     EXPECT_EQ(tiles[2].capture_time, previous.stamp.tiles[2].capture_time);

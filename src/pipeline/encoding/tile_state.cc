@@ -5,14 +5,29 @@ namespace ronde {
 void TileState::AddFrame(const Frame& frame, TimeDelta stamped_capture_time, Timestamp now,
                          ImagePointer image) {
   is_delayed_ = transit_window_.AddFrame(frame.position, now) || frame.is_delayed;
+  if (!is_delayed_) {
+    delay_start_time_.reset();
+  } else if (!delay_start_time_) {
+    delay_start_time_ = now;
+  }
   arrival_time_ = now;
   newest_capture_time_ = stamped_capture_time;
   newest_image_ = std::move(image);
 }
 
-std::optional<TileStamp> TileState::SelectFrame(TimeDelta source_frame_interval, Timestamp now) {
+std::optional<TileStamp> TileState::SelectFrame(std::optional<TimeDelta> source_frame_interval,
+                                                Timestamp now) {
   if (!newest_capture_time_) return std::nullopt;
-  const bool is_late = now - arrival_time_ > source_frame_interval + kDeadline || IsDelayed();
+  // The last frame before a screen becomes static is its correct picture, however late it came.
+  const bool is_refresh_due =
+      delay_start_time_ && now - *delay_start_time_ >= kMaxFreezeDuration &&
+      (transit_window_.GetRecentExcess() <= kDeadline || now - arrival_time_ >= kMaxFreezeDuration);
+  if (is_refresh_due) {
+    is_delayed_ = false;
+    delay_start_time_.reset();
+  }
+  const bool is_silent = source_frame_interval && now - arrival_time_ > *source_frame_interval + kDeadline;
+  const bool is_late = is_silent || is_delayed_;
   if (is_late && is_hidden_) return std::nullopt;
   is_hidden_ = false;
   if (!is_late || !shown_capture_time_) {
@@ -31,6 +46,7 @@ bool TileState::HideFrame(TimeDelta capture_time) {
 
 void TileState::ClearFrames() {
   is_hidden_ = false;
+  delay_start_time_.reset();
   newest_image_.reset();
   shown_image_.reset();
   newest_capture_time_.reset();

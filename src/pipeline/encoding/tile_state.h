@@ -12,9 +12,11 @@ namespace ronde {
 class TileState {
  public:
   // A tile is late once its next frame is overdue by this much, or its newest frame took this much longer
-  // than the source's minimum transit time.
+  // than the source's recent transit time.
   static constexpr TimeDelta kDeadline = TransitWindow::kMaxExcess;
   static constexpr TimeDelta kTransitWindow = TransitWindow::kDuration;
+  // A tile that has been frozen for this long shows one frame, even if its source's jitter continues.
+  static constexpr TimeDelta kMaxFreezeDuration = 1700ms;
 
   explicit TileState(SourceId source) : source_(source) {}
 
@@ -22,11 +24,10 @@ class TileState {
   void AddFrame(const Frame& frame, TimeDelta stamped_capture_time, Timestamp now,
                 ImagePointer image = nullptr);
   // Returns nothing before the first frame. A late tile keeps the frame that it showed last.
-  std::optional<TileStamp> SelectFrame(TimeDelta source_frame_interval, Timestamp now);
+  // `source_frame_interval` is absent for a source that sends only when its picture changes.
+  std::optional<TileStamp> SelectFrame(std::optional<TimeDelta> source_frame_interval, Timestamp now);
   // Of the frame that `SelectFrame` returned.
   const ImagePointer& GetShownImage() const { return shown_image_; }
-  // True if the newest frame, which must exist, is late by its transit time.
-  bool IsDelayed() const { return is_delayed_; }
   // If the shown frame has `capture_time`, `SelectFrame` returns nothing until the tile is on time again.
   // Returns whether that is a change.
   bool HideFrame(TimeDelta capture_time);
@@ -38,6 +39,8 @@ class TileState {
   const SourceId source_;
   TransitWindow transit_window_;
   Timestamp arrival_time_;
+  // The arrival of the first of the consecutive frames that were late by their transit time.
+  std::optional<Timestamp> delay_start_time_;
   bool is_delayed_ = false;
   bool is_hidden_ = false;
   std::optional<TimeDelta> newest_capture_time_;

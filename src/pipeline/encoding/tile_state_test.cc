@@ -38,10 +38,11 @@ TEST_F(TileStateTest, FreezesTileWhileTransitTimeExceedsMinimumByDeadline) {
   AddFrame(0ms, 10ms);
   AddFrame(40ms, 250ms);
   EXPECT_EQ(SelectFrame(250ms), (TileStamp{kSource, 40ms, false}));
-  AddFrame(80ms, 291ms);
-  EXPECT_EQ(SelectFrame(291ms), (TileStamp{kSource, 40ms, true}));
-  AddFrame(120ms, 300ms);
-  EXPECT_EQ(SelectFrame(300ms), (TileStamp{kSource, 120ms, false}));
+  // The frame before has raised the recent transit time by 10 ms.
+  AddFrame(80ms, 301ms);
+  EXPECT_EQ(SelectFrame(301ms), (TileStamp{kSource, 40ms, true}));
+  AddFrame(120ms, 310ms);
+  EXPECT_EQ(SelectFrame(310ms), (TileStamp{kSource, 120ms, false}));
 }
 
 TEST_F(TileStateTest, HidesFrozenFrameUntilTileIsOnTime) {
@@ -56,12 +57,22 @@ TEST_F(TileStateTest, HidesFrozenFrameUntilTileIsOnTime) {
   EXPECT_EQ(SelectFrame(450ms), (TileStamp{kSource, 440ms, false}));
 }
 
-TEST_F(TileStateTest, AcceptsLongerPathAfterTransitWindow) {
+TEST_F(TileStateTest, MovesAgainWithinTwoSecondsOfStepInDelay) {
   AddFrame(0s, 0s);
-  AddFrame(29s, 29s + 300ms);
-  EXPECT_TRUE(SelectFrame(29s + 300ms)->is_late);
-  AddFrame(30s, 30s + 300ms);
-  EXPECT_FALSE(SelectFrame(30s + 300ms)->is_late);
+  for (TimeDelta time = kFrameInterval; time < 5s; time += kFrameInterval) {
+    AddFrame(time, time + 300ms);
+    if (time < 1s || time > 1600ms) {
+      EXPECT_EQ(SelectFrame(time + 300ms)->is_late, time < 1s) << time.count();
+    }
+  }
+}
+
+TEST_F(TileStateTest, ShowsDelayedLastFrameOfStaticScreen) {
+  AddFrame(0s, 0s);
+  EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(9s)), (TileStamp{kSource, 0s, false}));
+  AddFrame(10s, 11s);
+  EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(11s)), (TileStamp{kSource, 0s, true}));
+  EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(13s)), (TileStamp{kSource, 10s, false}));
 }
 
 TEST_F(TileStateTest, ForgetsTransitTimesWhenSenderReconnects) {

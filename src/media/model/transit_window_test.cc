@@ -1,0 +1,74 @@
+#include "media/model/transit_window.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace ronde {
+namespace {
+
+struct Path {
+  // The RTP clock's speed over real time.
+  double clock_rate = 1;
+  // Uniform per packet, in order: always, and from 5 s on.
+  TimeDelta jitter{};
+  TimeDelta later_jitter{};
+  // From 5 s on.
+  TimeDelta added_delay{};
+  int packets_per_frame = 1;
+};
+
+struct Lateness {
+  double share = 0;  // Of the frames from 5 s on.
+  TimeDelta last_time{};
+};
+
+Lateness SendFrames(const Path& path, int seed) {
+  std::mt19937 random(seed);
+  TransitWindow window;
+  Lateness lateness;
+  TimeDelta arrival_time{};
+  for (int index = 0; index < 600; ++index) {
+    const TimeDelta time = TimeDelta(1s) * index / 30;
+    const TimeDelta jitter = time < 5s ? path.jitter : std::max(path.jitter, path.later_jitter);
+    for (int packet = 0; packet < path.packets_per_frame; ++packet) {
+      arrival_time = std::max(
+          arrival_time, time + (time < 5s ? 0s : path.added_delay) + TimeDelta(random() % (jitter.count() + 1)));
+    }
+    if (!window.AddFrame({1, CaptureTime(FromSeconds(ToSeconds(time) * path.clock_rate))}, Timestamp(arrival_time)))
+      continue;
+    lateness.last_time = time;
+    if (time >= 5s) lateness.share += 1.0 / 450;
+  }
+  return lateness;
+}
+
+TEST(TransitWindowTest, FollowsSlowClock) {
+  for (const double clock_rate : {1.03, 0.97, 0.84})
+    EXPECT_EQ(SendFrames({.clock_rate = clock_rate, .jitter = 30ms}, 1).last_time, 0s) << clock_rate;
+  EXPECT_LT(SendFrames({.clock_rate = 0.5}, 1).last_time, 2500ms);
+}
+
+TEST(TransitWindowTest, AdoptsStepInDelayWithinTwoSeconds) {
+  for (const TimeDelta jitter : {0ms, 20ms, 80ms}) {
+    for (int seed = 0; seed < 20; ++seed) {
+      for (const TimeDelta step : {300ms, 1000ms, 20'000ms}) {
+        const TimeDelta last_time = SendFrames({.jitter = jitter, .added_delay = step}, seed).last_time;
+        EXPECT_GT(last_time, 5s);
+        EXPECT_LT(last_time, 7s) << jitter.count() << " " << step.count() << " " << seed;
+      }
+    }
+  }
+}
+
+TEST(TransitWindowTest, KeepsStreamWithJitterLate) {
+  for (const int packet_count : {1, 3, 8}) {
+    for (int seed = 0; seed < 20; ++seed) {
+      EXPECT_GT(SendFrames({.later_jitter = 400ms, .packets_per_frame = packet_count}, seed).share, 0.5)
+          << packet_count << " " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ronde
