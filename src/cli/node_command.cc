@@ -17,6 +17,7 @@
 #include "platform/json_log_formatter.h"
 #include "platform/process_meter.h"
 #include "platform/signals.h"
+#include "platform/thread_cpu_burner.h"
 #include "platform/thread_worker_pool.h"
 #include "platform/udp_socket.h"
 #include "rtc/webrtc/webrtc_server.h"
@@ -145,6 +146,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
     *disk = injector->WrapDisk(std::move(*disk));
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
+  ThreadCpuBurner cpu_burner(worker_pool);
 
   const auto has_media = [&](const CallId& call_id) {
     return !config->enable_thinned_calls || !call_id.starts_with(kThinnedCallPrefix);
@@ -153,7 +155,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
 
   Node node(config->node, key_watcher.GetKeyRings(),
-            {loop, *transport, **peer_socket, *etcd, **disk, worker_pool, counters, GetWebFiles(),
+            {loop, *transport, **peer_socket, *etcd, **disk, worker_pool, cpu_burner, counters, GetWebFiles(),
              *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
              webhook_transport ? &*webhook_transport : nullptr,
              [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },

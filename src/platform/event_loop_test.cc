@@ -7,6 +7,7 @@
 
 #include "base/io/timer.h"
 #include "platform/signals.h"
+#include "platform/thread_cpu_burner.h"
 #include "platform/thread_worker_pool.h"
 
 namespace ronde {
@@ -84,15 +85,18 @@ TEST(EventLoopTest, DeliversTerminationSignalAsCallback) {
 TEST(ThreadWorkerPoolTest, BurnsCpuTimeOnWorkerAndCompletesOnLoopThread) {
   EventLoop loop;
   ThreadWorkerPool pool(loop, 2);
+  ThreadCpuBurner burner(pool);
   const std::thread::id loop_thread = std::this_thread::get_id();
   const std::clock_t start_cpu_time = std::clock();
   int completed_count = 0;
   for (int index = 0; index < 4; ++index) {
-    pool.SubmitWork({[=] { EXPECT_NE(std::this_thread::get_id(), loop_thread); }, 5ms,
-                     [&] { completed_count += std::this_thread::get_id() == loop_thread; }});
+    burner.SubmitWork({[=] { EXPECT_NE(std::this_thread::get_id(), loop_thread); },
+                       [&] { completed_count += std::this_thread::get_id() == loop_thread; }},
+                      5ms);
   }
   ASSERT_TRUE(loop.RunUntil([&] { return completed_count == 4; }, kTimeout));
-  EXPECT_GE(pool.GetBurnedCpuTime(), 20ms);
+  EXPECT_GE(burner.GetBurnedCpuTime(), 20ms);
+  EXPECT_GE(pool.GetCpuTime(), burner.GetBurnedCpuTime());
   EXPECT_GE(std::clock() - start_cpu_time, CLOCKS_PER_SEC / 50);
 }
 

@@ -8,6 +8,8 @@
 
 namespace ronde {
 
+std::chrono::nanoseconds ReadThreadCpuTime();
+
 // A WorkerPool of threads at a lowered priority. Destruction skips the items that have not started.
 class ThreadWorkerPool final : public WorkerPool {
  public:
@@ -15,11 +17,11 @@ class ThreadWorkerPool final : public WorkerPool {
   ~ThreadWorkerPool() override { is_stopping_ = true; }
 
   void SubmitWork(WorkItem item) override;
-  TimeDelta GetBurnedCpuTime() const override { return std::chrono::floor<TimeDelta>(burned_cpu_time_); }
+  TimeDelta GetCpuTime() const override { return std::chrono::floor<TimeDelta>(cpu_time_); }
 
  private:
   EventLoop& loop_;
-  std::chrono::nanoseconds burned_cpu_time_{};
+  std::chrono::nanoseconds cpu_time_{};
   std::atomic<bool> is_stopping_ = false;
   CallbackGuard guard_;
   ThreadPool threads_;

@@ -9,18 +9,21 @@ namespace {
 // The wall time at monotonic time zero.
 constexpr WallTime kWallTimeOrigin{1'800'000'000s};
 
-class SimulatedWorkerPool : public WorkerPool {
+}  // namespace
+
+class SimulatedWorkerPool : public WorkerPool, public CpuBurner {
  public:
   explicit SimulatedWorkerPool(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void SubmitWork(WorkItem item) override {
-    const Timestamp deadline = scheduler_.GetNow() + item.cpu_burn;
-    scheduler_.ScheduleTask(deadline, [this, item = std::move(item)] {
+  void SubmitWork(WorkItem item) override { SubmitWork(std::move(item), {}); }
+  void SubmitWork(WorkItem item, TimeDelta cpu_time) override {
+    scheduler_.ScheduleTask(scheduler_.GetNow() + cpu_time, [this, cpu_time, item = std::move(item)] {
       if (item.work) item.work();
-      burned_cpu_time_ += item.cpu_burn;
+      burned_cpu_time_ += cpu_time;
       if (item.on_complete) item.on_complete();
     });
   }
+  TimeDelta GetCpuTime() const override { return burned_cpu_time_; }
   TimeDelta GetBurnedCpuTime() const override { return burned_cpu_time_; }
 
  private:
@@ -28,7 +31,8 @@ class SimulatedWorkerPool : public WorkerPool {
   TimeDelta burned_cpu_time_{};
 };
 
-}  // namespace
+WorkerPool& SimulatedHost::GetWorkerPool() { return *worker_pool_; }
+CpuBurner& SimulatedHost::GetCpuBurner() { return *worker_pool_; }
 
 SimulatedHost::SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index)
     : world_(world),
@@ -37,7 +41,7 @@ SimulatedHost::SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index
       random_source_(world.GetRandomSource().GenerateInteger()),
       disk_(*this, shard.GetRandomSource()),
       metadata_store_(world.GetMetadataService().CreateClient(*this)),
-      worker_pool_(std::make_unique<SimulatedWorkerPool>(*this)) {}
+      worker_pool_(std::make_shared<SimulatedWorkerPool>(*this)) {}
 
 WallTime SimulatedHost::GetWallTime() const {
   return kWallTimeOrigin + GetNow().time_since_epoch() + wall_clock_offset_;

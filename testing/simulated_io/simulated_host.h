@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/io/client_network.h"
+#include "base/io/cpu_burner.h"
 #include "base/io/metadata_store.h"
-#include "base/io/worker_pool.h"
 #include "base/lifetime.h"
 #include "testing/simulated_io/host_resources.h"
 #include "testing/simulated_io/shard.h"
@@ -14,6 +14,7 @@
 
 namespace ronde::simulation {
 
+class SimulatedWorkerPool;
 class SimulatedWorld;
 
 // One simulated machine that runs one single-threaded process.
@@ -50,8 +51,9 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
 
   BatchMetadataStore& GetMetadataStore() { return *metadata_store_; }
   SimulatedDisk& GetDisk() { return disk_; }
-  // Has one core per work item, so an item completes after exactly its `cpu_burn`.
-  WorkerPool& GetWorkerPool() { return *worker_pool_; }
+  // Has one core per work item, so an item completes after exactly the time that it burns.
+  WorkerPool& GetWorkerPool();
+  CpuBurner& GetCpuBurner();
   SimulatedWorld& GetWorld() { return world_; }
   Shard& GetShard() { return shard_; }
   // Gives the host a finite CPU and network interface. It must have a shard of its own.
@@ -87,7 +89,7 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   std::map<uint64_t, std::function<void()>> crash_observers_;
   SimulatedDisk disk_;
   std::unique_ptr<BatchMetadataStore> metadata_store_;
-  std::unique_ptr<WorkerPool> worker_pool_;
+  std::shared_ptr<SimulatedWorkerPool> worker_pool_;
 };
 
 }  // namespace ronde::simulation

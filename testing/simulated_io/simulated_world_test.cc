@@ -84,13 +84,13 @@ TEST_F(SimulatedWorldTest, WallClockStepAffectsOneHost) {
 }
 
 TEST_F(SimulatedWorldTest, WorkCompletesAfterItsCpuBurn) {
-  host.GetWorkerPool().SubmitWork(
-      {.work = [&] { markers.push_back(1); }, .cpu_burn = 9ms, .on_complete = [&] { markers.push_back(2); }});
+  host.GetCpuBurner().SubmitWork(
+      {.work = [&] { markers.push_back(1); }, .on_complete = [&] { markers.push_back(2); }}, 9ms);
   world.RunFor(8ms);
   EXPECT_TRUE(markers.empty());
   world.RunFor(1ms);
   EXPECT_THAT(markers, ElementsAre(1, 2));
-  EXPECT_EQ(host.GetWorkerPool().GetBurnedCpuTime(), 9ms);
+  EXPECT_EQ(host.GetCpuBurner().GetBurnedCpuTime(), 9ms);
 }
 
 }  // namespace

@@ -125,6 +125,7 @@ void SimulatedCluster::StartNode(int node_index) {
                                        host.GetMetadataStore(),
                                        host.GetDisk(),
                                        host.GetWorkerPool(),
+                                       host.GetCpuBurner(),
                                        node.counters,
                                        {},
                                        &process.room_network,

@@ -128,7 +128,8 @@ void Compositor::ComposeDuePicture() {
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};
   for (Tile* tile : visible_tiles_) {
-    // A screen sends nothing while its content is static, so its silence counts only once its node has failed.
+    // A screen sends nothing while its content is static, so its silence counts only once its node has
+    // failed.
     const bool can_be_static = tile->is_screen && !environment_.membership.IsRevoked(tile->ingress_node);
     const std::optional<TileStamp> stamp =
         tile->state.SelectFrame(can_be_static ? std::nullopt : std::optional(tile->frame_interval), now);

@@ -50,7 +50,7 @@ TEST(CompositorTest, ShowsNewestFrameOfEachTileWithinOneInterval) {
   // One frame interval, 8.75 ms of encoding and two hops.
   EXPECT_LE(max_delay, 43ms);
   RecordProperty("max_delay_us", static_cast<int>(max_delay.count()));
-  EXPECT_EQ(cluster.nodes.GetNode(1).host.GetWorkerPool().GetBurnedCpuTime(), 90 * 8755us);
+  EXPECT_EQ(cluster.nodes.GetNode(1).host.GetCpuBurner().GetBurnedCpuTime(), 90 * 8755us);
 }
 
 TEST(CompositorTest, KeepsFrameRateAndFlagsOnlyTheTileWithJitter) {

@@ -83,9 +83,10 @@ EncodingCluster::EncodingCluster(size_t node_count, int encoder_slots, uint64_t 
     simulation::FakeNode& node = nodes.GetNode(index);
     StreamRouter& router = routers.emplace_back(node.host, *node.messenger, *node.membership, node.counters);
     WorkerPool& worker_pool = node.host.GetWorkerPool();
-    EncoderBackend backend = encoder_kind == EncoderKind::kSoftware
-                                 ? CreateSoftwareBackend({node.host, router, worker_pool, node.counters})
-                                 : CreateSyntheticBackend(node.host, router, worker_pool, kBurnNsPerPixel);
+    EncoderBackend backend =
+        encoder_kind == EncoderKind::kSoftware
+            ? CreateSoftwareBackend({node.host, router, worker_pool, node.counters})
+            : CreateSyntheticBackend(node.host, router, node.host.GetCpuBurner(), kBurnNsPerPixel);
     hosts.emplace_back(RenditionEnvironment{node.host, *node.membership, router, node.counters,
                                             std::move(backend), create_sink},
                        *node.messenger, node.host.GetMetadataStore());

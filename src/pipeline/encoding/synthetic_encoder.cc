@@ -8,26 +8,26 @@ namespace {
 
 class SyntheticEncoder : public VideoEncoder {
  public:
-  SyntheticEncoder(WorkerPool& worker_pool, const RenditionKey& key, double burn_ns_per_pixel, uint64_t seed)
-      : worker_pool_(worker_pool),
+  SyntheticEncoder(CpuBurner& cpu_burner, const RenditionKey& key, double burn_ns_per_pixel, uint64_t seed)
+      : cpu_burner_(cpu_burner),
         cpu_burn_(FromSeconds(burn_ns_per_pixel * key.GetFormat().width * key.GetFormat().height / 1e9)),
         stream_(std::make_shared<SyntheticVideoStream>(key.codec, key.GetFormat(), seed)) {}
 
   void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) override {
     const auto frame = std::make_shared<Frame>();
-    worker_pool_.SubmitWork(
+    cpu_burner_.SubmitWork(
         {.work =
              [stream = stream_, frame, stamp = picture.stamp, position = picture.position, force_keyframe] {
                *frame = stream->GenerateFrame(stamp, force_keyframe);
                frame->position = position;
              },
-         .cpu_burn = cpu_burn_,
          .on_complete =
-             guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(FramePointer(frame)); })});
+             guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(FramePointer(frame)); })},
+        cpu_burn_);
   }
 
  private:
-  WorkerPool& worker_pool_;
+  CpuBurner& cpu_burner_;
   const TimeDelta cpu_burn_;
   // Used only by the one work item in flight, which may outlive the encoder.
   const std::shared_ptr<SyntheticVideoStream> stream_;
@@ -50,13 +50,13 @@ class SyntheticReader : public SourceReader {
 
 }  // namespace
 
-EncoderBackend CreateSyntheticBackend(Scheduler& scheduler, StreamRouter& router, WorkerPool& worker_pool,
+EncoderBackend CreateSyntheticBackend(Scheduler& scheduler, StreamRouter& router, CpuBurner& cpu_burner,
                                       double burn_ns_per_pixel) {
   return {[&scheduler, &router](SourceId, SourceReader::FrameCallback on_frame) {
             return std::make_unique<SyntheticReader>(scheduler, router, std::move(on_frame));
           },
-          [&scheduler, &worker_pool, burn_ns_per_pixel](const RenditionKey& key) {
-            return std::make_unique<SyntheticEncoder>(worker_pool, key, burn_ns_per_pixel,
+          [&scheduler, &cpu_burner, burn_ns_per_pixel](const RenditionKey& key) {
+            return std::make_unique<SyntheticEncoder>(cpu_burner, key, burn_ns_per_pixel,
                                                       scheduler.GenerateRandom());
           }};
 }

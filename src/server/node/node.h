@@ -6,6 +6,7 @@
 
 #include "base/auth/cluster_keys.h"
 #include "base/counters.h"
+#include "base/io/cpu_burner.h"
 #include "base/io/datagram_socket.h"
 #include "base/io/disk.h"
 #include "base/io/http.h"
@@ -30,6 +31,7 @@ struct NodeEnvironment {
   MetadataStore& etcd;  // The node's roles reach it through the monitors' proxies.
   Disk& disk;
   WorkerPool& worker_pool;
+  CpuBurner& cpu_burner;
   Counters& counters;
   // Served without authorisation, by path: the meeting page.
   std::map<std::string, HttpResponse> static_files;

@@ -12,14 +12,20 @@
 namespace ronde {
 namespace {
 
+// The synthetic encoder's burn, or else all work of the workers.
+TimeDelta GetEncoderCpuTime(const NodeEnvironment& environment) {
+  const TimeDelta burned_time = environment.cpu_burner.GetBurnedCpuTime();
+  return burned_time > 0us ? burned_time : environment.worker_pool.GetCpuTime();
+}
+
 EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironment& environment,
                                     StreamRouter& router) {
   if (config.encoder_kind == EncoderKind::kSoftware) {
     return CreateSoftwareBackend(
         {environment.scheduler, router, environment.worker_pool, environment.counters});
   }
-  EncoderBackend backend = CreateSyntheticBackend(environment.scheduler, router, environment.worker_pool,
-                                                  config.burn_ns_per_pixel);
+  EncoderBackend backend =
+      CreateSyntheticBackend(environment.scheduler, router, environment.cpu_burner, config.burn_ns_per_pixel);
   backend.has_media = environment.has_media;
   return backend;
 }
@@ -153,7 +159,7 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"participant_count", edge_.CountParticipants()},
           {"sip_dialog_count", rooms_ ? rooms_->GetSessionCount() : 0},
           {"sip_standby_count", rooms_ ? rooms_->GetStandbyRecordCount() : 0},
-          {"encoder_cpu_us", environment_.worker_pool.GetBurnedCpuTime().count()},
+          {"encoder_cpu_us", GetEncoderCpuTime(environment_).count()},
           {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
           {"process", DescribeProcess(environment_)},
           {"live_nodes", std::move(live_nodes)},
