@@ -123,6 +123,9 @@ void AddBenchCommand(CLI::App& app) {
       .add_option("--media-share", options->media_share,
                   "Send full media in this share of the calls, and thinned media in the others")
       ->check(CLI::Range(0.0, 1.0));
+  bench.add_option("--camera-clips", options->footage.camera_clip_paths,
+                   "With encoder = \"software\": Y4M files at 30 frames/s, instead of generated scenes");
+  bench.add_option("--screen-clip", options->footage.screen_clip_path, "The same for screens, at 5 frames/s");
   AddExternalClusterOptions(bench, *arguments, *options);
 }
 

@@ -55,7 +55,8 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .node_count = workload.cluster.node_count,
           .zone_count = workload.cluster.zone_count,
           .encoder_slots = workload.cluster.encoder_slots,
-          .encoder_kind = EncoderKind::kSynthetic,
+          .encoder_kind = workload.cluster.encoder == WorkloadEncoder::kSoftware ? EncoderKind::kSoftware
+                                                                                 : EncoderKind::kSynthetic,
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
           .placement = workload.cluster.GetNodePlacement(),
           .media_threads = options.media_threads,
@@ -192,6 +193,7 @@ Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions&
 }  // namespace
 
 Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
+  if (const Status status = AddFootage(options.footage, plan); !status) return status.GetError();
   RunHistory history(std::move(plan), RunMode::kBench);
   RemoveMediaOutsideSample(options.media_share, history);
   return options.external_cluster ? RunOnExternalCluster(std::move(history), options, on_progress)

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "tools/bench/client_thread.h"
+#include "tools/loadgen/footage.h"
 #include "tools/loadgen/run_coordinator.h"
 
 namespace ronde::tools {
@@ -24,6 +25,8 @@ struct BenchOptions {
   bool enable_etcd_tls = false;
   // The client's certificates for the etcd of `external_cluster`. Empty if it has no TLS.
   std::filesystem::path etcd_tls_directory;
+  // For a workload with `encoder = "software"`.
+  FootageOptions footage;
   // A cluster that is already running, instead of a new local one.
   std::optional<ClusterEndpoints> external_cluster;
   // The faults that were applied to `external_cluster`. Read after the run; a problem is a run error.

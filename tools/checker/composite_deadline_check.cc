@@ -159,7 +159,8 @@ class CompositeInspector {
 
   bool AreFramesArriving(PlannedSource source) const {
     const RunTime time = current_->record->exit_time;
-    return IsPathIntact(source) && HasEnteredFrame(source, time - kAnswerDeadline, time - kTileDeadline, time);
+    return IsPathIntact(source) &&
+           HasEnteredFrame(source, time - kAnswerDeadline, time - kTileDeadline, time);
   }
 
   // The compositor cannot tell a screen with nothing new from one whose frames do not reach it.

@@ -29,11 +29,11 @@ ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex clien
   // The tracks of a SIP call have fixed indexes, and are not offered from `tracks_`.
   if (uses_sip) tracks_.resize(SipMediaConnection::kVideoSendTrack);
   if (client.has_camera) {
-    AddVideoSource(environment, history,
+    AddVideoSource(environment, client_index, history,
                    {.kind = SourceKind::kCamera, .codec = profile.codec, .formats = profile.camera_layers});
   }
   if (client.has_screen) {
-    AddVideoSource(environment, history,
+    AddVideoSource(environment, client_index, history,
                    {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {kScreenShareFormat}});
   }
   if (uses_sip) return;
@@ -58,8 +58,8 @@ void ClientMedia::AddMicrophone(const ClientEnvironment& environment, ClientInde
   tracks_.push_back({MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}});
 }
 
-void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientHistory& history,
-                                 VideoSender::Config config) {
+void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientIndex client_index,
+                                 ClientHistory& history, VideoSender::Config config) {
   config.track_index = static_cast<int>(tracks_.size());
   OfferedTrack track{MediaKind::kVideo, TrackDirection::kSend, {config.codec}};
   boost::json::array layers;
@@ -67,6 +67,8 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientHis
     boost::json::object layer = DescribeLayer(format);
     if (config.formats.size() > 1) layer["rid"] = track.rids.emplace_back(kRids.at(layers.size()));
     layers.emplace_back(std::move(layer));
+    if (const auto& footage = environment.plan.footage)
+      config.clips.push_back(&footage->GetClip(client_index, config.kind, config.codec, format));
   }
   source_declarations_.push_back({{"kind", GetName(config.kind)},
                                   {"mid", std::to_string(config.track_index)},

@@ -33,7 +33,7 @@ class ClientMedia {
 
  private:
   void AddMicrophone(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history);
-  void AddVideoSource(const ClientEnvironment& environment, ClientHistory& history,
+  void AddVideoSource(const ClientEnvironment& environment, ClientIndex client_index, ClientHistory& history,
                       VideoSender::Config config);
 
   std::vector<OfferedTrack> tracks_;

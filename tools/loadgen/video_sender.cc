@@ -24,6 +24,8 @@ VideoSender::VideoSender(Scheduler& scheduler, const RunClock& clock, ClientHist
     if (!history.has_media) format.bitrate = kThinnedBitrate;
     layers_.push_back({SyntheticVideoStream(config_.codec, format, scheduler.GenerateRandom()),
                        static_cast<uint32_t>(scheduler.GenerateRandom())});
+    if (history.has_media && !config_.clips.empty())
+      layers_.back().stream = FootageStream(config_.codec, format, *config_.clips[layers_.size() - 1]);
   }
 }
 
@@ -80,7 +82,8 @@ void VideoSender::SendLayerFrame(int layer_index) {
                          .layer_index = static_cast<uint8_t>(layer_index),
                          .capture_time = GetCaptureTime()};
   const bool is_keyframe_due = IsKeyframeDue(layer);
-  const auto frame = std::make_shared<const Frame>(layer.stream.GenerateFrame(stamp, is_keyframe_due));
+  const auto frame = std::make_shared<const Frame>(
+      std::visit([&](auto& stream) { return stream.GenerateFrame(stamp, is_keyframe_due); }, layer.stream));
   if (is_keyframe_due) layer.keyframe_time.reset();
 
   const uint32_t rtp_timestamp =

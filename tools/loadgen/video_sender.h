@@ -2,12 +2,14 @@
 
 #include <deque>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/io/timer.h"
 #include "media/stamp/synthetic_video_stream.h"
 #include "rtc/rtp/media_connection.h"
 #include "tools/history/client_history.h"
+#include "tools/loadgen/footage.h"
 #include "tools/loadgen/run_clock.h"
 
 namespace ronde::tools {
@@ -21,6 +23,8 @@ class VideoSender {
     int track_index = 0;
     Codec codec = Codec::kVp8;
     std::vector<VideoFormat> formats;  // Smallest first, all with the same frame rate.
+    // One for each format, or none for synthetic frames.
+    std::vector<const EncodedClip*> clips;
   };
 
   // The references must outlive this object.
@@ -44,7 +48,7 @@ class VideoSender {
     size_t record_index = 0;
   };
   struct Layer {
-    SyntheticVideoStream stream;
+    std::variant<SyntheticVideoStream, FootageStream> stream;
     uint32_t rtp_offset = 0;  // Independent for each layer, as in Chromium.
     bool is_active = true;
     std::optional<RunTime> keyframe_time;  // A frame captured at or after this time is a keyframe.

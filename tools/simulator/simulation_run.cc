@@ -94,6 +94,8 @@ Result<RunHistory> RunSimulation(RunPlan plan, const ProgressCallback& on_progre
 
 Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, RunPlan plan,
                                            const ProgressCallback& on_progress) {
+  if (plan.workload.cluster.encoder == WorkloadEncoder::kSoftware)
+    return Error{ErrorCode::kInvalidArgument, "cluster.encoder=\"software\" needs `ronde bench`"};
   RunHistory history(std::move(plan), RunMode::kSimulate);
   if (const Status status = RunPlanInWorld(history, options, on_progress); !status) return status.GetError();
   return history;

@@ -10,6 +10,8 @@
 
 namespace ronde::tools {
 
+class Footage;
+
 // Time since the start of the run, on the load generator's monotonic clock.
 using RunTime = TimeDelta;
 
@@ -79,6 +81,9 @@ struct RunPlan {
   const CallGroup& GetGroup(const PlannedCall& call) const { return workload.groups[call.group_index]; }
   // The subject of the client's join token.
   std::string GetIdentity(ClientIndex client_index) const;
+
+  // What the senders replay in a run with real pixels, or else null. Not part of a history.
+  std::shared_ptr<const Footage> footage;
 
   RONDE_SERIALIZE(workload, calls, clients, events)
 };

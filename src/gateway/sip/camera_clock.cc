@@ -19,8 +19,8 @@ bool CameraClock::AddFrame(uint32_t frame_rtp_timestamp, WallTime frame_arrival_
   if (capture_time == CaptureTime())
     transit_window.AddFrame({.capture_time = capture_time}, Timestamp(arrival_time.time_since_epoch()));
   capture_time += interval;
-  const bool is_late =
-      transit_window.AddFrame({.capture_time = capture_time}, Timestamp(frame_arrival_time.time_since_epoch()));
+  const bool is_late = transit_window.AddFrame({.capture_time = capture_time},
+                                               Timestamp(frame_arrival_time.time_since_epoch()));
   rtp_timestamp = frame_rtp_timestamp;
   arrival_time = frame_arrival_time - transit_window.GetExcess();
   return is_late && !is_measured_locally;

@@ -32,10 +32,11 @@ Lateness SendFrames(const Path& path, int seed) {
     const TimeDelta time = TimeDelta(1s) * index / 30;
     const TimeDelta jitter = time < 5s ? path.jitter : std::max(path.jitter, path.later_jitter);
     for (int packet = 0; packet < path.packets_per_frame; ++packet) {
-      arrival_time = std::max(
-          arrival_time, time + (time < 5s ? 0s : path.added_delay) + TimeDelta(random() % (jitter.count() + 1)));
+      arrival_time = std::max(arrival_time, time + (time < 5s ? 0s : path.added_delay) +
+                                                TimeDelta(random() % (jitter.count() + 1)));
     }
-    if (!window.AddFrame({1, CaptureTime(FromSeconds(ToSeconds(time) * path.clock_rate))}, Timestamp(arrival_time)))
+    if (!window.AddFrame({1, CaptureTime(FromSeconds(ToSeconds(time) * path.clock_rate))},
+                         Timestamp(arrival_time)))
       continue;
     lateness.last_time = time;
     if (time >= 5s) lateness.share += 1.0 / 450;

@@ -8,6 +8,10 @@
 
 namespace ronde {
 
+Bytes AddFrameStamp(Codec codec, ByteView payload, const FrameStamp& stamp) {
+  return codec == Codec::kH264 ? AddH264Stamp(payload, stamp) : AddVp8Stamp(payload, stamp);
+}
+
 Result<FrameStamp> ReadFrameStamp(Codec codec, ByteView payload) {
   const std::optional<size_t> block_offset =
       codec == Codec::kH264 ? FindH264StampBlock(payload) : FindVp8StampBlock(payload);

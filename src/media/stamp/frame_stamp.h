@@ -42,6 +42,9 @@ struct FrameStamp {
   bool operator==(const FrameStamp&) const = default;
 };
 
+// Returns a real encoder's VP8 or H.264 `payload` with `stamp` in it.
+Bytes AddFrameStamp(Codec codec, ByteView payload, const FrameStamp& stamp);
+
 // Returns kNotFound if the payload has no stamp, as from a real browser, and kDataCorrupted if the
 // checksum does not match. Allocates only on an error.
 Result<FrameStamp> ReadFrameStamp(Codec codec, ByteView payload);

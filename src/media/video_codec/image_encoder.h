@@ -15,13 +15,17 @@ class CodecEncoder {
   CodecEncoder& operator=(const CodecEncoder&) = delete;
   virtual ~CodecEncoder() = default;
 
-  // Returns a stamped payload with the frame type, temporal layer and reference that `stamp` names.
-  virtual Result<Bytes> EncodeImage(const ImageView& image, const FrameStamp& stamp) = 0;
+  // Returns a payload with the frame type, temporal layer and reference that `stamp` names, but without the
+  // stamp. It is valid until the next call.
+  virtual Result<ByteView> EncodeImage(const ImageView& image, const FrameStamp& stamp) = 0;
 };
 
 std::unique_ptr<CodecEncoder> CreateVp8Encoder(const VideoFormat& format);
 // Constrained Baseline, with NAL units of at most kMaxH264NalUnitSize.
-std::unique_ptr<CodecEncoder> CreateH264Encoder(const VideoFormat& format);
+std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format);
+
+// Lowers the bitrate by that of the stamps.
+VideoFormat ExcludeStampRate(VideoFormat format);
 
 // Encodes the consecutive images of one stream as stamped VP8 or H.264 frames.
 class ImageEncoder {

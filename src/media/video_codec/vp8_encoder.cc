@@ -2,7 +2,6 @@
 #include <vpx/vp8cx.h>
 #include <vpx/vpx_encoder.h>
 
-#include "media/stamp/vp8_bitstream.h"
 #include "media/video_codec/image_encoder.h"
 
 namespace ronde {
@@ -53,7 +52,7 @@ class Vp8Encoder : public CodecEncoder {
   }
   ~Vp8Encoder() override { vpx_codec_destroy(&context_); }
 
-  Result<Bytes> EncodeImage(const ImageView& image, const FrameStamp& stamp) override {
+  Result<ByteView> EncodeImage(const ImageView& image, const FrameStamp& stamp) override {
     vpx_image_t input;
     vpx_img_wrap(&input, VPX_IMG_FMT_I420, image.width, image.height, 1, image.planes[0]);
     std::ranges::copy(image.planes, input.planes);
@@ -71,7 +70,7 @@ class Vp8Encoder : public CodecEncoder {
                    fmt::format("libvpx returned status={} and no frame with is_keyframe={}",
                                static_cast<int>(status), stamp.is_keyframe)};
     }
-    return AddVp8Stamp({static_cast<const uint8_t*>(packet->data.frame.buf), packet->data.frame.sz}, stamp);
+    return ByteView(static_cast<const uint8_t*>(packet->data.frame.buf), packet->data.frame.sz);
   }
 
  private:

@@ -9,9 +9,9 @@
 namespace ronde {
 namespace {
 
-class H264Encoder : public CodecEncoder {
+class OpenH264Encoder : public CodecEncoder {
  public:
-  explicit H264Encoder(const VideoFormat& format) : frame_rate_(format.frame_rate) {
+  explicit OpenH264Encoder(const VideoFormat& format) : frame_rate_(format.frame_rate) {
     RONDE_CHECK(WelsCreateSVCEncoder(&encoder_) == 0);
     int log_level = WELS_LOG_QUIET;
     encoder_->SetOption(ENCODER_OPTION_TRACE_LEVEL, &log_level);
@@ -42,9 +42,9 @@ class H264Encoder : public CodecEncoder {
     layer.uiColorMatrix = CM_SMPTE170M;
     RONDE_CHECK(encoder_->InitializeExt(&parameters) == 0);
   }
-  ~H264Encoder() override { WelsDestroySVCEncoder(encoder_); }
+  ~OpenH264Encoder() override { WelsDestroySVCEncoder(encoder_); }
 
-  Result<Bytes> EncodeImage(const ImageView& image, const FrameStamp& stamp) override {
+  Result<ByteView> EncodeImage(const ImageView& image, const FrameStamp& stamp) override {
     const SSourcePicture input{.iColorFormat = videoFormatI420,
                                .iStride = {image.strides[0], image.strides[1], image.strides[2]},
                                .pData = {image.planes[0], image.planes[1], image.planes[2]},
@@ -66,7 +66,7 @@ class H264Encoder : public CodecEncoder {
       const size_t size = std::reduce(layer.pNalLengthInByte, layer.pNalLengthInByte + layer.iNalCount);
       AppendBytes(access_unit_, {layer.pBsBuf, size});
     }
-    return AddH264Stamp(access_unit_, stamp);
+    return ByteView(access_unit_);
   }
 
  private:
@@ -77,8 +77,8 @@ class H264Encoder : public CodecEncoder {
 
 }  // namespace
 
-std::unique_ptr<CodecEncoder> CreateH264Encoder(const VideoFormat& format) {
-  return std::make_unique<H264Encoder>(format);
+std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format) {
+  return std::make_unique<OpenH264Encoder>(format);
 }
 
 }  // namespace ronde

@@ -1,0 +1,137 @@
+#include "tools/loadgen/footage.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <functional>
+#include <thread>
+
+#include "media/video_codec/image_encoder.h"
+#include "media/video_codec/y4m_clip.h"
+#include "tools/loadgen/generated_scenes.h"
+
+namespace ronde::tools {
+namespace {
+
+// A sender that gets no keyframe request sends one after this long. Encoding takes time in proportion.
+constexpr TimeDelta kMaxClipDuration = 20s;
+constexpr int kGeneratedCameraCount = 3;
+constexpr int kCameraFrameRate = 30;
+
+using Clip = std::vector<ImagePointer>;
+
+Result<Clip> LoadClip(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  Result<Clip> clip = file ? ParseY4mClip(file) : Error{ErrorCode::kNotFound, "the file cannot be opened"};
+  if (clip) return clip;
+  return Error{clip.GetError().code, fmt::format("clip={:?}: {}", path.native(), clip.GetError().message)};
+}
+
+// The clip plays forwards and backwards, so that it has no cut.
+Result<EncodedClip> EncodeClip(const Clip& clip, int image_step, Codec codec, const VideoFormat& format,
+                               TimeDelta duration) {
+  const Image image(format.width, format.height);
+  const std::unique_ptr<CodecEncoder> encoder = codec == Codec::kVp8
+                                                    ? CreateVp8Encoder(ExcludeStampRate(format))
+                                                    : CreateOpenH264Encoder(ExcludeStampRate(format));
+  FrameSequencer sequencer(codec, format);
+  const size_t period = std::max<size_t>(1, 2 * clip.size() - 2);
+  EncodedClip frames;
+  while (std::ssize(frames) * 1s < duration * format.frame_rate) {
+    const size_t phase = frames.size() * image_step % period;
+    ScaleImage(clip[std::min(phase, period - phase)]->GetView(), image.GetView());
+    FrameStamp stamp;
+    sequencer.CompleteStamp(stamp, false);
+    const Result<ByteView> payload = encoder->EncodeImage(image.GetView(), stamp);
+    if (!payload) return payload.GetError();
+    frames.emplace_back(payload->begin(), payload->end());
+  }
+  return frames;
+}
+
+void RunOnAllCores(size_t task_count, const std::function<void(size_t task_index)>& run_task) {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() <
+         std::clamp<size_t>(std::thread::hardware_concurrency(), 1, std::max<size_t>(task_count, 1))) {
+    threads.emplace_back([&] {
+      for (size_t index = next_index++; index < task_count; index = next_index++) run_task(index);
+    });
+  }
+}
+
+}  // namespace
+
+Result<Footage> Footage::Create(const RunPlan& plan, const FootageOptions& options) {
+  std::vector<Clip> camera_clips;
+  for (const std::filesystem::path& path : options.camera_clip_paths) {
+    Result<Clip> clip = LoadClip(path);
+    if (!clip) return clip.GetError();
+    camera_clips.push_back(*std::move(clip));
+  }
+  if (camera_clips.empty()) {
+    camera_clips.resize(kGeneratedCameraCount);
+    RunOnAllCores(camera_clips.size(),
+                  [&](size_t index) { camera_clips[index] = GenerateCameraClip(static_cast<int>(index)); });
+  }
+  const Result<Clip> screen_clip =
+      options.screen_clip_path ? LoadClip(*options.screen_clip_path) : GenerateScreenClip();
+  if (!screen_clip) return screen_clip.GetError();
+
+  Footage footage;
+  footage.camera_clip_count_ = camera_clips.size();
+  for (ClientIndex index = 0; index < plan.clients.size(); ++index) {
+    const PlannedClient& client = plan.clients[index];
+    const ClientProfile& profile = GetClientProfile(client.kind);
+    for (const VideoFormat& format : profile.camera_layers) {
+      if (client.has_camera)
+        footage.clips_[footage.GetKey(index, SourceKind::kCamera, profile.codec, format)];
+    }
+    if (client.has_screen)
+      footage.clips_[footage.GetKey(index, SourceKind::kScreen, Codec::kVp8, kScreenShareFormat)];
+  }
+  std::vector<Status> statuses(footage.clips_.size(), kOk);
+  RunOnAllCores(statuses.size(), [&](size_t index) {
+    auto& [key, encoded_clip] = *std::next(footage.clips_.begin(), static_cast<ptrdiff_t>(index));
+    const auto& [kind, clip_index, codec, format] = key;
+    const bool is_camera = kind == SourceKind::kCamera;
+    Result<EncodedClip> frames = EncodeClip(is_camera ? camera_clips[clip_index] : *screen_clip,
+                                            is_camera ? kCameraFrameRate / format.frame_rate : 1, codec,
+                                            format, std::min(kMaxClipDuration, plan.workload.duration));
+    if (frames) {
+      encoded_clip = *std::move(frames);
+    } else {
+      statuses[index] = frames.GetError();
+    }
+  });
+  for (const Status& status : statuses) {
+    if (!status) return status.GetError();
+  }
+  return footage;
+}
+
+const EncodedClip& Footage::GetClip(ClientIndex client_index, SourceKind kind, Codec codec,
+                                    const VideoFormat& format) const {
+  return clips_.at(GetKey(client_index, kind, codec, format));
+}
+
+Status AddFootage(const FootageOptions& options, RunPlan& plan) {
+  if (plan.workload.cluster.encoder != WorkloadEncoder::kSoftware) {
+    if (options.camera_clip_paths.empty() && !options.screen_clip_path) return kOk;
+    return Error{ErrorCode::kInvalidArgument, "clips need a workload with cluster.encoder=\"software\""};
+  }
+  Result<Footage> footage = Footage::Create(plan, options);
+  if (!footage) return footage.GetError();
+  plan.footage = std::make_shared<const Footage>(*std::move(footage));
+  return kOk;
+}
+
+Frame FootageStream::GenerateFrame(FrameStamp stamp, bool force_keyframe) {
+  const uint32_t& frame_index = sequencer_.GetContext().frames_since_keyframe;
+  sequencer_.CompleteStamp(stamp, force_keyframe || frame_index + 1 == clip_->size());
+  return sequencer_.CreateFrame(stamp, AddFrameStamp(codec_, clip_->at(frame_index), stamp));
+}
+
+}  // namespace ronde::tools
