@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/histogram.h"
+
 namespace ronde {
 
 // Named event counters of one process or simulated node. Used on one thread.
@@ -19,7 +21,11 @@ class Counters {
   void Increment(std::string_view name) { ++GetCounter(name); }
   const std::map<std::string, uint64_t, std::less<>>& GetValues() const { return values_; }
 
+  // Likewise for histograms.
+  Histogram& GetHistogram(std::string_view name) { return histograms_[std::string(name)]; }
+
  private:
+  std::map<std::string, Histogram> histograms_;
   std::map<std::string, uint64_t, std::less<>> values_;
 };
 

@@ -23,11 +23,13 @@ std::string FormatStream(const json::value& slot) {
   return fmt::format("{}{} from node {}, {}p {} fps {} kbps", name,
                      stream.at("source") == slot.at("source") ? "" : " of " + FormatCell(stream.at("source")),
                      FormatCell(stream.at("origin_node")), FormatCell(stream.at("height")),
-                     FormatCell(stream.at("frame_rate")), FormatCell(stream.at("rate_kbps")));
+                     FormatCell(stream.at("measured_frame_rate")),
+                     FormatCell(stream.at("measured_rate_kbps")));
 }
 
 std::string FormatSubscribers(const json::array& subscribers) {
-  TextTable table({"SUBSCRIBER", "NODE", "DOWNLINK", "SOURCE", "REQUEST", "MODE", "REASON", "STREAM"});
+  TextTable table(
+      {"SUBSCRIBER", "NODE", "DOWNLINK", "SOURCE", "REQUEST", "MODE", "REASON", "STREAM, AS SENT"});
   for (const json::value& subscriber : subscribers) {
     const json::value& estimate = subscriber.at("downlink_estimate_kbps");
     std::vector<std::string> cells = {
@@ -45,6 +47,50 @@ std::string FormatSubscribers(const json::array& subscribers) {
   return table.Format();
 }
 
+std::string FormatLoss(const json::value& share) {
+  return share.is_null() ? "-" : fmt::format("{:.1f}%", 100 * share.to_number<double>());
+}
+
+// Has a row for each connection, those that have ended first.
+std::string FormatQuality(const json::value& explanation) {
+  TextTable table({"CONNECTION", "NODE", "ENDED (UTC)", "SECONDS", "LOSS DOWN", "LOSS UP", "MAX RTT MS",
+                   "KBPS DOWN", "KBPS UP", "FREEZES", "KEYFRAME REQUESTS"});
+  for (const char* list_name : {"ended_connections", "subscribers"}) {
+    for (const json::value& connection : explanation.at(list_name).as_array()) {
+      const json::value& quality = connection.at("quality");
+      if (quality.is_null()) continue;
+      const auto get = [&](std::string_view name) { return FormatCell(quality.at(name)); };
+      const json::value* end_time = connection.as_object().if_contains("ended_at_us");
+      table.AddRow({FormatCell(connection.at("identity")), FormatCell(connection.at("node_id")),
+                    end_time != nullptr ? FormatTimeCell(*end_time) : "-",
+                    fmt::to_string(quality.at("duration_ms").to_number<int64_t>() / 1000),
+                    FormatLoss(quality.at("downlink_loss")), FormatLoss(quality.at("uplink_loss")),
+                    get("max_round_trip_ms"), get("sent_video_kbps"), get("received_kbps"),
+                    quality.at("freeze_count") == 0
+                        ? "0"
+                        : fmt::format("{} ({} ms)", get("freeze_count"), get("freeze_ms")),
+                    get("keyframe_request_count")});
+    }
+  }
+  return table.Format();
+}
+
+std::string FormatDelivery(const json::value& explanation) {
+  const json::value& call = explanation.at("call");
+  if (call.at("participant_count") == 0) return "no participants now\n";
+  const json::value& renditions = explanation.at("renditions");
+  return fmt::format("{} participants, controller on node {}, recording: {}\n\n{}\n{}",
+                     FormatCell(call.at("participant_count")), FormatCell(call.at("controller_node")),
+                     FormatCell(call.at("recording_id")),
+                     renditions.as_array().empty()
+                         ? "No shared encodes.\n"
+                         : FormatObjectTable(renditions, {{"SHARED ENCODE", "/rendition"},
+                                                          {"NODE", "/node_id"},
+                                                          {"EPOCH", "/epoch"},
+                                                          {"REFUSAL", "/refusal"}}),
+                     FormatSubscribers(explanation.at("subscribers").as_array()));
+}
+
 std::string FormatTimeline(const json::array& events) {
   TextTable table({"TIME (UTC)", "EVENT", "NODE", "PARTICIPANT", "SOURCE", "DETAIL"});
   for (const json::value& event : events) {
@@ -56,34 +102,26 @@ std::string FormatTimeline(const json::array& events) {
 }
 
 Result<int> ExplainCall(const ApiOptions& options) {
-  const Result<std::string> path = options.GetCallPath("/explain?");
+  const Result<std::string> path =
+      options.GetCallPath(fmt::format("/explain?identity={}&", EncodeUrlComponent(options.identity)));
   if (!path) return path.GetError();
   const Result<json::value> explanation = options.client.ReadAllPages(*path, "subscribers");
   if (!explanation) return explanation.GetError();
-  const json::value& call = explanation->at("call");
-  const json::value& renditions = explanation->at("renditions");
   const json::array& timeline = explanation->at("timeline").as_array();
   return options.PrintResult(
       *explanation,
-      fmt::format("Call {}: {} participants, controller on node {}, recording: {}\n\n{}\n{}\n{}",
-                  options.call_id, FormatCell(call.at("participant_count")),
-                  FormatCell(call.at("controller_node")), FormatCell(call.at("recording_id")),
-                  renditions.as_array().empty()
-                      ? "No shared encodes.\n"
-                      : FormatObjectTable(renditions, {{"SHARED ENCODE", "/rendition"},
-                                                       {"NODE", "/node_id"},
-                                                       {"EPOCH", "/epoch"},
-                                                       {"REFUSAL", "/refusal"}}),
-                  FormatSubscribers(explanation->at("subscribers").as_array()),
-                  timeline.empty() ? "No downgrades, late tiles or failovers.\n" : FormatTimeline(timeline)));
+      fmt::format("Call {}: {}\n{}\n{}", options.call_id, FormatDelivery(*explanation),
+                  FormatQuality(*explanation), timeline.empty() ? "No events.\n" : FormatTimeline(timeline)));
 }
 
 }  // namespace
 
 void AddExplainSubcommand(CLI::App& call) {
-  AddApiSubcommand(call, "explain", "Show what each subscriber gets, from where and why, and a timeline",
-                   ExplainCall)
-      .RequireCallId();
+  ApiSubcommand explain = AddApiSubcommand(
+      call, "explain", "Show what each participant gets and why, its measured quality, and a timeline",
+      ExplainCall);
+  explain.RequireCallId().command.add_option("--identity", explain.options.identity,
+                                             "Show only this participant");
 }
 
 }  // namespace ronde

@@ -40,6 +40,26 @@ TEST_F(MetricsTest, IdleNodeExportsEveryMetricOfTheAlertRules) {
   for (const std::string& name : names) EXPECT_THAT(page, testing::HasSubstr("\n" + name + " "));
 }
 
+TEST_F(MetricsTest, MeasuresJoinResumeAndForwardingDelay) {
+  const std::string sdp =
+      "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\n"
+      "a=rtpmap:97 H264/90000\na=fmtp:97 packetization-mode=1\na=rtcp-fb:* nack pli\n";
+  ScriptedRoom room(world_, cluster_, sdp);
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  room.StartCamera();
+  world_.RunFor(2s);
+  Join("viewer", 1);
+  world_.RunFor(5s);
+  EXPECT_EQ(SumSeries(R"(ronde_join_seconds_bucket{le="2"})", 1), 1);
+  EXPECT_GE(SumSeries("ronde_forward_delay_seconds_count"), 3);
+  EXPECT_EQ(SumSeries(R"(ronde_forward_delay_seconds_bucket{le="0.01"})"),
+            SumSeries("ronde_forward_delay_seconds_count"));
+  EXPECT_EQ(SumSeries("ronde_resume_seconds_count"), 0);
+  participants_.front().Connect(2);
+  world_.RunFor(3s);
+  EXPECT_EQ(SumSeries(R"(ronde_resume_seconds_bucket{le="3"})"), 1);
+}
+
 TEST_F(MetricsTest, FollowsRecordedCallAndItsRepair) {
   ScriptedRoom room(world_, cluster_,
                     "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\n"

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "call/controller/state_timeline.h"
+#include "call/protocol/call_history.h"
 
 namespace ronde {
 namespace {
@@ -16,7 +17,6 @@ constexpr TimeDelta kMinSpeakerHold = 400ms;
 // Together these bound the cost of a large call's updates, each of which goes to every edge.
 constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
 constexpr TimeDelta kCountUpdateSpacing = 250ms;
-constexpr size_t kTimelineCapacityPerType = 100;
 
 }  // namespace
 
@@ -31,8 +31,7 @@ CallController::CallController(const ControllerContext& context, RecordingSuperv
       update_timer_(context.scheduler, [this] { UpdateState(); }),
       settings_loader_(context.scheduler, settings_store, call_id_,
                        std::bind_front(&CallController::ApplySettings, this)),
-      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)),
-      timeline_(kTimelineCapacityPerType) {
+      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)) {
   state_.controller = context.membership.GetSelf().identity;
   recording_attachment_ = recording_.AttachController([this] { ScheduleUpdate(); });
 }
@@ -85,11 +84,15 @@ bool CallController::IsEvicted(const Participant& participant) const {
   return settings_.FindEviction(participant, context_.scheduler.GetWallTime()).has_value();
 }
 
+void CallController::AddTimelineEvent(TimelineEvent event) const {
+  if (context_.history != nullptr) context_.history->AddEvent(call_id_, std::move(event));
+}
+
 void CallController::AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail) {
-  timeline_.AddEvent({.time = context_.scheduler.GetWallTime(),
-                      .type = type,
-                      .node_id = node_id,
-                      .detail = std::move(detail)});
+  AddTimelineEvent({.time = context_.scheduler.GetWallTime(),
+                    .type = type,
+                    .node_id = node_id,
+                    .detail = std::move(detail)});
 }
 
 EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeReport report) {
@@ -98,7 +101,6 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   if (report.settings_version < settings_.version) response.settings = settings_;
   const size_t evicted_count =
       std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
-  for (TimelineEvent& event : report.events) timeline_.AddEvent(std::move(event));
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
@@ -202,11 +204,15 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
       .active_speaker = state_.active_speaker,
       .publishers = state_.publishers,
       .renditions = state_.renditions,
-      .participants = roster_.ListParticipantsByIdentity(request.start_after, request.participant_limit + 1),
+      .participants = roster_.ListParticipantsByIdentity(
+          request.start_after,
+          request.identity.empty() ? request.participant_limit + 1 : roster_.GetParticipantCount()),
       .settings = settings_};
+  std::erase_if(description.participants, [&](const Participant& participant) {
+    return !request.identity.empty() && participant.identity != request.identity;
+  });
   description.has_more_participants = description.participants.size() > request.participant_limit;
   if (description.has_more_participants) description.participants.pop_back();
-  if (request.needs_timeline) description.timeline = timeline_.ListEvents();
   return description;
 }
 
@@ -283,7 +289,8 @@ void CallController::PublishState(CallState state) {
   // The monotonic clock keeps versions increasing across the controllers that this incarnation runs.
   state.version = std::max<uint64_t>(state_.version + 1, publish_time_.time_since_epoch().count());
   state_ = std::move(state);
-  AddRenditionEvents(described_state_, state_, context_.scheduler.GetWallTime(), timeline_);
+  for (TimelineEvent& event : ListRenditionEvents(described_state_, state_, context_.scheduler.GetWallTime()))
+    AddTimelineEvent(std::move(event));
   described_state_.renditions = state_.renditions;
   context_.messenger.SendToMany(ListReportingEdges(), CallStateUpdate{call_id_, state_});
 }

@@ -10,6 +10,7 @@
 #include "call/controller/settings_confirmations.h"
 #include "call/controller/settings_loader.h"
 #include "call/protocol/call_messages.h"
+#include "call/protocol/call_timeline.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
 
@@ -59,6 +60,7 @@ class CallController {
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   bool IsEvicted(const Participant& participant) const;
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
+  void AddTimelineEvent(TimelineEvent event) const;
   void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
   void AdoptState(const CallState& state);
   void ScheduleUpdate();
@@ -89,7 +91,6 @@ class CallController {
   CallSettings settings_;
   SettingsLoader settings_loader_;
   SettingsConfirmations confirmations_;
-  CallTimeline timeline_;
   // The renditions as the timeline last described them.
   CallState described_state_;
   Registration recording_attachment_;

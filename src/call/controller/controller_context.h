@@ -7,12 +7,15 @@
 
 namespace ronde {
 
+class CallHistory;
+
 // The services of one incarnation that controllers use. They outlive them.
 struct ControllerContext {
   Scheduler& scheduler;
   Messenger& messenger;
   Membership& membership;
   Counters& counters;
+  CallHistory* history = nullptr;  // Without it, no timeline is kept.
 };
 
 }  // namespace ronde

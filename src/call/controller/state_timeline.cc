@@ -14,13 +14,14 @@ const RenditionStatus* FindRendition(const CallState& state, const RenditionKey&
 
 }  // namespace
 
-void AddRenditionEvents(const CallState& previous, const CallState& next, WallTime now,
-                        CallTimeline& timeline) {
+std::vector<TimelineEvent> ListRenditionEvents(const CallState& previous, const CallState& next,
+                                               WallTime now) {
+  std::vector<TimelineEvent> events;
   const auto add_event = [&](TimelineEventType type, const RenditionStatus& status, std::string_view suffix) {
-    timeline.AddEvent({.time = now,
-                       .type = type,
-                       .node_id = status.location ? status.location->origin.id : next.controller.id,
-                       .detail = fmt::format("{}{}", status.key.ToString(), suffix)});
+    events.push_back({.time = now,
+                      .type = type,
+                      .node_id = status.location ? status.location->origin.id : next.controller.id,
+                      .detail = fmt::format("{}{}", status.key.ToString(), suffix)});
   };
   for (const RenditionStatus& status : next.renditions) {
     const RenditionStatus* earlier = FindRendition(previous, status.key);
@@ -38,6 +39,7 @@ void AddRenditionEvents(const CallState& previous, const CallState& next, WallTi
     if (status.location && FindRendition(next, status.key) == nullptr)
       add_event(TimelineEventType::kRenditionStopped, status, "");
   }
+  return events;
 }
 
 }  // namespace ronde

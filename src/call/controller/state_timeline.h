@@ -5,8 +5,8 @@
 
 namespace ronde {
 
-// Adds an event for each rendition that started, moved, was refused or stopped between two states.
-void AddRenditionEvents(const CallState& previous, const CallState& next, WallTime now,
-                        CallTimeline& timeline);
+// Returns an event for each rendition that started, moved, was refused or stopped between two states.
+std::vector<TimelineEvent> ListRenditionEvents(const CallState& previous, const CallState& next,
+                                               WallTime now);
 
 }  // namespace ronde

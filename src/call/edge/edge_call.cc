@@ -1,5 +1,9 @@
 #include "call/edge/edge_call.h"
 
+#include <spdlog/spdlog.h>
+
+#include "call/protocol/call_history.h"
+
 namespace ronde {
 namespace {
 
@@ -7,6 +11,8 @@ namespace {
 // that the joins of a large call cost a bounded number of messages.
 constexpr TimeDelta kCountDelayPerParticipant = 10ms;
 constexpr TimeDelta kMaxCountDelay = 2s;
+// Spans a few RTCP reports.
+constexpr TimeDelta kQualitySampleInterval = 2s;
 constexpr TimeDelta kDataTimeout = 2s;
 
 }  // namespace
@@ -96,9 +102,26 @@ void EdgeCall::ApplySettings() {
 void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participant_id,
                                 std::optional<SourceId> source, std::string detail) {
   const auto local = participants_.find(participant_id);
-  controller_link_.AddTimelineEvent(
-      {context_.scheduler.GetWallTime(), type, context_.membership.GetSelf().identity.id,
-       local != participants_.end() ? local->second.participant.identity : "", source, std::move(detail)});
+  TimelineEvent event{context_.scheduler.GetWallTime(),
+                      type,
+                      context_.membership.GetSelf().identity.id,
+                      local != participants_.end() ? local->second.participant.identity : "",
+                      source,
+                      std::move(detail)};
+  for (const Participant& publisher : GetState().publishers) {
+    if (source && publisher.id == source->participant_id) event.source_identity = publisher.identity;
+  }
+  spdlog::info("{} call_id={} identity={:?} source={} {}", GetName(type), call_id_, event.identity,
+               source ? source->ToString() : "-", event.detail);
+  if (context_.history != nullptr) context_.history->AddEvent(call_id_, std::move(event));
+}
+
+void EdgeCall::SampleQuality() {
+  if (context_.scheduler.GetNow() < next_sample_time_) return;
+  next_sample_time_ = context_.scheduler.GetNow() + kQualitySampleInterval;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->SampleQuality();
+  }
 }
 
 DescribeSubscribersRequest::Response EdgeCall::DescribeSubscribers(

@@ -6,6 +6,7 @@
 #include "call/edge/edge_context.h"
 #include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
+#include "call/protocol/call_timeline.h"
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
@@ -30,6 +31,7 @@ class EdgeCall {
     virtual void HandleSettingsChange() = 0;
     virtual ParticipantObserver& GetObserver() = 0;
     virtual SubscriberDescription DescribeDelivery() const = 0;
+    virtual void SampleQuality() = 0;
   };
 
   EdgeCall(const EdgeContext& context, const CallId& call_id);
@@ -55,6 +57,9 @@ class EdgeCall {
   DescribeSubscribersRequest::Response DescribeSubscribers(
       std::span<const ParticipantId> participant_ids) const;
   std::vector<SlotDescription> ListLocalSlots() const;
+
+  // Call a few times per second.
+  void SampleQuality();
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
@@ -110,6 +115,7 @@ class EdgeCall {
   Timer overview_timer_;
   Timer settings_timer_;
   std::vector<SourceId> late_tiles_;
+  Timestamp next_sample_time_;
   DataLimiter data_limiter_;
   FramePointer last_composite_frame_;
   std::shared_ptr<const CompositeFrameTiles> last_tiles_;

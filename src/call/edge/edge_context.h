@@ -6,6 +6,8 @@
 
 namespace ronde {
 
+class CallHistory;
+
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
   Scheduler& scheduler;
@@ -14,6 +16,7 @@ struct EdgeContext {
   StreamRouter& router;
   Counters& counters;
   PlacementStrategy placement = PlacementStrategy::kTogether;
+  CallHistory* history = nullptr;  // Without it, no timeline is kept.
 };
 
 }  // namespace ronde

@@ -68,6 +68,7 @@ void EdgeService::HandleLeaseChange(bool has_lease) {
 
 void EdgeService::RunMaintenance() {
   std::erase_if(calls_, [](const auto& entry) { return entry.second.IsIdle(); });
+  for (auto& [call_id, call] : calls_) call.SampleQuality();
   for (auto& [connection_id, connection] : connections_)
     connection.RefreshResumeInfo(has_membership_changed_);
   has_membership_changed_ = false;

@@ -1,6 +1,8 @@
 #include "call/edge/participant_session.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "call/protocol/call_history.h"
 
 namespace ronde {
 namespace {
@@ -9,6 +11,8 @@ constexpr TimeDelta kRosterTimeout = 1s;
 // Stopping a recording takes up to 10 s if its writer has failed.
 constexpr TimeDelta kRecordingTimeout = 15s;
 constexpr size_t kMaxWaitingRequestCount = 200;
+// Prime, so that the sample includes every simulcast and temporal layer.
+constexpr uint32_t kFramesPerDelaySample = 31;
 
 }  // namespace
 
@@ -22,7 +26,24 @@ ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& cal
       muted_kinds_(call.GetMutedKinds(participant_)) {}
 
 ParticipantSession::~ParticipantSession() {
-  if (is_member_) call_.RemoveMember(participant_, has_left_);
+  if (!is_member_) return;
+  ReportQuality();
+  call_.RemoveMember(participant_, has_left_);
+}
+
+void ParticipantSession::ReportQuality() {
+  egress_->SampleQuality(received_bytes_, /*is_final=*/true);
+  const ConnectionQuality& quality = egress_->GetMeter().GetTotal();
+  spdlog::info(
+      "connection_ended call_id={} participant_id={} identity={:?} duration_ms={} downlink_loss={:.3f} "
+      "uplink_loss={:.3f} max_round_trip_ms={} freeze_count={} freeze_ms={}",
+      call_.GetCallId(), ToInteger(participant_.id), participant_.identity, ToMilliseconds(quality.duration),
+      quality.GetDownlinkLoss().value_or(0), quality.GetUplinkLoss().value_or(0),
+      ToMilliseconds(quality.max_round_trip), quality.freeze_count, ToMilliseconds(quality.freeze_duration));
+  if (context_.history == nullptr) return;
+  context_.history->AddConnection(call_.GetCallId(),
+                                  {context_.scheduler.GetWallTime(), participant_.id, participant_.generation,
+                                   participant_.identity, participant_.edge_node.id, quality});
 }
 
 Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handover) {
@@ -30,6 +51,8 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
   is_handover_pending_ = is_handover;
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
   if (is_handover) egress_->DisablePrefetch();
+  if (!is_handover)
+    egress_->GetMeter().SetStartHistogram(participant_.generation > 1 ? kResumeHistogram : kJoinHistogram);
   is_member_ = call_.AddMember(participant_, *this, is_handover);
   if (is_member_) return kOk;
   return Error{ErrorCode::kConflict,
@@ -104,6 +127,10 @@ Status ParticipantSession::RunWhenAdmitted(std::function<void()> request) {
 }
 
 void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overview) {
+  const auto is_other = [this](const Participant& publisher) { return publisher.id != participant_.id; };
+  if (!std::exchange(has_overview_, true) && participant_.generation == 1 &&
+      std::ranges::none_of(call_.GetState().publishers, is_other))
+    egress_->GetMeter().SetStartHistogram({});
   observer_.HandleCallOverview(overview);
   if (std::exchange(needs_unmute_notice_, false)) observer_.HandleMutedKinds(muted_kinds_);
   for (const auto& request : std::exchange(waiting_requests_, {})) request();
@@ -183,7 +210,11 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   received.frame->epoch = Epoch{participant_.generation};
+  received_bytes_ += std::ssize(received.frame->payload);
   if (source.video_ingress) {
+    if (++received_video_frame_count_ % kFramesPerDelaySample == 0)
+      received.frame->ingress_time =
+          context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - received.arrival_time);
     source.video_ingress->HandleFrame(received.layer_index, received.frame, received.arrival_time,
                                       received.initial_delay);
   } else if (!are_sources_hidden_) {

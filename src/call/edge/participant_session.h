@@ -77,7 +77,9 @@ class ParticipantSession final : private EdgeCall::Member {
   void HandleSettingsChange() override;
   ParticipantObserver& GetObserver() override { return observer_; }
   SubscriberDescription DescribeDelivery() const override { return egress_->DescribeDelivery(); }
+  void SampleQuality() override { egress_->SampleQuality(std::exchange(received_bytes_, 0), false); }
 
+  void ReportQuality();
   bool IsPublished(const Source& source) const {
     return source.is_enabled && !muted_kinds_.contains(source.kind);
   }
@@ -102,6 +104,9 @@ class ParticipantSession final : private EdgeCall::Member {
   MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
   FrameRateLimiter frame_limiter_;
+  int64_t received_bytes_ = 0;  // Since the last sample.
+  uint32_t received_video_frame_count_ = 0;
+  bool has_overview_ = false;
   std::unique_ptr<VideoEgress> egress_;
   Registration audio_listener_;
   CallbackGuard guard_;

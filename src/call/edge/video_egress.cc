@@ -54,7 +54,8 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
                 if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
                 HandleSentTiles(call_.GetTiles(frame));
               },
-              call.GetCallId()},
+              call.GetCallId(),
+              QualityMeter(context, [this](TimelineEventType type, std::optional<SourceId> source, std::string detail) { call_.AddTimelineEvent(type, viewer_, source, std::move(detail)); })},
       prefetcher_(context.scheduler, context.router),
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
@@ -114,6 +115,7 @@ void VideoEgress::HandleEstimateChange() {
 }
 
 void VideoEgress::HandleKeyframeRequest(int track_index) {
+  client_.meter.RecordKeyframeRequest();
   const auto slot = std::ranges::find(slots_, track_index, &VideoSlot::GetTrackIndex);
   if (slot != slots_.end()) slot->HandleKeyframeRequest();
 }
@@ -229,9 +231,21 @@ SubscriberDescription VideoEgress::DescribeDelivery() const {
     description.slots.push_back(
         {decision->request.source, decision->request.height, decision->mode, decision->reason,
          decision->option ? std::optional(option.location.origin.id) : std::nullopt, option.source,
-         option.layer_index, option.rendition, option.height, option.frame_rate, option.rate.GetKbps()});
+         option.layer_index, option.rendition, option.height, option.frame_rate, option.rate.GetKbps(),
+         slot.GetMeter().frame_rate, slot.GetMeter().rate_kbps});
   }
+  description.recent_quality = client_.meter.GetRecent();
+  description.total_quality = client_.meter.GetTotal();
   return description;
+}
+
+void VideoEgress::SampleQuality(int64_t received_bytes, bool is_final) {
+  for (VideoSlot& slot : slots_) {
+    if (is_final && slot.GetDecision() && slot.GetDecision()->option)
+      client_.meter.EndPause(slot.GetMeter(), *slot.GetDecision()->option, /*has_frame=*/false);
+    client_.meter.SampleSlot(slot.GetMeter());
+  }
+  client_.meter.FinishSample(client_.connection.GetPathStatistics(), received_bytes);
 }
 
 void VideoEgress::SendSlots() {

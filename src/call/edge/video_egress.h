@@ -40,6 +40,9 @@ class VideoEgress {
   // Call when the call's sources or renditions have changed.
   void UpdateSlots();
   SubscriberDescription DescribeDelivery() const;
+  QualityMeter& GetMeter() { return client_.meter; }
+  // Ends a sampling interval of the meter. With `is_final`, a freeze in progress counts too.
+  void SampleQuality(int64_t received_bytes, bool is_final);
 
  private:
   DataRate GetAvailableRate() const;

@@ -60,7 +60,7 @@ struct Viewer {
 
   RecordingConnection connection;
   ParticipantObserver observer;
-  VideoSlot::Client client{connection, observer};
+  VideoSlot::Client client{.connection = connection, .observer = observer, .meter = {context, [](auto&&...) {}}};
   VideoSlot slot;
   uint16_t requested_height;
 };

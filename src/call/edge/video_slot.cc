@@ -25,6 +25,11 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
                               bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
   position_ = nullptr;
+  if (previous && previous->option &&
+      !(decision && decision->option && decision->option->source == source_)) {
+    client_.meter.EndPause(meter_, *previous->option, /*has_frame=*/false);
+    meter_.last_frame_time = Timestamp::min();
+  }
   const bool is_overflowing = switcher_ && previous->option->rate > budget &&
                               (!decision || !decision->option ||
                                decision->option->location.stream_id != previous->option->location.stream_id);
@@ -100,11 +105,20 @@ bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
   return older_tiles.empty();
 }
 
+void VideoSlot::MeasureFrame(const Frame& frame, Timestamp now) {
+  if (meter_.IsAfterPause(now)) client_.meter.EndPause(meter_, *decision_->option, /*has_frame=*/true);
+  meter_.AddFrame(frame, now);
+  if (frame.ingress_time && switcher_->GetReplayShift() == TimeDelta())
+    client_.meter.RecordForwardDelay(*frame.ingress_time);
+}
+
 void VideoSlot::SendFrame(const FramePointer& frame) {
+  const Timestamp now = context_.scheduler.GetNow();
+  MeasureFrame(*frame, now);
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);
   const FramePosition playback_position{frame->position.generation,
                                         frame->position.capture_time + switcher_->GetReplayShift()};
-  const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, context_.scheduler.GetNow());
+  const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, now);
   if (tick.has_new_offset)
     client_.observer.HandleSlotTiming({GetMid(), source_, playback_position, tick.rtp_timestamp});
   if (position_ == nullptr) position_ = &client_.positions[source_];

@@ -3,6 +3,7 @@
 #include "call/edge/edge_context.h"
 #include "call/edge/join_request.h"
 #include "call/edge/participant_observer.h"
+#include "call/edge/quality_meter.h"
 #include "call/edge/shown_tiles.h"
 #include "media/policy/delivery_decision.h"
 #include "pipeline/forwarding/slot_clock.h"
@@ -23,6 +24,7 @@ class VideoSlot {
     SourcePositions positions;
     std::function<void(const FramePointer&)> on_composite_frame;
     CallId call_id;
+    QualityMeter meter;
     ShownTiles shown_tiles;
     // When the link will have carried the replayed frames.
     Timestamp replay_end_time;
@@ -47,12 +49,15 @@ class VideoSlot {
   void StopStream() { switcher_.reset(); }
 
   const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
+  SlotMeter& GetMeter() { return meter_; }
+  const SlotMeter& GetMeter() const { return meter_; }
   int GetTrackIndex() const { return track_index_; }
   const std::string& GetMid() const { return client_.connection.GetParameters().tracks[track_index_].mid; }
 
  private:
   void ApplyTarget();
   bool AdmitCompositeKeyframe(const Frame& frame);
+  void MeasureFrame(const Frame& frame, Timestamp now);
   void SendFrame(const FramePointer& frame);
 
   std::optional<DeliveryDecision> decision_;
@@ -67,6 +72,7 @@ class VideoSlot {
   // The source that `switcher_` delivers.
   SourceId source_;
   std::optional<StreamSwitcher> switcher_;
+  SlotMeter meter_;
   SlotClock clock_;
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};

@@ -4,7 +4,6 @@
 #include <variant>
 
 #include "call/protocol/call_settings.h"
-#include "call/protocol/call_timeline.h"
 #include "cluster/membership/message.h"
 
 namespace ronde {
@@ -45,14 +44,13 @@ struct EdgeReport {
   Epoch settings_version{};
   // Sent with `previous_state`.
   std::optional<CallSettings> previous_settings;
-  // Both are repeated until a controller has acknowledged them.
+  // Repeated until a controller has acknowledged them.
   std::vector<Departure> departures;
-  std::vector<TimelineEvent> events;
   // A client is connected whose handover is not committed. It needs the call's state, and is not listed.
   bool has_pending_handover = false;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, events, has_pending_handover)
+                  settings_version, previous_settings, departures, has_pending_handover)
 };
 
 struct CallStateUpdate {

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
-#include <vector>
 
 #include "media/model/source.h"
 
@@ -23,6 +20,9 @@ enum class TimelineEventType : uint8_t {
   kRenditionMoved,
   kRenditionRefused,
   kRenditionStopped,
+  kLinkDegraded,
+  kLinkRecovered,
+  kVideoFroze,
 };
 
 std::string_view GetName(TimelineEventType type);
@@ -35,24 +35,10 @@ struct TimelineEvent {
   std::string identity;  // Of the subscriber or of the participant who resumed. Otherwise empty.
   std::optional<SourceId> source;
   std::string detail;
+  std::string source_identity;  // Empty if it is unknown.
 
   auto operator<=>(const TimelineEvent&) const = default;
-  RONDE_SERIALIZE(time, type, node_id, identity, source, detail)
-};
-
-// The newest events of each type, so that a flood of downgrades does not displace a failover. An event that
-// is added twice is kept once.
-class CallTimeline {
- public:
-  explicit CallTimeline(size_t capacity_per_type) : capacity_per_type_(capacity_per_type) {}
-
-  void AddEvent(TimelineEvent event);
-  // In order of time.
-  std::vector<TimelineEvent> ListEvents() const;
-
- private:
-  size_t capacity_per_type_;
-  std::map<TimelineEventType, std::set<TimelineEvent>> events_by_type_;
+  RONDE_SERIALIZE(time, type, node_id, identity, source, detail, source_identity)
 };
 
 }  // namespace ronde

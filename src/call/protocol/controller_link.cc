@@ -15,7 +15,6 @@ constexpr TimeDelta kRetryDelay = 30ms;
 constexpr TimeDelta kSpacingPerParticipant = 200us;
 // While no controller answers. A departure beyond it is noticed by timeout.
 constexpr size_t kMaxDepartureCount = 1000;
-constexpr size_t kTimelineCapacityPerType = 20;
 
 }  // namespace
 
@@ -31,8 +30,6 @@ ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& 
       membership_(membership),
       callbacks_(std::move(callbacks)),
       controller_(SelectController(membership, call_id_)),
-      timeline_(kTimelineCapacityPerType),
-      unreported_events_(kTimelineCapacityPerType),
       report_timer_(scheduler, [this] { SendReport(); }) {}
 
 void ControllerLink::ScheduleReport() {
@@ -84,13 +81,6 @@ void ControllerLink::AddDeparture(Departure departure) {
   ScheduleReport();
 }
 
-void ControllerLink::AddTimelineEvent(const TimelineEvent& event) {
-  spdlog::info("{} call_id={} identity={:?} source={} {}", GetName(event.type), call_id_, event.identity,
-               event.source ? event.source->ToString() : "-", event.detail);
-  timeline_.AddEvent(event);
-  unreported_events_.AddEvent(event);
-}
-
 void ControllerLink::SendReport() {
   const Timestamp now = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
@@ -105,8 +95,6 @@ void ControllerLink::SendReport() {
   report.settings_version = settings_.version;
   report.departures = departures_;
   reported_departure_count_ = departures_.size();
-  report.events = (is_attached_ ? unreported_events_ : timeline_).ListEvents();
-  unreported_events_ = CallTimeline(kTimelineCapacityPerType);
   has_changes_ = false;
   is_in_flight_ = true;
   earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));

@@ -37,8 +37,6 @@ class ControllerLink {
   // if it is empty, was a local participant.
   bool ApplyNotice(const CallSettings& settings, const std::string& identity);
   void AddDeparture(Departure departure);
-  // The event goes with the next report, and causes none.
-  void AddTimelineEvent(const TimelineEvent& event);
 
   const CallState& GetState() const { return state_; }
   // Empty until the controller has answered.
@@ -60,9 +58,6 @@ class ControllerLink {
   CallSettings settings_;
   std::vector<Departure> departures_;
   size_t reported_departure_count_ = 0;
-  // A new controller gets all of `timeline_`, so the timeline outlives its predecessor.
-  CallTimeline timeline_;
-  CallTimeline unreported_events_;
   bool has_changes_ = false;
   bool has_participants_ = false;  // As last reported.
   bool is_in_flight_ = false;

@@ -3,7 +3,7 @@
 // What the node that answers an API request asks of controllers and edges.
 
 #include "call/protocol/call_settings.h"
-#include "call/protocol/call_timeline.h"
+#include "call/protocol/connection_quality.h"
 #include "cluster/membership/message.h"
 
 namespace ronde {
@@ -31,11 +31,10 @@ struct CallDescription {
   // One page, in order of identity.
   std::vector<Participant> participants;
   bool has_more_participants = false;
-  std::vector<TimelineEvent> timeline;
   CallSettings settings;
 
   RONDE_SERIALIZE(summary, active_speaker, publishers, renditions, participants, has_more_participants,
-                  timeline, settings)
+                  settings)
 };
 
 struct DescribeCallRequest {
@@ -45,9 +44,9 @@ struct DescribeCallRequest {
   CallId call_id;
   std::string start_after;  // An identity.
   uint32_t participant_limit = 0;
-  bool needs_timeline = false;
+  std::string identity;  // If not empty, the page has only this one.
 
-  RONDE_SERIALIZE(call_id, start_after, participant_limit, needs_timeline)
+  RONDE_SERIALIZE(call_id, start_after, participant_limit, identity)
 };
 
 struct SettingsOutcome {
@@ -87,16 +86,21 @@ struct SlotDescription {
   uint16_t height = 0;
   double frame_rate = 0;
   int64_t rate_kbps = 0;
+  // What was sent in the last sampling interval.
+  double measured_frame_rate = 0;
+  int64_t measured_rate_kbps = 0;
 
   RONDE_SERIALIZE(source, requested_height, mode, reason, origin_node, sent_source, layer_index, rendition,
-                  height, frame_rate, rate_kbps)
+                  height, frame_rate, rate_kbps, measured_frame_rate, measured_rate_kbps)
 };
 
 struct SubscriberDescription {
   int64_t downlink_estimate_kbps = 0;
   std::vector<SlotDescription> slots;
+  ConnectionQuality recent_quality;
+  ConnectionQuality total_quality;
 
-  RONDE_SERIALIZE(downlink_estimate_kbps, slots)
+  RONDE_SERIALIZE(downlink_estimate_kbps, slots, recent_quality, total_quality)
 };
 
 struct DescribeSubscribersRequest {

@@ -3,7 +3,6 @@
 #include "gateway/api/json_conversion.h"
 
 namespace ronde {
-namespace {
 
 namespace json = boost::json;
 
@@ -12,60 +11,12 @@ json::value GetNextStartAfter(const CallDescription& description) {
                                            : json::value();
 }
 
-// Null for the composite, and for a participant who is no longer known.
-json::value FindIdentity(const CallDescription& description, std::optional<SourceId> source) {
-  for (const auto* participants : {&description.publishers, &description.participants}) {
-    const auto owner =
-        std::ranges::find(*participants, source.value_or(kCompositeSource).participant_id, &Participant::id);
-    if (owner != participants->end()) return json::value(owner->identity);
-  }
-  return nullptr;
-}
-
 json::object ConvertParticipant(const Participant& participant) {
   return {{"participant_id", ToInteger(participant.id)},
           {"identity", participant.identity},
           {"name", participant.name},
           {"node_id", ToInteger(participant.edge_node.id)}};
 }
-
-json::object ConvertRendition(const RenditionStatus& status) {
-  return {{"rendition", status.key.ToString()},
-          {"node_id", status.location ? json::value(ToInteger(status.location->origin.id)) : json::value()},
-          {"epoch", status.location ? json::value(ToInteger(status.location->epoch)) : json::value()},
-          {"refusal", status.location ? json::value() : json::value(GetName(status.refusal))}};
-}
-
-json::object ConvertSlot(const CallDescription& description, const SlotDescription& slot) {
-  json::value stream;
-  if (slot.origin_node) {
-    stream = {{"source", slot.sent_source.ToString()},
-              {"origin_node", ToInteger(*slot.origin_node)},
-              {"layer_index", ToNullable(slot.layer_index)},
-              {"rendition", slot.rendition ? json::value(slot.rendition->ToString()) : json::value()},
-              {"height", slot.height},
-              {"frame_rate", slot.frame_rate},
-              {"rate_kbps", slot.rate_kbps}};
-  }
-  return {{"source", slot.source.ToString()},
-          {"source_identity", FindIdentity(description, slot.source)},
-          {"requested_height", slot.requested_height},
-          {"mode", GetName(slot.mode)},
-          {"reason", GetName(slot.reason)},
-          {"stream", std::move(stream)}};
-}
-
-json::object ConvertEvent(const CallDescription& description, const TimelineEvent& event) {
-  return {{"time_us", ToMicroseconds(event.time)},
-          {"type", GetName(event.type)},
-          {"node_id", ToInteger(event.node_id)},
-          {"identity", event.identity.empty() ? json::value() : json::value(event.identity)},
-          {"source", event.source ? json::value(event.source->ToString()) : json::value()},
-          {"source_identity", FindIdentity(description, event.source)},
-          {"detail", event.detail}};
-}
-
-}  // namespace
 
 json::object ToJson(const CallSummary& summary) {
   return {{"call_id", summary.call_id},
@@ -119,33 +70,6 @@ json::object ToParticipantPageJson(const CallDescription& description, WallTime 
   return {{"participants", ToJsonArray(description.participants, convert)},
           {"participant_count", description.summary.participant_count},
           {"next_start_after", GetNextStartAfter(description)}};
-}
-
-json::object ToExplanationJson(const CallDescription& description,
-                               const DescribeSubscribersRequest::Response& subscribers,
-                               const std::set<NodeId>& unreachable_nodes) {
-  const auto convert = [&](const Participant& participant) {
-    json::object fields = ConvertParticipant(participant);
-    const auto entry = subscribers.find(participant.id);
-    const bool is_connected = entry != subscribers.end();
-    const std::string_view absent_state =
-        unreachable_nodes.contains(participant.edge_node.id) ? "unreachable" : "reconnecting";
-    fields["state"] = is_connected ? "connected" : absent_state;
-    fields["downlink_estimate_kbps"] =
-        is_connected ? json::value(entry->second.downlink_estimate_kbps) : json::value();
-    fields["slots"] =
-        is_connected ? ToJsonArray(entry->second.slots, std::bind_front(ConvertSlot, std::cref(description)))
-                     : json::array();
-    return fields;
-  };
-  return {
-      {"call", ToJson(description.summary)},
-      {"renditions", ToJsonArray(description.renditions, ConvertRendition)},
-      {"subscribers", ToJsonArray(description.participants, convert)},
-      {"timeline", ToJsonArray(description.timeline, std::bind_front(ConvertEvent, std::cref(description)))},
-      {"next_start_after", GetNextStartAfter(description)},
-      {"is_complete", unreachable_nodes.empty()},
-      {"unreachable_nodes", ToIdArray(unreachable_nodes)}};
 }
 
 }  // namespace ronde

@@ -16,8 +16,8 @@ boost::json::object ToCallJson(const CallId& call_id, const CallSummary* summary
 boost::json::array ToJson(const std::set<SourceKind>& kinds);
 
 boost::json::object ToParticipantPageJson(const CallDescription& description, WallTime now);
-boost::json::object ToExplanationJson(const CallDescription& description,
-                                      const DescribeSubscribersRequest::Response& subscribers,
-                                      const std::set<NodeId>& unreachable_nodes);
+// The fields that every listing of participants has.
+boost::json::object ConvertParticipant(const Participant& participant);
+boost::json::value GetNextStartAfter(const CallDescription& description);
 
 }  // namespace ronde

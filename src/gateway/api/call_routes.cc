@@ -6,6 +6,7 @@
 
 #include "call/protocol/controller_link.h"
 #include "gateway/api/call_json.h"
+#include "gateway/api/explanation_json.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/page_query.h"
 
@@ -44,6 +45,7 @@ CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings
     : context_(context),
       settings_store_(settings_store),
       recording_service_(recording_service),
+      survey_(survey),
       settings_publisher_(context, settings_store, survey),
       tasks_(context.scheduler) {}
 
@@ -99,14 +101,6 @@ Task<Result<CallDescription>> CallRoutes::DescribeCall(DescribeCallRequest reque
   co_return CallDescription{.summary = {request.call_id}, .settings = *settings};
 }
 
-Task<Result<CallDescription>> CallRoutes::DescribePage(ApiRequest request, bool needs_timeline) {
-  const Result<PageQuery> query = ParsePageQuery(request);
-  if (!query) co_return query.GetError();
-  const DescribeCallRequest page_request{request.path_parameters.at("id"), query->start_after,
-                                         static_cast<uint32_t>(query->limit), needs_timeline};
-  co_return co_await DescribeCall(page_request);
-}
-
 CallRoutes::Response CallRoutes::GetCall(ApiRequest request) {
   const DescribeCallRequest describe_request{request.path_parameters.at("id")};
   const Result<CallDescription> description = co_await DescribeCall(describe_request);
@@ -115,17 +109,34 @@ CallRoutes::Response CallRoutes::GetCall(ApiRequest request) {
 }
 
 CallRoutes::Response CallRoutes::ListParticipants(ApiRequest request) {
-  const Result<CallDescription> description = co_await DescribePage(request, false);
+  const Result<PageQuery> query = ParsePageQuery(request);
+  if (!query) co_return query.GetError();
+  const DescribeCallRequest page_request{request.path_parameters.at("id"), query->start_after,
+                                         static_cast<uint32_t>(query->limit)};
+  const Result<CallDescription> description = co_await DescribeCall(page_request);
   if (!description) co_return description.GetError();
   co_return ToParticipantPageJson(*description, context_.scheduler.GetWallTime());
 }
 
 CallRoutes::Response CallRoutes::ExplainCall(ApiRequest request) {
-  const Result<CallDescription> description = co_await DescribePage(request, true);
+  const Result<PageQuery> query = ParsePageQuery(request, "identity");
+  if (!query) co_return query.GetError();
+  const DescribeCallRequest page_request{request.path_parameters.at("id"), query->start_after,
+                                         static_cast<uint32_t>(query->limit),
+                                         request.query_parameters["identity"]};
+  if (const Status status = ValidateCallId(page_request.call_id); !status) co_return status.GetError();
+  Channel<Survey> surveys;
+  survey_.CollectRecords({page_request.call_id, page_request.identity}, surveys.CreateCallback());
+  Result<CallDescription> description = co_await DescribeCall(page_request);
+  const Survey survey = co_await surveys.Receive();
+  const bool has_records = !survey.records.events.empty() || !survey.records.connections.empty();
+  if (!description && description.GetError().code == ErrorCode::kNotFound && has_records)
+    description = CallDescription{.summary = {page_request.call_id}};
   if (!description) co_return description.GetError();
-  if (!IsActive(*description)) {
-    co_return Error{ErrorCode::kConflict,
-                    fmt::format("call_id={} has no participants", description->summary.call_id)};
+  if (!IsActive(*description) && !has_records) {
+    co_return Error{
+        ErrorCode::kConflict,
+        fmt::format("call_id={} has no participants, and no node remembers any", page_request.call_id)};
   }
   std::map<NodeId, std::vector<ParticipantId>> participant_ids_by_edge;
   for (const Participant& participant : description->participants)
@@ -140,7 +151,7 @@ CallRoutes::Response CallRoutes::ExplainCall(ApiRequest request) {
         });
   }
   DescribeSubscribersRequest::Response subscribers;
-  std::set<NodeId> unreachable_nodes;
+  std::set<NodeId> unreachable_nodes(survey.unreachable_nodes.begin(), survey.unreachable_nodes.end());
   for (size_t index = 0; index < participant_ids_by_edge.size(); ++index) {
     Answer answer = co_await answers.Receive();
     if (answer.second) {
@@ -149,7 +160,7 @@ CallRoutes::Response CallRoutes::ExplainCall(ApiRequest request) {
       unreachable_nodes.insert(answer.first);
     }
   }
-  co_return ToExplanationJson(*description, subscribers, unreachable_nodes);
+  co_return ToExplanationJson(*description, subscribers, survey.records, unreachable_nodes);
 }
 
 CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiRequest api_request) {

@@ -26,7 +26,6 @@ class CallRoutes {
   Task<Result<typename Request::Response>> CallController(Request request);
   // Fails with kNotFound if the call has neither participants nor settings.
   Task<Result<CallDescription>> DescribeCall(DescribeCallRequest request);
-  Task<Result<CallDescription>> DescribePage(ApiRequest request, bool needs_timeline);
   Task<Status> StopActiveRecording(CallId call_id);
 
   Response GetCall(ApiRequest request);
@@ -37,6 +36,7 @@ class CallRoutes {
   const ControllerContext context_;
   SettingsStore& settings_store_;
   RecordingService& recording_service_;
+  ClusterSurvey& survey_;
   SettingsPublisher settings_publisher_;
   TaskSet tasks_;
 };

@@ -25,6 +25,7 @@ void MergeSurvey(Survey& total, Survey part) {
   std::ranges::move(part.nodes, std::back_inserter(total.nodes));
   std::ranges::move(part.calls, std::back_inserter(total.calls));
   std::ranges::copy(part.unreachable_nodes, std::back_inserter(total.unreachable_nodes));
+  total.records.Merge(std::move(part.records));
   total.was_connected |= part.was_connected;
   if (part.last_call_id && (!total.last_call_id || *part.last_call_id < *total.last_call_id))
     total.last_call_id = std::move(part.last_call_id);
@@ -69,6 +70,12 @@ void ClusterSurvey::BroadcastNotice(std::vector<NodeId> node_ids, const CallSett
   Collect({.node_ids = std::move(node_ids), .notice = notice}, group_size, std::move(callback));
 }
 
+void ClusterSurvey::CollectRecords(const CallRecordQuery& query, Callback callback) {
+  SurveyRequest request{.record_query = query};
+  std::ranges::transform(context_.membership.GetLiveNodes(), std::back_inserter(request.node_ids), GetNodeId);
+  Collect(request, SelectGroupSize(request.node_ids.size()), std::move(callback));
+}
+
 void ClusterSurvey::CollectCalls(const CallId& start_after, size_t limit, Callback callback) {
   const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
   SurveyRequest request{{}, start_after, EstimateCallsPerNode(limit, nodes.size())};
@@ -91,7 +98,11 @@ void ClusterSurvey::Collect(const SurveyRequest& request, size_t group_size, Cal
       Collection{{}, (node_ids.size() + group_size - 1) / group_size, std::move(callback)});
   for (size_t offset = 0; offset < node_ids.size(); offset += group_size) {
     const auto group = node_ids.subspan(offset, std::min(group_size, node_ids.size() - offset));
-    CollectGroup({{group.begin(), group.end()}, request.start_after, request.calls_per_node, request.notice},
+    CollectGroup({{group.begin(), group.end()},
+                  request.start_after,
+                  request.calls_per_node,
+                  request.notice,
+                  request.record_query},
                  [collection](Survey part) {
                    MergeSurvey(collection->survey, std::move(part));
                    if (--collection->pending_count > 0) return;
@@ -113,6 +124,7 @@ void ClusterSurvey::CollectGroup(const SurveyRequest& request, const Callback& c
 }
 
 Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
+  if (request.record_query) return {.records = sources_.find_records(*request.record_query)};
   if (request.notice) return {.was_connected = sources_.apply_notice(*request.notice)};
   if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
   Survey survey{.calls = sources_.list_calls(request.start_after, request.calls_per_node + 1)};

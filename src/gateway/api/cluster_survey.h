@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "call/controller/controller_context.h"
+#include "call/protocol/call_records.h"
 #include "call/protocol/inspection_messages.h"
 
 namespace ronde {
@@ -33,8 +34,9 @@ struct Survey {
   std::optional<CallId> last_call_id;
   std::vector<NodeId> unreachable_nodes;
   bool was_connected = false;  // For a notice: as in SettingsOutcome.
+  CallRecords records;
 
-  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected)
+  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected, records)
 };
 
 struct SurveyRequest {
@@ -46,8 +48,10 @@ struct SurveyRequest {
   uint32_t calls_per_node = 0;  // Zero asks for `Survey::nodes` instead of calls.
   // If present, each node applies it to its own participants instead.
   std::optional<CallSettingsNotice> notice;
+  // If present, it asks for `Survey::records` instead.
+  std::optional<CallRecordQuery> record_query;
 
-  RONDE_SERIALIZE(node_ids, start_after, calls_per_node, notice)
+  RONDE_SERIALIZE(node_ids, start_after, calls_per_node, notice, record_query)
 };
 
 // Collects from many nodes through a tree of two levels, so that no node sends more than about twice the
@@ -60,12 +64,14 @@ class ClusterSurvey {
     std::function<std::vector<CallSummary>(const CallId& start_after, size_t max_count)> list_calls;
     // Returns the value for `Survey::was_connected`.
     std::function<bool(const CallSettingsNotice&)> apply_notice;
+    std::function<CallRecords(const CallRecordQuery&)> find_records;
   };
 
   ClusterSurvey(const ControllerContext& context, Sources sources);
 
   void CollectNodes(std::vector<NodeId> node_ids, Callback callback);
   void BroadcastNotice(std::vector<NodeId> node_ids, const CallSettingsNotice& notice, Callback callback);
+  void CollectRecords(const CallRecordQuery& query, Callback callback);
   // Returns up to `limit` calls of all live nodes. With very uneven IDs, it may return fewer although more
   // follow.
   void CollectCalls(const CallId& start_after, size_t limit, Callback callback);

@@ -25,6 +25,21 @@ void MetricsPage::AddCounter(std::string_view name, double value) {
   AddSample("counter", fmt::format("{}_total", name), value, {});
 }
 
+void MetricsPage::AddHistogram(std::string_view name, const Histogram& histogram) {
+  using Seconds = std::chrono::duration<double>;
+  text_ += fmt::format("# TYPE ronde_{}_seconds histogram\n", name);
+  uint64_t count = 0;
+  for (size_t index = 0; index < histogram.bucket_counts.size(); ++index) {
+    count += histogram.bucket_counts[index];
+    const std::string bound = index < Histogram::kUpperBounds.size()
+                                  ? fmt::to_string(Seconds(Histogram::kUpperBounds[index]).count())
+                                  : "+Inf";
+    text_ += fmt::format("ronde_{}_seconds_bucket{{le=\"{}\"}} {}\n", name, bound, count);
+  }
+  text_ += fmt::format("ronde_{0}_seconds_sum {1}\nronde_{0}_seconds_count {2}\n", name,
+                       Seconds(histogram.sum).count(), count);
+}
+
 HttpResponse MetricsPage::CreateResponse() const {
   return {.content_type = "text/plain; version=0.0.4", .body = text_};
 }

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/histogram.h"
 #include "base/io/http.h"
 
 namespace ronde {
@@ -18,6 +19,8 @@ class MetricsPage {
   void AddGauge(std::string_view name, double value, const Labels& labels = {});
   // Appends "_total" to `name`.
   void AddCounter(std::string_view name, double value);
+  // Appends "_seconds" to `name`.
+  void AddHistogram(std::string_view name, const Histogram& histogram);
 
   HttpResponse CreateResponse() const;
 

@@ -139,6 +139,10 @@ const RoomConnection::Progress& RoomConnection::PollProgress() {
       if (const RtpChannel* channel = link->connection->FindChannel(kind))
         progress.srtp_indexes[kind] = channel->GetSrtpIndexes();
     }
+    for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
+      if (const RtpChannel* channel = link->connection->FindChannel(kind))
+        progress.path_statistics = channel->GetPathStatistics();
+    }
     link->PostReply([progress = std::move(progress)](RoomConnection& room) { room.progress_ = progress; });
   });
   return progress_;

@@ -26,6 +26,7 @@ class RoomConnection final {
   struct Progress {
     Timestamp last_receive_time;
     SrtpIndexes srtp_indexes;
+    PathStatistics path_statistics;  // Of the video, or else of the audio.
   };
 
   // Nothing is sent without the node's lease: a standby may be sending already, and a room cannot tell two
@@ -41,6 +42,7 @@ class RoomConnection final {
   void ContinueSrtpStreams(const SrtpIndexes& indexes);
   // Returns the state as of the previous call at the latest.
   const Progress& PollProgress();
+  PathStatistics GetPathStatistics() const { return progress_.path_statistics; }
   Timestamp GetLastReceiveTime() const { return progress_.last_receive_time; }
 
   // As in SipMediaConnection. The parameters have no SSRCs.

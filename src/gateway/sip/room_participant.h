@@ -44,6 +44,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleSlots(std::span<const SlotAssignment> slots) override;
 
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }
+  PathStatistics GetPathStatistics() const override { return connection_.GetPathStatistics(); }
   bool IsConnected() const override { return is_started_; }
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;

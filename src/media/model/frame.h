@@ -80,6 +80,9 @@ struct Frame {
 
   uint8_t audio_level = kSilentAudioLevel;
 
+  // On the cluster clock: when the last packet reached the ingress node. Set on a sample of the video frames.
+  std::optional<WallTime> ingress_time;
+
   // An Opus packet, a VP8 frame or VP9 superframe without payload descriptors, an H.264 access unit in Annex
   // B format, or an AV1 temporal unit in the low-overhead format.
   Bytes payload;
@@ -90,7 +93,7 @@ struct Frame {
 
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
-                  is_delayed, audio_level, payload, publish_time)
+                  is_delayed, audio_level, payload, ingress_time, publish_time)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;

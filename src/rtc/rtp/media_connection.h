@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "rtc/rtp/path_meter.h"
 #include "rtc/rtp/rtp_parameters.h"
 
 namespace ronde {
@@ -14,6 +15,8 @@ class MediaConnection {
   // A track index is an index into its `tracks`.
   virtual const RtpParameters& GetParameters() const = 0;
   virtual bool IsConnected() const = 0;
+  // The counts may restart from zero.
+  virtual PathStatistics GetPathStatistics() const { return {}; }
 
   // See RtpSession. They also return false, and send nothing, unless `IsConnected`.
   virtual bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,

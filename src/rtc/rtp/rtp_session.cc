@@ -80,6 +80,7 @@ class RtpSession::Implementation {
   // Parser outputs, kept for their capacity.
   RtcpMessages rtcp_messages;
   TransportFeedback transport_feedback;
+  PathMeter path_meter;
 };
 
 RtpSession::RtpSession(RtpParameters parameters, RtpSessionOptions options, RtpSessionCallbacks callbacks,
@@ -112,10 +113,12 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
   }
   for (const SenderReport& report : messages.sender_reports)
     session.receiver.ReceiveSenderReport(report, arrival_time);
+  session.path_meter.AddPeerReports(messages.report_blocks);
   for (const ReportBlock& block : messages.report_blocks) {
     std::optional<RoundTripSample> round_trip;
     if (const auto sample = session.sender.HandleReportBlock(block, arrival_time)) {
       session.round_trip.from_reports = sample;
+      session.path_meter.SetRoundTrip(*sample);
       round_trip = {arrival_time - *sample - TimeDelta(1s) * block.delay_since_sender_report / 65536,
                     *sample};
     }
@@ -205,6 +208,8 @@ std::optional<TimeDelta> RtpSession::GetRoundTripTime() const {
   return implementation_->round_trip.from_reports;
 }
 
+PathStatistics RtpSession::GetPathStatistics() const { return implementation_->path_meter.GetStatistics(); }
+
 std::optional<Timestamp> RtpSession::GetNextDeadline() const {
   const Implementation& session = *implementation_;
   return GetEarlierDeadline(
@@ -219,7 +224,9 @@ void RtpSession::HandleTimeout(Timestamp now) {
   if (is_report_due) {
     session.report_deadline = now + kReportInterval;
     session.sender.WriteSenderReports(now);
-    session.rtcp_writer.AddReportBlocks(session.receiver.CreateReportBlocks(now));
+    std::vector<ReportBlock> blocks = session.receiver.CreateReportBlocks(now);
+    session.path_meter.AddOwnReports(blocks);
+    session.rtcp_writer.AddReportBlocks(std::move(blocks));
   }
   session.receiver.HandleTimeout(now, session.rtcp_writer);
   // Pending feedback shares the datagram of a report.

@@ -11,6 +11,7 @@
 #include "rtc/rtp/outgoing_frame.h"
 #include "rtc/rtp/packet_result.h"
 #include "rtc/rtp/packet_sink.h"
+#include "rtc/rtp/path_meter.h"
 #include "rtc/rtp/received_frame.h"
 #include "rtc/rtp/round_trip_sample.h"
 #include "rtc/rtp/rtp_parameters.h"
@@ -113,6 +114,9 @@ class RtpSession {
 
   // From receiver reports; absent until the peer has answered a sender report.
   std::optional<TimeDelta> GetRoundTripTime() const;
+
+  // Any thread may call this.
+  PathStatistics GetPathStatistics() const;
 
   // Takes constant time.
   std::optional<Timestamp> GetNextDeadline() const;

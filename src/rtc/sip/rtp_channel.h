@@ -81,6 +81,7 @@ class RtpChannel : private PacketSink {
   bool RequestKeyframe();
   // See RtpSession. Requires a session.
   void SendPadding(int packet_count, size_t ip_size, uint32_t probe_id);
+  PathStatistics GetPathStatistics() const { return session_->GetPathStatistics(); }
   void DiscardHistory() { session_->DiscardHistory(kSendTrack); }
   void SetPacingRate(DataRate rate);
 

@@ -309,6 +309,10 @@ const RtpParameters& PeerConnection::GetParameters() const {
 
 bool PeerConnection::IsConnected() const { return implementation_->IsConnected(); }
 
+PathStatistics PeerConnection::GetPathStatistics() const {
+  return implementation_->GetRtpSession().GetPathStatistics();
+}
+
 Timestamp PeerConnection::GetLastReceiveTime() const { return implementation_->GetLastReceiveTime(); }
 
 std::optional<TimeDelta> PeerConnection::GetRoundTripTime() const {

@@ -72,6 +72,8 @@ class PeerConnection final : public MediaConnection {
   const RtpParameters& GetParameters() const override;
 
   bool IsConnected() const override;
+  // Any thread may call this.
+  PathStatistics GetPathStatistics() const override;
   // The arrival time of the latest authenticated packet, or the creation time before the first.
   Timestamp GetLastReceiveTime() const;
   std::optional<TimeDelta> GetRoundTripTime() const;

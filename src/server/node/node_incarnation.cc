@@ -48,6 +48,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                  std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
+      call_history_(cluster_clock, messenger, membership,
+                    std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
                           membership, environment.counters, config.recording_retention}),
@@ -60,15 +62,17 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     : std::make_unique<WebhookService>(
                           ControllerContext{cluster_clock, messenger, membership, environment.counters},
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
-      controller_service_({cluster_clock, messenger, membership, environment.counters}, recording_service_,
-                          membership.GetMetadataStore(), webhooks_.get()),
+      controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_},
+                          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
-      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement},
+      edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
+             &call_history_},
             environment.webrtc_transport, keys.token_key, config.turn),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
-                       std::bind_front(&NodeIncarnation::ApplyNotice, this)}),
+                       std::bind_front(&NodeIncarnation::ApplyNotice, this),
+                       std::bind_front(&CallHistory::FindRecords, &call_history_)}),
       cluster_routes_({cluster_clock, messenger, membership, environment.counters}, cluster_survey_,
                       membership.GetMetadataStore()),
       call_routes_({cluster_clock, messenger, membership, environment.counters},
@@ -105,6 +109,14 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
         responder(status ? MakeJsonResponse({{"ready", true}}) : MakeErrorResponse(status.GetError()));
       },
       HttpRouter::Access::kPublic);
+}
+
+std::vector<CallId> NodeIncarnation::ListServedCalls() const {
+  std::vector<CallId> call_ids;
+  // A node that is drained has not failed.
+  if (drain_.IsStarted()) return call_ids;
+  for (const auto& [call_id, call] : edge_.GetCalls()) call_ids.push_back(call_id);
+  return call_ids;
 }
 
 bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice) {

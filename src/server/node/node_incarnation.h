@@ -5,6 +5,7 @@
 
 #include "call/controller/controller_service.h"
 #include "call/edge/edge_service.h"
+#include "call/protocol/call_history.h"
 #include "cluster/membership/membership_agent.h"
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
@@ -36,11 +37,13 @@ class NodeIncarnation {
 
  private:
   boost::json::value DescribeNode() const;
+  std::vector<CallId> ListServedCalls() const;
   bool ApplyNotice(const CallSettingsNotice& notice);
   NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;
   Membership& membership_;
+  CallHistory call_history_;
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;

@@ -54,6 +54,8 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
   for (const char* name : kAlertCounterNames) environment.counters.GetCounter(name);
   for (const auto& [name, value] : environment.counters.GetValues())
     page.AddCounter(name, static_cast<double>(value));
+  for (const std::string_view name : {kJoinHistogram, kResumeHistogram, kForwardDelayHistogram})
+    page.AddHistogram(name, environment.counters.GetHistogram(name));
   return page.CreateResponse();
 }
 

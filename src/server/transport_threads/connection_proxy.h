@@ -15,6 +15,9 @@ class ConnectionProxy final : public MediaConnection {
 
   const RtpParameters& GetParameters() const override { return parameters_; }
   bool IsConnected() const override { return thread_ != nullptr; }
+  PathStatistics GetPathStatistics() const override {
+    return IsConnected() ? connection_->GetPathStatistics() : PathStatistics();
+  }
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;
   bool RequestKeyframe(int track_index, int layer_index) override;

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/io/timer.h"
+#include "call/protocol/call_records.h"
+#include "cluster/membership/messenger.h"
+
+namespace ronde {
+
+// One node's part of the calls' records, in memory. Each record is also copied to one backup node, which
+// adopts it when this node leaves. A reader asks every node. See journal/call_history.md.
+class CallHistory {
+ public:
+  // Of events and of connections each, the copies of other nodes included. At the design peak, a node's
+  // connections of 12 hours.
+  static constexpr size_t kCapacity = 20'000;
+  static constexpr TimeDelta kRetention = 24h;
+
+  // `list_served_calls` returns the calls that have participants on this node.
+  CallHistory(Scheduler& scheduler, Messenger& messenger, Membership& membership,
+              std::function<std::vector<CallId>()> list_served_calls);
+
+  void AddEvent(const CallId& call_id, TimelineEvent event);
+  void AddConnection(const CallId& call_id, ConnectionReport report);
+  CallRecords FindRecords(const CallRecordQuery& query) const;
+
+ private:
+  template <typename Record>
+  struct Entry {
+    CallId call_id;
+    Record record;
+    // The node that is responsible for the entry's copy.
+    NodeIdentity owner;
+    bool is_copied = false;
+    RONDE_SERIALIZE(call_id, record)
+  };
+  template <typename Record>
+  struct Log {
+    // Drops the oldest entry beyond the capacity.
+    void Append(Entry<Record> entry);
+    // Returns the next entries of `self` without a copy, and marks them as copied.
+    std::vector<Entry<Record>> TakeBatch(const NodeIdentity& self);
+    // Makes the entries of `owner` uncopied entries of `self`.
+    void AdoptEntries(const NodeIdentity& owner, const NodeIdentity& self);
+
+    std::deque<Entry<Record>> entries;
+    size_t copy_index = 0;  // No earlier entry needs a copy.
+  };
+  struct CopyMessage;
+
+  void HandleCopy(const NodeIdentity& sender, CopyMessage message);
+  void HandleNodeRevoked(const NodeIdentity& node);
+  void SelectBackup();
+  void SendCopies();
+
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+  Membership& membership_;
+  const NodeIdentity self_;
+  const std::function<std::vector<CallId>()> list_served_calls_;
+  Log<TimelineEvent> events_;
+  Log<ConnectionReport> connections_;
+  std::optional<NodeIdentity> backup_;
+  std::vector<CallId> copied_call_ids_;
+  // Of the nodes whose backup this is.
+  std::map<NodeIdentity, std::vector<CallId>> served_calls_by_node_;
+  Timer copy_timer_;
+  Registration copy_handler_;
+  Registration membership_observer_;
+};
+
+}  // namespace ronde

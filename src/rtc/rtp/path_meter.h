@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <span>
+
+#include "base/units.h"
+#include "rtc/rtp/rtcp_messages.h"
+
+namespace ronde {
+
+// Of all RTP streams in one direction, before any repair.
+struct PacketCounts {
+  int64_t expected_count = 0;
+  int64_t lost_count = 0;
+};
+
+// Since the start of an RTP session.
+struct PathStatistics {
+  PacketCounts sent;
+  PacketCounts received;
+  TimeDelta round_trip{};  // The latest sample, or zero.
+};
+
+// Sums the RTCP report blocks of one session. Any thread may call `GetStatistics`.
+class PathMeter {
+ public:
+  void AddPeerReports(std::span<const ReportBlock> blocks) { sent_.AddBlocks(blocks); }
+  void AddOwnReports(std::span<const ReportBlock> blocks) { received_.AddBlocks(blocks); }
+  void SetRoundTrip(TimeDelta round_trip) { round_trip_.store(round_trip, std::memory_order_relaxed); }
+  PathStatistics GetStatistics() const;
+
+ private:
+  struct Direction {
+    void AddBlocks(std::span<const ReportBlock> blocks);
+
+    std::map<uint32_t, uint32_t> sequence_numbers_by_ssrc;
+    std::atomic<int64_t> expected_count;
+    std::atomic<int64_t> lost_256ths;
+  };
+
+  Direction sent_;
+  Direction received_;
+  std::atomic<TimeDelta> round_trip_{};
+};
+
+}  // namespace ronde
