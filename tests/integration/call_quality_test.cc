@@ -42,7 +42,8 @@ class CallQualityTest : public ApiTest {
 };
 
 TEST_F(CallQualityTest, ReportsLossAndRoundTripDuringAndAfterCall) {
-  world_.GetNetwork().SetConditions(cluster_.GetNodeHost(1), room_.host, simulation::LinkConditions{.delay = 40ms});
+  world_.GetNetwork().SetConditions(cluster_.GetNodeHost(1), room_.host,
+                                    simulation::LinkConditions{.delay = 40ms});
   DialRoom(1);
   world_.RunFor(5s);
   EXPECT_THAT(ListEventTypes(), Not(Contains("link_degraded")));

@@ -37,9 +37,9 @@ void ParticipantSession::ReportQuality() {
   spdlog::info(
       "connection_ended call_id={} participant_id={} identity={:?} duration_ms={} downlink_loss={:.3f} "
       "uplink_loss={:.3f} max_round_trip_ms={} freeze_count={} freeze_ms={}",
-      call_.GetCallId(), ToInteger(participant_.id), participant_.identity, ToMilliseconds(quality.duration),
+      call_.GetCallId(), ToInteger(participant_.id), participant_.identity, quality.duration / 1ms,
       quality.GetDownlinkLoss().value_or(0), quality.GetUplinkLoss().value_or(0),
-      ToMilliseconds(quality.max_round_trip), quality.freeze_count, ToMilliseconds(quality.freeze_duration));
+      quality.max_round_trip / 1ms, quality.freeze_count, quality.freeze_duration / 1ms);
   if (context_.history == nullptr) return;
   context_.history->AddConnection(call_.GetCallId(),
                                   {context_.scheduler.GetWallTime(), participant_.id, participant_.generation,
@@ -217,7 +217,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
           context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - received.arrival_time);
     source.video_ingress->HandleFrame(received.layer_index, received.frame, received.arrival_time,
                                       received.initial_delay);
-  } else if (!are_sources_hidden_) {
+  } else if (!are_sources_hidden_ && has_overview_) {
+    // Audio reaches local listeners without the controller, whose first answer may remove either of them.
     source.audio_ingress->AddPacket(received.frame);
   }
 }

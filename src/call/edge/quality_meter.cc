@@ -38,8 +38,7 @@ void QualityMeter::EndPause(const SlotMeter& slot, const DeliveryOption& option,
   if (duration < SlotMeter::kMinFreezeDuration) return;
   current_.freeze_duration += duration;
   if (total_.freeze_count + ++current_.freeze_count > kMaxFreezeEventCount) return;
-  add_event_(TimelineEventType::kVideoFroze, option.source,
-                         fmt::format("for {} ms", ToMilliseconds(duration)));
+  add_event_(TimelineEventType::kVideoFroze, option.source, fmt::format("for {} ms", duration / 1ms));
 }
 
 void QualityMeter::RecordForwardDelay(WallTime ingress_time) {
@@ -83,8 +82,8 @@ void QualityMeter::ReportLinkChange() {
                            recent_.max_round_trip >= kDegradedRoundTrip / divisor;
   if (std::exchange(is_link_degraded_, is_degraded) == is_degraded) return;
   add_event_(is_degraded ? TimelineEventType::kLinkDegraded : TimelineEventType::kLinkRecovered, std::nullopt,
-      fmt::format("downlink loss {:.0f}%, uplink loss {:.0f}%, round trip {} ms", 100 * downlink_loss,
-                  100 * uplink_loss, ToMilliseconds(recent_.max_round_trip)));
+             fmt::format("downlink loss {:.0f}%, uplink loss {:.0f}%, round trip {} ms", 100 * downlink_loss,
+                         100 * uplink_loss, recent_.max_round_trip / 1ms));
 }
 
 }  // namespace ronde

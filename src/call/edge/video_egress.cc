@@ -47,15 +47,19 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
     : context_(context),
       call_(call),
       viewer_(viewer),
-      client_{connection,
-              observer,
-              {},
-              [this](const FramePointer& frame) {
-                if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
-                HandleSentTiles(call_.GetTiles(frame));
-              },
-              call.GetCallId(),
-              QualityMeter(context, [this](TimelineEventType type, std::optional<SourceId> source, std::string detail) { call_.AddTimelineEvent(type, viewer_, source, std::move(detail)); })},
+      client_{
+          connection,
+          observer,
+          {},
+          [this](const FramePointer& frame) {
+            if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
+            HandleSentTiles(call_.GetTiles(frame));
+          },
+          call.GetCallId(),
+          QualityMeter(context,
+                       [this](TimelineEventType type, std::optional<SourceId> source, std::string detail) {
+                         call_.AddTimelineEvent(type, viewer_, source, std::move(detail));
+                       })},
       prefetcher_(context.scheduler, context.router),
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;

@@ -53,14 +53,17 @@ struct RecordingObserver : ParticipantObserver {
 };
 
 struct Viewer {
-  Viewer(const EdgeContext& context, uint16_t height) : slot(context, client, 0), requested_height(height) {}
+  Viewer(const EdgeContext& context, uint16_t height)
+      : client{.connection = connection, .observer = observer, .meter = {context, [](auto&&...) {}}},
+        slot(context, client, 0),
+        requested_height(height) {}
   int GetHeight() const {
     return connection.sent_frames.empty() ? 0 : connection.sent_frames.back().frame->height;
   }
 
   RecordingConnection connection;
   ParticipantObserver observer;
-  VideoSlot::Client client{.connection = connection, .observer = observer, .meter = {context, [](auto&&...) {}}};
+  VideoSlot::Client client;
   VideoSlot slot;
   uint16_t requested_height;
 };

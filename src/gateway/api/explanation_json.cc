@@ -63,7 +63,7 @@ json::value ConvertQuality(const ConnectionQuality& quality) {
   const auto convert_share = [](std::optional<double> share) {
     return share ? json::value(std::round(*share * 1000) / 1000) : json::value();
   };
-  const int64_t duration_ms = ToMilliseconds(quality.duration);
+  const int64_t duration_ms = quality.duration / 1ms;
   const auto compute_kbps = [&](int64_t byte_count) {
     return 8 * byte_count / std::max<int64_t>(duration_ms, 1);
   };
@@ -71,12 +71,11 @@ json::value ConvertQuality(const ConnectionQuality& quality) {
   return {{"duration_ms", duration_ms},
           {"downlink_loss", convert_share(quality.GetDownlinkLoss())},
           {"uplink_loss", convert_share(quality.GetUplinkLoss())},
-          {"max_round_trip_ms",
-           has_round_trip ? json::value(ToMilliseconds(quality.max_round_trip)) : json::value()},
+          {"max_round_trip_ms", has_round_trip ? json::value(quality.max_round_trip / 1ms) : json::value()},
           {"sent_video_kbps", compute_kbps(quality.sent_video_bytes)},
           {"received_kbps", compute_kbps(quality.received_bytes)},
           {"freeze_count", quality.freeze_count},
-          {"freeze_ms", ToMilliseconds(quality.freeze_duration)},
+          {"freeze_ms", quality.freeze_duration / 1ms},
           {"keyframe_request_count", quality.keyframe_request_count}};
 }
 

@@ -36,6 +36,14 @@ Registration OwnershipRegistry::AcquireOwnership(const RenditionId& id, Epoch st
   return Registration([acquisition] { acquisition->callback = nullptr; });
 }
 
+void OwnershipRegistry::ProbeStore(const RenditionId& id, std::function<void(Status)> callback) {
+  metadata_store_.ExecuteTransaction(
+      {.reads = {{.key = id.GetOwnershipKey()}}},
+      [callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        callback(response ? Status(kOk) : response.GetError());
+      });
+}
+
 void OwnershipRegistry::WriteOwner(const AcquisitionPointer& acquisition, Revision expected_revision,
                                    std::optional<NodeIdentity> previous_owner) {
   ++acquisition->attempt_count;

@@ -23,6 +23,8 @@ class OwnershipRegistry {
 
   // Destroying the result cancels the callback and any further transaction.
   Registration AcquireOwnership(const RenditionId& id, Epoch stopped_epoch, Callback callback);
+  // Calls back with whether the store answers this node.
+  void ProbeStore(const RenditionId& id, std::function<void(Status)> callback);
   // Deletes the key in the background if it names this node and is not in use. Retries after errors.
   void ReleaseOwnership(const RenditionId& id);
 

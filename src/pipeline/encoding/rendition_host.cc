@@ -209,6 +209,15 @@ void RenditionHost::ContinueHandover(const RenditionId& id, const StreamLocation
     }));
     return;
   }
+  // A running rendition must not stop for a successor that cannot acquire it.
+  ownership_registry_.ProbeStore(
+      id, rendition.handover_guard.Bind([this, id, predecessor](const Status& status) {
+        status ? RequestRelease(id, predecessor) : CompleteStart(id, status.GetError());
+      }));
+}
+
+void RenditionHost::RequestRelease(const RenditionId& id, const StreamLocation& predecessor) {
+  Rendition& rendition = *renditions_.at(id);
   // After an error, the compare-and-swap shows whether the predecessor has released the key.
   messenger_.Call(
       predecessor.origin.id, ReleaseRenditionRequest{id.call_id, id.key, predecessor.epoch}, kReleaseTimeout,

@@ -51,6 +51,7 @@ class RenditionHost {
   void CreateProducer(const RenditionId& id);
   // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
   void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);
+  void RequestRelease(const RenditionId& id, const StreamLocation& predecessor);
   void AcquireOwnership(const RenditionId& id, Epoch stopped_epoch);
   void CompleteStart(const RenditionId& id, const Result<Ownership>& ownership);
   // Frees the slot, and answers the requests that wait for the start with `response`.

@@ -114,6 +114,15 @@ TEST(RenditionHostTest, ReplacesKeyOfLiveOwnerOnlyForStoppedEpoch) {
   EXPECT_GT(cluster.StartRendition(2, request).epoch, location.epoch);
 }
 
+TEST(RenditionHostTest, KeepsRunningWhenSuccessorIsCutFromStore) {
+  EncodingCluster cluster(3);
+  StartRenditionRequest request = kStartRequest;
+  request.predecessor = cluster.StartRendition(1, kStartRequest);
+  cluster.world.GetMetadataService().SetReachable(cluster.nodes.GetNode(2).host, false);
+  EXPECT_EQ(cluster.CallNode(2, request)->outcome, StartOutcome::kControlPlaneUnavailable);
+  EXPECT_EQ(cluster.hosts[1].ListRenditions().size(), 1);
+}
+
 TEST(RenditionHostTest, KeepsRunningAndRefusesNewRenditionsDuringMetadataOutage) {
   EncodingCluster cluster(2);
   const TestViewer& viewer = cluster.AddViewer(0, cluster.StartRendition(1, kStartRequest));
