@@ -53,7 +53,7 @@ TEST_F(CallQualityTest, ReportsLossAndRoundTripDuringAndAfterCall) {
                                     simulation::LinkConditions{.delay = 40ms, .loss_probability = 0.2});
   world_.RunFor(10s);
   const json::value live = Explain().at_pointer("/subscribers/0/quality");
-  EXPECT_THAT(live.at("downlink_loss").as_double(), AllOf(Ge(0.03), Le(0.2)));
+  EXPECT_THAT(live.at("downlink_loss").as_double(), AllOf(Ge(0.08), Le(0.2)));
   EXPECT_EQ(live.at("uplink_loss"), 0.0);
   EXPECT_NEAR(live.at("max_round_trip_ms").to_number<int>(), 42, 5);
   EXPECT_NEAR(live.at("received_kbps").to_number<int>(), 1500, 200);
@@ -73,12 +73,11 @@ TEST_F(CallQualityTest, KeepsFailureAndFreezeWhenControllerRestarts) {
   Join("probe", 0);
   const int controller_index = FindController();
   ScriptedRoom other_room(world_, cluster_, std::string(kRoomSdp));
-  ASSERT_EQ(other_room.Dial((controller_index + 2) % kNodeCount, "call").status, 200);
-  DialRoom(controller_index);
+  DialRoom((controller_index + 1) % kNodeCount);
+  const int encoder_index = RequestJson("GET", "/v1/calls/call").at("composite_node").to_number<int>();
+  ASSERT_EQ(other_room.Dial((encoder_index + 1) % kNodeCount, "call").status, 200);
   world_.RunFor(3s);
-  ASSERT_EQ(RequestJson("GET", "/v1/calls/call").at("composite_node"), controller_index);
-  api_node_index_ = (controller_index + 1) % kNodeCount;
-  cluster_.SetNodePaused(controller_index, true);
+  cluster_.SetNodePaused(encoder_index, true);
   world_.RunFor(4s);
   RestartNode(controller_index);
   EXPECT_EQ(FindController(), controller_index);

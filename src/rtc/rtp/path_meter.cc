@@ -1,5 +1,7 @@
 #include "rtc/rtp/path_meter.h"
 
+#include <algorithm>
+
 namespace ronde {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr size_t kMaxStreamCount = 128;
 // A larger step is a restart of the sequence numbers.
 constexpr uint32_t kMaxPacketsPerReport = 20'000;
+// In packets. A NACK for a packet this close before the last requested one is a repetition.
+constexpr uint16_t kMaxRepeatedRequestAge = 2000;
 
 }  // namespace
 
@@ -23,10 +27,23 @@ void PathMeter::Direction::AddBlocks(std::span<const ReportBlock> blocks) {
   }
 }
 
+void PathMeter::Direction::AddNack(const Nack& nack) {
+  if (last_requests_by_ssrc.size() >= kMaxStreamCount) last_requests_by_ssrc.clear();
+  for (const uint16_t sequence_number : nack.sequence_numbers) {
+    const auto [last, is_first] = last_requests_by_ssrc.try_emplace(nack.ssrc, sequence_number);
+    if (!is_first && static_cast<uint16_t>(last->second - sequence_number) < kMaxRepeatedRequestAge) continue;
+    last->second = sequence_number;
+    requested_count.fetch_add(1, std::memory_order_relaxed);
+  }
+}
+
+// A report counts a packet that was retransmitted without RTX as received.
+PacketCounts PathMeter::Direction::GetCounts() const {
+  return {expected_count, std::max<int64_t>(lost_256ths / 256, requested_count)};
+}
+
 PathStatistics PathMeter::GetStatistics() const {
-  return {{sent_.expected_count, sent_.lost_256ths / 256},
-          {received_.expected_count, received_.lost_256ths / 256},
-          round_trip_};
+  return {sent_.GetCounts(), received_.GetCounts(), round_trip_};
 }
 
 }  // namespace ronde

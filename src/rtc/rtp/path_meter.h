@@ -22,18 +22,24 @@ struct PathStatistics {
   TimeDelta round_trip{};  // The latest sample, or zero.
 };
 
-// Sums the RTCP report blocks of one session. Any thread may call `GetStatistics`.
+// Sums the RTCP report blocks and NACKs of one session. Any thread may call `GetStatistics`.
 class PathMeter {
  public:
   void AddPeerReports(std::span<const ReportBlock> blocks) { sent_.AddBlocks(blocks); }
   void AddOwnReports(std::span<const ReportBlock> blocks) { received_.AddBlocks(blocks); }
+  void AddPeerNack(const Nack& nack) { sent_.AddNack(nack); }
+  void AddOwnNack(const Nack& nack) { received_.AddNack(nack); }
   void SetRoundTrip(TimeDelta round_trip) { round_trip_.store(round_trip, std::memory_order_relaxed); }
   PathStatistics GetStatistics() const;
 
  private:
   struct Direction {
     void AddBlocks(std::span<const ReportBlock> blocks);
+    void AddNack(const Nack& nack);
+    PacketCounts GetCounts() const;
 
+    std::map<uint32_t, uint16_t> last_requests_by_ssrc;
+    std::atomic<int64_t> requested_count;
     std::map<uint32_t, uint32_t> sequence_numbers_by_ssrc;
     std::atomic<int64_t> expected_count;
     std::atomic<int64_t> lost_256ths;

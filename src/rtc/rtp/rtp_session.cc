@@ -60,6 +60,7 @@ class RtpSession::Implementation {
         receiver(parameters, options, callbacks, round_trip, counters),
         sender(parameters, options, callbacks, rtcp_writer, sink, counters) {
     if (!parameters.sends_nack) rtcp_writer.DisableNack();
+    rtcp_writer.SetPathMeter(path_meter);
   }
 
   void StartReports(Timestamp now) {
@@ -113,6 +114,7 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
   }
   for (const SenderReport& report : messages.sender_reports)
     session.receiver.ReceiveSenderReport(report, arrival_time);
+  for (const Nack& nack : messages.nacks) session.path_meter.AddPeerNack(nack);
   session.path_meter.AddPeerReports(messages.report_blocks);
   for (const ReportBlock& block : messages.report_blocks) {
     std::optional<RoundTripSample> round_trip;
