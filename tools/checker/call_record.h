@@ -47,6 +47,9 @@ class CallRecord {
   const RenditionFrame& GetRenditionFrame(const ReceivedStreamRecord& stream, uint32_t frame_number) const {
     return rendition_outputs_.at({*stream.rendition, stream.epoch}).frames.at(frame_number);
   }
+  bool IsStaticScreen(std::optional<PlannedSource> source) const {
+    return source && source->kind == SourceKind::kScreen && plan.GetGroup(call).slide_interval;
+  }
   // Returns when the call's first camera was on.
   std::optional<RunTime> FindFirstCameraTime() const;
 

@@ -107,10 +107,23 @@ bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource>
   return WasDeniedForBudget(viewer, successor->source, remaining_gap, gap.end, deadline);
 }
 
+// Returns the longest wait for a keyframe of a sender that ignores requests in the interval, or zero.
+TimeDelta GetKeyframeInterval(const CallRecord& call, PlannedSource source, RunTime start, RunTime end) {
+  TimeDelta interval{};
+  for (const PlannedEvent& planned_event : call.plan.events) {
+    const WorkloadEvent& event = planned_event.definition;
+    if (!source.IsComposite() && event.time <= end && start < event.time + event.duration.value_or(end) &&
+        std::ranges::binary_search(planned_event.client_indexes, source.client_index))
+      interval = std::max(interval, event.keyframe_interval);
+  }
+  return interval;
+}
+
 void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
                        RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
   const ClusterTimeline& cluster = viewer.call.cluster;
-  const RunTime deadline = GetResumeDeadline(cluster, fault_time);
+  RunTime deadline = GetResumeDeadline(cluster, fault_time);
+  deadline += GetKeyframeInterval(viewer.call, *subscription.source, fault_time, deadline);
   const std::optional<RunTime> resume_time = FindResumeTime(viewer, subscription.source, gap);
   const RunTime end_time = resume_time.value_or(gap.end);
   // The subscription ended before its deadline, so the outcome is unknown.

@@ -10,6 +10,7 @@ namespace ronde::tools {
 namespace {
 
 constexpr double kClientPacingShare = 0.8;
+constexpr TimeDelta kSlideDeadline = 1500ms;
 
 // Returns the IP rate of the smallest existing layer that meets `period`, or of its rung if that is lower.
 DataRate GetDemandedRate(const RunPlan& plan, std::optional<PlannedSource> source,
@@ -84,6 +85,7 @@ class SubscriptionInspector {
     if (!source_) return "no_source_assigned";
     if (std::ranges::any_of(viewer_.FindSlots(source_, start, end), IsDeniedForBudget))
       return "encoder_budget";
+    if (viewer_.call.IsStaticScreen(source_)) return FindUnservedSlideCause(period, start, end);
     if (viewer_.FindDecodedFrames(source_, start, end).empty()) return "no_decodable_frame";
     const auto overlaps = [&](const FrameGap& gap) { return gap.start < end && start < gap.end; };
     if (std::ranges::any_of(freezes_, overlaps)) return "freeze";
@@ -96,10 +98,21 @@ class SubscriptionInspector {
     return has_resolution ? "low_frame_rate" : "low_resolution";
   }
 
+  // The last picture of a static screen stays correct until the next one is overdue.
+  std::string_view FindUnservedSlideCause(const DemandPeriod& period, RunTime start, RunTime end) const {
+    const std::span<const DecodedFrame> frames = viewer_.FindDecodedFrames(source_, {}, end);
+    if (frames.empty()) return "no_decodable_frame";
+    const auto is_overdue = [&](const FrameGap& gap) { return gap.start + kSlideDeadline < std::min(end, gap.end) && start < gap.end; };
+    if (std::ranges::any_of(freezes_, is_overdue)) return "freeze";
+    return frames.back().stream->height >= period.height || IsQualityWaived(viewer_, source_, start, end) ? "" : "low_resolution";
+  }
+
   void CheckLiveness(std::string_view cause, RunTime time) {
     if (time < viewer_.call.plan.workload.recovery_deadline.value_or(RunTime::max())) return;
-    const bool is_excused = cause == "encoder_budget" && viewer_.call.cluster.IsBudgetExhausted(
-                                                             GetSlotRequestClass(source_), time, time + 1s);
+    // A waiting request is served within 2 s once a slot is free.
+    const RunTime start = time - kStartupAllowance;
+    const bool is_excused = std::ranges::any_of(viewer_.FindSlots(source_, start, time + 1s), IsDeniedForBudget) &&
+        viewer_.call.cluster.IsBudgetExhausted(GetSlotRequestClass(source_), start, time + 1s);
     findings_.liveness.CheckFact(cause.empty() || is_excused, time, [&] {
       return fmt::format("{}: {}{}", viewer_.DescribeSubscription(source_, time), cause,
                          DescribeFrames(time, time + 1s));

@@ -34,6 +34,12 @@ ClientConditions ComputeClientConditions(const ClientProfile& profile,
       case EventAction::kSkewClock:
         conditions.wall_clock_offset += event->clock_offset;
         break;
+      case EventAction::kDriftClock:
+        conditions.sender.clock_rate = event->clock_rate;
+        break;
+      case EventAction::kIgnoreKeyframeRequests:
+        conditions.sender.keyframe_interval = event->keyframe_interval;
+        break;
       default:
         RONDE_CHECK(event->action == EventAction::kRequestKeyframes);
         conditions.keyframe_requests_per_second += event->requests_per_second;

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "tools/loadgen/link_model.h"
+#include "tools/loadgen/sender_conditions.h"
 #include "tools/workload/run_plan.h"
 
 namespace ronde::tools {
@@ -13,6 +14,7 @@ struct ClientConditions {
   AccessLinkConditions downlink;
   TimeDelta wall_clock_offset{};
   double keyframe_requests_per_second = 0;
+  SenderConditions sender;
 };
 
 // An event is in effect from its time until, and excluding, its undo. Among overlapping events the latest

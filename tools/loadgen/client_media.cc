@@ -75,6 +75,8 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientInd
                                   {"enabled", true},
                                   {"layers", std::move(layers)}});
   tracks_.push_back(std::move(track));
+  const RunPlan& plan = environment.plan;
+  if (config.kind == SourceKind::kScreen) config.slide_interval = plan.GetGroup(plan.calls[plan.clients[client_index].call_index]).slide_interval;
   video_senders_.emplace_back(environment.scheduler, environment.clock, history, std::move(config));
 }
 
@@ -86,6 +88,10 @@ void ClientMedia::StartSending(MediaConnection& connection, ParticipantId partic
 void ClientMedia::StopSending() {
   if (audio_sender_) audio_sender_->StopSending();
   for (VideoSender& sender : video_senders_) sender.StopSending();
+}
+
+void ClientMedia::SetSenderConditions(const SenderConditions& conditions) {
+  for (VideoSender& sender : video_senders_) sender.SetConditions(conditions);
 }
 
 void ClientMedia::SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) {

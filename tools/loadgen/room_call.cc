@@ -18,7 +18,7 @@ constexpr TimeDelta kRefusedRedialDelay = 500ms;
 constexpr uint8_t kAudioLevelId = 1;
 constexpr uint8_t kRtxPayloadType = 97;
 
-SipDescription CreateRoomDescription(const PlannedClient& plan, const PerMediaKind<RtpSockets>& sockets) {
+SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup& group, const PerMediaKind<RtpSockets>& sockets) {
   SipDescription description = CreateFullDescription(SrtpProfile::kAeadAes128Gcm);
   for (const MediaKind kind : kMediaKinds) {
     SipStream& stream = *description.streams[kind];
@@ -28,7 +28,11 @@ SipDescription CreateRoomDescription(const PlannedClient& plan, const PerMediaKi
     stream.encoding.formats.resize(1);
   }
   description.streams[MediaKind::kAudio]->encoding.extension_ids.audio_level = kAudioLevelId;
-  description.streams[MediaKind::kVideo]->encoding.formats.front().payload.rtx_payload_type = kRtxPayloadType;
+  SipEncoding& video = description.streams[MediaKind::kVideo]->encoding;
+  video.has_nack = group.has_room_nack;
+  if (video.has_nack) video.formats.front().payload.rtx_payload_type = kRtxPayloadType;
+  video.has_transport_feedback = group.has_room_transport_feedback;
+  if (!video.has_transport_feedback) video.extension_ids.transport_sequence_number = 0;
   return description;
 }
 
@@ -47,7 +51,7 @@ RoomCall::RoomCall(Room room, std::function<void()> on_ended)
   const SocketAddress address = sip_socket_->GetLocalAddress();
   endpoint_.emplace(scheduler_, SipTransport::Listeners{.udp = sip_socket_.get(), .address = address},
                     room_.environment.counters, std::bind_front(&RoomCall::HandleRequest, this));
-  local_description_ = CreateRoomDescription(room_.plan, rtp_sockets_);
+  local_description_ = CreateRoomDescription(room_.plan, room_.environment.plan.GetGroup(room_.environment.plan.calls[room_.plan.call_index]), rtp_sockets_);
   origin_ = {1, 1, address};
   const SocketAddress& node = room_.node;
   const std::string uri =

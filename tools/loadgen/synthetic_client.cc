@@ -60,6 +60,7 @@ void SyntheticClient::ApplyEvents() {
       ComputeClientConditions(GetClientProfile(planned_client_.kind), events_, now);
   link_.uplink.SetConditions(conditions.uplink);
   link_.downlink.SetConditions(conditions.downlink);
+  media_.SetSenderConditions(conditions.sender);
   scheduler_.SetWallClockOffset(conditions.wall_clock_offset);
   if (session_) session_->UpdatePacingRate();
   if (joining_session_) joining_session_->UpdatePacingRate();

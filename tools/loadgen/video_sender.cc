@@ -51,6 +51,22 @@ void VideoSender::StopSending() {
   for (Layer& layer : layers_) layer.is_active = true;
 }
 
+void VideoSender::SetConditions(const SenderConditions& conditions) {
+  earlier_clock_drift_ = GetClockDrift(clock_.GetNow());
+  conditions_time_ = clock_.GetNow();
+  conditions_ = conditions;
+}
+
+TimeDelta VideoSender::GetClockDrift(RunTime time) const {
+  return earlier_clock_drift_ + std::chrono::round<TimeDelta>((time - conditions_time_) * (conditions_.clock_rate - 1));
+}
+
+// A static screen encodes a picture only for a new slide or a keyframe.
+bool VideoSender::HasNewPicture() const {
+  return !config_.slide_interval || (GetCaptureTime() - first_capture_time_) % *config_.slide_interval < TimeDelta(1s) / GetFrameRate() ||
+         std::ranges::any_of(layers_, [this](const Layer& layer) { return layer.is_active && IsKeyframeDue(layer); });
+}
+
 void VideoSender::SetActiveLayers(const std::vector<bool>& active_layers) {
   for (size_t layer_index = 0; layer_index < std::min(layers_.size(), active_layers.size()); ++layer_index) {
     layers_[layer_index].is_active = active_layers[layer_index];
@@ -60,15 +76,20 @@ void VideoSender::SetActiveLayers(const std::vector<bool>& active_layers) {
 void VideoSender::HandleKeyframeRequest(int layer_index) {
   const RunTime now = clock_.GetNow();
   history_.keyframe_requests.push_back({now, config_.kind, static_cast<uint8_t>(layer_index)});
+  if (conditions_.keyframe_interval && history_.has_media) return;
   Layer& layer = layers_.at(layer_index);
-  if (!layer.keyframe_time) layer.keyframe_time = now + TimeDelta(1s) / GetFrameRate();
+  layer.keyframe_time = std::min(layer.keyframe_time.value_or(RunTime::max()), now + TimeDelta(1s) / GetFrameRate());
   if (!history_.has_media && connection_ != nullptr) ScheduleCapture();
 }
 
 void VideoSender::CaptureFrame() {
+  for (Layer& layer : layers_) {
+    if (conditions_.keyframe_interval && !layer.keyframe_time) layer.keyframe_time = layer.last_keyframe_time + *conditions_.keyframe_interval;
+  }
+  const bool has_picture = history_.has_media && HasNewPicture();
   for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
     const Layer& layer = layers_[layer_index];
-    if (layer.is_active && (history_.has_media || IsKeyframeDue(layer))) SendLayerFrame(layer_index);
+    if (layer.is_active && (has_picture || IsKeyframeDue(layer))) SendLayerFrame(layer_index);
   }
   ++frame_index_;
   const auto needs_keyframe = [](const Layer& layer) { return layer.is_active && layer.keyframe_time; };
@@ -85,10 +106,11 @@ void VideoSender::SendLayerFrame(int layer_index) {
   const auto frame = std::make_shared<const Frame>(
       std::visit([&](auto& stream) { return stream.GenerateFrame(stamp, is_keyframe_due); }, layer.stream));
   if (is_keyframe_due) layer.keyframe_time.reset();
+  if (frame->is_keyframe) layer.last_keyframe_time = stamp.capture_time;
 
   const uint32_t rtp_timestamp =
       layer.rtp_offset +
-      static_cast<uint32_t>(frame_index_ * GetRtpClockRate(MediaKind::kVideo) / GetFrameRate());
+      static_cast<uint32_t>(frame_index_ * GetRtpClockRate(MediaKind::kVideo) / GetFrameRate() + GetClockDrift(stamp.capture_time) * GetRtpClockRate(MediaKind::kVideo) / 1s);
   if (layer.recent_frames.size() == kRecentFrameCapacity) layer.recent_frames.pop_front();
   layer.recent_frames.push_back({rtp_timestamp, history_.sent_frames.size()});
   history_.sent_frames.push_back({.capture_time = stamp.capture_time,

@@ -11,6 +11,7 @@
 #include "tools/history/client_history.h"
 #include "tools/loadgen/footage.h"
 #include "tools/loadgen/run_clock.h"
+#include "tools/loadgen/sender_conditions.h"
 
 namespace ronde::tools {
 
@@ -25,6 +26,7 @@ class VideoSender {
     std::vector<VideoFormat> formats;  // Smallest first, all with the same frame rate.
     // One for each format, or none for synthetic frames.
     std::vector<const EncodedClip*> clips;
+    std::optional<TimeDelta> slide_interval;  // Of a static screen.
   };
 
   // The references must outlive this object.
@@ -36,6 +38,7 @@ class VideoSender {
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
   // Also makes all layers active for the next connection.
   void StopSending();
+  void SetConditions(const SenderConditions& conditions);
   void SetActiveLayers(const std::vector<bool>& active_layers);
   // The keyframe is the first frame that is captured at least one frame interval from now.
   void HandleKeyframeRequest(int layer_index);
@@ -52,6 +55,7 @@ class VideoSender {
     uint32_t rtp_offset = 0;  // Independent for each layer, as in Chromium.
     bool is_active = true;
     std::optional<RunTime> keyframe_time;  // A frame captured at or after this time is a keyframe.
+    RunTime last_keyframe_time{};
     LayerParameters parameters;
     std::deque<RecentFrame> recent_frames;
   };
@@ -63,6 +67,8 @@ class VideoSender {
   bool IsKeyframeDue(const Layer& layer) const {
     return layer.keyframe_time && *layer.keyframe_time <= GetCaptureTime();
   }
+  bool HasNewPicture() const;
+  TimeDelta GetClockDrift(RunTime time) const;
   // Skips the frames of the past.
   void ScheduleCapture();
   void CaptureFrame();
@@ -74,6 +80,10 @@ class VideoSender {
   const RunTime first_capture_time_;
   std::vector<Layer> layers_;
   int64_t frame_index_ = 0;  // Of the next capture.
+  SenderConditions conditions_;
+  // When `conditions_` took effect, and how far the RTP clock was ahead of real time then.
+  RunTime conditions_time_{};
+  TimeDelta earlier_clock_drift_{};
   MediaConnection* connection_ = nullptr;
   ParticipantId participant_id_{};
   Timer timer_;

@@ -16,10 +16,16 @@ constexpr int kLastFaultTime = 9000;
 constexpr int kMaxFaultDuration = 7000;
 // Quality may take 5 s to return after a client's link recovers.
 constexpr int kRecoveryDuration = 7000;
+// A room that sends only receiver reports may take 10 s.
+constexpr int kBasicRoomRecoveryDelay = 5000;
 // The checker expects three copies of each segment 10 s after the last fault.
 constexpr int kQuietDuration = 10'500;
+// Who joins within 10 s of the time at which the cluster finds a call empty continues its meeting.
+constexpr int kMeetingInterval = 14'000;
+constexpr int kLaterMeetingDuration = 4000;
 // Saved segments are promised to survive two failed disks.
 constexpr int kMaxLostDiskCount = 2;
+constexpr int kMaxModeratedClientCount = 2;
 
 // Each statement draws at most one value, since the order of evaluation of arguments is unspecified.
 class WorkloadGenerator {
@@ -31,12 +37,13 @@ class WorkloadGenerator {
     AddCalls();
     const bool is_staggered = random_.GenerateBoolean(0.6);
     AddFaults(is_staggered);
+    const int duration = random_.GenerateBoolean(0.15) ? AddRepeatedCall() : fault_end_time_ + kQuietDuration;
     // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
     const bool has_overlapping_faults = is_staggered || has_link_fault_;
     return fmt::format(
         "name = \"random\"\nseed = {}\nduration_s = {}\nwarmup_s = 4\nrecovered_by_s = "
         "{}\noverlapping_faults = {}\n{}",
-        seed_, ToFileSeconds(fault_end_time_ + kQuietDuration),
+        seed_, ToFileSeconds(duration),
         ToFileSeconds(fault_end_time_ + kRecoveryDuration), has_overlapping_faults, text_);
   }
 
@@ -66,20 +73,41 @@ class WorkloadGenerator {
     AddKey("members", DrawChoice({"{ browser = 1, phone = 1, room = 1 }", "{ phone = 2, room = 1 }",
                                   "{ phone = 1, room = 2 }", "{ browser = 2, phone = 1, room = 1 }",
                                   "{ browser = 1, phone = 2 }", "{ phone = 3, room = 1 }"}));
-    if (random_.GenerateBoolean(0.1)) AddKey("screen_share", 1);
+    if (random_.GenerateBoolean(0.15)) {
+      AddKey("screen_share", 1);
+      if (random_.GenerateBoolean(0.5)) AddKey("slide_change_s", DrawChoice({3, 30}));
+    }
+    const bool has_nack = random_.GenerateBoolean(0.7);
+    const bool has_transport_feedback = random_.GenerateBoolean(0.7);
+    AddKey("room_nack", has_nack);
+    AddKey("room_transport_feedback", has_transport_feedback);
+    has_basic_rooms_ = !has_nack || !has_transport_feedback;
     AddKey("recorded_share", DrawChoice({1, 1, 1, 1, 0}));
     AddString("view", DrawChoice({"grid", "speaker"}));
     AddKey("speaker_change_s", DrawChoice({4, 8, 30}));
     AddKey("join_spread_s", 1);
+    AddKey("stop_recordings", random_.GenerateBoolean(0.7));
     if (!random_.GenerateBoolean(0.3)) return;
 
     // Starts, and may end, during the faults.
     text_ += "\n[[calls]]\nname = \"late\"\n";
     AddKey("members", DrawChoice({"{ phone = 2 }", "{ phone = 1, room = 1 }"}));
     AddKey("recorded_share", DrawChoice({0, 1}));
+    AddKey("stop_recordings", random_.GenerateBoolean(0.5));
     AddKey("start_s", "[1, 8]");
     AddKey("join_spread_s", 2);
     if (random_.GenerateBoolean(0.5)) AddKey("length_s", "[6, 10]");
+  }
+
+  // A recorded call that ends during the faults, and a later meeting under its ID. Returns the run's duration.
+  int AddRepeatedCall() {
+    text_ += "\n[[calls]]\nname = \"first\"\nmembers = { phone = 2 }\nrecorded_share = 1\nstop_recordings = false\njoin_spread_s = 1\n";
+    const int end_time = DrawInteger(3000, kLastFaultTime);
+    AddKey("length_s", ToFileSeconds(end_time));
+    const int start_time = std::max(end_time, fault_end_time_) + kMeetingInterval;
+    text_ += "\n[[calls]]\nrepeats = \"first\"\nmembers = { phone = 2 }\njoin_spread_s = 1\n";
+    AddKey("start_s", ToFileSeconds(start_time));
+    return start_time + kLaterMeetingDuration;
   }
 
   // Faults that are not staggered start together, so that the deadline of each recovery applies as
@@ -108,9 +136,13 @@ class WorkloadGenerator {
 
   void AddFault(EventAction action, int time) {
     if (action == EventAction::kCorruptDisk && !ReserveLostDisks(1)) return;
+    // Each call has three members or more, so one camera stays.
+    const bool can_remove_camera = action == EventAction::kRemoveParticipant || action == EventAction::kMuteParticipant;
+    if (can_remove_camera && ++moderated_client_count_ > kMaxModeratedClientCount) return;
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
+    if (has_basic_rooms_ && action <= EventAction::kDropLink) fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
     has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
     fault_end_time_ = std::max(fault_end_time_, time + duration);
     text_ += "\n[[events]]\n";
@@ -176,6 +208,10 @@ class WorkloadGenerator {
       AddClockOffset();
     } else if (action == EventAction::kRequestKeyframes) {
       AddKey("per_second", 20);
+    } else if (action == EventAction::kDriftClock) {
+      AddKey("rate", DrawChoice({0.9, 0.97, 1.03}));
+    } else if (action == EventAction::kIgnoreKeyframeRequests) {
+      AddKey("keyframe_interval_s", DrawChoice({1, 2}));
     } else if (action == EventAction::kMuteParticipant) {
       AddString("source", DrawChoice({"microphone", "camera"}));
     }
@@ -240,13 +276,15 @@ class WorkloadGenerator {
   std::string text_;
   int node_count_ = 0;
   int lost_disk_count_ = 0;
+  int moderated_client_count_ = 0;
   int fault_end_time_ = 0;
   bool has_link_fault_ = false;
+  bool has_basic_rooms_ = false;
 };
 
 }  // namespace
 
-bool IsDrawnAtRandom(EventAction action) { return action < EventAction::kPartitionMetadata; }
+bool IsDrawnAtRandom(EventAction action) { return action != EventAction::kSlowNode; }
 
 std::string GenerateRandomWorkload(uint64_t seed) { return WorkloadGenerator(seed).GenerateText(); }
 

@@ -84,10 +84,15 @@ struct CallGroup {
   bool stops_recordings = true;     // If false, the cluster must stop each recording when its call ends.
   // An earlier group. Each call is a later meeting under the ID of that group's call with the same number.
   std::optional<uint32_t> repeated_group_index;
+  // What the rooms offer besides receiver reports and keyframe requests.
+  bool has_room_nack = true;
+  bool has_room_transport_feedback = true;
+  // If set, a screen share is static: it sends a frame at this interval, and keyframes on request.
+  std::optional<TimeDelta> slide_interval;
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
-                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index)
+                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index, has_room_nack, has_room_transport_feedback, slide_interval)
 };
 
 enum class EventAction : uint8_t {
@@ -119,6 +124,8 @@ enum class EventAction : uint8_t {
   kRemoveParticipant,
   kMuteParticipant,
   kEndCall,
+  kDriftClock,
+  kIgnoreKeyframeRequests,
 };
 
 enum class EventTarget : uint8_t {
@@ -139,13 +146,13 @@ enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
 enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
-inline constexpr std::array<std::string_view, 28> kEventActionNames = {
+inline constexpr std::array<std::string_view, 30> kEventActionNames = {
     "limit_link",         "impair_link",      "drop_link",         "skew_clock",     "request_keyframes",
     "kill_node",          "pause_node",       "partition_node",    "drain_node",     "fill_disk",
     "corrupt_disk",       "skew_node_clock",  "kill_metadata",     "stop_metadata",  "impair_metadata",
     "impair_network",     "partition_link",   "partition_control", "partition_zone", "slow_disk",
     "partition_metadata", "slow_node",        "stall_watch",       "stall_metadata", "fail_sync",
-    "remove_participant", "mute_participant", "end_call"};
+    "remove_participant", "mute_participant", "end_call", "drift_clock", "ignore_keyframe_requests"};
 inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
     "source", "relay",        "replica",           "oldest"};
@@ -158,7 +165,7 @@ constexpr bool IsModeration(EventAction action) {
 }
 // True for each action that selects clients.
 constexpr bool IsClientAction(EventAction action) {
-  return action < EventAction::kKillNode || IsModeration(action);
+  return action < EventAction::kKillNode || action >= EventAction::kRemoveParticipant;
 }
 constexpr bool SelectsControlHosts(EventAction action) {
   return action == EventAction::kKillMetadata || action == EventAction::kStallMetadata;
@@ -209,11 +216,13 @@ struct WorkloadEvent {
 
   double slowdown_factor = 1;                         // Of kSlowNode.
   SourceKind muted_source = SourceKind::kMicrophone;  // Of kMuteParticipant.
+  double clock_rate = 1;  // Of kDriftClock: the RTP time of video per second of real time.
+  TimeDelta keyframe_interval{};  // Of kIgnoreKeyframeRequests.
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
-                  duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source)
+                  duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source, clock_rate, keyframe_interval)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

@@ -152,6 +152,9 @@ CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   group.screen_share = table.ReadNumber("screen_share", 0, 1, 0);
   group.screen_layer_count = table.ReadInteger("screen_layers", 1, 2, group.screen_layer_count);
   group.stops_recordings = table.ReadBoolean("stop_recordings", group.stops_recordings);
+  if (table.HasKey("slide_change_s")) group.slide_interval = ReadSeconds(table, "slide_change_s", 1);
+  group.has_room_nack = table.ReadBoolean("room_nack", group.has_room_nack);
+  group.has_room_transport_feedback = table.ReadBoolean("room_transport_feedback", group.has_room_transport_feedback);
   group.recorded_share = table.ReadNumber("recorded_share", 0, 1, 0);
   group.view = static_cast<CompositeLayout>(table.ReadChoice("view", {"grid", "speaker"}, 0));
   group.mean_speaker_turn = ReadSeconds(table, "speaker_change_s", 0.1, ToSeconds(group.mean_speaker_turn));
@@ -275,6 +278,12 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.delay = ReadDelay(table, "delay_ms", 0);
       event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
+      break;
+    case EventAction::kDriftClock:
+      event.clock_rate = table.ReadNumber("rate", 0.5, 2);
+      break;
+    case EventAction::kIgnoreKeyframeRequests:
+      event.keyframe_interval = ReadSeconds(table, "keyframe_interval_s", 0.1, 2);
       break;
     case EventAction::kMuteParticipant:
       if (table.ReadChoice("source", {"microphone", "camera"}, 0) == 1)
