@@ -60,12 +60,16 @@ class CompositeInspector {
     if (call_.cluster.CanStopNode(writer_node_, start, record.exit_time) ||
         call_.cluster.IsLeaseUnobtainable(start, record.exit_time))
       return;
-    // With a fault on its path or a retransmission, the exit time does not show when it was written.
+    // With a fault on its path, pacing for a slow link or a retransmission, the exit time does not show when
+    // it was written.
     const NodeId edge_node =
         call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;
-    const bool is_exit_time_usable = !record.was_retransmitted &&
-                                     !call_.cluster.CanDelayPackets(edge_node, start, record.exit_time) &&
-                                     !call_.cluster.CanDelayPackets(writer_node_, start, record.exit_time);
+    const bool is_exit_time_usable =
+        !record.was_retransmitted &&
+        !call_.links.IsImpaired(current_->viewer_index, LinkSide::kDownlink, start - kLinkRecoveryAllowance,
+                                record.exit_time) &&
+        !call_.cluster.CanDelayPackets(edge_node, start, record.exit_time) &&
+        !call_.cluster.CanDelayPackets(writer_node_, start, record.exit_time);
     const TimeDelta interval =
         is_exit_time_usable ? record.exit_time - start : GetElapsedTime(*previous.record, record);
     CheckFact(interval <= kTileDeadline, [&] {

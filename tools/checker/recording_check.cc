@@ -53,6 +53,13 @@ class RecordingInspector {
 
   void InspectRecording() {
     if (recording_.recording_id.empty() && WasStartDuringOutage()) return;
+    // A recording that the cluster must stop waits for its first meeting, which a fault may have prevented.
+    const auto has_joined = [this](ClientIndex index) {
+      return FindFirstJoinTime(call_.history.clients[index]).has_value();
+    };
+    if (!call_.plan.GetGroup(call_.call).stops_recordings &&
+        std::ranges::none_of(call_.call.client_indexes, has_joined))
+      return;
     CheckFact(recording_.error.empty(), nullptr, [&] { return recording_.error; });
     CheckDurability();
     const ReadSegmentRecord* previous = nullptr;

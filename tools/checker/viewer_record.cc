@@ -69,12 +69,16 @@ std::vector<FrameGap> ViewerRecord::ListGaps(const DemandedSubscription& subscri
   }
   gaps.back().end = subscription.GetEnd();
   if (!call.IsStaticScreen(subscription.source)) return gaps;
-  const std::span<const DecodedFrame> earlier_frames = FindDecodedFrames(subscription.source, {}, subscription.GetStart());
+  const std::span<const DecodedFrame> earlier_frames =
+      FindDecodedFrames(subscription.source, {}, subscription.GetStart());
   if (!earlier_frames.empty()) gaps.front().previous_frame = &earlier_frames.back();
   for (FrameGap& gap : gaps) {
     if (!gap.previous_frame) continue;
-    const std::span<const SentFrameRecord> later_frames = call.FindSentFrames(*subscription.source, gap.previous_frame->capture_time + 1us, gap.end);
-    const RunTime due_time = later_frames.empty() ? gap.end : later_frames.front().entry_time.value_or(later_frames.front().capture_time);
+    const std::span<const SentFrameRecord> later_frames =
+        call.FindSentFrames(*subscription.source, gap.previous_frame->capture_time + 1us, gap.end);
+    const RunTime due_time =
+        later_frames.empty() ? gap.end
+                             : later_frames.front().entry_time.value_or(later_frames.front().capture_time);
     gap.start = std::clamp(due_time, gap.start, gap.end);
   }
   return gaps;

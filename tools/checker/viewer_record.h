@@ -43,7 +43,8 @@ class ViewerRecord {
   // The same for the frames that were captured in [start, end).
   std::span<const DecodedFrame> FindCapturedFrames(std::optional<PlannedSource> source, RunTime start,
                                                    RunTime end) const;
-  // Returns the consecutive gaps that cover the subscription. Those of a static screen start with its next frame.
+  // Returns the consecutive gaps that cover the subscription. Those of a static screen start with its next
+  // frame.
   std::vector<FrameGap> ListGaps(const DemandedSubscription& subscription) const;
   // Returns what the cluster said about `source`: at `time`, or at any time of [start, end].
   const SlotRecord* FindSlot(std::optional<PlannedSource> source, RunTime time) const;

@@ -76,7 +76,8 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientInd
                                   {"layers", std::move(layers)}});
   tracks_.push_back(std::move(track));
   const RunPlan& plan = environment.plan;
-  if (config.kind == SourceKind::kScreen) config.slide_interval = plan.GetGroup(plan.calls[plan.clients[client_index].call_index]).slide_interval;
+  if (config.kind == SourceKind::kScreen)
+    config.slide_interval = plan.GetGroup(plan.calls[plan.clients[client_index].call_index]).slide_interval;
   video_senders_.emplace_back(environment.scheduler, environment.clock, history, std::move(config));
 }
 

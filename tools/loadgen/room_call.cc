@@ -18,7 +18,8 @@ constexpr TimeDelta kRefusedRedialDelay = 500ms;
 constexpr uint8_t kAudioLevelId = 1;
 constexpr uint8_t kRtxPayloadType = 97;
 
-SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup& group, const PerMediaKind<RtpSockets>& sockets) {
+SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup& group,
+                                     const PerMediaKind<RtpSockets>& sockets) {
   SipDescription description = CreateFullDescription(SrtpProfile::kAeadAes128Gcm);
   for (const MediaKind kind : kMediaKinds) {
     SipStream& stream = *description.streams[kind];
@@ -51,7 +52,9 @@ RoomCall::RoomCall(Room room, std::function<void()> on_ended)
   const SocketAddress address = sip_socket_->GetLocalAddress();
   endpoint_.emplace(scheduler_, SipTransport::Listeners{.udp = sip_socket_.get(), .address = address},
                     room_.environment.counters, std::bind_front(&RoomCall::HandleRequest, this));
-  local_description_ = CreateRoomDescription(room_.plan, room_.environment.plan.GetGroup(room_.environment.plan.calls[room_.plan.call_index]), rtp_sockets_);
+  local_description_ = CreateRoomDescription(
+      room_.plan, room_.environment.plan.GetGroup(room_.environment.plan.calls[room_.plan.call_index]),
+      rtp_sockets_);
   origin_ = {1, 1, address};
   const SocketAddress& node = room_.node;
   const std::string uri =

@@ -58,13 +58,17 @@ void VideoSender::SetConditions(const SenderConditions& conditions) {
 }
 
 TimeDelta VideoSender::GetClockDrift(RunTime time) const {
-  return earlier_clock_drift_ + std::chrono::round<TimeDelta>((time - conditions_time_) * (conditions_.clock_rate - 1));
+  return earlier_clock_drift_ +
+         std::chrono::round<TimeDelta>((time - conditions_time_) * (conditions_.clock_rate - 1));
 }
 
 // A static screen encodes a picture only for a new slide or a keyframe.
 bool VideoSender::HasNewPicture() const {
-  return !config_.slide_interval || (GetCaptureTime() - first_capture_time_) % *config_.slide_interval < TimeDelta(1s) / GetFrameRate() ||
-         std::ranges::any_of(layers_, [this](const Layer& layer) { return layer.is_active && IsKeyframeDue(layer); });
+  return !config_.slide_interval ||
+         (GetCaptureTime() - first_capture_time_) % *config_.slide_interval <
+             TimeDelta(1s) / GetFrameRate() ||
+         std::ranges::any_of(
+             layers_, [this](const Layer& layer) { return layer.is_active && IsKeyframeDue(layer); });
 }
 
 void VideoSender::SetActiveLayers(const std::vector<bool>& active_layers) {
@@ -78,13 +82,15 @@ void VideoSender::HandleKeyframeRequest(int layer_index) {
   history_.keyframe_requests.push_back({now, config_.kind, static_cast<uint8_t>(layer_index)});
   if (conditions_.keyframe_interval && history_.has_media) return;
   Layer& layer = layers_.at(layer_index);
-  layer.keyframe_time = std::min(layer.keyframe_time.value_or(RunTime::max()), now + TimeDelta(1s) / GetFrameRate());
+  layer.keyframe_time =
+      std::min(layer.keyframe_time.value_or(RunTime::max()), now + TimeDelta(1s) / GetFrameRate());
   if (!history_.has_media && connection_ != nullptr) ScheduleCapture();
 }
 
 void VideoSender::CaptureFrame() {
   for (Layer& layer : layers_) {
-    if (conditions_.keyframe_interval && !layer.keyframe_time) layer.keyframe_time = layer.last_keyframe_time + *conditions_.keyframe_interval;
+    if (conditions_.keyframe_interval && !layer.keyframe_time)
+      layer.keyframe_time = layer.last_keyframe_time + *conditions_.keyframe_interval;
   }
   const bool has_picture = history_.has_media && HasNewPicture();
   for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
@@ -110,7 +116,8 @@ void VideoSender::SendLayerFrame(int layer_index) {
 
   const uint32_t rtp_timestamp =
       layer.rtp_offset +
-      static_cast<uint32_t>(frame_index_ * GetRtpClockRate(MediaKind::kVideo) / GetFrameRate() + GetClockDrift(stamp.capture_time) * GetRtpClockRate(MediaKind::kVideo) / 1s);
+      static_cast<uint32_t>(frame_index_ * GetRtpClockRate(MediaKind::kVideo) / GetFrameRate() +
+                            GetClockDrift(stamp.capture_time) * GetRtpClockRate(MediaKind::kVideo) / 1s);
   if (layer.recent_frames.size() == kRecentFrameCapacity) layer.recent_frames.pop_front();
   layer.recent_frames.push_back({rtp_timestamp, history_.sent_frames.size()});
   history_.sent_frames.push_back({.capture_time = stamp.capture_time,

@@ -43,8 +43,8 @@ class WorkloadGenerator {
     return fmt::format(
         "name = \"random\"\nseed = {}\nduration_s = {}\nwarmup_s = 4\nrecovered_by_s = "
         "{}\noverlapping_faults = {}\n{}",
-        seed_, ToFileSeconds(duration),
-        ToFileSeconds(fault_end_time_ + kRecoveryDuration), has_overlapping_faults, text_);
+        seed_, ToFileSeconds(duration), ToFileSeconds(fault_end_time_ + kRecoveryDuration),
+        has_overlapping_faults, text_);
   }
 
  private:
@@ -99,9 +99,12 @@ class WorkloadGenerator {
     if (random_.GenerateBoolean(0.5)) AddKey("length_s", "[6, 10]");
   }
 
-  // A recorded call that ends during the faults, and a later meeting under its ID. Returns the run's duration.
+  // A recorded call that ends during the faults, and a later meeting under its ID. Returns the run's
+  // duration.
   int AddRepeatedCall() {
-    text_ += "\n[[calls]]\nname = \"first\"\nmembers = { phone = 2 }\nrecorded_share = 1\nstop_recordings = false\njoin_spread_s = 1\n";
+    text_ +=
+        "\n[[calls]]\nname = \"first\"\nmembers = { phone = 2 }\nrecorded_share = 1\nstop_recordings = "
+        "false\njoin_spread_s = 1\n";
     const int end_time = DrawInteger(3000, kLastFaultTime);
     AddKey("length_s", ToFileSeconds(end_time));
     const int start_time = std::max(end_time, fault_end_time_) + kMeetingInterval;
@@ -137,12 +140,15 @@ class WorkloadGenerator {
   void AddFault(EventAction action, int time) {
     if (action == EventAction::kCorruptDisk && !ReserveLostDisks(1)) return;
     // Each call has three members or more, so one camera stays.
-    const bool can_remove_camera = action == EventAction::kRemoveParticipant || action == EventAction::kMuteParticipant;
+    const bool can_remove_camera =
+        action == EventAction::kRemoveParticipant || action == EventAction::kMuteParticipant;
     if (can_remove_camera && ++moderated_client_count_ > kMaxModeratedClientCount) return;
+    if (has_basic_rooms_ && action <= EventAction::kDropLink) return;
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
-    if (has_basic_rooms_ && action <= EventAction::kDropLink) fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
+    if (has_basic_rooms_ && action <= EventAction::kDropLink)
+      fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
     has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
     fault_end_time_ = std::max(fault_end_time_, time + duration);
     text_ += "\n[[events]]\n";

@@ -92,7 +92,8 @@ struct CallGroup {
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
-                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index, has_room_nack, has_room_transport_feedback, slide_interval)
+                  churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index,
+                  has_room_nack, has_room_transport_feedback, slide_interval)
 };
 
 enum class EventAction : uint8_t {
@@ -147,12 +148,16 @@ enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
 inline constexpr std::array<std::string_view, 30> kEventActionNames = {
-    "limit_link",         "impair_link",      "drop_link",         "skew_clock",     "request_keyframes",
-    "kill_node",          "pause_node",       "partition_node",    "drain_node",     "fill_disk",
-    "corrupt_disk",       "skew_node_clock",  "kill_metadata",     "stop_metadata",  "impair_metadata",
-    "impair_network",     "partition_link",   "partition_control", "partition_zone", "slow_disk",
-    "partition_metadata", "slow_node",        "stall_watch",       "stall_metadata", "fail_sync",
-    "remove_participant", "mute_participant", "end_call", "drift_clock", "ignore_keyframe_requests"};
+    "limit_link",     "impair_link",        "drop_link",
+    "skew_clock",     "request_keyframes",  "kill_node",
+    "pause_node",     "partition_node",     "drain_node",
+    "fill_disk",      "corrupt_disk",       "skew_node_clock",
+    "kill_metadata",  "stop_metadata",      "impair_metadata",
+    "impair_network", "partition_link",     "partition_control",
+    "partition_zone", "slow_disk",          "partition_metadata",
+    "slow_node",      "stall_watch",        "stall_metadata",
+    "fail_sync",      "remove_participant", "mute_participant",
+    "end_call",       "drift_clock",        "ignore_keyframe_requests"};
 inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
     "source", "relay",        "replica",           "oldest"};
@@ -216,13 +221,14 @@ struct WorkloadEvent {
 
   double slowdown_factor = 1;                         // Of kSlowNode.
   SourceKind muted_source = SourceKind::kMicrophone;  // Of kMuteParticipant.
-  double clock_rate = 1;  // Of kDriftClock: the RTP time of video per second of real time.
+  double clock_rate = 1;          // Of kDriftClock: the RTP time of video per second of real time.
   TimeDelta keyframe_interval{};  // Of kIgnoreKeyframeRequests.
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
-                  duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source, clock_rate, keyframe_interval)
+                  duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source, clock_rate,
+                  keyframe_interval)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

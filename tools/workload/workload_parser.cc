@@ -154,7 +154,8 @@ CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   group.stops_recordings = table.ReadBoolean("stop_recordings", group.stops_recordings);
   if (table.HasKey("slide_change_s")) group.slide_interval = ReadSeconds(table, "slide_change_s", 1);
   group.has_room_nack = table.ReadBoolean("room_nack", group.has_room_nack);
-  group.has_room_transport_feedback = table.ReadBoolean("room_transport_feedback", group.has_room_transport_feedback);
+  group.has_room_transport_feedback =
+      table.ReadBoolean("room_transport_feedback", group.has_room_transport_feedback);
   group.recorded_share = table.ReadNumber("recorded_share", 0, 1, 0);
   group.view = static_cast<CompositeLayout>(table.ReadChoice("view", {"grid", "speaker"}, 0));
   group.mean_speaker_turn = ReadSeconds(table, "speaker_change_s", 0.1, ToSeconds(group.mean_speaker_turn));

@@ -13,6 +13,9 @@ namespace {
 constexpr TimeDelta kMinCaptureInterval = 1ms;
 // A handover that takes longer leaves a gap in the recording, instead of one long frame.
 constexpr TimeDelta kMaxHandoverInterval = 400ms;
+// The first picture waits this long for a tile whose frames reach this node later than the predecessor's. The
+// tile is then left out until it has caught up.
+constexpr TimeDelta kCatchUpTimeout = 100ms;
 // Removed tiles are kept for their transit times.
 constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 
@@ -77,8 +80,21 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
 
 bool Compositor::HasAllInputs() const { return std::ranges::all_of(visible_tiles_, &Tile::has_input); }
 
+std::map<SourceId, FramePosition> Compositor::GetTilePositions() const {
+  std::map<SourceId, FramePosition> positions;
+  for (const auto& [source, tile] : tiles_)
+    positions[source] = std::max(tile.position, tile.predecessor_position);
+  return positions;
+}
+
 // The first picture starts where the predecessor's last one ends, so that a recording is contiguous.
-void Compositor::ContinueAfter(FramePosition position) {
+void Compositor::ContinueAfter(const ProducerProgress& progress) {
+  for (auto& [source, tile] : tiles_) {
+    const auto entry = progress.tile_positions.find(source);
+    if (entry != progress.tile_positions.end()) tile.predecessor_position = entry->second;
+  }
+  catch_up_deadline_ = environment_.scheduler.GetNow() + kCatchUpTimeout;
+  const FramePosition position = progress.position;
   AdvanceClock(position);
   continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
 }
@@ -106,6 +122,7 @@ void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer&
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   last_input_time_ = environment_.scheduler.GetNow();
   tile.has_input = true;
+  tile.position = frame.position;
   tile.state.AddFrame(frame, *capture_time, last_input_time_, image);
 }
 
@@ -118,6 +135,7 @@ void Compositor::ComposeDuePicture() {
   // any.
   if (!output_.CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
+  if (now < catch_up_deadline_ && std::ranges::any_of(visible_tiles_, &Tile::IsBehindPredecessor)) return;
   CaptureTime capture_time = GetCaptureTime(now);
   if (const auto time = std::exchange(continuation_time_, std::nullopt);
       time > capture_time - kMaxHandoverInterval)
@@ -128,6 +146,7 @@ void Compositor::ComposeDuePicture() {
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};
   for (Tile* tile : visible_tiles_) {
+    if (tile->IsBehindPredecessor()) tile->state.ClearFrames();
     // A screen sends nothing while its content is static, so its silence counts only once its node has
     // failed.
     const bool can_be_static = tile->is_screen && !environment_.membership.IsRevoked(tile->ingress_node);

@@ -19,7 +19,8 @@ class Compositor : public PictureProducer {
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
   bool HasAllInputs() const override;
-  void ContinueAfter(FramePosition position) override;
+  std::map<SourceId, FramePosition> GetTilePositions() const override;
+  void ContinueAfter(const ProducerProgress& progress) override;
   // See HideFrozenTileMessage.
   void HideFrozenTile(SourceId source, TimeDelta capture_time);
 
@@ -36,6 +37,11 @@ class Compositor : public PictureProducer {
     std::string name;
     TimeDelta frame_interval{};
     bool has_input = false;
+    FramePosition position;  // Of the newest frame.
+    FramePosition
+        predecessor_position;  // Earlier frames would step back from the predecessor's last picture.
+
+    bool IsBehindPredecessor() const { return position < predecessor_position; }
     // Set while the tile is not in the composite.
     std::optional<Timestamp> removal_time;
   };
@@ -58,6 +64,7 @@ class Compositor : public PictureProducer {
   TimeDelta clock_offset_;
   CaptureTime last_capture_time_;
   // The capture time of the first picture after a handover.
+  Timestamp catch_up_deadline_;
   std::optional<CaptureTime> continuation_time_;
   bool is_recording_ = false;
   bool is_picture_due_ = false;

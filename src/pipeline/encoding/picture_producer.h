@@ -15,8 +15,9 @@ class PictureProducer {
   virtual Timestamp GetLastInputTime() const = 0;
   // True once each source has delivered a decodable frame.
   virtual bool HasAllInputs() const = 0;
-  // Continues the stream of a predecessor whose last frame was at `position`.
-  virtual void ContinueAfter(FramePosition position) = 0;
+  virtual std::map<SourceId, FramePosition> GetTilePositions() const { return {}; }
+  // Continues the stream of a predecessor.
+  virtual void ContinueAfter(const ProducerProgress& progress) = 0;
 };
 
 }  // namespace ronde

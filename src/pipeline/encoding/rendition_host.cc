@@ -37,6 +37,7 @@ struct RenditionHost::Rendition {
   std::vector<Responder> responders;
 
   CallbackGuard handover_guard;
+  bool continues_predecessor = false;
 
   // From then on, or from the start of a handover.
   std::unique_ptr<RenditionOutput> output;
@@ -135,11 +136,13 @@ void RenditionHost::HandleReleaseRequest(
     return responder(Error{ErrorCode::kConflict,
                            fmt::format("call_id={} key={} is starting", id.call_id, id.key.ToString())});
   if (entry == renditions_.end() || entry->second->output->GetLocation().epoch != request.epoch)
-    return responder(std::optional<FramePosition>());
-  const std::optional<FramePosition> last_position = entry->second->output->GetLastPosition();
+    return responder(std::optional<ProducerProgress>());
+  std::optional<ProducerProgress> progress;
+  if (const std::optional<FramePosition> position = entry->second->output->GetLastPosition())
+    progress = {*position, entry->second->producer->GetTilePositions()};
   RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
   environment_.counters.Increment("encoding_handovers");
-  responder(last_position);
+  responder(progress);
   ownership_registry_.ReleaseOwnership(id);
 }
 
@@ -222,9 +225,12 @@ void RenditionHost::RequestRelease(const RenditionId& id, const StreamLocation& 
   messenger_.Call(
       predecessor.origin.id, ReleaseRenditionRequest{id.call_id, id.key, predecessor.epoch}, kReleaseTimeout,
       rendition.handover_guard.Bind(
-          [this, id, epoch = predecessor.epoch](const Result<std::optional<FramePosition>>& position) {
-            if (position && *position) renditions_.at(id)->producer->ContinueAfter(**position);
-            AcquireOwnership(id, position ? epoch : Epoch{});
+          [this, id, epoch = predecessor.epoch](const Result<std::optional<ProducerProgress>>& progress) {
+            if (progress && *progress) {
+              renditions_.at(id)->producer->ContinueAfter(**progress);
+              renditions_.at(id)->continues_predecessor = true;
+            }
+            AcquireOwnership(id, progress ? epoch : Epoch{});
           }));
 }
 
@@ -245,7 +251,10 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
     return RemoveRendition(id, StartRenditionResponse{StartOutcome::kOwnedElsewhere, location});
   }
   Rendition& rendition = *renditions_.at(id);
-  if (!rendition.output) CreateProducer(id);
+  // Without the predecessor's progress, frames that a handover has collected may be older than those it
+  // showed.
+  if (id.key.IsComposite() && !rendition.continues_predecessor) rendition.producer.reset();
+  if (!rendition.producer) CreateProducer(id);
   rendition.output->StartWriting(ownership->epoch);
   rendition.ApplyRequest();
   environment_.counters.Increment(rendition.request.admission_class == AdmissionClass::kFailover

@@ -74,11 +74,19 @@ struct HideFrozenTileMessage {
   RONDE_SERIALIZE(call_id, key, source, capture_time)
 };
 
+// Where a rendition's successor continues.
+struct ProducerProgress {
+  FramePosition position;                            // Of the last frame.
+  std::map<SourceId, FramePosition> tile_positions;  // Of a composite: the newest frame of each source.
+
+  RONDE_SERIALIZE(position, tile_positions)
+};
+
 // From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position
 // of the last frame, if there was one. After any answer but an error, nothing is written under `epoch`.
 struct ReleaseRenditionRequest {
   static constexpr MessageType kType{"encoding.release_rendition", Lane::kControl};
-  using Response = std::optional<FramePosition>;
+  using Response = std::optional<ProducerProgress>;
 
   CallId call_id;
   RenditionKey key;

@@ -18,7 +18,7 @@ class Transcoder : public PictureProducer {
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override { return last_input_time_; }
   bool HasAllInputs() const override { return has_input_ || !reader_; }
-  void ContinueAfter(FramePosition position) override { predecessor_position_ = position; }
+  void ContinueAfter(const ProducerProgress& progress) override { predecessor_position_ = progress.position; }
 
  private:
   void HandleFrame(const Frame& frame, const ImagePointer& image);
