@@ -28,6 +28,9 @@ class MediaConnection {
   // Called when a stream is stopped because it overflows the path. Returns how long a composite must wait.
   virtual TimeDelta DrainPath() { return {}; }
 
+  // See `RtpSession::SetLargeFramePacing`. It paces at the bandwidth estimate.
+  virtual void SetLargeFramePacing(int /*track_index*/, bool /*is_enabled*/) {}
+
   // The rate, in IP bytes and with audio, that the path to the peer carries.
   virtual DataRate GetBandwidthEstimate() const = 0;
   // True if the peer stated its rate, so that the estimate is valid before any probe.

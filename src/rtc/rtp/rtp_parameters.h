@@ -76,6 +76,8 @@ struct TrackParameters {
   uint32_t h264_profile_level_id = kDefaultH264ProfileLevelId;
   Bytes h264_parameter_sets;                            // Those that the sender signalled, in Annex B format.
   std::optional<uint8_t> telephone_event_payload_type;  // RFC 4733. Received only.
+  // Of redundant audio (RFC 2198) that repeats the first format. It is only sent.
+  std::optional<uint8_t> red_payload_type;
 
   // Renumbers the layers so that layer i has the RID `rids[i]`; unlisted layers follow. Fails if a RID was
   // not negotiated or is listed twice. Several empty RIDs denote the spatial layers of VP9 or AV1.

@@ -10,6 +10,8 @@ namespace {
 
 // A longer queue absorbs larger keyframes on a slow link, and delays the frames behind them more.
 constexpr TimeDelta kMaxQueueDuration = 2s;
+// The caller of `SetLargeFramePacing` keeps its backlog shorter, unless the link's rate collapses.
+constexpr TimeDelta kMaxLargeFrameQueueDuration = 20s;
 constexpr size_t kMaxQueuedPackets = 8192;
 constexpr size_t kSentReportCount = 8;
 // A track that has sent nothing for this long gets no sender report.
@@ -60,22 +62,13 @@ bool RtpSender::SendFrame(int track_index, int layer_index, const FramePointer& 
                           std::optional<uint32_t> csrc, Timestamp now) {
   Track& track = tracks_.at(track_index);
   SendStream& stream = track.streams.at(layer_index);
-  // Audio overtakes the queue, but counts against the pacing rate.
-  const bool is_queued = pacer_ && track.kind == MediaKind::kVideo;
-  if (is_queued && IsQueueFull()) {
-    ++counters_.pacer_overflows;
-    return false;
-  }
-  const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
-  if (packets.empty()) return false;
-  if (is_queued) {
-    for (MediaPacket& packet : packets) {
-      queued_byte_count_ += packet.fragment.size;
-      PushGrowing(packet_queue_, {&stream, std::move(packet)});
-    }
+  if (NeedsPacing(track, *frame)) {
+    if (!QueueFrame(track, stream, frame, rtp_timestamp, csrc, now)) return false;
     SendQueuedPackets(now);
     return true;
   }
+  const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
+  if (packets.empty()) return false;
   size_t ip_size = 0;
   for (MediaPacket& packet : packets) ip_size += stream.WritePacket(std::move(packet), batch_, now);
   if (pacer_) pacer_->RecordPacket(ip_size, now);
@@ -84,16 +77,24 @@ bool RtpSender::SendFrame(int track_index, int layer_index, const FramePointer& 
   return true;
 }
 
-void RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
-  RONDE_CHECK(!pacer_);
+bool RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
   SortByPacketSize(frames);
   for (OutgoingFrame& outgoing : frames) {
     Track& track = tracks_.at(outgoing.track_index);
     SendStream& stream = track.streams.at(outgoing.layer_index);
+    if (track.paces_large_frames || pacer_) [[unlikely]] {
+      if (NeedsPacing(track, *outgoing.frame)) {
+        QueueFrame(track, stream, std::exchange(outgoing.frame, nullptr), outgoing.rtp_timestamp,
+                   outgoing.csrc, now);
+        continue;
+      }
+    }
     const std::span<MediaPacket> packets =
         PacketizeFrame(track, stream, outgoing.frame, outgoing.rtp_timestamp, outgoing.csrc, now);
     if (packets.empty()) outgoing.frame = nullptr;
-    for (MediaPacket& packet : packets) stream.WritePacket(std::move(packet), batch_, now);
+    size_t ip_size = 0;
+    for (MediaPacket& packet : packets) ip_size += stream.WritePacket(std::move(packet), batch_, now);
+    if (pacer_) pacer_->RecordPacket(ip_size, now);
   }
   if (frames.size() > 1) batch_.PadPackets();
   batch_.Flush();
@@ -101,6 +102,47 @@ void RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
     if (outgoing.frame)
       NotifyFrameSent(tracks_[outgoing.track_index].streams[outgoing.layer_index], outgoing.frame, now);
   }
+  if (pacer_) SendQueuedPackets(now);
+  return pacer_.has_value();
+}
+
+// Audio, and the video that is not paced, overtake the queue, but count against the pacing rate.
+bool RtpSender::NeedsPacing(const Track& track, const Frame& frame) const {
+  if (track.kind != MediaKind::kVideo) return false;
+  return options_.pacing_rate || track.queued_packet_count > 0 ||
+         (track.paces_large_frames && link_rate_ &&
+          std::ssize(frame.payload) > link_rate_->GetBytesIn(RtpSession::kMaxUnpacedDuration));
+}
+
+bool RtpSender::QueueFrame(Track& track, SendStream& stream, const FramePointer& frame,
+                           uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now) {
+  if (!pacer_) pacer_.emplace(*link_rate_);
+  if (frame->is_keyframe && !options_.pacing_rate) DiscardQueuedPackets(track, stream, *frame);
+  if (IsQueueFull()) {
+    ++counters_.pacer_overflows;
+    return false;
+  }
+  const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
+  track.queued_packet_count += static_cast<int>(packets.size());
+  for (MediaPacket& packet : packets) {
+    queued_byte_count_ += packet.fragment.size;
+    PushGrowing(packet_queue_, {&stream, std::move(packet)});
+  }
+  return !packets.empty();
+}
+
+// A smaller picture replaces one that the link cannot carry. A keyframe of the same size does not: with
+// frequent keyframe requests of other viewers, no frame would ever be completed.
+void RtpSender::DiscardQueuedPackets(Track& track, SendStream& stream, const Frame& keyframe) {
+  const auto is_obsolete = [&](const QueuedPacket& queued) { return queued.stream == &stream; };
+  const auto first = std::ranges::find_if(packet_queue_, is_obsolete);
+  if (first == packet_queue_.end() || first->packet.frame->height <= keyframe.height) return;
+  for (const QueuedPacket& queued : packet_queue_) {
+    if (is_obsolete(queued)) queued_byte_count_ -= queued.packet.fragment.size;
+  }
+  packet_queue_.erase(std::remove_if(first, packet_queue_.end(), is_obsolete), packet_queue_.end());
+  track.queued_packet_count = 0;
+  stream.DiscardHistory();
 }
 
 void RtpSender::PrefetchTrack(int track_index, int stage) const {
@@ -135,6 +177,7 @@ size_t RtpSender::SendPadding(int packet_count, size_t ip_size, uint32_t probe_i
   size_t sent_size = 0;
   for (int index = 0; index < packet_count; ++index)
     sent_size += stream->WritePadding(ip_size, probe_id, batch_, now);
+  if (pacer_ && !options_.pacing_rate) pacer_->RecordPacket(sent_size, now);
   batch_.Flush();
   return sent_size;
 }
@@ -142,6 +185,22 @@ size_t RtpSender::SendPadding(int packet_count, size_t ip_size, uint32_t probe_i
 void RtpSender::SetPacingRate(DataRate rate) {
   RONDE_CHECK(pacer_);
   pacer_->SetRate(rate);
+}
+
+void RtpSender::SetLinkRate(DataRate rate) {
+  link_rate_ = rate;
+  if (pacer_ && !options_.pacing_rate) pacer_->SetRate(rate);
+}
+
+void RtpSender::SetAudioRedundancy(int packet_count, DataRate max_rate) {
+  if (packet_count > 0) {
+    if (!redundancy_) redundancy_ = {.rate_limiter = Pacer(max_rate)};
+    redundancy_->packet_count = std::min(packet_count, RedEncoder::kMaxRedundantPacketCount);
+    redundancy_->rate_limiter.SetRate(max_rate);
+  }
+  for (Track& track : tracks_) {
+    for (SendStream& stream : track.streams) stream.SetRedundancy(packet_count > 0 ? &*redundancy_ : nullptr);
+  }
 }
 
 void RtpSender::DiscardHistory(int track_index) {
@@ -212,6 +271,7 @@ void RtpSender::SendQueuedPackets(Timestamp now) {
     } else if (!packet_queue_.empty()) {
       auto& [stream, packet] = packet_queue_.front();
       queued_byte_count_ -= packet.fragment.size;
+      --tracks_[stream->GetTrackIndex()].queued_packet_count;
       if (packet.is_last_of_frame) sent_frames.emplace_back(stream, packet.frame);
       ip_size = stream->WritePacket(std::move(packet), batch_, now);
       packet_queue_.pop_front();
@@ -221,6 +281,7 @@ void RtpSender::SendQueuedPackets(Timestamp now) {
     if (pacer_) pacer_->RecordPacket(ip_size, now);
   }
   batch_.Flush();
+  if (pacer_ && !options_.pacing_rate && !GetNextDeadline()) pacer_.reset();
   for (const auto& [stream, frame] : sent_frames) NotifyFrameSent(*stream, frame, now);
 }
 
@@ -246,8 +307,9 @@ SendStream* RtpSender::FindPaddingStream() {
 }
 
 bool RtpSender::IsQueueFull() const {
+  const TimeDelta max_duration = options_.pacing_rate ? kMaxQueueDuration : kMaxLargeFrameQueueDuration;
   return packet_queue_.size() >= kMaxQueuedPackets ||
-         queued_byte_count_ > pacer_->GetRate().GetBytesIn(kMaxQueueDuration);
+         queued_byte_count_ > pacer_->GetRate().GetBytesIn(max_duration);
 }
 
 void RtpSender::WriteTrackReports(const Track& track, uint64_t ntp_time, Timestamp now) {

@@ -18,11 +18,16 @@ class RtpSender {
   // See `RtpSession`.
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc, Timestamp now);
-  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  bool SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
   void PrefetchTrack(int track_index, int stage) const;
   void PrefetchLog() const { log_.PrefetchOldestEntries(); }
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
   void SetPacingRate(DataRate rate);
+  void SetLinkRate(DataRate rate);
+  void SetLargeFramePacing(int track_index, bool is_enabled) {
+    tracks_.at(track_index).paces_large_frames = is_enabled;
+  }
+  void SetAudioRedundancy(int packet_count, DataRate max_rate);
 
   void DiscardHistory(int track_index);
   void HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now);
@@ -41,6 +46,8 @@ class RtpSender {
  private:
   struct Track {
     MediaKind kind = MediaKind::kVideo;
+    bool paces_large_frames = false;
+    int queued_packet_count = 0;
     std::vector<SendStream> streams;  // Empty for a received track.
     CaptureTime last_capture_time;
     std::optional<Timestamp> last_frame_time;
@@ -61,6 +68,11 @@ class RtpSender {
   // Returns no packets if the frame cannot be sent. They are valid until the thread's next call.
   std::span<MediaPacket> PacketizeFrame(Track& track, SendStream& stream, const FramePointer& frame,
                                         uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now);
+  bool NeedsPacing(const Track& track, const Frame& frame) const;
+  // Returns false if the frame cannot be sent.
+  bool QueueFrame(Track& track, SendStream& stream, const FramePointer& frame, uint32_t rtp_timestamp,
+                  std::optional<uint32_t> csrc, Timestamp now);
+  void DiscardQueuedPackets(Track& track, SendStream& stream, const Frame& keyframe);
   SendStream* FindStream(uint32_t ssrc);
   SendStream* FindPaddingStream();
   bool IsQueueFull() const;
@@ -76,10 +88,13 @@ class RtpSender {
   PacketBatch batch_;
   RingQueue<SentReport> sent_reports_;  // The oldest is overwritten.
 
+  // Without `RtpSessionOptions::pacing_rate`, it exists only while a large frame is being paced.
   std::optional<Pacer> pacer_;
   RingQueue<QueuedRetransmission> retransmission_queue_;
   RingQueue<QueuedPacket> packet_queue_;
   int64_t queued_byte_count_ = 0;
+  std::optional<DataRate> link_rate_;
+  std::optional<RedEncoder::Settings> redundancy_;
 };
 
 }  // namespace ronde

@@ -175,9 +175,9 @@ bool RtpSession::SendFrame(int track_index, int layer_index, const FramePointer&
   return implementation_->sender.SendFrame(track_index, layer_index, frame, rtp_timestamp, csrc, now);
 }
 
-void RtpSession::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
+bool RtpSession::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
   implementation_->StartReports(now);
-  implementation_->sender.SendFrames(frames, now);
+  return implementation_->sender.SendFrames(frames, now);
 }
 
 void RtpSession::PrefetchTrack(int track_index, int stage) const {
@@ -205,6 +205,16 @@ size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_
 void RtpSession::DiscardHistory(int track_index) { implementation_->sender.DiscardHistory(track_index); }
 
 void RtpSession::SetPacingRate(DataRate rate) { implementation_->sender.SetPacingRate(rate); }
+
+void RtpSession::SetLargeFramePacing(int track_index, bool is_enabled) {
+  implementation_->sender.SetLargeFramePacing(track_index, is_enabled);
+}
+
+void RtpSession::SetLinkRate(DataRate rate) { implementation_->sender.SetLinkRate(rate); }
+
+void RtpSession::SetAudioRedundancy(int packet_count, DataRate max_rate) {
+  implementation_->sender.SetAudioRedundancy(packet_count, max_rate);
+}
 
 std::optional<TimeDelta> RtpSession::GetRoundTripTime() const {
   return implementation_->round_trip.from_reports;

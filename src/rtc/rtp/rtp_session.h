@@ -90,8 +90,8 @@ class RtpSession {
                  std::optional<uint32_t> csrc, Timestamp now);
 
   // Sends the frames in as few GSO messages as a little RTP padding allows. It reorders frames of different
-  // tracks, and resets each `frame` that `SendFrame` would refuse. The session must have no pacing rate.
-  void SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
+  // tracks, and resets each `frame` that it has not sent at once. Returns true if packets wait for the pacer.
+  bool SendFrames(std::span<OutgoingFrame> frames, Timestamp now);
   // Prefetches what sending on the track reads. Each stage, from 0, follows the pointers that the previous
   // one has fetched.
   static constexpr int kPrefetchStageCount = 4;
@@ -111,6 +111,16 @@ class RtpSession {
 
   // The session must have been created with a pacing rate.
   void SetPacingRate(DataRate rate);
+
+  // For a session without a pacing rate. On such a track, a frame that occupies the link for longer than
+  // `kMaxUnpacedDuration` is paced at the link's rate, and all other tracks overtake it.
+  static constexpr TimeDelta kMaxUnpacedDuration = 100ms;
+  void SetLargeFramePacing(int track_index, bool is_enabled);
+  void SetLinkRate(DataRate rate);
+
+  // On the tracks that have negotiated RED, each audio packet repeats up to `packet_count` earlier ones. The
+  // repetitions of all tracks together stay below `max_rate`.
+  void SetAudioRedundancy(int packet_count, DataRate max_rate);
 
   // From receiver reports; absent until the peer has answered a sender report.
   std::optional<TimeDelta> GetRoundTripTime() const;

@@ -73,12 +73,20 @@ bool SendStream::PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestam
   return true;
 }
 
+void SendStream::SetRedundancy(RedEncoder::Settings* settings) {
+  if (settings == nullptr || !track_.red_payload_type) return red_encoder_.reset();
+  if (!red_encoder_) red_encoder_ = std::make_unique<RedEncoder>(*track_.red_payload_type, *settings);
+}
+
 size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
   RtpHeader header = CreateHeader(packet, !reported_sequence_number_);
+  const uint8_t payload_type = header.payload_type;
+  if (red_encoder_) header.payload_type = red_encoder_->GetPayloadType();
   Bytes& prefix = batch.BeginPacket(header, extension_ids_);
   if (!is_video_ || (has_rtx_ssrc_ && FindFormat(packet.frame->codec)->rtx_payload_type))
     batch.AllowPadding();
   const size_t empty_ip_size = batch.GetCurrentIpSize();
+  if (red_encoder_) red_encoder_->WritePrefix(payload_type, packet.frame, packet.rtp_timestamp, now, prefix);
   const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
   ++sent_packet_count_;
   sent_payload_byte_count_ += ip_size - empty_ip_size;

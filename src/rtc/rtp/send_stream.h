@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "rtc/rtp/packet_batch.h"
 #include "rtc/rtp/payload_format.h"
+#include "rtc/rtp/red_encoder.h"
 #include "rtc/rtp/ring_queue.h"
 #include "rtc/rtp/rtcp_messages.h"
 #include "rtc/rtp/rtp_counters.h"
@@ -45,6 +46,9 @@ class SendStream {
   // the frame cannot be sent on this track.
   bool PacketizeFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc,
                       std::vector<MediaPacket>& packets);
+
+  // Null ends the redundancy. Does nothing unless RED was negotiated.
+  void SetRedundancy(RedEncoder::Settings* settings);
 
   // Each of these returns the IP bytes that it added to `batch`.
   size_t WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now);
@@ -104,6 +108,7 @@ class SendStream {
   HeaderExtensionIds extension_ids_;
   bool is_video_;
   bool has_rtx_ssrc_;
+  std::unique_ptr<RedEncoder> red_encoder_;  // Null while no redundancy is sent.
   boost::container::small_vector<Format, 2> formats_;
 
   uint16_t next_sequence_number_;

@@ -20,7 +20,9 @@ RtpParameters CreateTestParameters(TrackDirection direction, int layer_count) {
     layer.ssrc = 100 + index;
     layer.rtx_ssrc = 200 + index;
   }
-  if (direction == TrackDirection::kSend) parameters.tracks[kAudioTrack].layers[0].ssrc = 300;
+  if (direction == TrackDirection::kReceive) return parameters;
+  parameters.tracks[kAudioTrack].layers[0].ssrc = 300;
+  parameters.tracks[kAudioTrack].red_payload_type = kTestRedPayloadType;
   return parameters;
 }
 

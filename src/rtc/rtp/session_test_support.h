@@ -12,6 +12,7 @@ namespace ronde {
 inline constexpr HeaderExtensionIds kTestExtensionIds{1, 2, 3, 4, 5, 6};
 inline constexpr int kVideoTrack = 0;
 inline constexpr int kAudioTrack = 1;
+inline constexpr uint8_t kTestRedPayloadType = 63;
 inline constexpr TimeDelta kTestFrameInterval = 33'333us;
 
 // A video track with `layer_count` layers and an audio track. A receiver is not told the SSRCs.

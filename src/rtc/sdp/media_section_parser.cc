@@ -73,6 +73,20 @@ void ReadH264Parameters(const SdpAttributes& attributes, TrackParameters& track)
   track.h264_parameter_sets = std::move(parameters.parameter_sets);
 }
 
+// "a=rtpmap:63 red/48000/2", whose "a=fmtp:63 111/111" lists only `primary_type` (RFC 2198, section 5).
+std::optional<uint8_t> FindRedPayloadType(const SdpMediaSection& section, uint8_t primary_type) {
+  const PayloadTypeValues encodings = IndexByPayloadType(section.attributes, "rtpmap");
+  const PayloadTypeValues parameters = IndexByPayloadType(section.attributes, "fmtp");
+  const auto is_primary = [&](std::string_view text) { return ParsePayloadType(text) == primary_type; };
+  for (const std::string_view text : section.formats) {
+    const std::optional<uint8_t> payload_type = ParsePayloadType(text);
+    if (payload_type && EqualsIgnoringCase(encodings[*payload_type], kRedEncoding) &&
+        std::ranges::all_of(SplitSdpFields(parameters[*payload_type], "/"), is_primary))
+      return payload_type;
+  }
+  return std::nullopt;
+}
+
 std::set<std::string_view> ParseFeedbackTypes(const SdpAttributes& attributes,
                                               const std::vector<PayloadFormat>& formats) {
   std::set<std::string_view> types;
@@ -176,6 +190,7 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
   }
   ReadH264Parameters(attributes, track);
   if (track.formats.empty()) return description;
+  if (is_audio) track.red_payload_type = FindRedPayloadType(section, track.formats.front().payload_type);
   ParseExtensionIds(session_attributes, track.extension_ids);
   ParseExtensionIds(attributes, track.extension_ids);
   if (const Status status = ParseLayers(attributes, track); !status) return status.GetError();

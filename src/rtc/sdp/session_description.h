@@ -78,5 +78,6 @@ constexpr std::string_view GetRtpEncoding(Codec codec) {
   return codec == Codec::kOpus ? "opus/48000/2" : codec == Codec::kVp8 ? "VP8/90000" : "H264/90000";
 }
 inline constexpr std::string_view kRtxEncoding = "rtx/90000";
+inline constexpr std::string_view kRedEncoding = "red/48000/2";
 
 }  // namespace ronde

@@ -84,6 +84,7 @@ void AppendMediaLine(std::string& sdp, const MediaDescription& section) {
       payload_types.push_back(format.payload_type);
       if (format.rtx_payload_type) payload_types.push_back(*format.rtx_payload_type);
     }
+    if (section.track->red_payload_type) payload_types.push_back(*section.track->red_payload_type);
     AppendLine(sdp, "m={} 9 {} {}", section.media, section.protocol, fmt::join(payload_types, " "));
   } else {
     AppendLine(sdp, "m={} 0 {} {}", section.media, section.protocol, section.first_format);
@@ -108,6 +109,10 @@ void AppendTrack(std::string& sdp, const MediaDescription& section, size_t secti
   }
   for (const PayloadFormat& format : track.formats)
     AppendFormat(sdp, format, track.h264_profile_level_id, section.feedback_types);
+  if (track.red_payload_type) {
+    AppendLine(sdp, "a=rtpmap:{} {}", *track.red_payload_type, kRedEncoding);
+    AppendLine(sdp, "a=fmtp:{0} {1}/{1}", *track.red_payload_type, track.formats.front().payload_type);
+  }
   AppendLayers(sdp, track, cname);
 }
 

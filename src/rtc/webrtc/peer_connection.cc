@@ -8,6 +8,7 @@
 #include "base/io/timer.h"
 #include "rtc/congestion/bandwidth_estimator.h"
 #include "rtc/congestion/loss_based_limit.h"
+#include "rtc/congestion/redundancy_controller.h"
 #include "rtc/ice/datagram_kind.h"
 #include "rtc/ice/ice_agent.h"
 #include "rtc/srtp/srtp_receiver.h"
@@ -20,6 +21,17 @@ namespace {
 
 // Assumed for a peer without transport-wide feedback until it reports loss. It carries any one view.
 constexpr DataRate kUnmeasuredRate = DataRate::FromKbps(4000);
+// A smaller decrease of the estimate explains little loss.
+constexpr double kCongestionRatio = 0.7;
+// Redundancy may use this share of a fast link, which covers three speakers from about 1 Mbps.
+constexpr double kMaxRedundancyShare = 0.2;
+// On a slow link it may exceed its reserved rate by this factor, as speech often exceeds the mean of 32 kbps.
+constexpr double kRedundancyRateMargin = 1.25;
+
+bool AcceptsRed(const RtpParameters& parameters) {
+  return std::ranges::any_of(parameters.tracks,
+                             [](const TrackParameters& track) { return track.red_payload_type.has_value(); });
+}
 
 }  // namespace
 
@@ -40,16 +52,18 @@ class PeerConnection::Implementation : private PacketSink {
         timer_(environment.scheduler, [this] { HandleTimeout(); }) {
     if (options.estimates_bandwidth && session.has_transport_feedback) {
       estimator_ = std::make_unique<BandwidthEstimator>();
+      if (AcceptsRed(rtp_session_.GetParameters())) redundancy_controller_.emplace();
     } else if (options.estimates_bandwidth) {
       loss_limit_.emplace();
     }
+    if (options.estimates_bandwidth) rtp_session_.SetLinkRate(link_rate_);
     ScheduleTimer();
   }
 
   RtpSession& GetRtpSession() { return rtp_session_; }
   DataRate GetEstimate() const { return estimate_; }
   void SetDesiredRate(DataRate rate) {
-    if (estimator_) estimator_->SetDesiredRate(rate);
+    if (estimator_) estimator_->SetDesiredRate(rate + GetRedundancyRate());
   }
   // Counts no packet headers, which leaves the limit a margin.
   void RecordSentFrame(const Frame& frame) {
@@ -61,12 +75,10 @@ class PeerConnection::Implementation : private PacketSink {
 
   void SendFrames(std::span<OutgoingFrame> frames) {
     if (!IsConnected()) return;
-    rtp_session_.SendFrames(frames, GetNow());
-    for (const OutgoingFrame& outgoing : frames) {
-      if (outgoing.frame) RecordSentFrame(*outgoing.frame);
-    }
-    // Without a pacer, only the first frame can start a timer: that of the reports.
-    if (!std::exchange(has_sent_frames_, true)) ScheduleMediaTimer();
+    for (const OutgoingFrame& outgoing : frames) RecordSentFrame(*outgoing.frame);
+    const bool is_pacing = rtp_session_.SendFrames(frames, GetNow());
+    // Only a paced frame, and the first one for the reports, can start a timer.
+    if (!std::exchange(has_sent_frames_, true) || is_pacing) ScheduleMediaTimer();
   }
 
   void PrefetchTrack(int track_index, int stage) const {
@@ -205,7 +217,22 @@ class PeerConnection::Implementation : private PacketSink {
     if (!estimator_) return;
     estimator_->HandlePacketResults(results, GetNow());
     ScheduleTimer();
+    if (redundancy_controller_) UpdateRedundancy(results);
     SetEstimate(estimator_->GetEstimate());
+  }
+
+  DataRate GetRedundancyRate() const { return RedundancyController::kRatePerRepetition * repetition_count_; }
+
+  void UpdateRedundancy(std::span<const PacketResult> results) {
+    const DataRate link_rate = estimator_->GetEstimate();
+    if (link_rate < link_rate_ * kCongestionRatio) redundancy_controller_->HandleCongestion(GetNow());
+    redundancy_controller_->HandlePacketResults(results, GetNow());
+    const int count = redundancy_controller_->GetRepetitionCount(link_rate, GetNow());
+    const int previous_count = std::exchange(repetition_count_, count);
+    if (count == previous_count && (count == 0 || link_rate == link_rate_)) return;
+    if (previous_count == 0) environment_.counters.Increment("webrtc_audio_redundancy_starts");
+    rtp_session_.SetAudioRedundancy(
+        count, std::max(GetRedundancyRate() * kRedundancyRateMargin, link_rate * kMaxRedundancyShare));
   }
 
   void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample>) {
@@ -226,7 +253,9 @@ class PeerConnection::Implementation : private PacketSink {
                            BandwidthEstimator::kMinEstimate, kUnmeasuredRate));
   }
 
-  void SetEstimate(DataRate estimate) {
+  void SetEstimate(DataRate link_rate) {
+    if (std::exchange(link_rate_, link_rate) != link_rate) rtp_session_.SetLinkRate(link_rate);
+    const DataRate estimate = link_rate - GetRedundancyRate();
     if (std::exchange(estimate_, estimate) != estimate && callbacks_.on_estimate_changed)
       callbacks_.on_estimate_changed(estimate);
   }
@@ -286,7 +315,10 @@ class PeerConnection::Implementation : private PacketSink {
   // At most one of the two is present.
   std::unique_ptr<BandwidthEstimator> estimator_;
   std::optional<LossBasedLimit> loss_limit_;
-  DataRate estimate_ = BandwidthEstimator::kInitialEstimate;
+  std::optional<RedundancyController> redundancy_controller_;
+  int repetition_count_ = 0;
+  DataRate link_rate_ = BandwidthEstimator::kInitialEstimate;
+  DataRate estimate_ = link_rate_;  // Without the redundancy.
   Timestamp last_receive_time_;
   Timestamp expiry_time_;  // Of the connection attempt, and then of the peer's consent.
   Timer timer_;
@@ -354,6 +386,10 @@ bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {
 void PeerConnection::SetPacingRate(DataRate rate) {
   implementation_->GetRtpSession().SetPacingRate(rate);
   implementation_->ScheduleMediaTimer();
+}
+
+void PeerConnection::SetLargeFramePacing(int track_index, bool is_enabled) {
+  implementation_->GetRtpSession().SetLargeFramePacing(track_index, is_enabled);
 }
 
 DataRate PeerConnection::GetBandwidthEstimate() const { return implementation_->GetEstimate(); }

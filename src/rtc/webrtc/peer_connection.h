@@ -89,8 +89,9 @@ class PeerConnection final : public MediaConnection {
   void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const;
   bool RequestKeyframe(int track_index, int layer_index) override;
   void SetPacingRate(DataRate rate);
+  void SetLargeFramePacing(int track_index, bool is_enabled) override;
 
-  // See BandwidthEstimator. Both require `estimates_bandwidth`.
+  // See BandwidthEstimator. Both require `estimates_bandwidth`, and exclude the rate of redundant audio.
   DataRate GetBandwidthEstimate() const override;
   void SetDesiredRate(DataRate rate) override;
 

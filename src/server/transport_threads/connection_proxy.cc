@@ -53,6 +53,13 @@ bool ConnectionProxy::RequestKeyframe(int track_index, int layer_index) {
   return true;
 }
 
+void ConnectionProxy::SetLargeFramePacing(int track_index, bool is_enabled) {
+  if (!IsConnected()) return;
+  thread_->PostTask([connection = connection_, track_index, is_enabled] {
+    connection->SetLargeFramePacing(track_index, is_enabled);
+  });
+}
+
 void ConnectionProxy::SetDesiredRate(DataRate rate) {
   if (std::exchange(desired_rate_, rate) == rate || !IsConnected()) return;
   thread_->PostTask([connection = connection_, rate] { connection->SetDesiredRate(rate); });
