@@ -79,6 +79,7 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
   if (has_sources)
     join.sources = {{SourceKind::kMicrophone, 0},
                     {SourceKind::kCamera, 1, {{320, 180, 15, 1, DataRate::FromKbps(100)}}}};
+  for (DeclaredSource& source : join.sources) source.is_enabled = are_sources_enabled;
   if (!uses_join_token) {
     join.resume_token = resume_token_;
     join.generation = ++generation_;

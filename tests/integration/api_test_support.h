@@ -27,6 +27,7 @@ class ScriptedParticipant {
 
   std::string join_token;
   bool has_sources = true;
+  bool are_sources_enabled = true;
   int node_index = 0;
   bool is_open = false;  // Also while it connects.
   // Sent right after `join`.

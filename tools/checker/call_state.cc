@@ -158,7 +158,9 @@ std::span<const VideoFormat> GetSourceLayers(const RunPlan& plan, PlannedSource 
   static constexpr VideoFormat kCompositeFormat{1280, kCompositeHeight, kCompositeFrameRate, 1,
                                                 DataRate::FromKbps(1500)};
   if (source.IsComposite()) return {&kCompositeFormat, 1};
-  if (source.kind == SourceKind::kScreen) return {&kScreenShareFormat, 1};
+  if (source.kind == SourceKind::kScreen)
+    return GetScreenShareLayers(
+        plan.GetGroup(plan.calls[plan.clients[source.client_index].call_index]).screen_layer_count);
   return GetClientProfile(plan.clients[source.client_index].kind).camera_layers;
 }
 

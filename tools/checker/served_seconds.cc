@@ -39,7 +39,10 @@ DataRate GetViewRate(const ViewerRecord& viewer, RunTime time) {
 DataRate GetSenderRate(const RunPlan& plan, ClientIndex sender_index) {
   const PlannedClient& sender = plan.clients[sender_index];
   DataRate rate = GetSpeechIpRate();
-  if (sender.has_screen) rate += GetIpRate(kScreenShareFormat.bitrate, kScreenShareFormat.frame_rate);
+  if (sender.has_screen) {
+    for (const VideoFormat& layer : GetSourceLayers(plan, {sender_index, SourceKind::kScreen}))
+      rate += GetIpRate(layer.bitrate, layer.frame_rate);
+  }
   if (!sender.has_camera) return rate;
   for (const VideoFormat& layer : GetClientProfile(sender.kind).camera_layers) {
     rate += GetIpRate(layer.bitrate, layer.frame_rate);

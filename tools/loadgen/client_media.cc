@@ -33,8 +33,11 @@ ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex clien
                    {.kind = SourceKind::kCamera, .codec = profile.codec, .formats = profile.camera_layers});
   }
   if (client.has_screen) {
-    AddVideoSource(environment, client_index, history,
-                   {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {kScreenShareFormat}});
+    const CallGroup& group = environment.plan.GetGroup(environment.plan.calls[client.call_index]);
+    const std::span<const VideoFormat> layers = GetScreenShareLayers(group.screen_layer_count);
+    AddVideoSource(
+        environment, client_index, history,
+        {.kind = SourceKind::kScreen, .codec = Codec::kVp8, .formats = {layers.begin(), layers.end()}});
   }
   if (uses_sip) return;
   tracks_.insert(tracks_.end(), client.kind == ClientKind::kRoom ? 1 : kAudioSlotCount,

@@ -18,6 +18,7 @@ struct DeclaredSource {
   int track_index = 0;              // Its media section has this number as its MID.
   std::vector<VideoFormat> layers;  // Smallest first.
   std::vector<std::string> rids;    // One for each layer, or none.
+  bool is_enabled = true;
 };
 
 // The `join` message of docs/integrate/protocol.md.

@@ -26,4 +26,11 @@ const ClientProfile& GetClientProfile(ClientKind kind) {
   return kProfiles.at(ToInteger(kind));
 }
 
+std::span<const VideoFormat> GetScreenShareLayers(int layer_count) {
+  // The sizes and bitrates of web/sdk/src/local_source.ts, for a screen that changes five times a second.
+  static constexpr std::array<VideoFormat, 2> kLayers = {
+      {{768, 432, 5, 1, DataRate::FromKbps(100)}, {1920, 1080, 5, 1, DataRate::FromKbps(800)}}};
+  return std::span(kLayers).last(layer_count);
+}
+
 }  // namespace ronde::tools

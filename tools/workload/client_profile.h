@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -28,8 +29,8 @@ struct ClientProfile {
 
 const ClientProfile& GetClientProfile(ClientKind kind);
 
-// One VP8 layer, from a browser.
-inline constexpr VideoFormat kScreenShareFormat{1920, 1080, 5, 1, DataRate::FromKbps(800)};
+// Returns the largest `layer_count` VP8 layers of a browser's screen share, smallest first.
+std::span<const VideoFormat> GetScreenShareLayers(int layer_count);
 
 // Opus while a client speaks.
 inline constexpr DataRate kSpeechBitrate = DataRate::FromKbps(32);

@@ -158,14 +158,18 @@ Result<Admission> DecodeResumePayload(ByteView payload) {
   return admission;
 }
 
+Error MakePublishError() {
+  return {ErrorCode::kPermissionDenied,
+          R"(the join token has "can_publish": false, so no source can be enabled)"};
+}
+
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context) {
   Result<Admission> admission =
       join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
                   : AdmitNewClient(join.token, token_key, context.scheduler);
   if (!admission) return admission;
-  if (!admission->can_publish && !join.sources.empty())
-    return Error{ErrorCode::kPermissionDenied,
-                 R"(the join token has "can_publish": false, so sources must be empty)"};
+  if (!admission->can_publish && std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled))
+    return MakePublishError();
   admission->participant.edge_node = context.membership.GetSelf().identity;
   admission->participant.needs_participant_list = join.needs_participant_list;
   return admission;

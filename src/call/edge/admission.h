@@ -51,6 +51,8 @@ bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
 
 // Decodes the payload of a verified resume token.
 Result<Admission> DecodeResumePayload(ByteView payload);
+// For a client without the grant can_publish that enables a source.
+Error MakePublishError();
 // Verifies the join token or the resume token of `join`.
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context);
 

@@ -196,6 +196,16 @@ void ClientConnection::CommitHandover() {
   session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
 }
 
+void ClientConnection::FetchPreview(const std::string& token,
+                                    std::function<void(const Result<CallPreview>&)> callback) {
+  FetchCallPreview(host_.context, token, host_.token_key, guard_.Bind(std::move(callback)));
+}
+
+Status ClientConnection::SetSourceEnabled(SourceKind kind, bool is_enabled) {
+  if (is_enabled && !admission_.can_publish) return MakePublishError();
+  return session_->SetSourceEnabled(kind, is_enabled);
+}
+
 void ClientConnection::SetRecording(bool is_enabled, std::function<void(const Status&)> callback) {
   if (admission_.can_record) return session_->SetRecording(is_enabled, std::move(callback));
   callback(Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"});

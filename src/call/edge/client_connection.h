@@ -1,5 +1,6 @@
 #pragma once
 
+#include "call/edge/call_preview.h"
 #include "call/edge/client_observer.h"
 #include "call/edge/participant_session.h"
 #include "rtc/webrtc/webrtc_transport.h"
@@ -27,14 +28,17 @@ class ClientConnection {
 
   // An error leaves the connection open. A failure after the placement goes to the observer.
   Status Join(const JoinRequest& join);
+  // `callback` does not run after the connection has closed.
+  void FetchPreview(const std::string& token, std::function<void(const Result<CallPreview>&)> callback);
   // These are null until the client has joined.
   ParticipantSession* FindSession() { return session_.get(); }
   const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
 
-  // These four need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
+  // These five need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
   // previous connection.
   void ReportPositions(const SourcePositions& positions);
   void CommitHandover();
+  Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
   void OfferHandover(const NodeRecord& target);
 

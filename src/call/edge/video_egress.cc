@@ -25,6 +25,13 @@ constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
 // A phone's new connection plays by then. If the handover fails, this and a keyframe must fit the resume
 // deadline.
 constexpr TimeDelta kHandoverSuspension = 1500ms;
+// Above this, a slide takes so little time that cameras need not give up frames for it.
+constexpr DataRate kMaxBacklogLinkRate = DataRate::FromKbps(1000);
+// Of a camera's rate, in its base temporal layer.
+constexpr double kBaseLayerShare = 0.45;
+constexpr DataRate kMinScreenRate = DataRate::FromKbps(30);
+// Probing must not stop at an estimate that rounds to just below the desired budget.
+constexpr double kProbingMargin = 1.01;
 
 bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
@@ -54,6 +61,9 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
           [this](const FramePointer& frame) {
             if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
             HandleSentTiles(call_.GetTiles(frame));
+          },
+          [this](const Frame& frame) {
+            if (screen_backlog_.AddFrame(frame.payload.size(), context_.scheduler.GetNow())) update_timer_.StartAfter({});
           },
           call.GetCallId(),
           QualityMeter(context,
@@ -115,13 +125,19 @@ void VideoEgress::SuspendVideoOnSlowLink() {
 
 void VideoEgress::HandleEstimateChange() {
   has_estimate_ = true;
-  if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_) UpdateSlots();
+  if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_ || has_screen_) UpdateSlots();
 }
 
 void VideoEgress::HandleKeyframeRequest(int track_index) {
   client_.meter.RecordKeyframeRequest();
   const auto slot = std::ranges::find(slots_, track_index, &VideoSlot::GetTrackIndex);
-  if (slot != slots_.end()) slot->HandleKeyframeRequest();
+  if (slot == slots_.end()) return;
+  // A browser asks while a large frame is still arriving, and repeats its request if that does not help.
+  const bool is_screen =
+      slot->GetDecision() && slot->GetDecision()->request.source.kind == SourceKind::kScreen;
+  if (is_screen && screen_backlog_.GetLevel(context_.scheduler.GetNow()) != ScreenBacklog::Level::kLow)
+    return;
+  slot->HandleKeyframeRequest();
 }
 
 DataRate VideoEgress::GetAvailableRate() const {
@@ -147,6 +163,24 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
   }
 }
 
+ScreenBacklog::Level VideoEgress::UpdateScreenBacklog(const DeliveryPlan& plan) {
+  DataRate rate = GetAvailableRate();
+  has_screen_ = false;
+  for (const DeliveryDecision& decision : plan.decisions) {
+    has_screen_ |= decision.request.source.kind == SourceKind::kScreen;
+    if (decision.option && decision.option->source.kind != SourceKind::kScreen)
+      rate -= decision.option->rate * (decision.option->max_temporal_layer > 0 ? kBaseLayerShare : 1);
+  }
+  const bool is_slow =
+      (has_estimate_ || link_.is_budget_measured) && GetAvailableRate() < kMaxBacklogLinkRate;
+  screen_backlog_.SetRate(is_slow ? std::optional(std::max(rate, kMinScreenRate)) : std::nullopt);
+  const ScreenBacklog::Level level = screen_backlog_.GetLevel(context_.scheduler.GetNow());
+  const bool is_low = level == ScreenBacklog::Level::kLow;
+  client_.max_camera_temporal_layer = is_low ? kMaxTemporalLayers - 1 : 0;
+  if (!is_low) update_timer_.StartNoLaterThan(screen_backlog_.GetDrainTime());
+  return level;
+}
+
 void VideoEgress::UpdateSlots() {
   const Timestamp now = context_.scheduler.GetNow();
   const CallMedia media = call_.GetMedia();
@@ -158,7 +192,10 @@ void VideoEgress::UpdateSlots() {
   if (!connect_time_ && is_prefetch_enabled_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
   allocated_rate_ = plan.allocated_rate;
   desired_rate_ = plan.desired_rate;
-  client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(desired_rate_) * 1.01 + kNonVideoRate);
+  const ScreenBacklog::Level backlog_level = UpdateScreenBacklog(plan);
+  // A probe would delay the slide that is on its way.
+  const DataRate probed_rate = backlog_level == ScreenBacklog::Level::kLow ? desired_rate_ : DataRate();
+  client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(probed_rate) * kProbingMargin + kNonVideoRate);
   if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);
 
   // Starting on small layers for a moment would cost each of them a keyframe.
@@ -180,7 +217,11 @@ void VideoEgress::UpdateSlots() {
       has_changed = true;
       ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);
     }
-    slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred || is_suspended);
+    const bool is_stopped = backlog_level == ScreenBacklog::Level::kOverflow && decisions[index] &&
+                            decisions[index]->request.source.kind == SourceKind::kScreen;
+    if (is_stopped) slots_[index].StopStream();
+    slots_[index].ApplyDecision(decisions[index], link_.budget,
+                                is_start_deferred || is_suspended || is_stopped);
   }
   if (has_changed) SendSlots();
 }

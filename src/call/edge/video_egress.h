@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "call/edge/edge_call.h"
+#include "call/edge/screen_backlog.h"
 #include "call/edge/stream_prefetcher.h"
 #include "call/edge/video_slot.h"
 #include "media/policy/delivery_policy.h"
@@ -48,6 +49,7 @@ class VideoEgress {
   DataRate GetAvailableRate() const;
   void PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan);
   bool IsAwaitingEstimate() const;
+  ScreenBacklog::Level UpdateScreenBacklog(const DeliveryPlan& plan);
   // Returns each slot's new decision. A source keeps its slot.
   std::vector<std::optional<DeliveryDecision>> AssignSlots(std::vector<DeliveryDecision> decisions) const;
   void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
@@ -65,10 +67,12 @@ class VideoEgress {
   View view_;
   SubscriberLink link_;
   VideoBudget budget_;
+  ScreenBacklog screen_backlog_;
   DataRate allocated_rate_;
   DataRate desired_rate_;
   std::optional<Timestamp> connect_time_;
   bool has_estimate_ = false;
+  bool has_screen_ = false;
   std::vector<SourceId> late_tiles_;
   std::function<void(CaptureTime)> composite_time_observer_;
   Timestamp suspension_end_time_ = Timestamp::min();

@@ -11,6 +11,9 @@ constexpr TimeDelta kPauseDelay = 1500ms;
 constexpr TimeDelta kLayerTimeout = 1300ms;
 // For a layer's first packet, from the first frame of any layer. A new viewer has no picture until then.
 constexpr TimeDelta kLayerStartTimeout = 300ms;
+// From a frame of a screen's smallest layer to the next one of a larger layer, whose slides take longer to
+// send.
+constexpr TimeDelta kScreenLayerTimeout = 2500ms;
 constexpr TimeDelta kLayerCheckInterval = 250ms;
 // A sender starts with a keyframe, so an earlier request would only use up the rate limit.
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
@@ -32,6 +35,7 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
       layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
+  if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
     // H.264 packets do not identify their temporal layer, so none can be dropped.
     if (source_.codec == Codec::kH264) source_.layers[index].format.temporal_layer_count = 1;
@@ -86,6 +90,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     layer.activity_time = context_.scheduler.GetNow();
     SetLayerAvailable(layer_index, true);
   }
+  if (screen_meter_) HandleScreenFrame(layer_index, *frame);
   if (layer.meter && layer.meter->UpdateFormat(*frame, source_.layers[layer_index].format))
     on_source_changed_();
   if (frame->is_keyframe) {
@@ -98,6 +103,27 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);
+}
+
+// A still screen sends nothing on any layer, so a layer is missing only if the smallest one keeps arriving.
+void VideoIngress::HandleScreenFrame(int layer_index, const Frame& frame) {
+  layers_[layer_index].lag_start_time.reset();
+  if (layer_index > 0) return;
+  screen_meter_->AddFrame(frame);
+  const Timestamp now = context_.scheduler.GetNow();
+  for (int index = 1; index < std::ssize(layers_); ++index) {
+    std::optional<Timestamp>& lag_start_time = layers_[index].lag_start_time;
+    if (!layers_[index].is_active || !lag_start_time) lag_start_time = now;
+    if (now - *lag_start_time > kScreenLayerTimeout) SetLayerAvailable(index, false);
+  }
+}
+
+void VideoIngress::UpdateScreenBitrate() {
+  SimulcastLayer& layer = source_.layers.front();
+  if (!layers_.front().is_active) return screen_meter_->DiscardInterval();
+  if (!screen_meter_->UpdateBitrate(layer.format.bitrate, context_.scheduler.GetNow())) return;
+  layer.measured_bitrate = screen_meter_->GetBitrate();
+  on_source_changed_();
 }
 
 void VideoIngress::RequestKeyframe(int layer_index) {
@@ -141,6 +167,7 @@ void VideoIngress::SendDueKeyframeRequests() {
 
 void VideoIngress::UpdateLayerStates() {
   const Timestamp now = context_.scheduler.GetNow();
+  if (screen_meter_) UpdateScreenBitrate();
   bool has_changed = false;
   bool is_needed_by_upper_layer = false;
   for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
@@ -159,6 +186,7 @@ void VideoIngress::UpdateLayerStates() {
     if (is_active == layer.is_active) continue;
     layer.is_active = is_active;
     layer.activity_time = now;
+    layer.lag_start_time.reset();
     has_changed = true;
   }
   if (!has_changed) return;

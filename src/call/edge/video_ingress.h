@@ -7,6 +7,7 @@
 #include "call/edge/participant_observer.h"
 #include "media/model/transit_window.h"
 #include "pipeline/forwarding/format_meter.h"
+#include "pipeline/forwarding/screen_rate_meter.h"
 #include "pipeline/relay/keyframe_request_limiter.h"
 #include "rtc/rtp/media_connection.h"
 
@@ -47,6 +48,8 @@ class VideoIngress {
     // When the layer last delivered a frame or was resumed.
     Timestamp activity_time;
     Timestamp demand_end_time;
+    // Of a screen share: when the smallest layer delivered its first frame since this layer's last one.
+    std::optional<Timestamp> lag_start_time;
   };
 
   // Returns the index of the RTP stream that carries a layer. The layer with that index has the stream's
@@ -55,6 +58,8 @@ class VideoIngress {
   bool HasSubscribers(int encoding_index) const;
   void SendDueKeyframeRequests();
   void UpdateLayerStates();
+  void HandleScreenFrame(int layer_index, const Frame& frame);
+  void UpdateScreenBitrate();
   void SetLayerAvailable(int layer_index, bool is_available);
 
   const EdgeContext& context_;
@@ -65,6 +70,7 @@ class VideoIngress {
   ParticipantObserver& observer_;
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
+  std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;
   std::optional<Timestamp> first_frame_time_;

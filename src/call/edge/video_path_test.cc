@@ -54,7 +54,7 @@ struct RecordingObserver : ParticipantObserver {
 
 struct Viewer {
   Viewer(const EdgeContext& context, uint16_t height)
-      : client{.connection = connection, .observer = observer, .meter = {context, [](auto&&...) {}}},
+      : client{.connection = connection, .observer = observer, .on_screen_frame = [](const Frame&) {}, .meter = {context, [](auto&&...) {}}},
         slot(context, client, 0),
         requested_height(height) {}
   int GetHeight() const {
@@ -204,6 +204,17 @@ TEST_F(VideoPathTest, KeepsStaticScreenAndRepeatsLostKeyframeRequest) {
   EXPECT_EQ(second_viewer.GetHeight(), 720);
   EXPECT_EQ(source_change_count_, 0);
   ExpectContinuousStream(first_viewer);
+}
+
+TEST_F(VideoPathTest, FallsBackToSmallestScreenLayerWhileLargerOnesAreMissing) {
+  StartSender(SourceKind::kScreen);
+  AddViewer(90);
+  const Viewer& viewer = AddViewer(720);
+  SendPictures(40, 0b001, 200ms);
+  EXPECT_EQ(viewer.GetHeight(), 180);
+  EXPECT_EQ(ingress_->GetSource().layers[0].measured_bitrate.value_or(DataRate()).GetKbps(), 45);
+  SendPictures(10, kAllLayers, 200ms);
+  EXPECT_EQ(viewer.GetHeight(), 720);
 }
 
 class KeyframeRateTest : public VideoPathTest, public testing::WithParamInterface<size_t> {};

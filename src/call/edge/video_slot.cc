@@ -41,6 +41,9 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
   const DeliveryOption& option = *decision->option;
   if (!switcher_ || source_ != option.source) {
     source_ = option.source;
+    const bool is_screen = source_.kind == SourceKind::kScreen;
+    if (std::exchange(is_paced_, is_screen) != is_screen)
+      connection_.SetLargeFramePacing(track_index_, is_screen);
     switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
                       [this](const FramePointer& frame) { SendFrame(frame); });
     switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
@@ -66,8 +69,11 @@ void VideoSlot::ApplyTarget() {
   const Timestamp now = context_.scheduler.GetNow();
   const DataRate estimate = client_.connection.GetBandwidthEstimate();
   const Timestamp replay_start_time = std::max(client_.replay_end_time, now);
+  const int max_temporal_layer = source_.kind == SourceKind::kCamera
+                                     ? std::min(option.max_temporal_layer, client_.max_camera_temporal_layer)
+                                     : option.max_temporal_layer;
   const size_t replay_size = switcher_->SetTarget(
-      {option.location, option.layer_index, option.max_temporal_layer},
+      {option.location, option.layer_index, max_temporal_layer},
       std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0),
       client_.GetMaxReplayAge(now));
   if (replay_size == 0) return;
@@ -116,6 +122,7 @@ void VideoSlot::SendFrame(const FramePointer& frame) {
   const Timestamp now = context_.scheduler.GetNow();
   MeasureFrame(*frame, now);
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);
+  if (source_.kind == SourceKind::kScreen) client_.on_screen_frame(*frame);
   const FramePosition playback_position{frame->position.generation,
                                         frame->position.capture_time + switcher_->GetReplayShift()};
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, now);

@@ -23,6 +23,7 @@ class VideoSlot {
     // an entry must be followed by `ApplyDecision` on each slot.
     SourcePositions positions;
     std::function<void(const FramePointer&)> on_composite_frame;
+    std::function<void(const Frame&)> on_screen_frame;
     CallId call_id;
     QualityMeter meter;
     ShownTiles shown_tiles;
@@ -31,6 +32,9 @@ class VideoSlot {
     // Keyframes that arrived before this are not replayed. A client's positions miss the frames whose
     // `slot_timing` was lost with the previous connection, so that connection must have ended first.
     std::optional<Timestamp> min_replay_time;
+
+    // Takes effect with the next `ApplyDecision`.
+    int max_camera_temporal_layer = kMaxTemporalLayers - 1;
 
     TimeDelta GetMaxReplayAge(Timestamp now) const {
       return min_replay_time ? now - *min_replay_time : TimeDelta::max();
@@ -77,6 +81,7 @@ class VideoSlot {
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};
   Timestamp drain_end_time_;
+  bool is_paced_ = false;
   Timer start_timer_;
 };
 

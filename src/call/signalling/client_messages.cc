@@ -131,6 +131,7 @@ DataMessage ReadData(const JsonReader& reader) {
 ClientMessage ReadMessage(const JsonReader& reader) {
   const std::string type = reader.ReadString("type");
   if (type == "join") return ReadJoin(reader);
+  if (type == "preview") return PreviewMessage{reader.ReadString("token")};
   if (type == "view") return ViewMessage{ReadView(reader.ReadObject("view"))};
   if (type == "source") return SourceMessage{ReadSourceKind(reader), reader.ReadBoolean("enabled")};
   if (type == "positions") return PositionsMessage{ReadPositions(reader)};
@@ -142,8 +143,9 @@ ClientMessage ReadMessage(const JsonReader& reader) {
   if (type == "commit") return CommitMessage{};
   if (type == "leave") return LeaveMessage{};
   if (type != "ping")
-    reader.RejectField("type",
-                       "one of join, view, source, positions, roster, data, recording, commit, ping, leave");
+    reader.RejectField(
+        "type",
+        "one of join, preview, view, source, positions, roster, data, recording, commit, ping, leave");
   return PingMessage{};
 }
 

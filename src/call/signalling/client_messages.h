@@ -13,6 +13,10 @@ namespace ronde {
 inline constexpr int kSignallingVersion = 1;
 inline constexpr size_t kMaxSignallingMessageSize = 256 << 10;
 
+struct PreviewMessage {
+  std::string token;
+};
+
 struct ViewMessage {
   View view;
 };
@@ -46,8 +50,8 @@ struct PingMessage {};
 struct LeaveMessage {};
 
 using ClientMessage =
-    std::variant<JoinRequest, ViewMessage, SourceMessage, PositionsMessage, RosterMessage, PublishDataMessage,
-                 RecordingMessage, CommitMessage, PingMessage, LeaveMessage>;
+    std::variant<JoinRequest, PreviewMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
+                 PublishDataMessage, RecordingMessage, CommitMessage, PingMessage, LeaveMessage>;
 
 // Fails with kInvalidArgument and a message that names the field.
 Result<ClientMessage> ParseClientMessage(std::string_view text);

@@ -77,9 +77,19 @@ std::string FormatJoined(const JoinResponse& response) {
   for (const auto& [key, value] : ConvertParticipant(participant)) fields[key] = value;
   fields["node_id"] = ToInteger(participant.edge_node.id);
   fields["can_record"] = response.admission.can_record;
+  fields["can_publish"] = response.admission.can_publish;
   fields["sdp"] = response.answer_sdp;
   fields["ice_servers"] = ConvertToArray(response.ice_servers, ConvertIceServer);
   return FormatMessage("joined", std::move(fields));
+}
+
+std::string FormatPreview(const CallPreview& preview) {
+  return FormatMessage("preview", {{"identity", preview.claims.identity},
+                                   {"name", preview.claims.name},
+                                   {"can_publish", preview.claims.can_publish},
+                                   {"can_record", preview.claims.can_record},
+                                   {"participant_count", preview.participant_count},
+                                   {"recording", preview.is_recording}});
 }
 
 std::string FormatResumeToken(const ResumeInfo& resume) {

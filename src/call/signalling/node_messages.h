@@ -6,11 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "call/edge/call_preview.h"
 #include "call/edge/client_observer.h"
 
 namespace ronde {
 
 std::string FormatJoined(const JoinResponse& response);
+std::string FormatPreview(const CallPreview& preview);
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallOverview& overview);
 std::string FormatParticipants(const ParticipantList& list);

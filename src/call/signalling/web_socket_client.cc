@@ -50,6 +50,7 @@ class WebSocketClient final : public ClientObserver {
   void HandleText(std::string_view text);
   bool ConsumeRateLimit();
   Status DispatchMessage(const ClientMessage& message);
+  Status SendPreview(const std::string& token);
   std::function<void(const Status&)> CreateResponder(uint32_t request_id) {
     return [this, request_id](const Status& status) { SendMessage(FormatResponse(request_id, status)); };
   }
@@ -59,6 +60,8 @@ class WebSocketClient final : public ClientObserver {
   const std::unique_ptr<WebSocket> web_socket_;
   // When the client's messages so far conform to the sustained rate.
   Timestamp conforming_time_;
+  bool has_message_ = false;
+  bool is_preview_ = false;
 };
 
 bool WebSocketClient::ConsumeRateLimit() {
@@ -82,17 +85,32 @@ void WebSocketClient::HandleText(std::string_view text) {
   SendMessage(FormatError(status.GetError()));
 }
 
+Status WebSocketClient::SendPreview(const std::string& token) {
+  is_preview_ = true;
+  connection_.FetchPreview(token, [this](const Result<CallPreview>& preview) {
+    if (!preview) return connection_.CloseWithError(preview.GetError());
+    SendMessage(preview->eviction ? FormatEviction(*preview->eviction) : FormatPreview(*preview));
+    connection_.Close();
+  });
+  return kOk;
+}
+
 Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
+  const bool is_preview = is_preview_ || std::holds_alternative<PreviewMessage>(message);
+  if (std::exchange(has_message_, true) && is_preview)
+    return Error{ErrorCode::kInvalidArgument, "preview must be the only message of its connection"};
   if (std::holds_alternative<PingMessage>(message)) {
     SendMessage(FormatPong());
     return kOk;
   }
   if (const auto* join = std::get_if<JoinRequest>(&message)) return connection_.Join(*join);
+  if (const auto* preview = std::get_if<PreviewMessage>(&message)) return SendPreview(preview->token);
   ParticipantSession* session = connection_.FindSession();
-  if (session == nullptr) return Error{ErrorCode::kInvalidArgument, "the first message must be join"};
+  if (session == nullptr)
+    return Error{ErrorCode::kInvalidArgument, "the first message must be join or preview"};
 
   if (const auto* source = std::get_if<SourceMessage>(&message))
-    return session->SetSourceEnabled(source->kind, source->is_enabled);
+    return connection_.SetSourceEnabled(source->kind, source->is_enabled);
   if (const auto* view = std::get_if<ViewMessage>(&message)) {
     session->GetEgress().SetView(view->view);
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {

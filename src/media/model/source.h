@@ -64,9 +64,11 @@ struct SimulcastLayer {
   // False while the sender does not deliver the layer although it was asked to. A layer that the
   // cluster paused is available: subscribing to it resumes it.
   bool is_available = true;
+  // The mean payload rate of a screen share's smallest layer, if that is well below `format.bitrate`.
+  std::optional<DataRate> measured_bitrate;
 
   auto operator<=>(const SimulcastLayer&) const = default;
-  RONDE_SERIALIZE(format, is_available)
+  RONDE_SERIALIZE(format, is_available, measured_bitrate)
 };
 
 // A camera or screen share, as its ingress node announces it.
@@ -78,6 +80,12 @@ struct VideoSource {
   std::vector<SimulcastLayer> layers;  // 1 to kMaxSimulcastLayers, smallest first.
 
   StreamLocation GetLayerLocation(int layer_index) const;
+  // Returns the most lines at which a layer looks as good as the next larger one. The smaller layers of a
+  // screen share have a far lower bitrate per pixel, so they count half.
+  int GetEffectiveHeight(int layer_index) const {
+    const bool is_low_rate = id.kind == SourceKind::kScreen && layer_index + 1 < std::ssize(layers);
+    return layers[layer_index].format.height / (is_low_rate ? 2 : 1);
+  }
 
   auto operator<=>(const VideoSource&) const = default;
   RONDE_SERIALIZE(id, codec, ingress_node, generation, layers)

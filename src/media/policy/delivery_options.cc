@@ -42,8 +42,11 @@ std::vector<DeliveryOption> ListForwardOptions(const VideoSource& source,
   for (int index = 0; index < std::ssize(source.layers); ++index) {
     const SimulcastLayer& layer = source.layers[index];
     if (!layer.is_available) continue;
-    AppendTemporalOptions(layer.format, request, {source.id, source.GetLayerLocation(index), index}, options);
-    if (layer.format.height >= request.height) break;
+    VideoFormat format = layer.format;
+    // A larger layer needs its declared rate, at which a new slide takes about a second.
+    if (options.empty()) format.bitrate = layer.measured_bitrate.value_or(format.bitrate);
+    AppendTemporalOptions(format, request, {source.id, source.GetLayerLocation(index), index}, options);
+    if (source.GetEffectiveHeight(index) >= request.height) break;
   }
   return options;
 }

@@ -12,6 +12,8 @@ struct Candidate {
   DeliveryDecision decision;
   std::vector<DeliveryOption> options;
   DataRate desired_rate;
+  // By how much the cheapest option may exceed its rate.
+  DataRate burst_rate;
 };
 
 class DeliveryPlanner {
@@ -20,7 +22,7 @@ class DeliveryPlanner {
       : media_(media), link_(link), viewer_(viewer) {}
 
   // `budget` is what the cheapest options of the earlier requests leave.
-  Candidate SelectMode(const SubscriptionRequest& request, DataRate budget, bool is_first) const {
+  Candidate SelectMode(const SubscriptionRequest& request, DataRate budget, bool may_start) const {
     if (request.source == kCompositeSource) return SelectComposite(request, budget);
 
     const auto source = std::ranges::find(media_.sources, request.source, &VideoSource::id);
@@ -41,7 +43,7 @@ class DeliveryPlanner {
       return {
           {request, DeliveryMode::kPending, DeliveryReason::kEstimatingBandwidth}, {}, forward.desired_rate};
     }
-    return SelectRendition(std::move(transcode), budget, is_first || !is_supported);
+    return SelectRendition(std::move(transcode), budget, may_start || !is_supported);
   }
 
  private:
@@ -65,6 +67,8 @@ class DeliveryPlanner {
     Candidate candidate{{request, DeliveryMode::kForward, DeliveryReason::kLayerFits},
                         ListForwardOptions(source, request)};
     if (!candidate.options.empty()) candidate.desired_rate = candidate.options.back().rate;
+    const SimulcastLayer& layer = source.layers.front();
+    if (layer.measured_bitrate) candidate.burst_rate = layer.format.bitrate - *layer.measured_bitrate;
     return candidate;
   }
 
@@ -167,8 +171,14 @@ DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const C
   std::vector<Candidate> candidates;
   DataRate budget = link.budget;
   for (const SubscriptionRequest& request : requests) {
-    const Candidate& candidate =
-        candidates.emplace_back(planner.SelectMode(request, budget, candidates.empty()));
+    // The speaker's camera follows a screen share, and takes the encoder slot that a forwarded screen saves.
+    const bool follows_forwarded_screen = candidates.size() == 1 &&
+                                          requests[0].source.kind == SourceKind::kScreen &&
+                                          candidates[0].decision.mode == DeliveryMode::kForward;
+    // Further cameras leave room for a screen's new slides, which its mean rate does not cover.
+    const DataRate reserve = candidates.size() > 1 ? candidates[0].burst_rate : DataRate();
+    const Candidate& candidate = candidates.emplace_back(
+        planner.SelectMode(request, budget - reserve, candidates.empty() || follows_forwarded_screen));
     if (!candidate.options.empty()) budget -= candidate.options.front().rate;
   }
 

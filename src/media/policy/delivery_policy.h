@@ -36,8 +36,9 @@ struct DeliveryPlan {
 // Decides between forwarding and transcoding for one subscriber. For each request, in order of priority:
 //   1. Forward a layer of the sender, with fewer temporal layers or a smaller picture if necessary.
 //   2. Attach to a running rendition.
-//   3. Ask for a new rendition: for the composite, for a source whose codec the subscriber lacks, or for the
-//      first request if nothing else can carry it.
+//   3. Ask for a new rendition: for the composite, for a source whose codec the subscriber lacks, or if
+//   nothing
+//      else can carry the first request, or the second after a forwarded screen share.
 //   4. If that was refused, send a forwarded substitute or audio only.
 // Every request gets its cheapest option before any gets a better one.
 DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const CallMedia& media,

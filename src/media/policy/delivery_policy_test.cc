@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "media/policy/delivery_options.h"
 #include "media/policy/source_test_support.h"
 
 namespace ronde {
@@ -39,6 +40,27 @@ TEST_F(DeliveryPolicyTest, PhoneGetsTemporalLayersOfSmallestPictureWithoutSlot) 
   EXPECT_EQ(limited.mode, DeliveryMode::kForward);
   EXPECT_EQ(limited.reason, DeliveryReason::kBandwidthLimited);
   EXPECT_EQ(limited.option->max_temporal_layer, 0);
+}
+
+TEST_F(DeliveryPolicyTest, PhoneGetsMeasuredSlidesBesideSpeakerAndNoFurtherCamera) {
+  sources = {CreateBrowserCamera(1), CreateBrowserCamera(2), CreateScreenShare(2)};
+  sources[2].layers[0].measured_bitrate = DataRate::FromKbps(16);
+  const std::vector<DeliveryDecision> decisions = Plan(ViewLayout::kSpeaker, 200).decisions;
+  EXPECT_EQ(decisions.at(0).option.value().height, 1080);
+  EXPECT_EQ(decisions.at(1).option.value().frame_rate, 30);
+  EXPECT_EQ(decisions.at(2).mode, DeliveryMode::kPause);
+
+  sources[0] = CreateRoomCamera(1);
+  EXPECT_EQ(Plan(ViewLayout::kSpeaker, 200).decisions.at(1).demanded_rendition, GetKey(Rung::k180p));
+}
+
+TEST_F(DeliveryPolicyTest, LowRateScreenLayerServesOnlySlowLinksAndSmallViews) {
+  sources = {CreateScreenShare(1)};
+  sources[0].layers.insert(sources[0].layers.begin(), {{800, 450, 5, 1, DataRate::FromKbps(100)}});
+  sources[0].layers[1].measured_bitrate = DataRate::FromKbps(16);
+  EXPECT_EQ(Decide(ViewLayout::kSpeaker, 700).option.value().height, 450);
+  EXPECT_EQ(Decide(ViewLayout::kMain, 5000).option.value().height, 450);
+  EXPECT_EQ(ListForwardOptions(sources[0], {sources[0].id, 360, 30}).back().height, 1080);
 }
 
 TEST_F(DeliveryPolicyTest, LinkBelowEveryLayerAsksForSmallestRendition) {

@@ -15,7 +15,7 @@ StreamTarget SelectInputLayer(const VideoSource& source, int height, int frame_r
   for (int index = 0; index < std::ssize(source.layers); ++index) {
     if (!source.layers[index].is_available) continue;
     layer_index = index;
-    if (source.layers[index].format.height * kMaxUpscaleFactor >= height) break;
+    if (source.GetEffectiveHeight(index) * kMaxUpscaleFactor >= height) break;
   }
   StreamTarget target{source.GetLayerLocation(layer_index), layer_index};
   const VideoFormat& format = source.layers[layer_index].format;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/auth/tokens.h"
+#include "call/edge/edge_context.h"
+#include "call/protocol/call_settings.h"
+
+namespace ronde {
+
+// What the holder of a join token may know before joining.
+struct CallPreview {
+  JoinClaims claims;
+  uint32_t participant_count = 0;
+  bool is_recording = false;
+  // Set if a running call would refuse the join.
+  std::optional<DepartureReason> eviction;
+};
+
+// Verifies `token` and asks its call's controller. `callback` may run at once.
+void FetchCallPreview(const EdgeContext& context, const std::string& token, const KeyRing& token_key,
+                      std::function<void(const Result<CallPreview>&)> callback);
+
+}  // namespace ronde

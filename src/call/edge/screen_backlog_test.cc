@@ -1,0 +1,26 @@
+#include "call/edge/screen_backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace ronde {
+namespace {
+
+using Level = ScreenBacklog::Level;
+
+TEST(ScreenBacklogTest, RisesForSlideAndOverflowsOnlyWithFurtherSlides) {
+  const Timestamp start{100s};
+  ScreenBacklog backlog;
+  EXPECT_FALSE(backlog.AddFrame(100'000, start));
+  backlog.SetRate(DataRate::FromKbps(160));
+  EXPECT_FALSE(backlog.AddFrame(4000, start));
+  EXPECT_TRUE(backlog.AddFrame(96'000, start));
+  EXPECT_FALSE(backlog.AddFrame(200, start + 1s));
+  EXPECT_EQ(backlog.GetLevel(start + 1s), Level::kHigh);
+  EXPECT_TRUE(backlog.AddFrame(20'000, start + 1s));
+  EXPECT_EQ(backlog.GetLevel(start + 6s), Level::kOverflow);
+  EXPECT_FALSE(backlog.AddFrame(4000, start + 7s));
+  EXPECT_EQ(backlog.GetLevel(start + 7s), Level::kLow);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,74 @@
+// What a client can do before it joins, and without the grant to publish.
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/auth/tokens.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+class LobbyTest : public ApiTest {
+ protected:
+  std::string CreateToken(const std::string& identity, bool can_publish = true) {
+    return CreateJoinToken({.call_id = "call",
+                            .identity = identity,
+                            .name = "Name",
+                            .expiry_time = client_host_.GetWallTime() + 1h,
+                            .can_publish = can_publish},
+                           cluster_.GetEndpoints().keys.token_key);
+  }
+
+  // Returns the only message before the node closes the connection.
+  json::value FetchPreview(const std::string& token) {
+    ScriptedParticipant& client =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "");
+    client.join_token = token;
+    client.asks_for_preview = true;
+    client.Connect(3);
+    EXPECT_TRUE(world_.RunUntil([&] { return !client.is_open; }, 2s));
+    const json::value error = client.FindLastMessage("error");
+    return error.is_null() ? client.FindLastMessage("preview") : error;
+  }
+};
+
+TEST_F(LobbyTest, PreviewDescribesTokenAndCallWithoutJoining) {
+  EXPECT_EQ(FetchPreview(CreateToken("bob", false)),
+            json::parse(R"({"type": "preview", "identity": "bob", "name": "Name",
+      "can_publish": false, "can_record": false, "participant_count": 0, "recording": false})"));
+  Join("alice", 0);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(1s);
+  const json::value preview = FetchPreview(CreateToken("bob"));
+  EXPECT_EQ(preview.at("participant_count"), 1);
+  EXPECT_EQ(preview.at("recording"), true);
+}
+
+TEST_F(LobbyTest, PreviewRefusesTruncatedTokenAndRemovedIdentity) {
+  const std::string token = CreateToken("bob");
+  EXPECT_EQ(FetchPreview(token.substr(0, token.size() - 4)).at("code"), "unauthenticated");
+  Join("alice", 0);
+  Join("bob", 1);
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+  EXPECT_EQ(FetchPreview(token).at("reason"), "removed");
+}
+
+TEST_F(LobbyTest, ViewerJoinsWithDisabledSourcesAndCannotEnableThem) {
+  ScriptedParticipant& viewer =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "viewer");
+  viewer.join_token = CreateToken("viewer", false);
+  viewer.are_sources_enabled = false;
+  viewer.Connect(1);
+  ASSERT_TRUE(world_.RunUntil([&] { return viewer.IsInCall(); }, 2s));
+  EXPECT_EQ(viewer.FindLastMessage("joined").at("can_publish"), false);
+  viewer.SendMessage(R"({"type": "source", "kind": "camera", "enabled": true})");
+  world_.RunFor(1s);
+  EXPECT_EQ(viewer.FindLastMessage("error").at("code"), "permission_denied");
+  EXPECT_TRUE(viewer.FindLastMessage("call").at("sources").as_array().empty());
+}
+
+}  // namespace
+}  // namespace ronde::tools
