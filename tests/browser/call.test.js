@@ -107,9 +107,3 @@ test("the preview shows the microphone's level, and the device menus stay availa
   await page.selectOption("#microphone-device", { index: 2 });
   await waitUntilPasses(async () => assert.notEqual(await getTrackId(), initialTrackId));
 });
-
-test("the page shows why a token is refused", async (context) => {
-  const cluster = await Cluster.start(context);
-  const { page } = await Participant.join(cluster, cluster.joinUrls[0].slice(0, -4), "red");
-  await waitUntilPasses(async () => assert.match(await page.getByRole("alert").textContent(), /signature/));
-});

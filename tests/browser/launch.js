@@ -1,6 +1,7 @@
 import { execFileSync } from "node:child_process";
 
-import { CHROMIUM } from "./participant.js";
+export const CHROMIUM =
+  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 
 /** For Puppeteer, which also drives an unpatched Firefox. */
 export const LAUNCH_OPTIONS = {

@@ -2,8 +2,9 @@
 
 const BIT_COUNT = 16;
 
-/** Each picture has moving stripes, its number in binary, and the inverse of that number. */
-export function createCameraTrack(width, height, frameRate) {
+/** Each picture has moving stripes, its number in binary, and the inverse of that number. With
+ * `hasNoise`, it also has enough detail to use its whole bitrate, as a real camera does. */
+export function createCameraTrack(width, height, frameRate, hasNoise = false) {
   const canvas = Object.assign(document.createElement("canvas"), { width, height });
   const context = canvas.getContext("2d");
   const cellWidth = width / BIT_COUNT;
@@ -17,6 +18,15 @@ export function createCameraTrack(width, height, frameRate) {
         0,
         cellWidth,
         height,
+      );
+    }
+    for (let index = 0; hasNoise && index < 40; ++index) {
+      context.fillStyle = `hsl(0 0% ${100 * Math.random()}%)`;
+      context.fillRect(
+        width * Math.random(),
+        height * (0.55 + 0.45 * Math.random()),
+        cellWidth / 3,
+        cellWidth / 3,
       );
     }
     for (let bit = 0; bit < BIT_COUNT; ++bit) {

@@ -1,13 +1,15 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
+import puppeteer from "puppeteer-core";
 
+import { CHROMIUM, LAUNCH_OPTIONS } from "./launch.js";
 import { waitUntilPasses } from "./wait.js";
 
-export const CHROMIUM =
-  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+export { CHROMIUM };
+
+const VIEWPORTS = { desktop: [1280, 720], phone: [375, 667], sideways: [667, 320] };
 // Binds the wildcard address, so that media stays on loopback and needs no other interface.
 const LOOPBACK_ARGUMENTS = ["--webrtc-ip-handling-policy=default_public_interface_only"];
 const CHROMA_BY_COLOR = { red: [90, 240], green: [54, 34], blue: [240, 110] };
@@ -42,6 +44,28 @@ function maintainResolution() {
   RTCRtpSender.prototype.setParameters = function (parameters) {
     return setParameters.call(this, { ...parameters, degradationPreference: "maintain-resolution" });
   };
+}
+
+// Runs in the page before its scripts.
+function recordOpenedDevices() {
+  const { getUserMedia } = MediaDevices.prototype;
+  window.openedDevices = [];
+  MediaDevices.prototype.getUserMedia = function (constraints) {
+    window.openedDevices.push(constraints);
+    return getUserMedia.call(this, constraints);
+  };
+}
+
+// Runs in the page.
+function listCoveredControls() {
+  const isCovered = (control) => {
+    const { left, top, right, bottom } = control.getBoundingClientRect();
+    const points = [top + 2, bottom - 2].map((y) => [(left + right) / 2, y]);
+    return points.some((point) => !control.contains(document.elementFromPoint(...point)));
+  };
+  return [...document.querySelectorAll("button, select")]
+    .filter((control) => control.checkVisibility() && isCovered(control))
+    .map((control) => control.id);
 }
 
 // Runs in the page.
@@ -88,8 +112,46 @@ export class Participant {
     page.on("pageerror", (error) => assert.fail(error));
     await page.addInitScript(exposePeerConnection);
     await page.addInitScript(maintainResolution);
+    await page.addInitScript(recordOpenedDevices);
     await page.goto(url);
     return new Participant(page);
+  }
+
+  /** Its page is Puppeteer's, so only the methods that evaluate scripts work. */
+  static async joinWithFirefox(cluster, url) {
+    const browser = await puppeteer.launch(LAUNCH_OPTIONS.firefox);
+    cluster.browsers.push(browser);
+    const page = await browser.newPage();
+    await page.evaluateOnNewDocument(exposePeerConnection);
+    await page.goto(url);
+    await page.locator("#join").click();
+    return new Participant(page);
+  }
+
+  /** Returns the constraints of each `getUserMedia` since the page was loaded. */
+  listOpenedDevices() {
+    return this.page.evaluate(() => window.openedDevices);
+  }
+
+  listTiles() {
+    return this.page.evaluate(describeTiles);
+  }
+
+  async verifyControlsAreReachable() {
+    assert.deepEqual(await this.page.evaluate(listCoveredControls), []);
+  }
+
+  /** Saves the page at each size, if SCREENSHOT_DIRECTORY is set. */
+  async saveScreenshots(name) {
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (!directory) return;
+    const originalSize = this.page.viewportSize();
+    for (const [sizeName, [width, height]] of Object.entries(VIEWPORTS)) {
+      await this.page.setViewportSize({ width, height });
+      await this.page.waitForTimeout(1500);
+      await this.page.screenshot({ path: join(directory, `${name}_${sizeName}.png`) });
+    }
+    await this.page.setViewportSize(originalSize);
   }
 
   clickButton(name) {
@@ -114,7 +176,7 @@ export class Participant {
   /** `expectedTiles` is sorted by caption, then by descending height. */
   async waitForTiles(expectedTiles) {
     await waitUntilPasses(async () => {
-      const tiles = await this.page.evaluate(describeTiles);
+      const tiles = await this.listTiles();
       tiles.sort(
         (first, second) => first.caption.localeCompare(second.caption) || second.height - first.height,
       );

@@ -12,7 +12,7 @@ test("the example of docs/integrate/sdk.md shows those who joined earlier, and s
   const cluster = await Cluster.start(context);
   const earlier = await SdkClient.join(cluster, 1, "earlier");
   const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
-  const guide = readFileSync(new URL("../../docs/sdk.md", import.meta.url), "utf8");
+  const guide = readFileSync(new URL("../../docs/integrate/sdk.md", import.meta.url), "utf8");
   const example = guide.match(/```ts\nimport .*?\n(.*?)```/s)[1].replace(/http:[^"]*/, cluster.getNodeUrl(0));
   await client.evaluate(`(async (token) => {${example}})("${cluster.createToken("example")}")`);
   await client.page.waitForFunction(() => document.querySelector("video")?.videoHeight === 360);

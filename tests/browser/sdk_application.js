@@ -1,7 +1,8 @@
 // Runs in a page: a small application on the SDK that records its events and the pictures that it shows.
 
-import { connect, Room } from "ronde-client";
+import { connect, fetchCallPreview, Room } from "ronde-client";
 
+import { measureSlide, readSlideNumber, Slides } from "./slides.js";
 import { discardEncodedFrames } from "./discarded_frames.js";
 import { createCameraTrack, readPictureNumber } from "./numbered_pictures.js";
 
@@ -43,6 +44,7 @@ class Application {
   videosByIdentity = {};
   offerCount = 0;
   discardEncodedFrames = discardEncodedFrames;
+  measureSlide = measureSlide;
 
   constructor() {
     const { setLocalDescription } = RTCPeerConnection.prototype;
@@ -54,16 +56,26 @@ class Application {
   }
 
   /** With several `tokens`, the SDK gets a function that returns them in turn. */
-  async join({ url, tokens, cameraHeight = 720, hasMicrophone = true, displayHeight = 180, ...options }) {
+  async join({
+    url,
+    tokens,
+    cameraHeight = 720,
+    hasCameraNoise,
+    hasMicrophone = true,
+    displayHeight = 180,
+    ...options
+  }) {
     // Tests identify a layer by its height, which a browser would reduce on a busy machine.
     const room = (this.room = new Room({ degradationPreference: "maintain-resolution", ...options }));
     for (const name of RECORDED_EVENTS)
       room.on(name, (...values) =>
         this.events.push([name, ...values.map(describeArgument)].join(" ").trim()),
       );
-    room.on("trackPublished", (track, { identity }) => this.showTrack(track, identity, displayHeight));
+    room.on("trackPublished", (track, { identity }) =>
+      this.showTrack(track, track.source === "screen" ? `${identity}:screen` : identity, displayHeight),
+    );
     room.on("trackUnpublished", (track) => track.detach().forEach((video) => video.remove()));
-    if (cameraHeight) this.publishCamera(cameraHeight);
+    if (cameraHeight) this.publishCamera(cameraHeight, hasCameraNoise);
     if (hasMicrophone) await this.publishTone();
     this.connectTime = performance.now();
     await room.connect(url, tokens.length > 1 ? async () => tokens.shift() : tokens[0]);
@@ -84,8 +96,16 @@ class Application {
     localParticipant.publishTrack("microphone", stream.getTracks()[0]);
   }
 
-  publishCamera(height) {
-    this.room.localParticipant.publishTrack("camera", createCameraTrack((height * 16) / 9, height, 20));
+  publishCamera(height, hasNoise) {
+    this.room.localParticipant.publishTrack(
+      "camera",
+      createCameraTrack((height * 16) / 9, height, 20, hasNoise),
+    );
+  }
+
+  shareSlides(width, height) {
+    this.slides = new Slides(width, height);
+    this.room.localParticipant.publishTrack("screen", this.slides.track);
   }
 
   showTrack(track, identity, height) {
@@ -93,14 +113,16 @@ class Application {
     const pictures = (this.picturesByIdentity[identity] ??= []);
     video.style.cssText = "position: fixed; top: 0; left: 0";
     this.resizeVideo(identity, height);
+    const readNumber = track.source === "screen" ? readSlideNumber : readPictureNumber;
     const recordPicture = (_, { height }) => {
       // In the first callback for a stream, `drawImage` may still draw nothing.
-      const number = video.srcObject === video.recordedStream ? readPictureNumber(video) : undefined;
+      const number = video.srcObject === video.recordedStream ? readNumber(video) : undefined;
       video.recordedStream = video.srcObject;
       pictures.push({
         number,
         height,
         time: performance.now(),
+        unixTime: Date.now(),
         ...(number === null && { image: captureImage(video) }),
       });
       video.requestVideoFrameCallback(recordPicture);
@@ -122,4 +144,4 @@ class Application {
   }
 }
 
-Object.assign(window, { app: new Application(), connect });
+Object.assign(window, { app: new Application(), connect, fetchCallPreview });

@@ -4,8 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { PRIVATE_IP, runShell, Site } from "../network/test_network.js";
+import { PRIVATE_IP, Site } from "../network/test_network.js";
 import { Cluster } from "./cluster.js";
+import { limitLink } from "./link_limit.js";
 import { reportMeasurement, SdkClient, verifyResumeTime } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -17,33 +18,6 @@ async function joinSite(site, nodeIndex, identity, { host, ...options } = {}) {
   const client = await SdkClient.open(site.cluster, nodeUrl, "chromium", site.getLaunchOptions(host));
   await client.join([site.createToken(identity)], options);
   return client;
-}
-
-/** Limits the signalling and the media of node 1 in both directions. Returns a function that undoes it. */
-function limitLink(rateKbps, lossPercent) {
-  const ports = [20001, 20003];
-  const commands = ["qdisc add dev lo root handle 1: htb"];
-  for (const [classId, field] of [
-    ["1:1", "sport"],
-    ["1:2", "dport"],
-  ]) {
-    commands.push(
-      `class add dev lo parent 1: classid ${classId} htb rate 1gbit quantum 1500`,
-      `qdisc add dev lo parent ${classId} tbf rate ${rateKbps}kbit burst 3k latency 200ms`,
-      ...ports.map(
-        (port) =>
-          `filter add dev lo parent 1: protocol ip u32 match ip ${field} ${port} 0xffff flowid ${classId}`,
-      ),
-    );
-  }
-  const lossRules = ["sport", "dport"].map(
-    (field) => `th ${field} { ${ports} } numgen random mod 100 lt ${lossPercent} drop;`,
-  );
-  // The rate falls last and in one step, so that the caller knows when.
-  runShell(`
-    nft 'table ip loss { chain input { type filter hook input priority 0; ${lossRules.join(" ")} }; }'
-    echo '${commands.join("\n")}' | tc -batch -`);
-  return () => runShell("tc qdisc delete dev lo root 2>/dev/null && nft delete table ip loss || true");
 }
 
 /** Returns the percentage lost in HOLD_TIME_S. A node renumbers audio, so `packetsLost` would miss the uplink. */

@@ -18,7 +18,7 @@ const SECRET = "a secret of this test only";
 
 /** Starts a receiver on loopback that refuses its first request, and returns the options of `ronde up`. */
 async function startReceiver(context, eventsById) {
-  const guide = readFileSync(new URL("../../docs/webhooks.md", import.meta.url), "utf8");
+  const guide = readFileSync(new URL("../../docs/integrate/webhooks.md", import.meta.url), "utf8");
   const example = guide.match(/```js\n(.*?)```/s)[1];
   const { isAuthentic } = await import(`data:text/javascript,${encodeURIComponent(example)}`);
   const forgedSignature = `t=1,v1=${createHmac("sha256", SECRET).update("1.{}").digest("hex")}`;
@@ -114,7 +114,7 @@ test("commands mute, remove and end, and the page, the SDK and webhooks report i
   await waitUntilPasses(async () => assert.equal(await bob.evaluate(() => app.room.state), "disconnected"));
   await waitUntilPasses(() => assert.equal(eventsById.size, 5));
   assert.equal(run("call", "end", "demo"), "demo ended");
-  await guest.page.getByText("The call has ended.").waitFor();
+  await guest.page.getByText("The call has ended").waitFor();
   await waitUntilPasses(() =>
     assert.deepEqual(listEvents(), [
       "call.started",

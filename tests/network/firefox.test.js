@@ -63,9 +63,10 @@ async function runCall(site) {
   const runScript = (script) => sendCommand("ExecuteScript", { script, args: [] });
   await sendCommand("NewSession", { acceptInsecureCerts: true });
   await sendCommand("Navigate", { url: site.cluster.joinUrls[1] });
-  await runScript(
-    `[...document.querySelectorAll("button")].find((b) => /^Join/.test(b.textContent)).click()`,
+  await waitUntilPasses(async () =>
+    assert.equal(await runScript("return document.body.dataset.state"), "new"),
   );
+  await runScript(`document.getElementById("join").click()`);
   await chromium.waitForMedia();
   await waitUntilPasses(async () => {
     const heights = await runScript(

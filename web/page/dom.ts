@@ -2,12 +2,15 @@ export function getElement<T extends HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
 }
 
+/** The text chooses its own direction, so that right-to-left scripts are laid out as such. */
 export function createTextElement(tagName: string, textContent: string): HTMLElement {
-  return Object.assign(document.createElement(tagName), { textContent });
+  return Object.assign(document.createElement(tagName), { textContent, dir: "auto" });
 }
 
 export function showText(id: string, text: string): void {
-  getElement(id).textContent = text;
+  const element = getElement(id);
+  // A screen reader repeats an alert whenever its text is set.
+  if (element.textContent !== text) element.textContent = text;
 }
 
 export function setPressed(id: string, isPressed: boolean): void {

@@ -1,99 +1,39 @@
-import { Room, type RoomEvents } from "../sdk/src/index.js";
-import { DeviceControls } from "./device_controls.js";
-import { getElement, reportFailure, setPressed, showText } from "./dom.js";
-import { MicrophoneMeter } from "./microphone_meter.js";
-import { SidePanel } from "./side_panel.js";
-import { TileView } from "./tile_view.js";
+import { type CallPreview, fetchCallPreview, RondeError } from "../sdk/src/index.js";
+import { getElement, showText } from "./dom.js";
+import { isFinalError, showEndScreen } from "./end_screen.js";
+import { Meeting } from "./meeting.js";
+import { NodeList } from "./node_list.js";
 
-const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
-  "participantConnected",
-  "participantDisconnected",
-  "participantCountChanged",
-  "microphoneChanged",
-  "trackPublished",
-  "trackUnpublished",
-  "localTrackChanged",
-  "serverMuteChanged",
-  "activeSpeakerChanged",
-  "recordingChanged",
-  "deliveryChanged",
-  "reconnecting",
-  "reconnected",
-  "disconnected",
-];
+const PREVIEW_INTERVAL_MS = 5000;
+const MISSING_TOKEN_TEXT =
+  "the URL has no token. Create one: ronde token create --url --call ID --identity NAME";
 
-const EVICTION_TEXTS = {
-  removed: "The host has removed you from the call.",
-  call_ended: "The call has ended.",
-};
+const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
+const nodes = new NodeList();
 
-const room = new Room();
-const tileView = new TileView(room);
-const sidePanel = new SidePanel(room);
-const microphoneMeter = new MicrophoneMeter();
-const token = new URLSearchParams(location.hash.slice(1)).get("token");
-let isUpdateScheduled = false;
-
-function updatePage(): void {
-  isUpdateScheduled = false;
-  const { state, localParticipant: local } = room;
-  document.body.dataset.state = state;
-  const connected = `Connected to node ${room.nodeId}`;
-  showText(
-    "status",
-    { new: "", connecting: "Joining", connected, reconnecting: "Reconnecting", disconnected: "Disconnected" }[
-      state
-    ],
-  );
-  showText("call", room.participantCount > 0 ? `${room.participantCount} in the call` : "");
-  getElement("recording").hidden = !room.isRecording;
-  getElement("record").hidden = !local.canRecord;
-  getElement<HTMLButtonElement>("join").disabled = !token || state !== "new";
-  setPressed("microphone", local.isMicrophoneEnabled);
-  setPressed("camera", local.isCameraEnabled);
-  setPressed("screen", local.isScreenShareEnabled);
-  for (const kind of ["microphone", "camera", "screen"] as const)
-    getElement<HTMLButtonElement>(kind).disabled = local.mutedKinds.has(kind);
-  setPressed("record", room.isRecording);
-  const isInLobby = state === "new" || state === "connecting";
-  microphoneMeter.setTrack(isInLobby ? local.microphoneTrack : null);
-  if (!isInLobby && getElement("lobby").contains(getElement("devices")))
-    getElement("device-settings").append(getElement("devices"));
-  tileView.update();
-  sidePanel.update();
+/** Opens the lobby, and with it the devices, once the link has proved valid. Then keeps the lobby current. */
+async function runLobby(): Promise<void> {
+  document.body.dataset.state = "checking";
+  showText("status", "Checking the link");
+  let meeting: Meeting | undefined;
+  do {
+    const result: CallPreview | RondeError = await nodes
+      .runOnAnyNode((url) => fetchCallPreview(url, token))
+      .catch((error: RondeError) => error);
+    if (meeting && !meeting.isInLobby) return;
+    if (!(result instanceof RondeError)) {
+      meeting ??= new Meeting(token, nodes, result);
+      meeting.showPreview(result);
+    } else if (isFinalError(result)) {
+      return meeting ? meeting.close(result) : showEndScreen(result);
+    }
+    showText("warning", result instanceof RondeError ? "The service cannot be reached. Trying again." : "");
+    await new Promise((resolve) => setTimeout(resolve, PREVIEW_INTERVAL_MS));
+  } while (!meeting || meeting.isInLobby);
 }
 
-// One message of the node can cause hundreds of events.
-function scheduleUpdate(): void {
-  if (!isUpdateScheduled) queueMicrotask(updatePage);
-  isUpdateScheduled = true;
-}
-
-for (const name of DISPLAYED_EVENTS) room.on(name, scheduleUpdate);
-room.on("disconnected", (error) =>
-  showText("error", error?.reason ? EVICTION_TEXTS[error.reason] : (error?.message ?? "")),
-);
-room.on("serverMuteChanged", (kind, isMuted) =>
-  showText("error", isMuted ? `The host has muted your ${kind}.` : `You can turn on your ${kind} again.`),
-);
-room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
-
-getElement("join").onclick = () => {
-  void reportFailure("Cannot join", room.connect(location.origin, token ?? "")).then(scheduleUpdate);
-  scheduleUpdate();
-};
-getElement("record").onclick = () =>
-  reportFailure("Cannot change the recording", room.setRecordingEnabled(!room.isRecording));
-getElement("details").onclick = () => setPressed("details", document.body.classList.toggle("show-details"));
-getElement("sound").onclick = () => room.startAudio().then(() => (getElement("sound").hidden = true));
-getElement("leave").onclick = () => room.disconnect();
-getElement("rejoin").onclick = () => location.reload();
+getElement("rejoin").onclick = runLobby;
 addEventListener("hashchange", () => location.reload());
-
-updatePage();
-if (token) {
-  addEventListener("click", () => showText("error", ""), { capture: true });
-  void new DeviceControls(room.localParticipant).startPreview();
-} else {
-  showText("error", "This URL has no token. Create one: ronde token create --url --call ID --identity NAME");
-}
+addEventListener("click", () => showText("error", ""), { capture: true });
+if (token) void runLobby();
+else showEndScreen(new RondeError("unauthenticated", MISSING_TOKEN_TEXT));

@@ -1,62 +1,44 @@
 import type { Room } from "../sdk/src/index.js";
-import { createTextElement, getElement, reportFailure, setPressed } from "./dom.js";
-
-const CHAT_TOPIC = "chat";
-const MAX_MESSAGE_COUNT = 500;
+import { Chat } from "./chat.js";
+import { createTextElement, getElement, setPressed } from "./dom.js";
 
 /** The list of people and the chat. */
 export class SidePanel {
   private readonly panel = getElement("panel");
-  private readonly toggleButton = getElement("toggle-panel");
-  private readonly input = getElement<HTMLInputElement>("chat-text");
 
   constructor(private readonly room: Room) {
-    this.toggleButton.onclick = () => {
-      this.panel.hidden = !this.panel.hidden;
-      setPressed("toggle-panel", !this.panel.hidden);
-      this.toggleButton.classList.remove("unread");
+    const toggleButton = getElement("toggle-panel");
+    const chat = new Chat(room, () => toggleButton.classList.toggle("unread", this.panel.hidden));
+    this.setVisible(false);
+    toggleButton.onclick = () => {
+      this.setVisible(this.panel.hidden);
+      toggleButton.classList.remove("unread");
       this.update();
+      chat.showNewestMessage();
     };
-    getElement("chat").onsubmit = (event) => {
-      event.preventDefault();
-      void reportFailure("Cannot send the message", this.sendMessage());
-    };
-    room.on(
-      "dataReceived",
-      (text, sender, topic) => topic === CHAT_TOPIC && this.addMessage(sender.name, text),
-    );
   }
 
   update(): void {
     if (this.panel.hidden) return;
     const { localParticipant, remoteParticipants, participantCount } = this.room;
-    const lines = [localParticipant, ...remoteParticipants.values()].map(
-      ({ name, isMicrophoneEnabled }, index) =>
-        name + (index === 0 ? " (you)" : "") + (isMicrophoneEnabled ? "" : " (muted)"),
+    const items = [localParticipant, ...remoteParticipants.values()].map(
+      ({ name, isMicrophoneEnabled }, index) => {
+        const item = document.createElement("li");
+        item.append(
+          createTextElement("bdi", name),
+          index === 0 ? " (you)" : "",
+          isMicrophoneEnabled ? "" : " (muted)",
+        );
+        return item as HTMLElement;
+      },
     );
-    if (participantCount > lines.length) lines.push(`and ${participantCount - lines.length} more`);
-    getElement("people").replaceChildren(...lines.map((line) => createTextElement("li", line)));
+    if (participantCount > items.length)
+      items.push(createTextElement("li", `and ${participantCount - items.length} more`));
+    getElement("people").replaceChildren(...items);
   }
 
-  private async sendMessage(): Promise<void> {
-    const text = this.input.value.trim();
-    if (!text) return;
-    this.input.value = "";
-    try {
-      await this.room.publishData(text, { topic: CHAT_TOPIC });
-    } catch (error) {
-      this.input.value ||= text;
-      throw error;
-    }
-    this.addMessage("You", text);
-  }
-
-  private addMessage(name: string, text: string): void {
-    const [list, item] = [getElement("messages"), createTextElement("li", text)];
-    item.prepend(createTextElement("b", name));
-    list.append(item);
-    if (list.childElementCount > MAX_MESSAGE_COUNT) list.firstElementChild?.remove();
-    list.scrollTop = list.scrollHeight;
-    this.toggleButton.classList.toggle("unread", this.panel.hidden);
+  private setVisible(isVisible: boolean): void {
+    this.panel.hidden = !isVisible;
+    setPressed("toggle-panel", isVisible);
   }
 }

@@ -27,6 +27,8 @@ export interface TileContent {
   key: string;
   name: string;
   caption: string;
+  /** Follows the caption, outside its text direction. */
+  captionSuffix?: string;
   track?: LocalVideoTrack;
   delivery?: Delivery;
   notice?: string;
@@ -34,6 +36,8 @@ export interface TileContent {
   isScreen?: boolean;
   isMuted?: boolean;
   isSpeaking?: boolean;
+  /** Makes the tile a button. */
+  onSelected?: () => void;
 }
 
 /** A video, or the participant's initials, with a caption and the delivery details. */
@@ -69,7 +73,11 @@ export class Tile {
 
     const initials = name.match(/(?<![\p{L}\p{N}])[\p{L}\p{N}]/gu) ?? [];
     this.showText(".initials", initials.slice(0, 2).join("").toUpperCase());
-    this.showText("figcaption span", content.caption);
+    this.showText("figcaption bdi", content.caption);
+    this.showText("figcaption span", content.captionSuffix ?? "");
+    const button = this.element.querySelector("button")!;
+    button.hidden = !content.onSelected;
+    button.onclick = content.onSelected ?? null;
     this.showText(".notice", isStopped ? REASON_LABELS[delivery.reason] : (content.notice ?? ""));
     if (!delivery) return this.element.removeAttribute("data-mode");
     this.element.dataset.mode = delivery.mode;

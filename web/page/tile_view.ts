@@ -2,23 +2,36 @@ import type { RemoteParticipant, RemoteVideoTrack, Room } from "../sdk/src/index
 import { getElement } from "./dom.js";
 import { Tile, type TileContent } from "./tile.js";
 import { layOutCameras, layOutPair, layOutSpeaker } from "./tile_layout.js";
+import { TilePager } from "./tile_pager.js";
 
-// Without the user's own tile.
-const MAX_GRID_TILES = 8;
-const MAX_SPEAKER_TILES = 5;
+// Of remote tiles, besides the main one.
+const PAGE_SIZES: Record<string, number> = { grid: 8, speaker: 4, main: 1 };
 const LOW_BANDWIDTH_HEIGHT = 180;
 
 /** Shows the participants of a room in the layout that the user has selected. */
 export class TileView {
   private readonly container = getElement("tiles");
   private readonly layoutSelect = getElement<HTMLSelectElement>("layout");
+  private readonly pager = new TilePager(() => this.update());
   private readonly tilesByKey = new Map<string, Tile>();
   private lateTracks: RemoteVideoTrack[] = [];
   private lastRemoteSpeakerId: number | undefined;
+  /** The newest share, or the one that the user has enlarged. */
+  private selectedScreen: RemoteVideoTrack | undefined;
 
-  constructor(private readonly room: Room) {
-    new ResizeObserver(() => this.update()).observe(this.container);
+  constructor(
+    private readonly room: Room,
+    private readonly localName: string,
+    private readonly signal: AbortSignal,
+  ) {
+    const resizeObserver = new ResizeObserver(() => this.update());
+    resizeObserver.observe(this.container);
+    signal.addEventListener("abort", () => {
+      resizeObserver.disconnect();
+      this.removeTilesExcept([]);
+    });
     this.layoutSelect.onchange = () => this.update();
+    room.on("trackPublished", (track) => track.source === "screen" && (this.selectedScreen = track));
     room.on("lateTilesChanged", (tracks) => {
       this.lateTracks = tracks;
       this.update();
@@ -27,56 +40,76 @@ export class TileView {
 
   update(): void {
     const { room, container } = this;
+    if (this.signal.aborted) return;
     if (room.activeSpeaker && room.activeSpeaker !== room.localParticipant)
       this.lastRemoteSpeakerId = room.activeSpeaker.id;
-    const screen = room.listTracksBySpeaker().find((track) => track.source === "screen");
-    const layout = screen && this.layoutSelect.value === "grid" ? "speaker" : this.layoutSelect.value;
-    const contents = [
-      ...(layout === "composite" ? [this.describeComposite()] : this.listRemoteTiles(layout, screen)),
-      this.describeLocalCamera(),
-    ];
+    const screens = room.listTracksBySpeaker().filter((track) => track.source === "screen");
+    screens.sort(
+      (first, second) => Number(second === this.selectedScreen) - Number(first === this.selectedScreen),
+    );
+    const layout =
+      screens.length > 0 && this.layoutSelect.value === "grid" ? "speaker" : this.layoutSelect.value;
+    const contents =
+      layout === "composite"
+        ? this.pager.selectPage([this.describeComposite()], 1, 0)
+        : this.listRemoteTiles(layout, screens);
+    if (room.localParticipant.canPublish || contents.length === 0) contents.push(this.describeLocalCamera());
 
     for (const track of room.listTracksBySpeaker()) {
-      const isShown = contents[0]?.track === track;
+      const isShown = contents.some((content) => content.track === track);
       track.setRequestedHeight(layout === "main" && isShown ? LOW_BANDWIDTH_HEIGHT : undefined);
     }
 
     const area = { left: 0, top: 0, width: container.clientWidth, height: container.clientHeight };
-    const isPair = contents.length === 2;
-    const layOut = layout === "speaker" && contents.length > 2 ? layOutSpeaker : layOutCameras;
+    const isPair = contents.length === 2 && contents[1]!.isLocal === true;
+    const layOut = layout !== "grid" && contents.length > 1 ? layOutSpeaker : layOutCameras;
     const rectangles = isPair ? layOutPair(area) : layOut(contents.length, area);
-    for (const [key, tile] of this.tilesByKey) {
-      if (contents.some((content) => content.key === key)) continue;
-      tile.remove();
-      this.tilesByKey.delete(key);
-    }
+    this.removeTilesExcept(contents);
     contents.forEach((content, index) =>
       this.getTile(content.key).update(content, rectangles[index]!, isPair && index === 1),
     );
   }
 
-  private listRemoteTiles(layout: string, screen: RemoteVideoTrack | undefined): TileContent[] {
-    const participants = [...this.room.remoteParticipants.values()];
-    const speaker = participants.find(({ id }) => id === this.lastRemoteSpeakerId);
-    const publishers = this.room.listTracksBySpeaker().map((track) => track.participant);
-    const ranking = [...new Set([speaker, ...publishers, ...participants])].filter(
+  /** `screens` has the main one first. */
+  private listRemoteTiles(layout: string, screens: RemoteVideoTrack[]): TileContent[] {
+    const { room } = this;
+    const participants = [...room.remoteParticipants.values()];
+    const speaker = participants.find(
+      ({ id, camera }) => id === this.lastRemoteSpeakerId && (camera || layout !== "main"),
+    );
+    const cameraOwners = room
+      .listTracksBySpeaker()
+      .map((track) => (track.source === "camera" ? track.participant : undefined));
+    const ranking = [...new Set([speaker, ...cameraOwners, ...participants])].filter(
       (participant) => participant !== undefined,
     );
-    if (layout === "main")
-      return screen
-        ? [describeScreen(screen)]
-        : [...ranking.filter(({ camera }) => camera), ...ranking]
-            .slice(0, 1)
-            .map((participant) => this.describeCamera(participant));
-    const maxCount = layout === "grid" ? MAX_GRID_TILES : MAX_SPEAKER_TILES - (screen ? 1 : 0);
-    const main = layout === "speaker" && !screen ? ranking.slice(0, 1) : [];
-    // The others keep their order of joining, so that tiles do not move with each change of the speaker.
-    const others = ranking.slice(main.length, maxCount);
-    const cameras = [...main, ...participants.filter((participant) => others.includes(participant))];
-    return [
-      ...(screen ? [describeScreen(screen)] : []),
-      ...cameras.map((participant) => this.describeCamera(participant)),
-    ];
+    const screenTiles = screens.map((track, index) => this.describeScreen(track, index === 0));
+    const cameraTiles = ranking.map((participant) => this.describeCamera(participant));
+    const mainTiles =
+      screens.length > 0 ? screenTiles.splice(0, 1) : cameraTiles.splice(0, layout === "speaker" ? 1 : 0);
+    const unlistedCount = Math.max(0, room.participantCount - 1 - participants.length);
+    const page = this.pager.selectPage([...screenTiles, ...cameraTiles], PAGE_SIZES[layout]!, unlistedCount);
+    // Cameras keep their order of joining, so that tiles do not move with each change of the speaker.
+    const getJoinIndex = ({ key }: TileContent) => participants.findIndex(({ id }) => `${id}` === key);
+    return [...mainTiles, ...page.sort((first, second) => getJoinIndex(first) - getJoinIndex(second))];
+  }
+
+  private describeScreen(track: RemoteVideoTrack, isMain: boolean): TileContent {
+    const name = track.participant?.name ?? "";
+    const selectScreen = () => {
+      this.selectedScreen = track;
+      this.update();
+    };
+    return {
+      key: track.id,
+      name,
+      caption: name,
+      captionSuffix: " (screen)",
+      track,
+      delivery: track.delivery,
+      isScreen: true,
+      onSelected: isMain ? undefined : selectScreen,
+    };
   }
 
   private describeCamera(participant: RemoteParticipant): TileContent {
@@ -100,7 +133,7 @@ export class TileView {
     const isAlone = this.room.participantCount === 1;
     return {
       key: "local",
-      name: local.name || "You",
+      name: this.localName,
       caption: "You",
       track: local.isCameraEnabled ? local.camera : undefined,
       notice: local.isScreenShareEnabled ? "Sharing your screen" : isAlone ? "Waiting for others" : "",
@@ -123,22 +156,18 @@ export class TileView {
     };
   }
 
+  private removeTilesExcept(contents: TileContent[]): void {
+    for (const [key, tile] of this.tilesByKey) {
+      if (contents.some((content) => content.key === key)) continue;
+      tile.remove();
+      this.tilesByKey.delete(key);
+    }
+  }
+
   private getTile(key: string): Tile {
     const tile = this.tilesByKey.get(key) ?? new Tile();
     if (!tile.element.isConnected) this.container.append(tile.element);
     this.tilesByKey.set(key, tile);
     return tile;
   }
-}
-
-function describeScreen(track: RemoteVideoTrack): TileContent {
-  const name = track.participant?.name ?? "";
-  return {
-    key: track.id,
-    name,
-    caption: `${name} (screen)`,
-    track,
-    delivery: track.delivery,
-    isScreen: true,
-  };
 }

@@ -57,7 +57,7 @@ interface Session {
 }
 
 /** Accepts the HTTP or WebSocket URL of a node or a load balancer, with or without the signalling path. */
-function convertToSignallingUrl(text: string): string {
+export function convertToSignallingUrl(text: string): string {
   const url = new URL(text);
   url.protocol = url.protocol.replace("http", "ws");
   url.pathname = url.pathname.replace(/(\/v1\/signal)?\/*$/, "/v1/signal");
@@ -119,6 +119,10 @@ export class CallClient {
     declared.track = track;
   }
 
+  getStandbyUrls(): string[] {
+    return this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url));
+  }
+
   getStats(): Promise<RTCStatsReport> | undefined {
     return this.session?.media.getStats();
   }
@@ -152,7 +156,7 @@ export class CallClient {
         media.createOffer(),
       ]);
       const sources = media.describeSources();
-      const joined = await signalling.join(
+      const joined = await signalling.sendRequest(
         {
           type: "join",
           version: PROTOCOL_VERSION,
@@ -162,6 +166,7 @@ export class CallClient {
           list_participants: true,
           ...createCredentials(),
         },
+        "joined",
         timeoutMs,
       );
       return [signalling, media, joined] as const;

@@ -1,7 +1,8 @@
 import { RondeError } from "./error.js";
 import type { Request } from "./protocol.js";
 
-const MAX_PAYLOAD_SIZE = 4096;
+/** Of a message's text in UTF-8, in bytes. */
+export const MAX_DATA_SIZE = 4096;
 const MAX_TOPIC_SIZE = 64;
 const MAX_IDENTITY_SIZE = 256;
 const MAX_RECIPIENT_COUNT = 16;
@@ -33,7 +34,7 @@ export function createDataRequest(
     );
   return {
     type: "data",
-    payload: checkText("payload", payload, MAX_PAYLOAD_SIZE),
+    payload: checkText("payload", payload, MAX_DATA_SIZE),
     topic: checkText("topic", topic, MAX_TOPIC_SIZE),
     recipients: destinationIdentities?.map((identity) => ({
       identity: checkText("identity", identity, MAX_IDENTITY_SIZE),

@@ -1,11 +1,12 @@
 export type { ConnectOptions, TokenSource } from "./call_client.js";
+export { type CallPreview, fetchCallPreview } from "./call_preview.js";
 export { RondeError } from "./error.js";
 export type { LocalParticipant } from "./local_participant.js";
 export type { VideoCodec } from "./local_source.js";
-export type { DeliveryMode, DeliveryReason, SourceKind } from "./protocol.js";
+export type { DeliveryMode, DeliveryReason, RecordingFault, SourceKind } from "./protocol.js";
 export type { ParticipantInfo, RemoteParticipant } from "./remote_participant.js";
 export type { Delivery, RemoteVideoTrack } from "./remote_video_track.js";
-export type { DataOptions } from "./data_message.js";
+export { type DataOptions, MAX_DATA_SIZE } from "./data_message.js";
 export { connect, type ConnectionState, Room } from "./room.js";
 export type { RoomEvents } from "./room_events.js";
 export type { LocalVideoTrack } from "./video_track.js";

@@ -2,7 +2,8 @@ import { RondeError } from "./error.js";
 import {
   CAMERA_FORMAT,
   type LocalSource,
-  SCREEN_LAYER,
+  SCREEN_FORMAT,
+  SCREEN_LAYERS,
   selectCameraLayers,
   selectVideoCodec,
   type VideoCodec,
@@ -14,10 +15,10 @@ import { type LocalVideoTrack, VideoTrack } from "./video_track.js";
 async function openDevice(kind: SourceKind, constraints?: MediaTrackConstraints): Promise<MediaStreamTrack> {
   if (!isSecureContext)
     throw new RondeError("permission_denied", "the page must be served over HTTPS or from this machine");
-  const { width, height, frame_rate } = SCREEN_LAYER;
+  const { width, height, frameRate } = SCREEN_FORMAT;
   const stream = await (kind === "screen"
     ? navigator.mediaDevices.getDisplayMedia({
-        video: { width: { max: width }, height: { max: height }, frameRate: frame_rate, ...constraints },
+        video: { width: { max: width }, height: { max: height }, frameRate, ...constraints },
       })
     : navigator.mediaDevices.getUserMedia(
         kind === "camera" ? { video: { ...CAMERA_FORMAT, ...constraints } } : { audio: constraints ?? true },
@@ -27,11 +28,12 @@ async function openDevice(kind: SourceKind, constraints?: MediaTrackConstraints)
 
 /** The user's own devices. They work before `connect` too, for a preview. */
 export class LocalParticipant implements ParticipantInfo {
-  /** Set by `connect`, like `identity`, `name` and `canRecord`. */
+  /** Set by `connect`, like `identity`, `name`, `canRecord` and `canPublish`. */
   id = 0;
   identity = "";
   name = "";
   canRecord = false;
+  canPublish = true;
   /** The sources that the server API has muted. They cannot be turned on. */
   mutedKinds: ReadonlySet<SourceKind> = new Set();
   readonly camera: LocalVideoTrack = new VideoTrack();
@@ -51,7 +53,7 @@ export class LocalParticipant implements ParticipantInfo {
     this.sources = {
       microphone: { kind: "microphone", codec: "opus", layers: [], track: null },
       camera: { kind: "camera", codec, layers: selectCameraLayers(codec, {}), track: null },
-      screen: { kind: "screen", codec: "vp8", layers: [SCREEN_LAYER], track: null },
+      screen: { kind: "screen", codec: "vp8", layers: SCREEN_LAYERS, track: null },
     };
   }
 
@@ -89,7 +91,7 @@ export class LocalParticipant implements ParticipantInfo {
   publishTrack(kind: SourceKind, track: MediaStreamTrack | null): void {
     if (track && (track.kind === "audio") !== (kind === "microphone"))
       throw new RondeError("invalid_argument", `a track with kind=${track.kind} cannot be the ${kind}`);
-    if (track) this.requireUnmuted(kind);
+    if (track) this.requirePermission(kind);
     ++this.changeCounts[kind];
     const source = this.sources[kind];
     if (track === source.track) return;
@@ -97,18 +99,25 @@ export class LocalParticipant implements ParticipantInfo {
     source.track = track;
     track?.addEventListener("ended", () => track === source.track && this.publishTrack(kind, null));
     if (track && kind === "camera") source.layers = selectCameraLayers(source.codec, track.getSettings());
+    // Without the hint, a browser reduces the resolution of a canvas or a video element like a camera's.
+    if (track && kind === "screen") track.contentHint ||= "detail";
     if (kind !== "microphone") this[kind].setMediaStreamTrack(track);
     this.onSourceChanged(source);
   }
 
-  private requireUnmuted(kind: SourceKind): void {
+  private requirePermission(kind: SourceKind): void {
+    if (!this.canPublish)
+      throw new RondeError(
+        "permission_denied",
+        `the join token has "can_publish": false, so the ${kind} stays off`,
+      );
     if (this.mutedKinds.has(kind))
       throw new RondeError("permission_denied", `the host has muted the ${kind}`);
   }
 
   private async setSourceEnabled(kind: SourceKind, isEnabled: boolean, constraints?: MediaTrackConstraints) {
     if (!isEnabled) return this.publishTrack(kind, null);
-    this.requireUnmuted(kind);
+    this.requirePermission(kind);
     if (this.sources[kind].track && !constraints) return;
     const changeCount = ++this.changeCounts[kind];
     const track = await openDevice(kind, constraints);

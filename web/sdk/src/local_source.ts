@@ -1,7 +1,7 @@
 import type { Layer, SourceKind } from "./protocol.js";
 
 export type VideoCodec = "vp8" | "h264" | "vp9" | "av1";
-type Codec = VideoCodec | "opus";
+type Codec = VideoCodec | "opus" | "red";
 
 /** A source that the client declares when it joins. It may get its track later. */
 export interface LocalSource {
@@ -11,15 +11,19 @@ export interface LocalSource {
   track: MediaStreamTrack | null;
 }
 
-export const RECEIVE_CODECS: Codec[] = ["opus", "vp8", "h264", "vp9", "av1"];
-export const CAMERA_FORMAT = { width: 1280, height: 720, frameRate: 30 };
-export const SCREEN_LAYER: Layer = {
-  width: 1920,
-  height: 1080,
-  frame_rate: 5,
-  temporal_layers: 1,
-  bitrate_kbps: 800,
+export const RECEIVE_CODECS: Record<"audio" | "video", Codec[]> = {
+  // The node sends redundant audio only while the downlink loses packets.
+  audio: ["opus", "red"],
+  video: ["vp8", "h264", "vp9", "av1"],
 };
+export const CAMERA_FORMAT = { width: 1280, height: 720, frameRate: 30 };
+// A higher frame rate captures a new slide sooner. A still screen costs the same.
+export const SCREEN_FORMAT = { width: 1920, height: 1080, frameRate: 10 };
+// The first layer is for a 300 kbps downlink. A smaller one loses small print, and a larger one delays slides.
+export const SCREEN_LAYERS: Layer[] = [
+  { rid: "h", width: 768, height: 432, frame_rate: 10, temporal_layers: 1, bitrate_kbps: 100 },
+  { rid: "f", width: 1920, height: 1080, frame_rate: 5, temporal_layers: 1, bitrate_kbps: 800 },
+];
 
 const MIN_LAYER_SIZE = 180;
 
@@ -46,6 +50,13 @@ export function selectCameraLayers(codec: Codec, settings: MediaTrackSettings): 
     }));
 }
 
+/** A window that is already small keeps its size in the first layer. */
+export function selectScreenScale(track: MediaStreamTrack): number {
+  const { width, height } = { ...SCREEN_FORMAT, ...track.getSettings() };
+  const layer = SCREEN_LAYERS[0]!;
+  return Math.max(1, Math.sqrt((width * height) / (layer.width * layer.height)));
+}
+
 /** A camera may be slower than it was declared. */
 export function canSendAs(layers: Layer[], declaredLayers: Layer[]): boolean {
   return (
@@ -61,7 +72,7 @@ export function convertToEncodings({ codec, layers }: LocalSource): RTCRtpEncodi
   const largestHeight = Math.max(...layers.map((layer) => layer.height));
   const encodings = layers.map((layer) => ({
     ...(layer.rid && { rid: layer.rid }),
-    scaleResolutionDownBy: Math.round(largestHeight / layer.height),
+    scaleResolutionDownBy: Math.round((2 * largestHeight) / layer.height) / 2,
     maxBitrate: layer.bitrate_kbps * 1000,
     maxFramerate: layer.frame_rate,
     scalabilityMode: `L1T${layer.temporal_layers}`,

@@ -1,4 +1,11 @@
-import { convertToEncodings, type LocalSource, preferCodecs, RECEIVE_CODECS } from "./local_source.js";
+import { AudioBufferControl } from "./audio_buffer.js";
+import {
+  convertToEncodings,
+  type LocalSource,
+  preferCodecs,
+  RECEIVE_CODECS,
+  selectScreenScale,
+} from "./local_source.js";
 import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol.js";
 import { watchTransport } from "./transport_fallback.js";
 
@@ -41,7 +48,7 @@ export class MediaConnection {
     for (let index = 0; index < AUDIO_SLOT_COUNT + videoSlotCount; ++index) {
       const mediaKind = index < AUDIO_SLOT_COUNT ? "audio" : "video";
       const slot = this.peerConnection.addTransceiver(mediaKind, { direction: "recvonly" });
-      preferCodecs(slot, RECEIVE_CODECS);
+      preferCodecs(slot, RECEIVE_CODECS[mediaKind]);
       this.slots.push(slot);
     }
   }
@@ -66,17 +73,22 @@ export class MediaConnection {
     }));
   }
 
-  acceptAnswer(sdp: string, configuration: RTCConfiguration): Promise<void> {
-    return this.queueUpdate(async () => {
+  async acceptAnswer(sdp: string, configuration: RTCConfiguration): Promise<void> {
+    await this.queueUpdate(async () => {
       this.peerConnection.setConfiguration({ ...this.peerConnection.getConfiguration(), ...configuration });
       await this.peerConnection.setLocalDescription({ type: "offer", sdp: this.offerSdp });
       await this.peerConnection.setRemoteDescription({ type: "answer", sdp });
-      watchTransport(this.peerConnection, this.onUnusable);
+      const audioBuffers = new AudioBufferControl(
+        this.slots.slice(0, AUDIO_SLOT_COUNT).map((slot) => slot.receiver),
+      );
+      watchTransport(this.peerConnection, this.onUnusable, (report) => audioBuffers.handleStats(report));
     });
+    await this.scaleScreenLayer();
   }
 
   async replaceTrack(kind: SourceKind, track: MediaStreamTrack | null): Promise<void> {
     await this.transceivers.get(kind)?.sender.replaceTrack(track);
+    if (kind === "screen") await this.scaleScreenLayer();
   }
 
   setActiveLayers(kind: SourceKind, activeLayers: boolean[]): Promise<void> {
@@ -108,6 +120,11 @@ export class MediaConnection {
     return this.peerConnection.connectionState === "connected";
   }
 
+  /** Calls `listener` whenever `isConnected` may have changed. */
+  observeConnection(listener: () => void): void {
+    this.peerConnection.onconnectionstatechange = listener;
+  }
+
   getStats(): Promise<RTCStatsReport> {
     return this.peerConnection.getStats();
   }
@@ -129,6 +146,15 @@ export class MediaConnection {
 
   close(): void {
     this.peerConnection.close();
+  }
+
+  private async scaleScreenLayer(): Promise<void> {
+    const track = this.transceivers.get("screen")?.sender.track;
+    if (!track) return;
+    await this.updateParameters(
+      "screen",
+      ({ encodings }) => (encodings[0]!.scaleResolutionDownBy = selectScreenScale(track)),
+    );
   }
 
   private getPosition(slot: RTCRtpTransceiver): Position | undefined {

@@ -76,10 +76,13 @@ export interface ListedParticipant extends RosterEntry {
   sources: SourceKind[];
 }
 
+export type RecordingFault = "no_writer" | "no_encoder" | "storage_unavailable" | "metadata_unavailable";
+
 export interface CallState {
   participant_count: number;
   active_speaker: number | null;
   recording: boolean;
+  recording_fault?: RecordingFault | null;
   sources: { source: string }[];
 }
 
@@ -91,8 +94,18 @@ export interface ResumeInfo {
 export interface Joined extends ResumeInfo, RosterEntry {
   node_id: number;
   can_record: boolean;
+  can_publish?: boolean;
   sdp: string;
   ice_servers: RTCIceServer[];
+}
+
+export interface Preview {
+  identity: string;
+  name: string;
+  can_publish: boolean;
+  can_record: boolean;
+  participant_count: number;
+  recording: boolean;
 }
 
 export type Credentials =
@@ -120,6 +133,7 @@ export type ClientMessage =
       view: View;
       list_participants: true;
     } & Credentials)
+  | { type: "preview"; token: string }
   | { type: "view"; view: View }
   | { type: "source"; kind: SourceKind; enabled: boolean }
   | { type: "commit" }
@@ -138,6 +152,7 @@ export type NodeMessage =
   | CallMessage
   | Response
   | ({ type: "joined" } & Joined)
+  | ({ type: "preview" } & Preview)
   | ({ type: "resume_token" } & ResumeInfo)
   | ({ type: "slot_timing" } & SlotTiming)
   | { type: "slots"; slots: Slot[] }

@@ -5,7 +5,16 @@ import { EventEmitter } from "./event_emitter.js";
 import { LocalParticipant } from "./local_participant.js";
 import type { MediaConnection } from "./media_connection.js";
 import { ParticipantList } from "./participant_list.js";
-import type { CallMessage, CallState, Joined, Request, Response, SourceKind, View } from "./protocol.js";
+import type {
+  CallMessage,
+  CallState,
+  Joined,
+  RecordingFault,
+  Request,
+  Response,
+  SourceKind,
+  View,
+} from "./protocol.js";
 import {
   convertToParticipantInfo,
   type ParticipantInfo,
@@ -36,6 +45,10 @@ export class Room extends EventEmitter<RoomEvents> {
   participantCount = 0;
   activeSpeaker: ParticipantInfo | undefined;
   isRecording = false;
+  /** Set while the recording is on but is not being saved. */
+  recordingFault: RecordingFault | undefined;
+  /** Whether audio and video can flow. A firewall can block them while `state` is "connected". */
+  isMediaConnected = false;
   readonly localParticipant: LocalParticipant;
   /** One picture of the whole call. Attaching it starts a shared encode. */
   readonly composite: RemoteVideoTrack;
@@ -76,6 +89,11 @@ export class Room extends EventEmitter<RoomEvents> {
   /** By identity, in order of joining: the first 100, up to 32 with video, and the active speaker. */
   get remoteParticipants(): ReadonlyMap<string, RemoteParticipant> {
     return this.participants.participantsByIdentity;
+  }
+
+  /** Other nodes of the cluster, as of the last connection. `connect` accepts each of them. */
+  get standbyUrls(): string[] {
+    return this.client?.getStandbyUrls() ?? [];
   }
 
   /** Resolves once a node has accepted the token. After a rejection, it may be called again. */
@@ -138,11 +156,7 @@ export class Room extends EventEmitter<RoomEvents> {
 
   /** Returns the remote cameras and screens, those of the most recent speakers first. */
   listTracksBySpeaker(): RemoteVideoTrack[] {
-    const orderedTracks = this.callState?.sources.map(({ source }) =>
-      this.subscriptions.tracksById.get(source),
-    );
-    const tracks = new Set([...(orderedTracks ?? []), ...this.subscriptions.tracksById.values()]);
-    return [...tracks].filter((track): track is RemoteVideoTrack => track?.participant !== undefined);
+    return this.subscriptions.listTracksBySpeaker().filter((track) => track.participant);
   }
 
   /** Call from a click after `audioPlaybackBlocked`. */
@@ -169,7 +183,12 @@ export class Room extends EventEmitter<RoomEvents> {
     const isHandover = this.state === "connected";
     this.state = "connected";
     this.nodeId = joined.node_id;
-    Object.assign(this.localParticipant, convertToParticipantInfo(joined), { canRecord: joined.can_record });
+    Object.assign(this.localParticipant, convertToParticipantInfo(joined), {
+      canRecord: joined.can_record,
+      canPublish: joined.can_publish ?? true,
+    });
+    media.observeConnection(() => this.setMediaConnected(media.isConnected()));
+    this.setMediaConnected(media.isConnected());
     this.playAudio(media.getAudioTracks());
     if (!isFailover && !isHandover) return;
     // The new node reports only tiles that are late.
@@ -178,6 +197,12 @@ export class Room extends EventEmitter<RoomEvents> {
     this.participants.delayRemovals();
     this.subscriptions.applySlots([]);
     this.emit("reconnected");
+  }
+
+  private setMediaConnected(isConnected: boolean): void {
+    if (isConnected === this.isMediaConnected) return;
+    this.isMediaConnected = isConnected;
+    this.emit("mediaConnectionChanged", isConnected);
   }
 
   private playAudio(tracks: MediaStreamTrack[]): void {
@@ -229,13 +254,16 @@ export class Room extends EventEmitter<RoomEvents> {
   }
 
   private applyCallState(state: CallState): void {
-    const { participantCount, isRecording } = this;
+    const { participantCount, isRecording, recordingFault } = this;
     this.callState = state;
+    this.subscriptions.setSpeakerOrder(state.sources.map(({ source }) => source));
     this.participantCount = state.participant_count;
     this.isRecording = state.recording;
+    this.recordingFault = state.recording_fault ?? undefined;
     if (participantCount !== this.participantCount)
       this.emit("participantCountChanged", this.participantCount);
     if (isRecording !== this.isRecording) this.emit("recordingChanged", this.isRecording);
+    if (recordingFault !== this.recordingFault) this.emit("recordingFaultChanged", this.recordingFault);
     this.updateActiveSpeaker();
   }
 
@@ -255,6 +283,7 @@ export class Room extends EventEmitter<RoomEvents> {
     for (const { kind } of Object.values(this.localParticipant.sources))
       this.localParticipant.publishTrack(kind, null);
     this.playAudio([]);
+    this.isMediaConnected = false;
     this.subscriptions.applySlots([]);
     this.participants.removeAll();
     this.emit("disconnected", error);

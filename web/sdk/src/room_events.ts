@@ -1,5 +1,5 @@
 import type { RondeError } from "./error.js";
-import type { SourceKind } from "./protocol.js";
+import type { RecordingFault, SourceKind } from "./protocol.js";
 import type { ParticipantInfo, RemoteParticipant } from "./remote_participant.js";
 import type { Delivery, RemoteVideoTrack } from "./remote_video_track.js";
 
@@ -17,6 +17,8 @@ export interface RoomEvents {
   activeSpeakerChanged: [speaker: ParticipantInfo | undefined];
   dataReceived: [payload: string, sender: ParticipantInfo, topic: string];
   recordingChanged: [isRecording: boolean];
+  /** The recording is not being saved, or, with undefined, is again. */
+  recordingFaultChanged: [fault: RecordingFault | undefined];
   /** Any change of `track.delivery`. */
   deliveryChanged: [track: RemoteVideoTrack];
   /** The track gets less than it asked for, because of the downlink or the encoder budget. */
@@ -27,6 +29,8 @@ export interface RoomEvents {
   lateTilesChanged: [tracks: RemoteVideoTrack[]];
   /** The browser refuses to play sound until `startAudio` is called from a click. */
   audioPlaybackBlocked: [];
+  /** Any change of `room.isMediaConnected`. */
+  mediaConnectionChanged: [isConnected: boolean];
   reconnecting: [];
   reconnected: [];
   /** `error` is undefined after `disconnect`. */

@@ -1,5 +1,5 @@
 import { RondeError } from "./error.js";
-import type { ClientMessage, Joined, NodeMessage } from "./protocol.js";
+import type { ClientMessage, NodeMessage } from "./protocol.js";
 
 /** The node asks the client to join on the node that hosts its call. */
 export class Redirect extends Error {
@@ -37,15 +37,20 @@ export class SignallingConnection {
     return this.socket.url;
   }
 
-  /** Sends `message` and returns the node's answer. Closes the connection on failure. */
-  join(message: ClientMessage, timeoutMs: number): Promise<Joined> {
-    return new Promise<Joined>((resolve, reject) => {
+  /** Sends the first message, and returns the node's answer. Closes the connection on failure. */
+  sendRequest<Type extends "joined" | "preview">(
+    message: ClientMessage,
+    answerType: Type,
+    timeoutMs: number,
+  ) {
+    type Answer = Extract<NodeMessage, { type: Type }>;
+    return new Promise<Answer>((resolve, reject) => {
       const rejectAsUnavailable = (problem: string) =>
         reject(new RondeError("unavailable", `${this.url} ${problem}`));
       setTimeout(rejectAsUnavailable, timeoutMs, `did not answer within ${timeoutMs} ms`);
       this.setHandlers(
         (answer) => {
-          if (answer.type === "joined") resolve(answer);
+          if (answer.type === answerType) resolve(answer as Answer);
           if (answer.type === "redirect") reject(new Redirect(answer.url));
           if (answer.type === "error")
             reject(

@@ -16,6 +16,7 @@ function convertToDelivery(slot: Slot): Delivery {
 /** Asks the node for what the attached elements show, and connects its receive slots to the tracks. */
 export class Subscriptions {
   readonly tracksById = new Map<string, RemoteVideoTrack>();
+  private speakerOrder: string[] = [];
   private lastViewText = "";
   private lastViewTime = -Infinity;
   private viewTimer: number | undefined;
@@ -39,6 +40,17 @@ export class Subscriptions {
     track.detach();
     track.setMediaStreamTrack(null);
     track.delivery = undefined;
+  }
+
+  /** `sourceIds` has the most recent speaker's sources first. */
+  setSpeakerOrder(sourceIds: string[]): void {
+    this.speakerOrder = sourceIds;
+    this.scheduleView();
+  }
+
+  listTracksBySpeaker(): RemoteVideoTrack[] {
+    const orderedTracks = this.speakerOrder.flatMap((id) => this.tracksById.get(id) ?? []);
+    return [...new Set([...orderedTracks, ...this.tracksById.values()])];
   }
 
   readonly scheduleView = (): void => {
@@ -77,8 +89,10 @@ export class Subscriptions {
 
   private updateView(): void {
     this.viewTimer = undefined;
-    // The node serves subscriptions in order of priority.
-    const subscriptions = [...this.tracksById.values()]
+    // The node serves subscriptions in order of priority. The sorts are stable: among elements of one size,
+    // screens come first, and then the most recent speakers.
+    const subscriptions = this.listTracksBySpeaker()
+      .sort((first, second) => Number(second.source === "screen") - Number(first.source === "screen"))
       .flatMap((track) => track.getSubscription() ?? [])
       .sort((first, second) => second.height - first.height)
       .slice(0, this.maxTrackCount);

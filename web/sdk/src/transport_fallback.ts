@@ -65,8 +65,13 @@ function countPackets(report: RTCStatsReport): PacketCounts[] {
 /**
  * Calls `onUnusable` once if the connection is not established in time, loses its ICE checks, or keeps losing
  * most packets in one direction. A failed node is detected sooner than that, and its connection is closed.
+ * `onStats` gets each report that this reads.
  */
-export function watchTransport(peerConnection: RTCPeerConnection, onUnusable: () => void): void {
+export function watchTransport(
+  peerConnection: RTCPeerConnection,
+  onUnusable: () => void,
+  onStats: (report: RTCStatsReport) => void,
+): void {
   const connectDeadline = performance.now() + CONNECT_TIMEOUT_MS;
   let previousCounts: PacketCounts[] = [];
   let arePollsLossy: boolean[] = [];
@@ -75,7 +80,9 @@ export function watchTransport(peerConnection: RTCPeerConnection, onUnusable: ()
     const state = peerConnection.connectionState;
     if (state === "disconnected" || state === "failed") return true;
     if (state !== "connected") return performance.now() > connectDeadline;
-    const counts = countPackets(await peerConnection.getStats());
+    const report = await peerConnection.getStats();
+    onStats(report);
+    const counts = countPackets(report);
     const isLossy = previousCounts.some((previous, index) => {
       const { total, lost } = counts[index]!;
       const packetCount = total - previous.total;

@@ -1,0 +1,33 @@
+import { runShell } from "../network/test_network.js";
+
+/**
+ * Limits the signalling and the media of node 1 in both directions, in the test's own network namespace.
+ * Returns a function that undoes it.
+ */
+export function limitLink(rateKbps, lossPercent, { hasUplinkLoss = true } = {}) {
+  const ports = [20001, 20003];
+  const commands = ["qdisc add dev lo root handle 1: htb"];
+  for (const [classId, field] of [
+    ["1:1", "sport"],
+    ["1:2", "dport"],
+  ]) {
+    commands.push(
+      `class add dev lo parent 1: classid ${classId} htb rate 1gbit quantum 1500`,
+      `qdisc add dev lo parent ${classId} tbf rate ${rateKbps}kbit burst 3k latency 200ms`,
+      ...ports.map(
+        (port) =>
+          `filter add dev lo parent 1: protocol ip u32 match ip ${field} ${port} 0xffff flowid ${classId}`,
+      ),
+    );
+  }
+  const lossRules = (hasUplinkLoss ? ["sport", "dport"] : ["sport"]).map(
+    (field) => `th ${field} { ${ports} } numgen random mod 100 lt ${lossPercent} drop;`,
+  );
+  // tbf drops a packet that exceeds its burst, hence the MTU. The rate falls last and in one step, so that the
+  // caller knows when.
+  runShell(`
+    ip link set lo mtu 1500
+    nft 'table ip loss { chain input { type filter hook input priority 0; ${lossRules.join(" ")} }; }'
+    echo '${commands.join("\n")}' | tc -batch -`);
+  return () => runShell("tc qdisc delete dev lo root 2>/dev/null && nft delete table ip loss || true");
+}

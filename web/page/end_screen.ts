@@ -1,0 +1,53 @@
+import type { RondeError } from "../sdk/src/index.js";
+import { getElement, showText } from "./dom.js";
+
+interface Explanation {
+  title: string;
+  advice: string;
+  /** Absent if joining again cannot work. */
+  rejoinLabel?: string;
+}
+
+function explainEnd(error: RondeError | undefined): Explanation {
+  if (!error) return { title: "You have left the call", advice: "", rejoinLabel: "Rejoin" };
+  if (error.reason === "call_ended")
+    return { title: "The call has ended", advice: "You can close this window." };
+  if (error.reason === "removed")
+    return { title: "The host has removed you from the call", advice: "Ask the host if you need to return." };
+  if (error.code === "unauthenticated")
+    return {
+      title: "This link is invalid or has expired",
+      advice: "Check that you have copied all of it, or ask the host for a new one.",
+    };
+  if (error.code === "conflict")
+    return {
+      title: "This link was opened in another window",
+      advice: "A link is for one person. Everybody else needs their own.",
+      rejoinLabel: "Join here instead",
+    };
+  return {
+    title: "The connection to the call was lost",
+    advice: "Check your network.",
+    rejoinLabel: "Rejoin",
+  };
+}
+
+/** Whether `error` says that this link cannot join, however often it is tried. */
+export function isFinalError(error: RondeError): boolean {
+  return explainEnd(error).rejoinLabel === undefined;
+}
+
+/** Says why the user is not in the call. `error` is undefined if the user has left. */
+export function showEndScreen(error: RondeError | undefined): void {
+  const { title, advice, rejoinLabel } = explainEnd(error);
+  document.body.dataset.state = "disconnected";
+  showText("status", "");
+  showText("error", "");
+  showText("warning", "");
+  showText("ended-title", title);
+  showText("ended-advice", advice);
+  showText("rejoin", rejoinLabel ?? "");
+  getElement("rejoin").hidden = !rejoinLabel;
+  showText("ended-cause", error?.message ?? "");
+  getElement("ended-details").hidden = !error || error.reason !== undefined;
+}

@@ -1,0 +1,170 @@
+import { type CallPreview, type RondeError, Room, type RoomEvents } from "../sdk/src/index.js";
+import { DeviceControls } from "./device_controls.js";
+import { getElement, reportFailure, setPressed, showText } from "./dom.js";
+import { isFinalError, showEndScreen } from "./end_screen.js";
+import { MicrophoneMeter } from "./microphone_meter.js";
+import type { NodeList } from "./node_list.js";
+import { SidePanel } from "./side_panel.js";
+import { TileView } from "./tile_view.js";
+
+const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
+  "participantConnected",
+  "participantDisconnected",
+  "participantCountChanged",
+  "microphoneChanged",
+  "trackPublished",
+  "trackUnpublished",
+  "localTrackChanged",
+  "serverMuteChanged",
+  "activeSpeakerChanged",
+  "recordingChanged",
+  "recordingFaultChanged",
+  "deliveryChanged",
+  "mediaConnectionChanged",
+  "reconnecting",
+  "reconnected",
+];
+
+// A connection or a failover that works takes less.
+const MEDIA_WARNING_DELAY_MS = 4000;
+
+function explainMissingMedia(): string {
+  const isLoopback = /^(localhost|127\.|\[::1\])/.test(location.hostname);
+  return isLoopback && navigator.userAgent.includes("Firefox/")
+    ? "Audio and video cannot connect: Firefox does not use loopback. Start the cluster with ronde up --ip ADDRESS."
+    : "Audio and video cannot connect, so nobody sees or hears you. A firewall may block them. Still trying.";
+}
+
+/** The page during one participation, from the lobby to the end screen. */
+export class Meeting {
+  private readonly room = new Room();
+  private readonly lifetime = new AbortController();
+  private readonly microphoneMeter = new MicrophoneMeter();
+  private readonly tileView: TileView;
+  private readonly sidePanel: SidePanel;
+  private isUpdateScheduled = false;
+  private isJoining = false;
+  private mediaWarningTimer: number | undefined;
+
+  constructor(
+    private readonly token: string,
+    private readonly nodes: NodeList,
+    private preview: CallPreview,
+  ) {
+    const { room } = this;
+    const { signal } = this.lifetime;
+    this.tileView = new TileView(room, preview.name, signal);
+    this.sidePanel = new SidePanel(room);
+    document.body.classList.toggle("watch-only", !preview.canPublish);
+    if (preview.canPublish) void new DeviceControls(room.localParticipant, signal).startPreview();
+
+    for (const name of DISPLAYED_EVENTS) room.on(name, this.scheduleUpdate);
+    room.on("disconnected", (error) => this.close(error));
+    room.on("serverMuteChanged", (kind, isMuted) =>
+      showText("error", isMuted ? `The host has muted your ${kind}.` : `You can turn on your ${kind} again.`),
+    );
+    room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
+
+    getElement("join").onclick = () => this.join();
+    getElement("record").onclick = () =>
+      reportFailure("Cannot change the recording", room.setRecordingEnabled(!room.isRecording));
+    getElement("details").onclick = () =>
+      setPressed("details", document.body.classList.toggle("show-details"));
+    getElement("sound").onclick = () => room.startAudio().then(() => (getElement("sound").hidden = true));
+    getElement("leave").onclick = () => room.disconnect();
+  }
+
+  get isInLobby(): boolean {
+    return this.room.state === "new" || this.room.state === "connecting";
+  }
+
+  showPreview(preview: CallPreview): void {
+    this.preview = preview;
+    this.update();
+  }
+
+  close(error: RondeError | undefined): void {
+    if (this.lifetime.signal.aborted) return;
+    this.lifetime.abort();
+    this.nodes.addUrls(this.room.standbyUrls);
+    this.room.disconnect();
+    this.microphoneMeter.setTrack(null);
+    clearTimeout(this.mediaWarningTimer);
+    showEndScreen(error);
+  }
+
+  private async join(): Promise<void> {
+    this.isJoining = true;
+    this.scheduleUpdate();
+    try {
+      await this.nodes.runOnAnyNode((url) => this.room.connect(url, this.token));
+      showText("warning", "");
+    } catch (error) {
+      if (isFinalError(error as RondeError)) return this.close(error as RondeError);
+      showText("error", `Cannot join: ${(error as Error).message}`);
+    }
+    this.isJoining = false;
+    this.scheduleUpdate();
+  }
+
+  // One message of the node can cause hundreds of events.
+  private readonly scheduleUpdate = (): void => {
+    if (!this.isUpdateScheduled) queueMicrotask(() => this.update());
+    this.isUpdateScheduled = true;
+  };
+
+  private update(): void {
+    this.isUpdateScheduled = false;
+    if (this.lifetime.signal.aborted) return;
+    const { room, isInLobby } = this;
+    const { participantCount, isRecording } = isInLobby ? this.preview : room;
+    document.body.dataset.state = room.state;
+    this.updateConnectionStatus();
+    showText("call", participantCount > 0 ? `${participantCount} in the call` : "");
+    getElement("recording").hidden = getElement("lobby-recording").hidden = !isRecording;
+    getElement("recording-fault").hidden = !room.recordingFault;
+    getElement<HTMLButtonElement>("join").disabled = this.isJoining;
+    this.updateButtons();
+    this.microphoneMeter.setTrack(isInLobby ? room.localParticipant.microphoneTrack : null);
+    const deviceParent = getElement(isInLobby ? "lobby-devices" : "device-settings");
+    if (!deviceParent.contains(getElement("devices"))) deviceParent.append(getElement("devices"));
+    this.tileView.update();
+    this.sidePanel.update();
+  }
+
+  private updateConnectionStatus(): void {
+    const { state, isMediaConnected, nodeId } = this.room;
+    const connected = isMediaConnected ? `Connected to node ${nodeId}` : "Connecting audio and video";
+    const texts = {
+      new: "",
+      connecting: "Joining",
+      connected,
+      reconnecting: "Reconnecting",
+      disconnected: "",
+    };
+    showText("status", texts[state]);
+    document.body.classList.toggle("has-media", state === "connected" && isMediaConnected);
+    if (this.isInLobby) return;
+    if (state === "connected" && isMediaConnected) {
+      clearTimeout(this.mediaWarningTimer);
+      this.mediaWarningTimer = undefined;
+      showText("warning", "");
+    } else if (state === "connected") {
+      this.mediaWarningTimer ??= setTimeout(
+        () => showText("warning", explainMissingMedia()),
+        MEDIA_WARNING_DELAY_MS,
+      );
+    }
+  }
+
+  private updateButtons(): void {
+    const local = this.room.localParticipant;
+    setPressed("microphone", local.isMicrophoneEnabled);
+    setPressed("camera", local.isCameraEnabled);
+    setPressed("screen", local.isScreenShareEnabled);
+    for (const kind of ["microphone", "camera", "screen"] as const)
+      getElement<HTMLButtonElement>(kind).disabled = local.mutedKinds.has(kind);
+    getElement("record").hidden = !local.canRecord;
+    setPressed("record", this.room.isRecording);
+  }
+}

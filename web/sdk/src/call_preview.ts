@@ -1,0 +1,29 @@
+import { convertToSignallingUrl } from "./call_client.js";
+import { SignallingConnection } from "./signalling_connection.js";
+
+const TIMEOUT_MS = 5000;
+
+/** What a join token allows, and the state of its call. */
+export interface CallPreview {
+  identity: string;
+  name: string;
+  canPublish: boolean;
+  canRecord: boolean;
+  participantCount: number;
+  isRecording: boolean;
+}
+
+/** Checks a join token without joining or opening a device. It rejects with the error that `connect` would. */
+export async function fetchCallPreview(url: string, token: string): Promise<CallPreview> {
+  const signalling = await SignallingConnection.connect([convertToSignallingUrl(url)], TIMEOUT_MS);
+  const preview = await signalling.sendRequest({ type: "preview", token }, "preview", TIMEOUT_MS);
+  signalling.close();
+  return {
+    identity: preview.identity,
+    name: preview.name,
+    canPublish: preview.can_publish,
+    canRecord: preview.can_record,
+    participantCount: preview.participant_count,
+    isRecording: preview.recording,
+  };
+}
