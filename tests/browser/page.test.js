@@ -1,5 +1,7 @@
 // What the meeting page tells a person when something is wrong, missing or does not fit.
 
+/* global connect, rooms */
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
 

@@ -24,14 +24,20 @@ class LobbyTest : public ApiTest {
 
   // Returns the only message before the node closes the connection.
   json::value FetchPreview(const std::string& token) {
-    ScriptedParticipant& client =
-        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "");
-    client.join_token = token;
-    client.asks_for_preview = true;
-    client.Connect(3);
-    EXPECT_TRUE(world_.RunUntil([&] { return !client.is_open; }, 2s));
-    const json::value error = client.FindLastMessage("error");
-    return error.is_null() ? client.FindLastMessage("preview") : error;
+    std::unique_ptr<WebSocket> web_socket;
+    json::array messages;
+    bool is_closed = false;
+    client_host_.ConnectWebSocket(
+        cluster_.GetEndpoints().http_addresses.at(3), "/v1/signal", 500ms,
+        [&](Result<std::unique_ptr<WebSocket>> result) {
+          web_socket = *std::move(result);
+          web_socket->SetCallbacks({[&](std::string_view text) { messages.push_back(json::parse(text)); },
+                                    [&] { is_closed = true; }});
+          web_socket->SendMessage(json::serialize(json::object{{"type", "preview"}, {"token", token}}));
+        });
+    EXPECT_TRUE(world_.RunUntil([&] { return is_closed; }, 2s));
+    EXPECT_EQ(messages.size(), 1);
+    return messages.at(0);
   }
 };
 

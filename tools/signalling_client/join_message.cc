@@ -19,8 +19,9 @@ json::array DescribePositions(const ReceivedPositions& positions) {
 }
 
 json::object DescribeSource(const DeclaredSource& source) {
-  json::object entry = {
-      {"kind", GetName(source.kind)}, {"mid", std::to_string(source.track_index)}, {"enabled", source.is_enabled}};
+  json::object entry = {{"kind", GetName(source.kind)},
+                        {"mid", std::to_string(source.track_index)},
+                        {"enabled", source.is_enabled}};
   json::array layers;
   for (const VideoFormat& format : source.layers) {
     json::object layer = {{"width", format.width},

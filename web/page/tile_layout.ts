@@ -41,7 +41,7 @@ export function layOutCameras(tileCount: number, area: Rectangle): Rectangle[] {
 /** Returns one large tile, and thumbnails beside it or, on an upright screen, below it. */
 export function layOutSpeaker(tileCount: number, area: Rectangle): Rectangle[] {
   if (area.width > area.height) {
-    const width = 0.82 * area.width;
+    const width = Math.min(0.82 * area.width, area.height * ASPECT_RATIO);
     const strip = { ...area, left: width + GAP, width: area.width - width - GAP };
     return [...layOutGrid(1, { ...area, width }), ...layOutGrid(tileCount - 1, strip)];
   }

@@ -20,7 +20,7 @@ export async function fetchCallPreview(url: string, token: string): Promise<Call
   signalling.close();
   return {
     identity: preview.identity,
-    name: preview.name,
+    name: preview.name || preview.identity,
     canPublish: preview.can_publish,
     canRecord: preview.can_record,
     participantCount: preview.participant_count,
