@@ -90,7 +90,8 @@ Result<Footage> Footage::Create(const RunPlan& plan, const FootageOptions& optio
         footage.clips_[footage.GetKey(index, SourceKind::kCamera, profile.codec, format)];
     }
     if (!client.has_screen) continue;
-    for (const VideoFormat& format : GetScreenShareLayers(plan.GetGroup(plan.calls[client.call_index]).screen_layer_count))
+    for (const VideoFormat& format :
+         GetScreenShareLayers(plan.GetGroup(plan.calls[client.call_index]).screen_layer_count))
       footage.clips_[footage.GetKey(index, SourceKind::kScreen, Codec::kVp8, format)];
   }
   std::vector<Status> statuses(footage.clips_.size(), kOk);

@@ -63,7 +63,8 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
             HandleSentTiles(call_.GetTiles(frame));
           },
           [this](const Frame& frame) {
-            if (screen_backlog_.AddFrame(frame.payload.size(), context_.scheduler.GetNow())) update_timer_.StartAfter({});
+            if (screen_backlog_.AddFrame(frame.payload.size(), context_.scheduler.GetNow()))
+              update_timer_.StartAfter({});
           },
           call.GetCallId(),
           QualityMeter(context,

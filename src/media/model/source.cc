@@ -53,6 +53,15 @@ DataRate VideoFormat::GetBitrate(int max_temporal_layer) const {
   return bitrate * kBitrateShares[CountDroppedLayers(*this, max_temporal_layer)];
 }
 
+int VideoSource::GetEffectiveHeight(int layer_index) const {
+  const VideoFormat& format = layers[layer_index].format;
+  const VideoFormat& largest = layers.back().format;
+  const bool is_low_rate =
+      id.kind == SourceKind::kScreen && format.bitrate.GetKbps() * largest.width * largest.height <
+                                            largest.bitrate.GetKbps() * format.width * format.height;
+  return is_low_rate ? format.height / 2 : format.height;
+}
+
 StreamLocation VideoSource::GetLayerLocation(int layer_index) const {
   const uint64_t stream_id = ToInteger(id.participant_id) << 8 | ToInteger(id.kind) << 4 | layer_index;
   return {StreamId{stream_id}, ingress_node, Epoch{generation}};

@@ -80,12 +80,9 @@ struct VideoSource {
   std::vector<SimulcastLayer> layers;  // 1 to kMaxSimulcastLayers, smallest first.
 
   StreamLocation GetLayerLocation(int layer_index) const;
-  // Returns the most lines at which a layer looks as good as the next larger one. The smaller layers of a
-  // screen share have a far lower bitrate per pixel, so they count half.
-  int GetEffectiveHeight(int layer_index) const {
-    const bool is_low_rate = id.kind == SourceKind::kScreen && layer_index + 1 < std::ssize(layers);
-    return layers[layer_index].format.height / (is_low_rate ? 2 : 1);
-  }
+  // Returns the most lines at which a layer looks as good as a larger one. A screen share's low-rate layer,
+  // which has fewer bits per pixel than its largest, counts half.
+  int GetEffectiveHeight(int layer_index) const;
 
   auto operator<=>(const VideoSource&) const = default;
   RONDE_SERIALIZE(id, codec, ingress_node, generation, layers)

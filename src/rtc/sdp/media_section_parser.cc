@@ -190,7 +190,9 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
   }
   ReadH264Parameters(attributes, track);
   if (track.formats.empty()) return description;
-  if (is_audio) track.red_payload_type = FindRedPayloadType(section, track.formats.front().payload_type);
+  // Redundant audio is sent but not received, so only a receive slot gets it.
+  if (is_audio && track.direction == TrackDirection::kReceive)
+    track.red_payload_type = FindRedPayloadType(section, track.formats.front().payload_type);
   ParseExtensionIds(session_attributes, track.extension_ids);
   ParseExtensionIds(attributes, track.extension_ids);
   if (const Status status = ParseLayers(attributes, track); !status) return status.GetError();

@@ -105,6 +105,15 @@ std::string GetParseError(const std::string& sdp) {
   return description ? "no error" : description.GetError().message;
 }
 
+TEST(SessionDescriptionTest, AcceptsRedundantAudioOnlyOnReceiveSlot) {
+  const SessionDescription offer = *ParseSessionDescription(
+      boost::replace_first_copy(std::string(kChromiumOffer), "a=sendonly", "a=recvonly"));
+  EXPECT_EQ(offer.sections[0].track->red_payload_type, 63);
+  EXPECT_THAT(WriteSessionDescription(offer, "cname"),
+              HasSubstr("a=rtpmap:63 red/48000/2\r\na=fmtp:63 111/111\r\n"));
+  EXPECT_FALSE(ParseSessionDescription(kChromiumOffer)->sections[0].track->red_payload_type);
+}
+
 TEST(SessionDescriptionTest, ParsesChromiumOffer) {
   const SessionDescription offer = *ParseSessionDescription(kChromiumOffer);
   EXPECT_EQ(offer.ice_credentials, (IceCredentials{"abcd", "0123456789abcdefghijkl"}));

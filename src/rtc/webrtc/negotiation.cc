@@ -34,7 +34,6 @@ void ConvertToAnswer(MediaDescription& section, std::set<uint32_t>& used_ssrcs, 
     track.extension_ids.dependency_descriptor = 0;
   if (track.direction == TrackDirection::kSend) {
     track.direction = TrackDirection::kReceive;
-    track.red_payload_type.reset();
     return;
   }
   track.direction = TrackDirection::kSend;
