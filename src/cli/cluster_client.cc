@@ -24,7 +24,9 @@ Error ParseErrorResponse(const HttpResponse& response, const SocketAddress& serv
   json::error_code error;
   const json::value body = json::parse(response.body, error);
   const json::value* message = body.find_pointer("/error/message", error);
-  return Error{ErrorCode::kUnavailable,
+  const json::value* code = body.find_pointer("/error/code", error);
+  const bool is_corrupt = code && *code == json::value(GetName(ErrorCode::kDataCorrupted));
+  return Error{is_corrupt ? ErrorCode::kDataCorrupted : ErrorCode::kUnavailable,
                message && message->is_string()
                    ? std::string(message->get_string())
                    : fmt::format("{} sent HTTP status {} with a body that is not Ronde's", server.ToString(),
@@ -134,26 +136,54 @@ Result<json::value> ClusterClient::ReadAllPages(const std::string& target, std::
   }
 }
 
-Result<ClusterClient::Downloader> ClusterClient::CreateDownloader() const {
+Status ClusterClient::DownloadAll(const std::vector<std::string>& targets,
+                                  const std::function<Status(size_t, Result<std::string>)>& on_result) const {
+  // Enough to keep a node's disk, main thread and workers busy at once.
+  constexpr size_t kWindowSize = 8;
   const Result<ClusterKeys> keys = LoadKeys();
   if (!keys) return keys.GetError();
-  const Result<ServerList> server_list = LoadServers();
-  if (!server_list) return server_list.GetError();
-  return Downloader([authorization = "Bearer " + keys->api_key, servers = server_list->addresses,
-                     tls = server_list->tls](const std::string& target) mutable -> Result<std::string> {
-    EventLoop loop;
-    HttpClient client(loop, {}, tls);
-    Error error{ErrorCode::kUnavailable, "the cluster has no node"};
-    for (size_t attempt = 0; attempt < servers.size(); ++attempt) {
-      Result<HttpResponse> response =
-          client.SendRequestAndWait(servers.front(), {"GET", target, authorization}, kDownloadTimeout);
-      if (response && response->status == 200) return std::move(response->body);
-      error = response ? ParseErrorResponse(*response, servers.front()) : response.GetError();
-      if (response && response->status < 500) break;
-      std::ranges::rotate(servers, servers.begin() + 1);
-    }
-    return error;
+  const Result<ServerList> servers = LoadServers();
+  if (!servers) return servers.GetError();
+  if (servers->addresses.empty()) return Error{ErrorCode::kUnavailable, "the cluster has no node"};
+  EventLoop loop;
+  HttpClient client(loop, {}, servers->tls);
+  std::map<size_t, Result<std::string>> results;
+  size_t answering_index = 0;
+  const std::function<void(size_t, size_t, size_t)> send_request = [&](size_t index, size_t first_index,
+                                                                       size_t attempt) {
+    const size_t server_index = (first_index + attempt) % servers->addresses.size();
+    client.SendRequest(
+        servers->addresses[server_index], {"GET", targets[index], "Bearer " + keys->api_key},
+        kDownloadTimeout,
+        [&, index, first_index, attempt, server_index](Result<HttpResponse> response, bool) {
+          if ((!response || response->status >= 500) && attempt + 1 < servers->addresses.size())
+            return send_request(index, first_index, attempt + 1);
+          if (response && response->status == 200) {
+            answering_index = server_index;
+            results.emplace(index, std::move(response->body));
+          } else {
+            results.emplace(index, response ? ParseErrorResponse(*response, servers->addresses[server_index])
+                                            : response.GetError());
+          }
+        });
+  };
+  for (size_t index = 0, request_count = 0; index < targets.size(); ++index) {
+    while (request_count < std::min(targets.size(), index + kWindowSize))
+      send_request(request_count++, answering_index, 0);
+    while (!results.contains(index)) loop.RunUntil([&] { return results.contains(index); }, kDownloadTimeout);
+    if (Status status = on_result(index, std::move(results.extract(index).mapped())); !status) return status;
+  }
+  return kOk;
+}
+
+Result<std::string> ClusterClient::Download(const std::string& target) const {
+  Result<std::string> result = std::string();
+  const Status status = DownloadAll({target}, [&](size_t, Result<std::string> body) {
+    result = std::move(body);
+    return Status(kOk);
   });
+  if (!status) return status.GetError();
+  return result;
 }
 
 }  // namespace ronde

@@ -43,10 +43,11 @@ class ClusterClient {
   // `target` ends with '?' or '&'.
   Result<boost::json::value> ReadAllPages(const std::string& target, std::string_view field) const;
 
-  // Returns the body of a GET request. It tries each node in turn after a timeout, a lost connection or a
-  // server error, and stays with the node that answered.
-  using Downloader = std::function<Result<std::string>(const std::string& target)>;
-  Result<Downloader> CreateDownloader() const;
+  // Sends a GET request for each of `targets`, several at a time, and passes their results to `on_result` in
+  // order, until that fails. It tries each node in turn after a timeout, a lost connection or a server error.
+  Status DownloadAll(const std::vector<std::string>& targets,
+                     const std::function<Status(size_t index, Result<std::string> body)>& on_result) const;
+  Result<std::string> Download(const std::string& target) const;
 
  private:
   std::string data_directory_{kDefaultDataDirectory};

@@ -153,13 +153,26 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   };
   std::optional<CurlWebhookTransport> webhook_transport;
   if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
+  std::optional<S3Client> object_store;
+  if (config->object_storage) object_store.emplace(loop, *config->object_storage);
 
-  Node node(config->node, key_watcher.GetKeyRings(),
-            {loop, *transport, **peer_socket, *etcd, **disk, worker_pool, cpu_burner, counters, GetWebFiles(),
-             *sip ? &(*sip)->network : nullptr, has_media, [&] { return process_meter.MeasureUsage(); },
-             webhook_transport ? &*webhook_transport : nullptr,
-             [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },
-             std::bind_front(InjectFaults, fault_injector->get())});
+  NodeEnvironment environment{loop,
+                              *transport,
+                              **peer_socket,
+                              *etcd,
+                              **disk,
+                              worker_pool,
+                              cpu_burner,
+                              counters,
+                              GetWebFiles(),
+                              *sip ? &(*sip)->network : nullptr,
+                              has_media,
+                              [&] { return process_meter.MeasureUsage(); },
+                              webhook_transport ? &*webhook_transport : nullptr,
+                              [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },
+                              std::bind_front(InjectFaults, fault_injector->get())};
+  if (object_store) environment.object_store = &*object_store;
+  Node node(config->node, key_watcher.GetKeyRings(), std::move(environment));
   return ServeUntilSignal(loop, *config, node);
 }
 

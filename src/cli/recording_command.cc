@@ -1,7 +1,9 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
+#include <cstdio>
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
@@ -22,6 +24,10 @@ struct RecordingOptions {
   bool print_json = false;
   std::string output_path;
   bool overwrite = false;
+  bool allow_partial = false;
+  std::string healths;
+  std::optional<double> max_age_hours;
+  int link_lifetime_s = 3600;
 };
 
 std::string_view GetText(const json::value& object, std::string_view key) {
@@ -36,7 +42,8 @@ Result<json::value> PostToRecording(const RecordingOptions& options, std::string
 }
 
 void PrintResponse(const RecordingOptions& options, const json::value& response, std::string_view text) {
-  fmt::print("{}\n", options.print_json ? json::serialize(response) : text);
+  fmt::print(options.output_path == kStandardOutputPath ? stderr : stdout, "{}\n",
+             options.print_json ? json::serialize(response) : text);
 }
 
 Result<int> StartRecording(const RecordingOptions& options) {
@@ -55,8 +62,8 @@ Result<int> StopRecording(const RecordingOptions& options) {
 }
 
 std::string FormatRecordingTable(const json::array& recordings) {
-  constexpr std::string_view kRowFormat = "{:<9}  {:<19}  {:>10}  {}";
-  std::string table = fmt::format(kRowFormat, "STATE", "STARTED (UTC)", "DURATION", "RECORDING");
+  constexpr std::string_view kRowFormat = "{:<9}  {:<11}  {:<19}  {:>10}  {}";
+  std::string table = fmt::format(kRowFormat, "STATE", "HEALTH", "STARTED (UTC)", "DURATION", "RECORDING");
   for (const json::value& summary : recordings) {
     const TimeDelta start_time(summary.at("started_at_us").to_number<int64_t>());
     const json::value& stop_time = summary.at("stopped_at_us");
@@ -64,7 +71,7 @@ std::string FormatRecordingTable(const json::array& recordings) {
         stop_time.is_null()
             ? "-"
             : fmt::format("{:.1f} s", ToSeconds(TimeDelta(stop_time.to_number<int64_t>()) - start_time));
-    table += '\n' + fmt::format(kRowFormat, GetText(summary, "state"),
+    table += '\n' + fmt::format(kRowFormat, GetText(summary, "state"), GetText(summary, "health"),
                                 fmt::format("{:%F %T}", fmt::gmtime(start_time / 1s)), duration,
                                 GetText(summary, "recording_id"));
   }
@@ -74,8 +81,13 @@ std::string FormatRecordingTable(const json::array& recordings) {
 Result<int> ListRecordings(const RecordingOptions& options) {
   if (const Status status = ValidateCallId(options.id); !status && !options.id.empty())
     return status.GetError();
-  const Result<json::value> listing =
-      options.client.ReadAllPages(fmt::format("/v1/recordings?call_id={}&", options.id), "recordings");
+  std::string target =
+      fmt::format("/v1/recordings?call_id={}&health={}&", options.id, EncodeUrlComponent(options.healths));
+  if (options.max_age_hours) {
+    const auto now = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now().time_since_epoch());
+    target += fmt::format("started_from_us={}&", (now - FromSeconds(*options.max_age_hours * 3600)).count());
+  }
+  const Result<json::value> listing = options.client.ReadAllPages(target, "recordings");
   if (!listing) return listing.GetError();
   const json::array& recordings = listing->at("recordings").as_array();
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
@@ -90,12 +102,14 @@ Result<int> VerifyRecording(const RecordingOptions& options) {
       std::ranges::count_if(report->at("copy_counts").as_array(),
                             [](const json::value& segment) { return segment.at("intact_copies") == 0; });
   const bool is_intact = report->at("is_intact").as_bool();
-  PrintResponse(options, *report,
-                fmt::format("{} is {}\nsegments: {} saved, {} unreadable\ncopies: {} intact, {} corrupt, {} "
-                            "missing, {} unreachable",
-                            options.id, is_intact ? "intact" : "not intact", get_count("segment_count"),
-                            unreadable_count, get_count("intact_copies"), get_count("corrupt_copies"),
-                            get_count("missing_copies"), get_count("unreachable_copies")));
+  PrintResponse(
+      options, *report,
+      fmt::format(
+          "{} is {} (health: {})\nsegments: {} saved, {} unreadable\ncopies: {} intact, {} corrupt, {} "
+          "missing, {} unreachable",
+          options.id, is_intact ? "intact" : "not intact", GetText(*report, "health"),
+          get_count("segment_count"), unreadable_count, get_count("intact_copies"),
+          get_count("corrupt_copies"), get_count("missing_copies"), get_count("unreachable_copies")));
   return is_intact ? 0 : 1;
 }
 
@@ -108,18 +122,33 @@ Result<int> DeleteRecording(const RecordingOptions& options) {
   return 0;
 }
 
+Result<int> CreateLink(const RecordingOptions& options) {
+  if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
+  const Result<json::value> link =
+      options.client.SendApiRequest("POST", fmt::format("/v1/recordings/{}/links", options.id),
+                                    json::object{{"ttl_s", options.link_lifetime_s}});
+  if (!link) return link.GetError();
+  PrintResponse(options, *link, GetText(*link, "url"));
+  return 0;
+}
+
 Result<int> ExportToFile(const RecordingOptions& options) {
   if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
   std::error_code error;
-  if (const auto status = std::filesystem::status(options.output_path, error);
-      exists(status) && !(options.overwrite && is_regular_file(status))) {
+  if (options.output_path == kStandardOutputPath) {
+    if (isatty(STDOUT_FILENO) != 0)
+      return Error{ErrorCode::kInvalidArgument, "--output=- needs a pipe or a file, not a terminal"};
+  } else if (const auto status = std::filesystem::status(options.output_path, error);
+             exists(status) && !(options.overwrite && is_regular_file(status))) {
     return Error{
         ErrorCode::kConflict,
         fmt::format("--output={:?} exists; --overwrite replaces a regular file", options.output_path)};
   }
-  const Result<json::value> timeline = ExportRecording(options.client, options.id, options.output_path);
-  if (!timeline) return timeline.GetError();
+  const Result<ExportResult> result =
+      ExportRecording(options.client, options.id, options.output_path, options.allow_partial);
+  if (!result) return result.GetError();
 
+  const json::value* timeline = &result->timeline;
   const json::array& segments = timeline->at("segments").as_array();
   const json::array& gaps = timeline->at("gaps").as_array();
   const auto get_time = [](const json::value& entry, std::string_view key) {
@@ -130,11 +159,16 @@ Result<int> ExportToFile(const RecordingOptions& options) {
     if (!entries->empty()) origin = std::min(origin, get_time(entries->front(), "start_us"));
   }
   std::string text = fmt::format("wrote {} (state: {})", options.output_path, GetText(*timeline, "state"));
-  bool lacks_saved_segments = false;
+  bool lacks_saved_segments = result->corrupt_segment_count > 0;
+  if (lacks_saved_segments)
+    text += fmt::format("\n{} segments have no intact copy, and are gaps", result->corrupt_segment_count);
+  if (const json::value& reason = timeline->at("not_saving_reason"); !reason.is_null())
+    text += fmt::format("\nthe recording is not being saved: {}", std::string_view(reason.as_string()));
   for (const json::value& gap : gaps) {
     text += fmt::format("\ngap from {:.1f} s to {:.1f} s: {}", ToSeconds(get_time(gap, "start_us") - origin),
                         ToSeconds(get_time(gap, "end_us") - origin), GetText(gap, "reason"));
-    lacks_saved_segments |= GetText(gap, "reason") == "no_readable_copy";
+    lacks_saved_segments |=
+        GetText(gap, "reason") == "no_readable_copy" || GetText(gap, "reason") == "unreachable";
   }
   PrintResponse(options, *timeline, text);
   return lacks_saved_segments ? 1 : 0;
@@ -144,7 +178,7 @@ Result<int> ExportToFile(const RecordingOptions& options) {
 
 void AddRecordingCommand(CLI::App& app) {
   CLI::App& recording =
-      *app.add_subcommand("recording", "Start, stop, list, verify, export and delete recordings")
+      *app.add_subcommand("recording", "Start, stop, list, verify, export, share and delete recordings")
            ->require_subcommand(1);
   const auto options = std::make_shared<RecordingOptions>();
   const auto add_subcommand = [&](const char* name, const char* description,
@@ -161,8 +195,18 @@ void AddRecordingCommand(CLI::App& app) {
   add_subcommand("stop", "Stop a recording and wait until it is saved", StopRecording)
       ->add_option("recording", options->id, "Recording ID")
       ->required();
-  add_subcommand("list", "List recordings", ListRecordings)
-      ->add_option("--call", options->id, "List only the recordings of this call");
+  CLI::App* list_command = add_subcommand("list", "List recordings", ListRecordings);
+  list_command->add_option("--call", options->id, "List only the recordings of this call");
+  list_command->add_option("--health", options->healths,
+                           "List only those with one of these healths, separated by commas");
+  list_command
+      ->add_option("--max-age-hours", options->max_age_hours, "List only those that started this recently")
+      ->check(CLI::Range(0.0, 1e6));
+  CLI::App* link_command =
+      add_subcommand("link", "Print an HLS URL that plays without the API key until it expires", CreateLink);
+  link_command->add_option("recording", options->id, "Recording ID")->required();
+  link_command->add_option("--ttl", options->link_lifetime_s, "Seconds until it expires")
+      ->capture_default_str();
   add_subcommand("verify", "Read every copy; exit with 1 unless each segment has three intact copies",
                  VerifyRecording)
       ->add_option("recording", options->id, "Recording ID")
@@ -170,7 +214,10 @@ void AddRecordingCommand(CLI::App& app) {
   CLI::App* export_command = add_subcommand(
       "export", "Write a recording as MP4; exit with 1 if a saved segment is unreadable", ExportToFile);
   export_command->add_option("recording", options->id, "Recording ID")->required();
-  export_command->add_option("-o,--output", options->output_path, "MP4 file")->required();
+  export_command->add_option("-o,--output", options->output_path, "MP4 file, or - for the standard output")
+      ->required();
+  export_command->add_flag("--allow-partial", options->allow_partial,
+                           "Write a gap for segments whose nodes are down");
   export_command->add_flag("--overwrite", options->overwrite, "Replace an existing file");
   add_subcommand("delete", "Delete every copy of a stopped recording", DeleteRecording)
       ->add_option("recording", options->id, "Recording ID")

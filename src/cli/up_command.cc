@@ -118,6 +118,12 @@ void AddUpCommand(CLI::App& app) {
           ->check(CLI::Range(1, 200));
   up.add_option("--encoder-slots", options->encoder_slots, "Encoder slots per node")
       ->check(CLI::Range(0, 10'000));
+  up.add_option_function<std::vector<std::string>>(
+      "--node-setting",
+      [options](const std::vector<std::string>& lines) {
+        for (const std::string& line : lines) options->node_settings += line + "\n";
+      },
+      "A line of TOML for the configuration of each node; may be repeated");
   up.add_flag_callback(
       "--synthetic-encoder", [options] { options->encoder_kind = EncoderKind::kSynthetic; },
       "Encode grey pictures at a fixed CPU cost, as the benchmarks do");

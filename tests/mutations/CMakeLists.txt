@@ -62,12 +62,43 @@ add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdat
                   platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
   old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
-  recording/store/segment_store.cc "response{false, request.begin_index}"
-  "response{true, request.begin_index}")
+  recording/store/segment_store.cc "FenceLedgerResponse{false, *end_index}"
+  "FenceLedgerResponse{true, *end_index}")
 add_mutation_test(
   old_disk_append recording_service_test
   RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation recording/store/segment_store.cc
   "count(request.write_set, context_.membership.GetSelf().identity) == 0" "empty(request.write_set)")
+add_mutation_test(
+  failed_sync recording_service_test FailedSyncTest.CopyIsNotDurableUntilItIsWrittenAgain
+  recording/store/ledger_files.cc "unsynced_segments_.contains({ledger_id, info.index})" "false")
+add_mutation_test(concurrent_sync recording_service_test FailedSyncTest.WriteFailsWhenAnotherSyncGetsItsError
+                  recording/store/ledger_files.cc "GetSyncFailureCount(file_name) == failure_count" "true")
+add_mutation_test(
+  listed_tail recording_service_test StorageFaultTest.ListedTailStaysReadableWithoutThirdWritableNode
+  recording/repair/ledger_recovery.cc "end.listed_end_index.value_or(end.end_index) >= end.end_index" "false")
+add_mutation_test(
+  unlisted_tail recording_service_test StorageFaultTest.TailThatOnlyTwoNodesStoredIsNotListed
+  recording/repair/ledger_recovery.cc "end.listed_end_index.value_or(end.end_index) >= end.end_index" "true")
+add_mutation_test(
+  trim_count recording_service_test StorageFaultTest.RepairDoesNotCountOnCopiesThatWereTrimmedMeanwhile
+  recording/repair/fragment_repair.cc "record.trim_count != trim_count_" "false")
+add_mutation_test(
+  purge_time recording_service_test StorageFaultTest.OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone
+  recording/repair/catalog_restore.cc "if (*was_purged)" "if (false)")
+add_mutation_test(
+  upload_verification recording_service_test UploadTest.KeepsReplicasWhileStoreCorruptsUploads
+  recording/upload/upload_attempt.cc "ComputeHash(*data) == range.hash" "true")
+add_mutation_test(
+  next_meeting integration_test RecordingLifecycleTest.ContinuesWhenParticipantResumesAfter100Seconds
+  call/controller/meeting_tracker.cc "*earliest_join_time_ <= GetMaxJoinTime()" "true")
+add_mutation_test(
+  recording_announcer integration_test
+  RecordingLifecycleTest.StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice
+  call/controller/recording_announcer.cc "kAnnouncerCount = 2" "kAnnouncerCount = 0")
+add_mutation_test(
+  restored_generation integration_test
+  RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
+  recording/repair/catalog_restore.cc "recording.record.generation >= context.GetClusterGeneration()" "true")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"

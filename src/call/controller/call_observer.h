@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "call/protocol/call_messages.h"
 
 namespace ronde {
@@ -14,6 +16,9 @@ class CallObserver {
   virtual void HandleRecordingChange(const CallId& call_id) = 0;
   // The recording is no longer being saved, or without `fault`, is being saved again.
   virtual void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) = 0;
+  // Calls `callback` at most once: with success, once the event survives the failure of this node.
+  virtual void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
+                            std::function<void(Status)> callback) = 0;
 };
 
 }  // namespace ronde

@@ -11,7 +11,8 @@ void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool 
 
 void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
   for (const auto& [participant, reason] : report.departures) {
-    if (reason != DepartureReason::kReplaced) last_seen_times_.erase(participant.identity);
+    if (reason != DepartureReason::kReplaced && last_seen_times_.erase(participant.identity) > 0)
+      rejoin_start_time_ = now;
   }
   for (const Participant& participant : report.participants) last_seen_times_[participant.identity] = now;
   if (now < next_pruning_time_) return;
@@ -51,7 +52,7 @@ void MeetingTracker::Update(const RecordingRecord* record) {
   if (!IsOccupied()) return;
   // A participant who resumes keeps the time of its first join.
   if (pending_stop_) {
-    is_in_progress_ = *earliest_join_time_ <= pending_stop_->empty_time + kRejoinTimeout;
+    is_in_progress_ = *earliest_join_time_ <= GetMaxJoinTime();
   } else if (record != nullptr) {
     is_in_progress_ =
         has_resumed_participant_ ||
@@ -62,9 +63,16 @@ void MeetingTracker::Update(const RecordingRecord* record) {
 
 void MeetingTracker::SetLastActivityTime(WallTime time, WallTime now) {
   if (!NeedsLastActivityTime()) return;
-  time = std::min(time, now);
+  rejoin_start_time_ = time = std::min(time, now);
   pending_stop_ = {time, std::max(time + kResumeTimeout, now + kRejoinTimeout),
                    StopReason::kParticipantsLost};
+}
+
+WallTime MeetingTracker::GetMaxJoinTime() const {
+  if (pending_stop_->reason == StopReason::kParticipantsLeft)
+    return pending_stop_->empty_time + kRejoinTimeout;
+  return std::max(pending_stop_->empty_time,
+                  std::min(rejoin_start_time_, pending_stop_->empty_time) + kRejoinTimeout);
 }
 
 PendingStop MeetingTracker::CreatePendingStop() const {

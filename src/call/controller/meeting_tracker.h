@@ -7,7 +7,8 @@
 
 namespace ronde {
 
-// Someone who joins this soon after a call has become empty continues its meeting, as after reloading a page.
+// Someone who joins this soon after the last leave continues the meeting, as after reloading a page. It does
+// not follow a lost connection, which keeps its participant in the call for several seconds anyway.
 inline constexpr TimeDelta kRejoinTimeout = 10s;
 // The SDK tries to resume for 120 s.
 inline constexpr TimeDelta kResumeTimeout = 125s;
@@ -43,6 +44,7 @@ class MeetingTracker {
 
  private:
   PendingStop CreatePendingStop() const;
+  WallTime GetMaxJoinTime() const;
 
   std::optional<WallTime> earliest_join_time_;
   bool has_resumed_participant_ = false;
@@ -50,6 +52,8 @@ class MeetingTracker {
   // By identity, of those who have not said that they left.
   std::map<std::string, WallTime> last_seen_times_;
   WallTime next_pruning_time_;
+  // Of the last leave, or of the last segment before a failure of all nodes of the call.
+  WallTime rejoin_start_time_ = WallTime::min();
 
   bool is_in_progress_ = false;
   bool is_armed_ = false;

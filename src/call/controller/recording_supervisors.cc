@@ -10,6 +10,7 @@ namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 250ms;
 constexpr TimeDelta kNoticeTimeout = 1s;
+constexpr TimeDelta kUploadNoticeTimeout = 5s;
 
 }  // namespace
 
@@ -36,6 +37,16 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
         const auto entry = call_id ? supervisors_.find(*call_id) : supervisors_.end();
         if (entry != supervisors_.end()) entry->second.HandleWriterStatus(message.status);
       }));
+  registrations_.push_back(context.messenger.RegisterRequestHandler<UploadNotice>(
+      [this](const MessageSender&, const UploadNotice& notice, const auto& responder) {
+        if (observer_ == nullptr || !ParseCallId(notice.recording_id)) return responder(kOk);
+        observer_->HandleUpload(notice.recording_id, notice.copy, responder);
+      }));
+  const auto send_upload = [this](const RecordingId& recording_id, const UploadedCopy& copy,
+                                  std::function<void(Status)> callback) {
+    context_.messenger.Call(SelectController(context_.membership, *ParseCallId(recording_id)).id,
+                            UploadNotice{recording_id, copy}, kUploadNoticeTimeout, std::move(callback));
+  };
   // The announcers repeat a change that this shortcut loses.
   const auto send_change = [this](const RecordingChange& change) {
     context_.messenger.Call(SelectController(context_.membership, change.call_id).id,
@@ -46,7 +57,7 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
       context_.messenger.Send(SelectController(context_.membership, *call_id).id,
                               WriterStatusMessage{status});
   };
-  registrations_.push_back(recording_service.SetObserver({send_change, send_status}));
+  registrations_.push_back(recording_service.SetObserver({send_change, send_status, send_upload}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 

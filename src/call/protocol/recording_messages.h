@@ -23,4 +23,14 @@ struct WriterStatusMessage {
   RONDE_SERIALIZE(status)
 };
 
+// The response means that the webhook can no longer be lost, or that webhooks are off.
+struct UploadNotice {
+  static constexpr MessageType kType{"call.upload_notice", Lane::kControl};
+  using Response = std::monostate;
+
+  RecordingId recording_id;
+  UploadedCopy copy;
+  RONDE_SERIALIZE(recording_id, copy)
+};
+
 }  // namespace ronde

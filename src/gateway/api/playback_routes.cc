@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "gateway/api/integer_parameter.h"
+#include "gateway/api/json_conversion.h"
+#include "gateway/api/playback_link.h"
 #include "gateway/api/recording_requests.h"
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr TimeDelta kMaxStartTime = 24h * 366 * 100;
 // Far above the duration of a segment. It bounds the size of a gap's response.
 constexpr TimeDelta kMaxVideoDuration = 10min;
+constexpr TimeDelta kDefaultLinkLifetime = 1h;
+constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
 
 // `Duration` is the parameter's unit.
 template <typename Duration>
@@ -67,7 +71,16 @@ void SendMediaSegment(RecordingService& service, WorkerPool& worker_pool, const 
   if (!index) return responder(MakeErrorResponse(index.GetError()));
   service.ReadStoredSegment(
       request.path_parameters.at("id"), *index,
-      [&worker_pool, entry = *entry, responder = std::move(responder)](Result<Segment> segment) {
+      [&worker_pool, entry = *entry, may_substitute = !request.query_parameters.contains("strict"),
+       responder = std::move(responder)](Result<Segment> segment) {
+        // A player would stop at an error. The next playlist has a gap here.
+        if (!segment && segment.GetError().code == ErrorCode::kDataCorrupted && may_substitute) {
+          const auto duration =
+              std::chrono::round<TimeDelta>(entry.video_ticks.end - entry.video_ticks.begin);
+          return RespondWithMp4(
+              worker_pool, std::bind_front(CreateGapSegment, entry.start_time, duration, entry.video_ticks),
+              responder);
+        }
         if (!segment) return responder(MakeErrorResponse(segment.GetError()));
         RespondWithMp4(
             worker_pool,
@@ -87,11 +100,60 @@ void SendGapSegment(WorkerPool& worker_pool, const ApiRequest& request, HttpResp
                  std::move(responder));
 }
 
+Result<TimeDelta> ParseLinkLifetime(const ApiRequest& request) {
+  const Result<boost::json::object> body =
+      request.body.empty() ? boost::json::object() : request.ParseJsonBody();
+  if (!body) return body.GetError();
+  TimeDelta lifetime = kDefaultLinkLifetime;
+  for (const auto& [name, value] : *body) {
+    const double seconds = value.is_number() ? value.to_number<double>() : 0;
+    if (name != "ttl_s" || seconds < 1 || seconds > ToSeconds(kMaxLinkLifetime)) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("the only field is \"ttl_s\", a number from 1 to {}", kMaxLinkLifetime / 1s)};
+    }
+    lifetime = FromSeconds(seconds);
+  }
+  return lifetime;
+}
+
+void CreateLink(const PlaybackContext& context, const ApiRequest& request, const HttpResponder& responder) {
+  const Result<TimeDelta> lifetime = ParseLinkLifetime(request);
+  if (!lifetime) return responder(MakeErrorResponse(lifetime.GetError()));
+  const RecordingId& id = request.path_parameters.at("id");
+  const WallTime expiry_time =
+      std::chrono::ceil<std::chrono::seconds>(context.scheduler.GetWallTime() + *lifetime);
+  const std::string path =
+      fmt::format("/v1/playback/{}/{}/live.m3u8", id, CreatePlaybackToken(id, expiry_time, context.link_key));
+  const boost::json::object link = {
+      {"url", context.public_url + path}, {"path", path}, {"expires_at_us", ToMicroseconds(expiry_time)}};
+  context.service.CheckExistence(id, [link, responder](const Status& status) {
+    responder(status ? MakeJsonResponse(link) : MakeErrorResponse(status.GetError()));
+  });
+}
+
+// A page of any origin may play a link, since the link is the whole credential.
+void HandleLinkRequest(const PlaybackContext& context, const HttpRouter::Handler& handler,
+                       const ApiRequest& request, HttpResponder responder) {
+  const auto respond = [responder = std::move(responder)](HttpResponse response) {
+    response.headers.emplace_back("Access-Control-Allow-Origin", "*");
+    responder(std::move(response));
+  };
+  const Status status =
+      VerifyPlaybackToken(request.path_parameters.at("token"), request.path_parameters.at("id"),
+                          context.scheduler.GetWallTime(), context.link_key);
+  status ? handler(request, respond) : respond(MakeErrorResponse(status.GetError()));
+}
+
 }  // namespace
 
-void AddPlaybackRoutes(HttpRouter& router, RecordingService& service, WorkerPool& worker_pool) {
-  const auto add_route = [&](std::string_view path, HttpRouter::Handler handler) {
-    router.AddRoute("GET", fmt::format("/v1/recordings/{{id}}/hls/{}", path), std::move(handler));
+void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
+  RecordingService& service = context.service;
+  WorkerPool& worker_pool = context.worker_pool;
+  router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
+  const auto add_route = [&](std::string_view path, const HttpRouter::Handler& handler) {
+    router.AddRoute("GET", fmt::format("/v1/recordings/{{id}}/hls/{}", path), handler);
+    router.AddRoute("GET", fmt::format("/v1/playback/{{id}}/{{token}}/{}", path),
+                    std::bind_front(HandleLinkRequest, context, handler), HttpRouter::Access::kPublic);
   };
   add_route("live.m3u8", std::bind_front(SendPlaylist, std::ref(service), PlaylistKind::kLive));
   add_route("snapshot.m3u8", std::bind_front(SendPlaylist, std::ref(service), PlaylistKind::kSnapshot));

@@ -6,7 +6,17 @@
 
 namespace ronde {
 
-// Adds the HLS routes of docs/integrate/playback.md. `service` and `worker_pool` must outlive `router`.
-void AddPlaybackRoutes(HttpRouter& router, RecordingService& service, WorkerPool& worker_pool);
+// The references outlive the router.
+struct PlaybackContext {
+  Scheduler& scheduler;
+  RecordingService& service;
+  WorkerPool& worker_pool;
+  KeyRing link_key;
+  std::string public_url;
+};
+
+// Adds HLS for holders of the API key and of playback links, and the route that creates those links. See
+// docs/integrate/playback.md.
+void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context);
 
 }  // namespace ronde

@@ -7,6 +7,7 @@
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/recording_requests.h"
+#include "gateway/api/upload_json.h"
 
 namespace ronde {
 namespace {
@@ -30,7 +31,8 @@ json::object ToJson(const RecordingSummary& summary) {
           {"started_at_us", ToMicroseconds(summary.start_time)},
           {"stopped_at_us", ToNullable(summary.stop_time)},
           {"writer_node", ToNullable(summary.writer_node)},
-          {"replicas", ToIdArray(summary.replicas)}};
+          {"replicas", ToIdArray(summary.replicas)},
+          {"upload", ToUploadJson(summary.uploaded_copy)}};
 }
 
 json::object ToJson(const RecordingPage& page) {

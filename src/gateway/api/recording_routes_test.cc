@@ -21,7 +21,8 @@ class RecordingRoutesTest : public testing::Test {
                                                  *node.messenger, *node.membership, node.counters});
     }
     AddRecordingRoutes(router, services[0]);
-    AddPlaybackRoutes(router, services[0], cluster.GetNode(0).host.GetWorkerPool());
+    simulation::SimulatedHost& host = cluster.GetNode(0).host;
+    AddPlaybackRoutes(router, {host, services[0], host.GetWorkerPool(), "link key", "https://node"});
   }
 
   HttpResponse SendRequest(std::string method, const std::string& suffix, std::string body = "") {
@@ -30,6 +31,26 @@ class RecordingRoutesTest : public testing::Test {
                          [&](HttpResponse response) { actual_response = std::move(response); });
     RONDE_CHECK(world.RunUntil([&] { return actual_response.has_value(); }, 60s));
     return *actual_response;
+  }
+  int GetStatusWithoutKey(std::string target) {
+    int status = 0;
+    router.HandleRequest({"GET", std::move(target)},
+                         [&](const HttpResponse& response) { status = response.status; });
+    RONDE_CHECK(world.RunUntil([&] { return status != 0; }, 60s));
+    return status;
+  }
+  // Returns the ID of a stopped recording with one frame.
+  std::string RecordFrame(const CallId& call_id) {
+    const std::string id(RequestJson("POST", "", fmt::format(R"({{"call_id": "{}"}})", call_id))
+                             .at("recording_id")
+                             .as_string());
+    const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
+    const CaptureTime now(cluster.GetNode(1).host.GetWallTime().time_since_epoch());
+    sink->WriteFrame(
+        std::make_shared<Frame>(Frame{.position = {0, now}, .is_keyframe = true, .payload = {'a', 'b'}}));
+    world.RunFor(30ms);
+    RequestJson("POST", "/" + id + "/stop");
+    return id;
   }
   boost::json::value RequestJson(std::string method, const std::string& suffix, std::string body = "") {
     const HttpResponse response = SendRequest(std::move(method), suffix, std::move(body));
@@ -69,12 +90,59 @@ TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
   EXPECT_THAT(RequestJson("GET", "").at("recordings").as_array(), testing::IsEmpty());
 }
 
+TEST_F(RecordingRoutesTest, FiltersByHealthAndStartTime) {
+  const std::string first_id = RecordFrame("a");
+  const std::string empty_id(RequestJson("POST", "", R"({"call_id": "b"})").at("recording_id").as_string());
+  const int64_t time_us = RequestJson("POST", "/" + empty_id + "/stop").at("started_at_us").as_int64();
+  const std::string last_id = RecordFrame("c");
+  const auto list_ids = [&](const std::string& query) {
+    const boost::json::value page = RequestJson("GET", query);
+    std::vector<std::string> ids;
+    for (const auto& summary : page.at("recordings").as_array())
+      ids.emplace_back(summary.at("recording_id").as_string());
+    return ids;
+  };
+  EXPECT_THAT(list_ids("?health=damaged,empty&limit=1"), testing::ElementsAre(empty_id));
+  EXPECT_THAT(list_ids(fmt::format("?started_before_us={}", time_us)), testing::ElementsAre(first_id));
+  EXPECT_THAT(list_ids(fmt::format("?started_from_us={}&health=ok", time_us)), testing::ElementsAre(last_id));
+  EXPECT_EQ(RequestJson("POST", "/" + empty_id + "/verify").at("is_intact"), false);
+}
+
+TEST_F(RecordingRoutesTest, LinkPlaysOneRecordingWithoutKeyUntilItExpires) {
+  const std::string id = RecordFrame("a");
+  const std::string other_id = RecordFrame("b");
+  const std::string path(RequestJson("POST", "/" + id + "/links", R"({"ttl_s": 10})").at("path").as_string());
+  const std::string directory = path.substr(0, path.rfind('/') + 1);
+  EXPECT_EQ(GetStatusWithoutKey(path), 200);
+  for (const std::string& uri : ListPlaylistUris(SendRequest("GET", "/" + id + "/hls/live.m3u8").body))
+    EXPECT_EQ(GetStatusWithoutKey(directory + uri), 200);
+  EXPECT_EQ(GetStatusWithoutKey(std::string(path).replace(path.find(id), id.size(), other_id)), 401);
+  EXPECT_EQ(GetStatusWithoutKey(std::string(path).insert(path.find(id) + id.size() + 1, "1")), 401);
+  world.RunFor(11s);
+  EXPECT_EQ(GetStatusWithoutKey(path), 401);
+  EXPECT_EQ(SendRequest("POST", "/" + id + "/links", R"({"ttl_s": 604801})").status, 400);
+  EXPECT_EQ(SendRequest("POST", "/a-0000000000000000/links").status, 404);
+}
+
+TEST_F(RecordingRoutesTest, PlaysSegmentThatTurnsOutCorruptAsGap) {
+  const std::string id = RecordFrame("a");
+  const std::string playlist = SendRequest("GET", "/" + id + "/hls/live.m3u8").body;
+  EXPECT_THAT(playlist, testing::HasSubstr("#EXT-X-MEDIA-SEQUENCE:0\n"));
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
+    cluster.GetNode(index).host.GetDisk().CorruptByte(id + ".0.7.segments", 1);
+  const std::string target = fmt::format("/{}/hls/{}", id, ListPlaylistUris(playlist).at(1));
+  EXPECT_EQ(SendRequest("GET", target).content_type, "video/mp4");
+  EXPECT_EQ(SendRequest("GET", target + "?strict").status, 500);
+}
+
 TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
-  for (const char* body : {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})"}) {
+  for (const char* body :
+       {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})", R"({"call_id": "a", "layout": "grid"})"}) {
     EXPECT_EQ(SendRequest("POST", "", body).status, 400) << body;
   }
   for (const char* suffix :
-       {"?limit=0", "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
+       {"?health=fine", "?started_from_us=today", "/a-0000000000000000?allow_partial=1", "?limit=0",
+        "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
         "/standup/hls/live.m3u8", "/a-0000000000000000/hls/segments/0/-1/0/1/media.m4s",
         "/a-0000000000000000/hls/gaps/1000/0/0/18001/media.m4s",
         "/a-0000000000000000/hls/gaps/4000001/0/0/1/media.m4s"}) {

@@ -4,7 +4,7 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "gateway/api/json_conversion.h"
+#include "gateway/api/upload_json.h"
 
 namespace ronde {
 namespace {
@@ -128,6 +128,14 @@ void CallEventLog::ReportSaveFault(const RecordingId& recording_id, std::optiona
   if (fault) fields["reason"] = GetName(*fault);
   AddEvent(FormatEventId(scheduler_.GenerateRandom(), action), fmt::format("recording.{}", action),
            std::move(fields));
+}
+
+bool CallEventLog::ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy) {
+  ReportLostEvents();
+  if (state_.pending_events.size() >= get_capacity_()) return false;
+  AddEvent(fmt::format("{}-uploaded-{}", recording_id, copy.attempt), "recording.uploaded",
+           {{"recording_id", recording_id}, {"upload", ToUploadJson(copy)}});
+  return true;
 }
 
 void CallEventLog::ApplyRecordings(std::span<const RecordingSummary> summaries) {

@@ -64,6 +64,8 @@ class CallEventLog {
   void ApplyRecordings(std::span<const RecordingSummary> recordings);
   std::optional<RecordingId> FindFirstActiveRecording() const;
   void ReportSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
+  // Returns false if the queue is full.
+  bool ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy);
   // Call if the previous owner failed, since it may have had events that it had not yet copied.
   void ReportRecovery();
   // Call about once a second.

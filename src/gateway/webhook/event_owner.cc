@@ -68,6 +68,36 @@ void EventOwner::HandleSaveFault(const RecordingId& recording_id, std::optional<
   early_save_fault_ = {recording_id, fault};
 }
 
+void EventOwner::HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
+                              std::function<void(Status)> callback) {
+  pending_uploads_[recording_id] = {copy, std::move(callback)};
+}
+
+uint64_t EventOwner::GetCommittedSequence() const {
+  uint64_t end_sequence = log_->GetState().next_sequence;
+  for (const auto& [node_id, peer] : peers_) {
+    if (peer.is_backup) end_sequence = std::min(end_sequence, peer.end_sequence);
+  }
+  return end_sequence;
+}
+
+// The event follows the recording's "recording.stopped".
+void EventOwner::AnnounceUploads() {
+  if (is_reading_recordings_) return;
+  for (auto entry = pending_uploads_.begin(); entry != pending_uploads_.end();) {
+    PendingUpload& upload = entry->second;
+    if (!upload.end_sequence && log_->ReportUpload(entry->first, upload.copy))
+      upload.end_sequence = log_->GetState().next_sequence;
+    if (upload.end_sequence > GetCommittedSequence()) {
+      ++entry;
+      continue;
+    }
+    upload.callback(upload.end_sequence ? Status(kOk)
+                                        : Error{ErrorCode::kUnavailable, "the call's webhook queue is full"});
+    entry = pending_uploads_.erase(entry);
+  }
+}
+
 bool EventOwner::Advance() {
   const Timestamp now = context_.scheduler.GetNow();
   if (!context_.membership.HasLease()) {
@@ -83,6 +113,7 @@ bool EventOwner::Advance() {
     log_->ExpireParticipants();
   }
   ReadRecordings();
+  AnnounceUploads();
   const bool is_finished = log_->IsFinished() && !is_reading_recordings_ && !needs_recording_read_;
   ReplicateState(is_finished);
   DeliverEvents();
@@ -196,10 +227,9 @@ void EventOwner::DeliverEvents() {
     return log_->DiscardEvents();
   }
   if (context_.scheduler.GetNow() < next_delivery_time_ || !context_.sender.HasCapacity()) return;
-  uint64_t end_sequence = events.front().sequence + std::min(events.size(), WebhookSender::kMaxBatchSize);
-  for (const auto& [node_id, peer] : peers_) {
-    if (peer.is_backup) end_sequence = std::min(end_sequence, peer.end_sequence);
-  }
+  const uint64_t end_sequence =
+      std::min(events.front().sequence + std::min(events.size(), WebhookSender::kMaxBatchSize),
+               GetCommittedSequence());
   if (end_sequence <= events.front().sequence) return;
   is_delivering_ = true;
   context_.sender.SendEvents(

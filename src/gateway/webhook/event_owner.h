@@ -29,6 +29,9 @@ class EventOwner {
   void HandleReport(const EdgeReport& report);
   void HandleRecordingChange() { needs_recording_read_ = true; }
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
+  // See CallObserver.
+  void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
+                    std::function<void(Status)> callback);
   void AddCopyHolder(NodeId node_id);
   void HandleMembershipChange();
   // Starts whatever is due. Returns false once this object may be destroyed.
@@ -50,6 +53,15 @@ class EventOwner {
     uint64_t end_sequence = 0;
   };
 
+  struct PendingUpload {
+    UploadedCopy copy;
+    std::function<void(Status)> callback;
+    std::optional<uint64_t> end_sequence;  // Once its event is in the log.
+  };
+
+  // Returns the sequence number before which the backups have every event.
+  uint64_t GetCommittedSequence() const;
+  void AnnounceUploads();
   Peer& GetPeer(const NodeRecord& node);
   template <typename Request, typename Callback>
   void CallPeer(NodeId node_id, const Request& request, Callback on_success);
@@ -68,6 +80,7 @@ class EventOwner {
   std::map<ParticipantId, Participant> early_participants_;
   std::vector<Departure> early_departures_;
   std::optional<std::pair<RecordingId, std::optional<SaveFault>>> early_save_fault_;
+  std::map<RecordingId, PendingUpload> pending_uploads_;
   std::optional<CallEventLog> log_;
   Timestamp next_expiry_time_;
 

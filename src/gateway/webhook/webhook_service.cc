@@ -59,6 +59,14 @@ void WebhookService::HandleSaveFault(const RecordingId& recording_id, std::optio
   if (EventOwner* owner = GetOwner(*ParseCallId(recording_id))) owner->HandleSaveFault(recording_id, fault);
 }
 
+void WebhookService::HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
+                                  std::function<void(Status)> callback) {
+  const CallId call_id = *ParseCallId(recording_id);
+  if (EventOwner* owner = GetOwner(call_id))
+    return owner->HandleUpload(recording_id, copy, std::move(callback));
+  callback(CheckOwner(call_id, context_.membership.GetSelf().identity));
+}
+
 Status WebhookService::CheckOwner(const CallId& call_id, const NodeIdentity& node) const {
   if (SelectController(context_.membership, call_id) == node) return kOk;
   return Error{ErrorCode::kUnavailable,

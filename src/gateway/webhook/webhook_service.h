@@ -15,6 +15,8 @@ class WebhookService : public CallObserver {
   void HandleReport(const EdgeReport& report) override;
   void HandleRecordingChange(const CallId& call_id) override;
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) override;
+  void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
+                    std::function<void(Status)> callback) override;
 
   size_t GetPendingEventCount() const { return context_.pending_event_count; }
 

@@ -4,6 +4,10 @@
 
 namespace ronde {
 
+// A longer interval between two frames is a gap in the recording, and the second must be a keyframe. A lower
+// value would mark a busy encoder's skipped pictures too, and add a keyframe for each.
+inline constexpr TimeDelta kMaxRecordedFrameInterval = 150ms;
+
 // Where the encoder of a composite writes one epoch of a recording. Destroying the sink finishes it: the
 // buffered frames are saved in the background.
 class RecordingSink {

@@ -60,9 +60,12 @@ void RenditionOutput::EncodePicture(Picture picture) {
   RONDE_CHECK(IsReady());
   if (!CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
-  const bool force_keyframe = std::exchange(needs_keyframe_, false) ||
-                              (recording_sink_ && now - last_keyframe_time_ >= kRecordingKeyframeInterval) ||
-                              keyframe_limiter_.PollDueRequest(now);
+  const bool follows_gap = last_position_ && picture.position.capture_time - last_position_->capture_time >
+                                                 kMaxRecordedFrameInterval;
+  const bool force_keyframe =
+      std::exchange(needs_keyframe_, false) ||
+      (recording_sink_ && (follows_gap || now - last_keyframe_time_ >= kRecordingKeyframeInterval)) ||
+      keyframe_limiter_.PollDueRequest(now);
   if (force_keyframe) last_keyframe_time_ = now;
   const StreamLocation location = GetLocation();
   picture.stamp.source = key_.source;

@@ -60,9 +60,12 @@ std::string_view GetName(RecordingHealth health);
 
 // A verified copy of a recording in object storage. Stored: append only.
 struct UploadedCopy {
+  static constexpr std::string_view kVideoName = "recording.mp4";
+  static constexpr std::string_view kManifestName = "manifest.json";
+
   uint32_t attempt = 0;
   WallTime time;
-  std::string location;  // Of the directory with the objects, such as "s3://bucket/prefix/ID/1/".
+  std::string location;  // The URL of the directory with the objects, which ends with '/'.
   uint64_t byte_count = 0;
   std::string sha256;  // Of the MP4 file, in hexadecimal.
   // The record's number of saved segments at the time, including the lost ones.

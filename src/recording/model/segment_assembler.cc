@@ -1,5 +1,6 @@
 #include "recording/model/segment_assembler.h"
 
+#include "media/model/recording_sink.h"
 #include "recording/model/recording_types.h"
 
 namespace ronde {
@@ -27,7 +28,7 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
   if (!frames_.empty()) {
     const bool is_consecutive = frame->sequence == previous_frame_->sequence + 1;
     const bool is_full = frame_bytes_ >= kMaxSegmentBytes;
-    if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxFrameInterval) {
+    if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxRecordedFrameInterval) {
       CompleteSegment(std::min(*GetEndTime(), time));
       has_dropped_frames_ |= !is_consecutive;
       has_lost_frames_ |= !is_consecutive;

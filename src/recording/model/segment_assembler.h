@@ -13,8 +13,6 @@ namespace ronde {
 // missing frames, so every hole lies between two segments, where the timeline marks it.
 class SegmentAssembler {
  public:
-  // A longer interval between two frames is a gap.
-  static constexpr TimeDelta kMaxFrameInterval = 500ms;
   // About 90 s of a 1,500 kbps composite. Newer segments are dropped while the queue is full.
   static constexpr size_t kMaxQueuedBytes = 16 << 20;
 

@@ -12,6 +12,7 @@
 #include "recording/model/segment_assembler.h"
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
+#include "recording/playback/restorable_segment.h"
 
 namespace ronde {
 namespace {
@@ -136,6 +137,18 @@ RC_GTEST_PROP(PlaylistTest, KeepsOrderAndLengthAndAudioAlignment, ()) {
       std::max(timeline.segments.empty() ? kStartTime : timeline.segments.back().end_time,
                timeline.gaps.empty() ? kStartTime : timeline.gaps.back().end_time);
   RC_ASSERT(std::chrono::abs(kStartTime + end_time - expected_end_time) <= 100ms);
+}
+
+TEST(RestorableSegmentTest, RestoresEveryByteFromUnderThreePercentMoreData) {
+  for (const Segment& segment : RecordCall()) {
+    Bytes file = *CreateMediaSegment(segment, {}, {VideoTicks(0), VideoTicks(segment.info.frame_count)});
+    const size_t plain_size = file.size();
+    ASSERT_TRUE(AppendRestorationBox(segment, file));
+    EXPECT_LT(file.size(), plain_size * 103 / 100);
+    EXPECT_TRUE(RestoreSegment(segment.info, file)->data == segment.data);
+    file[plain_size / 2] ^= 1;
+    EXPECT_FALSE(RestoreSegment(segment.info, file));
+  }
 }
 
 RC_GTEST_PROP(PlaylistTest, LivePlaylistOmitsWhatMayStillChange, ()) {

@@ -48,7 +48,7 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   Playlist playlist{.has_ended = kind == PlaylistKind::kSnapshot ||
                                  timeline.summary.state == RecordingState::kStopped};
   if (timeline.segments.empty() && timeline.gaps.empty()) return playlist;
-  const CaptureTime origin = floor<AudioPacketCount>(GetStartTime(timeline));
+  const CaptureTime origin = playlist.origin = floor<AudioPacketCount>(GetStartTime(timeline));
   const auto recovering_gap = std::ranges::find_if(timeline.gaps, &TimelineGap::is_pending);
 
   for (const TimelineSegment& segment : timeline.segments) {

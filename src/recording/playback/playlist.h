@@ -23,6 +23,7 @@ struct PlaylistEntry {
 struct Playlist {
   std::vector<PlaylistEntry> entries;
   bool has_ended = false;
+  CaptureTime origin;  // The time on the recording's timeline at which the playback timeline starts.
 };
 
 enum class PlaylistKind : uint8_t {

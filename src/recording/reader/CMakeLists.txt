@@ -1,1 +1,1 @@
-ronde_add_module(recording_reader DEPENDS ronde_recording_repair)
+ronde_add_module(recording_reader DEPENDS ronde_recording_repair ronde_playback)

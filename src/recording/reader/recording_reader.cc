@@ -69,10 +69,15 @@ Task<Result<RecordingTimeline>> RecordingReader::ReadTimeline(RecordingId record
 Task<Result<RecordingTimeline>> RecordingReader::ListTimeline(RecordingId recording_id,
                                                               RecordingRecord record) {
   std::vector<LedgerListing> listings(record.ledgers.size());
+  if (record.AreReplicasDropped()) {
+    const Status status = co_await uploaded_segments_.ListSegments(recording_id, record, listings);
+    if (!status) co_return status.GetError();
+  }
   for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
-    for (const Fragment& fragment : record.ledgers[number].fragments)
-      co_await ListFragment(context_, ledger_id, fragment, listings[number]);
+    for (const Fragment& fragment : record.ledgers[number].fragments) {
+      if (!fragment.nodes.empty()) co_await ListFragment(context_, ledger_id, fragment, listings[number]);
+    }
   }
   co_return CreateTimeline(CreateSummary(recording_id, record, context_.membership.GetLiveNodes()), record,
                            listings, context_.scheduler.GetWallTime());
@@ -100,6 +105,8 @@ Task<Result<Segment>> RecordingReader::FetchSavedSegment(const RecordingId& reco
                                                          uint64_t segment_index) {
   const Fragment* fragment = FindFragment(record, segment_index);
   if (fragment == nullptr) co_return CreateUnlistedError(recording_id, record, segment_index);
+  if (fragment->nodes.empty())
+    co_return co_await uploaded_segments_.ReadSegment(recording_id, record, segment_index);
   const ReadSegmentRequest request{record.GetLedgerId(recording_id, segment_index / kMaxLedgerSegments),
                                    static_cast<uint32_t>(segment_index % kMaxLedgerSegments)};
   std::vector<NodeId> nodes = fragment->nodes;
@@ -116,6 +123,10 @@ Task<Result<VerificationReport>> RecordingReader::VerifyCopies(RecordingId recor
   VerificationReport report{
       .recording_id = recording_id,
       .health = CreateSummary(recording_id, *record, context_.membership.GetLiveNodes()).health};
+  if (record->AreReplicasDropped()) {
+    co_await VerifyUpload(*record, report);
+    co_return report;
+  }
   for (uint32_t number = 0; number < record->ledgers.size(); ++number) {
     const LedgerId ledger_id = record->GetLedgerId(recording_id, number);
     for (const Fragment& fragment : record->ledgers[number].fragments) {
@@ -124,6 +135,23 @@ Task<Result<VerificationReport>> RecordingReader::VerifyCopies(RecordingId recor
     }
   }
   co_return report;
+}
+
+// Once the store has not answered, the remaining segments count as unreachable.
+Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationReport& report) {
+  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
+    for (uint32_t index = 0; index < record.ledgers[number].GetSealedCount(); ++index) {
+      const uint64_t segment_index = number * kMaxLedgerSegments + index;
+      Result<Segment> segment = Error{ErrorCode::kUnavailable};
+      if (report.unreachable_copy_count == 0)
+        segment = co_await uploaded_segments_.ReadSegment(report.recording_id, record, segment_index);
+      report.intact_copy_counts[segment_index] = segment ? 1 : 0;
+      if (segment) continue;
+      ++(segment.GetError().code == ErrorCode::kDataCorrupted ? report.corrupt_copy_count
+                                                              : report.unreachable_copy_count);
+    }
+  }
+  co_return true;
 }
 
 // A node that does not answer once is not asked again for this fragment.

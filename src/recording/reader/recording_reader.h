@@ -1,14 +1,16 @@
 #pragma once
 
 #include "recording/catalog/recording_context.h"
-#include "recording/model/timeline.h"
+#include "recording/reader/uploaded_segments.h"
 
 namespace ronde {
 
 // The read operations of RecordingService, which documents them.
 class RecordingReader {
  public:
-  explicit RecordingReader(RecordingContext& context) : context_(context) {}
+  // `object_store` may be null.
+  RecordingReader(RecordingContext& context, ObjectStore* object_store)
+      : context_(context), uploaded_segments_(object_store) {}
 
   Task<Result<RecordingTimeline>> ReadTimeline(RecordingId recording_id, UnreachableSegments unreachable);
   Task<Result<Segment>> ReadSavedSegment(RecordingId recording_id, uint64_t segment_index);
@@ -22,8 +24,10 @@ class RecordingReader {
  private:
   Task<Result<RecordingRecord>> ReadExistingRecord(RecordingId recording_id);
   Task<bool> VerifyFragment(LedgerId ledger_id, Fragment fragment, VerificationReport& report);
+  Task<bool> VerifyUpload(RecordingRecord record, VerificationReport& report);
 
   RecordingContext& context_;
+  UploadedSegments uploaded_segments_;
 };
 
 }  // namespace ronde

@@ -1,2 +1,2 @@
-ronde_add_module(recording_service DEPENDS ronde_recording_reader ronde_recording_writer
+ronde_add_module(recording_service DEPENDS ronde_recording_upload ronde_recording_writer
                  TEST_DEPENDS ronde_fake_cluster)

@@ -9,6 +9,7 @@
 #include "recording/service/recording_sweeper.h"
 #include "recording/store/disk_probe.h"
 #include "recording/store/scrubber.h"
+#include "recording/upload/upload_scheduler.h"
 #include "recording/writer/writer_host.h"
 
 namespace ronde {
@@ -31,16 +32,27 @@ struct RecordingService::Components {
             {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
              .on_corruption_found = [this](const RecordingId& id) { repair_scheduler.ScheduleCheck(id, 0s); },
              .on_write_finished = std::bind_front(&DiskProbe::ReportWrite, &disk_probe)}),
-        local_recordings(repair_context, files, record_files, store, nullptr),
+        local_recordings(repair_context, files, record_files, store,
+                         [this](const StoredRecording& recording, bool has_ledgers) {
+                           if (uploads) uploads->HandleRecord(recording, has_ledgers);
+                         }),
         repair_scheduler(context, local_recordings),
         tail_store(context),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler),
                     [this](const WriterStatus& status) {
                       if (observer.on_writer_status) observer.on_writer_status(status);
                     }),
-        reader(context),
+        reader(context, environment.object_store),
         tasks(environment.scheduler) {
-    tasks.AddTask(SweepRecordings(context, environment.retention));
+    if (environment.object_store != nullptr) {
+      uploads.emplace(
+          UploadContext{context, reader, *environment.object_store, *environment.worker_pool,
+                        environment.upload},
+          [this](const RecordingId& id, const UploadedCopy& copy, std::function<void(Status)> callback) {
+            observer.on_uploaded ? observer.on_uploaded(id, copy, std::move(callback)) : callback(kOk);
+          });
+    }
+    tasks.AddTask(SweepRecordings(context, uploads ? &*uploads : nullptr, environment.retention));
     tasks.AddTask(ScrubSegments(context, files, store, [this](const RecordingId& id) {
       repair_scheduler.ScheduleRoutineCheck(id, 1s);
     }));
@@ -48,6 +60,9 @@ struct RecordingService::Components {
 
   void AnnounceWrite(const StoredRecording& stored, bool affects_controller) {
     context.messenger.SendToMany(stored.record.storage_nodes, RecordChangeMessage{stored.id, stored.record});
+    // The sweep repeats a deletion that fails.
+    if (uploads && stored.record.deletion_time && stored.record.upload)
+      tasks.AddTask(uploads->RemoveObjects(stored));
     if (!affects_controller || !observer.on_changed) return;
     observer.on_changed({*ParseCallId(stored.id),
                          stored.record.stop_time ? std::nullopt : std::optional(stored.id), stored.revision});
@@ -75,6 +90,7 @@ struct RecordingService::Components {
   TailStore tail_store;
   WriterHost writer_host;
   RecordingReader reader;
+  std::optional<UploadScheduler> uploads;
   size_t unevacuated_count = 0;
   TaskSet tasks;
 };
@@ -166,6 +182,10 @@ DegradedRecordings RecordingService::ListDegradedRecordings() const {
   return components_->repair_scheduler.ListDegradedRecordings();
 }
 
+size_t RecordingService::CountPendingUploads() const {
+  return components_->uploads ? components_->uploads->CountPendingUploads() : 0;
+}
+
 void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
   components_->tasks.AddTask(ronde::EvacuateSegments(components_->repair_context, components_->files,
                                                      components_->unevacuated_count),
@@ -177,6 +197,16 @@ size_t RecordingService::GetUnevacuatedCount() const { return components_->uneva
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
   components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),
                              std::move(callback));
+}
+
+void RecordingService::CheckExistence(const RecordingId& recording_id, Callback<std::monostate> callback) {
+  components_->RunRequest<StoredRecording>(
+      recording_id,
+      [recording_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
+        if (!stored) return callback(stored.GetError());
+        callback(stored->record.deletion_time ? Status(CreateNotFoundError(recording_id)) : kOk);
+      },
+      [&] { return components_->context.catalog.ReadRecording(recording_id); });
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {

@@ -12,11 +12,14 @@
 #include "recording/catalog/recording_catalog.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
+#include "recording/model/upload_config.h"
 
 namespace ronde {
 
 class Membership;
 class Messenger;
+class ObjectStore;
+class WorkerPool;
 
 // Everything in it outlives the RecordingService.
 struct RecordingEnvironment {
@@ -28,6 +31,10 @@ struct RecordingEnvironment {
   Counters& counters;
   // A recording is deleted this long after its stop. Without it, only a request deletes one.
   std::optional<TimeDelta> retention;
+  // Both are needed for uploads.
+  WorkerPool* worker_pool = nullptr;
+  ObjectStore* object_store = nullptr;
+  UploadConfig upload;
   // Of the copies that this node sends for repair: a tenth of a 10 Gbps link.
   DataRate repair_rate = DataRate::FromKbps(1'000'000);
 };
@@ -38,6 +45,8 @@ struct RecordingObserver {
   std::function<void(const RecordingChange&)> on_changed;
   // Of a writer on this node.
   std::function<void(const WriterStatus&)> on_writer_status;
+  // This node has uploaded the recording. It repeats the call until the last argument gets a success.
+  std::function<void(const RecordingId&, const UploadedCopy&, std::function<void(Status)>)> on_uploaded;
 };
 
 struct ActiveRecord {
@@ -92,6 +101,8 @@ class RecordingService {
   // Returns the number of writers that are open or still flushing. A draining node waits for zero.
   size_t GetWriterCount() const;
   DegradedRecordings ListDegradedRecordings() const;
+  // The stopped recordings that this node has yet to upload.
+  size_t CountPendingUploads() const;
 
   // Calls `callback` once no segment depends on this node's disk. The node must be marked as draining.
   void EvacuateSegments(Callback<std::monostate> callback);
@@ -99,6 +110,7 @@ class RecordingService {
   size_t GetUnevacuatedCount() const;
 
   void ListRecordings(RecordingQuery query, Callback<RecordingPage> callback);
+  void CheckExistence(const RecordingId& recording_id, Callback<std::monostate> callback);
   // Shows saved segments only; works while recording. Fails with kUnavailable rather than omit one.
   void GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
   // The same, with a gap in place of the segments whose nodes do not answer.

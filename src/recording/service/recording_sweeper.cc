@@ -65,12 +65,15 @@ Task<Status> RaisePurgeTime(RecordingContext& context, WallTime time) {
   co_return kOk;
 }
 
-Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::optional<TimeDelta> retention) {
+Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, CatalogRange range,
+                        std::optional<TimeDelta> retention) {
   if (!range.page) co_return range.page.GetError();
   ArchivePage page = **range.page;
   std::vector<StoredRecording> page_changes;
   std::vector<StoredRecording> unarchived_tombstones;
   std::optional<WallTime> purge_time;
+  // After a failure, the rest of the range does not wait for the object store.
+  Status object_status = kOk;
   for (const StoredRecording& stored : range.recordings) {
     const WallTime now = context.scheduler.GetWallTime();
     if (HasExpired(stored, retention, now)) {
@@ -78,6 +81,10 @@ Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::opti
       continue;
     }
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
+    if (deletion_time && stored.record.upload) {
+      if (uploads != nullptr && object_status) object_status = co_await uploads->RemoveObjects(stored);
+      continue;
+    }
     bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
     if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
     if (is_removable) {
@@ -87,6 +94,10 @@ Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::opti
       page[GetRecordKey(stored.id)] = EncodeRecord(stored.record);
       page_changes.push_back(stored);
     }
+  }
+  if (!object_status) {
+    context.counters.Increment("recording_object_deletion_failures");
+    spdlog::warn("event=recording_object_deletion_failed error={:?}", object_status.GetError().message);
   }
   const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
   Status status = kOk;
@@ -105,7 +116,8 @@ Task<Status> SweepRange(RecordingContext& context, CatalogRange range, std::opti
 
 }  // namespace
 
-Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta> retention) {
+Task<Status> SweepRecordings(RecordingContext& context, UploadScheduler* uploads,
+                             std::optional<TimeDelta> retention) {
   const std::string prefix(kRecordingPrefix);
   std::string cursor = prefix;
   while (true) {
@@ -115,7 +127,7 @@ Task<Status> SweepRecordings(RecordingContext& context, std::optional<TimeDelta>
     Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, cursor, kMaxRangeKeyCount);
     if (!range) continue;
     cursor = range->is_last ? prefix : range->end_key;
-    const Status status = co_await SweepRange(context, std::move(*range), retention);
+    const Status status = co_await SweepRange(context, uploads, std::move(*range), retention);
     if (status) continue;
     // The next pass retries.
     context.counters.Increment("recording_sweep_failures");

@@ -73,8 +73,13 @@ void TestEncoder::WriteFrame() {
   sink_->WriteFrame(CreateTestFrame(epoch_, ++frame_count_, time, is_keyframe));
 }
 
-RecordingCluster::RecordingCluster(size_t node_count, uint64_t seed, std::optional<TimeDelta> retention)
-    : retention_(retention), world_(seed), cluster_(world_, node_count), services_(node_count) {
+RecordingCluster::RecordingCluster(size_t node_count, uint64_t seed, std::optional<TimeDelta> retention,
+                                   std::optional<UploadConfig> upload)
+    : retention_(retention),
+      upload_(std::move(upload)),
+      world_(seed),
+      cluster_(world_, node_count),
+      services_(node_count) {
   spdlog::set_level(spdlog::level::err);
   for (size_t index = 0; index < node_count; ++index) StartService(index);
 }
@@ -168,7 +173,7 @@ void RecordingCluster::ExpectValidTimeline(size_t index, const RecordingTimeline
                   std::pair(previous_frame->epoch, previous_frame->sequence));
         const bool is_continuous = frame.epoch == previous_frame->epoch &&
                                    frame.sequence == previous_frame->sequence + 1 &&
-                                   frame.time - previous_frame->time <= 500ms;
+                                   frame.time - previous_frame->time <= kMaxRecordedFrameInterval;
         const bool follows_gap = offset == 0 && segment.start_time > previous_end_time;
         ASSERT_NE(is_continuous, follows_gap) << "frame sequence=" << frame.sequence;
       }
@@ -185,9 +190,11 @@ void RecordingCluster::ExpectThreeCopies(size_t index, const RecordingId& record
 
 void RecordingCluster::StartService(size_t index) {
   simulation::FakeNode& node = GetNode(index);
+  if (upload_ && object_stores_.size() == index) object_stores_.emplace_back(node.host, bucket_);
   services_[index] = std::make_unique<RecordingService>(
       RecordingEnvironment{node.host, node.host.GetMetadataStore(), node.host.GetDisk(), *node.messenger,
-                           *node.membership, node.counters, retention_});
+                           *node.membership, node.counters, retention_, &node.host.GetWorkerPool(),
+                           upload_ ? &object_stores_[index] : nullptr, upload_.value_or(UploadConfig())});
 }
 
 void ExpectSegmentsKept(const std::vector<TimelineSegment>& expected_segments,

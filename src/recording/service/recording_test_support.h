@@ -5,6 +5,7 @@
 #include "base/io/timer.h"
 #include "recording/service/recording_service.h"
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/simulated_io/simulated_object_store.h"
 
 namespace ronde {
 
@@ -35,7 +36,12 @@ class TestEncoder {
 // Simulated nodes that each run a RecordingService.
 class RecordingCluster {
  public:
-  explicit RecordingCluster(size_t node_count, uint64_t seed = 1, std::optional<TimeDelta> retention = {});
+  explicit RecordingCluster(size_t node_count, uint64_t seed = 1, std::optional<TimeDelta> retention = {},
+                            std::optional<UploadConfig> upload = {});
+
+  // With `upload`.
+  simulation::SimulatedBucket& GetBucket() { return bucket_; }
+  simulation::SimulatedObjectStore& GetObjectStore(size_t index) { return object_stores_.at(index); }
 
   simulation::SimulatedWorld& GetWorld() { return world_; }
   simulation::FakeNode& GetNode(size_t index) { return cluster_.GetNode(index); }
@@ -84,8 +90,11 @@ class RecordingCluster {
   void StartService(size_t index);
 
   const std::optional<TimeDelta> retention_;
+  const std::optional<UploadConfig> upload_;
   simulation::SimulatedWorld world_;
   simulation::FakeCluster cluster_;
+  simulation::SimulatedBucket bucket_;
+  std::deque<simulation::SimulatedObjectStore> object_stores_;
   std::vector<std::unique_ptr<RecordingService>> services_;
   std::multimap<size_t, TestEncoder> encoders_;  // By node index.
   uint64_t last_epoch_ = 0;

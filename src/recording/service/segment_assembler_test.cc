@@ -57,18 +57,18 @@ TEST(SegmentAssemblerTest, DropsAndFlagsSegmentsWhileQueueIsFull) {
   const auto add_keyframes = [&](int frame_count) {
     for (; frame_count > 0; --frame_count) {
       ++sequence;
-      Frame frame = *CreateTestFrame(Epoch{1}, sequence, CaptureTime(sequence * 400ms), true);
-      frame.payload.resize(1 << 20);
+      Frame frame = *CreateTestFrame(Epoch{1}, sequence, CaptureTime(sequence * 100ms), true);
+      frame.payload.resize(300 << 10);
       std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
     }
   };
-  add_keyframes(30);
+  add_keyframes(100);
   size_t queued_bytes = 0;
   for (; assembler.GetOldestSegment(); assembler.RemoveOldestSegment()) {
     queued_bytes += assembler.GetOldestSegment()->data.size();
   }
   EXPECT_LE(queued_bytes, SegmentAssembler::kMaxQueuedBytes);
-  EXPECT_EQ(assembler.GetDroppedFrameCount(), 12);
+  EXPECT_EQ(assembler.GetDroppedFrameCount(), 40);
   add_keyframes(1);
   EXPECT_TRUE(assembler.GetOldestSegment()->info.follows_dropped_frames);
 }

@@ -9,6 +9,7 @@
 #include "platform/toml_file.h"
 #include "server/configuration/address_conflicts.h"
 #include "server/configuration/etcd_certificates.h"
+#include "server/configuration/object_storage_config.h"
 #include "server/configuration/webhook_config.h"
 
 namespace ronde {
@@ -69,6 +70,7 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
     config.webhook_url = webhook->url;
     node.webhook_secret = webhook->secret;
   }
+  config.object_storage = ReadObjectStorageConfig(*reader, path.parent_path(), node.upload);
   node.public_url = config.network.public_url;
   node.turn = config.network.turn;
   node.peer_address = ReadAddress(*reader, "peer_address");

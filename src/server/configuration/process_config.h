@@ -6,6 +6,7 @@
 
 #include "base/auth/cluster_keys.h"
 #include "platform/host_address.h"
+#include "platform/s3_client.h"
 #include "platform/tls_client.h"
 #include "server/configuration/sip_config.h"
 #include "server/node/node_config.h"
@@ -31,6 +32,7 @@ struct NodeProcessConfig {
   NetworkConfig network;
   std::optional<SipConfig> sip;
   std::string webhook_url;  // Empty disables webhooks.
+  std::optional<S3Config> object_storage;
   // Threads for the clients' packets, besides the main thread. With zero, the main thread handles them.
   int media_threads = 0;
   // Limits the rate at which large frames leave for clients, which ends the losses on a slow link. It is off

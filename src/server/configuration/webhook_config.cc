@@ -13,8 +13,9 @@ namespace {
 
 constexpr size_t kMinSecretSize = 16;
 
-// Events carry names, so they leave the machine only encrypted.
-bool IsAllowedUrl(std::string_view text) {
+}  // namespace
+
+bool IsEncryptedOrLoopbackUrl(std::string_view text) {
   const auto url = boost::urls::parse_uri(text);
   if (!url || url->encoded_host().empty()) return false;
   const bool is_loopback = url->host_ipv4_address().is_loopback() || url->host_ipv6_address().is_loopback() ||
@@ -23,12 +24,10 @@ bool IsAllowedUrl(std::string_view text) {
          (url->scheme_id() == boost::urls::scheme::http && is_loopback);
 }
 
-}  // namespace
-
 std::optional<WebhookConfig> ReadWebhookConfig(TomlReader& reader, const std::filesystem::path& directory) {
   if (!reader.HasKey("webhook_url") && !reader.HasKey("webhook_secret_file")) return std::nullopt;
   WebhookConfig config{reader.ReadString("webhook_url")};
-  if (reader.HasKey("webhook_url") && !IsAllowedUrl(config.url))
+  if (reader.HasKey("webhook_url") && !IsEncryptedOrLoopbackUrl(config.url))
     reader.ReportError("webhook_url", "must be an https: URL, or an http: URL of a loopback address");
   const Result<std::string> text = ReadWholeFile(directory / reader.ReadString("webhook_secret_file"));
   if (!reader.HasKey("webhook_secret_file")) return config;

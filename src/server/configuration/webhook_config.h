@@ -13,6 +13,9 @@ struct WebhookConfig {
   std::string secret;
 };
 
+// Events and recordings leave the machine only encrypted.
+bool IsEncryptedOrLoopbackUrl(std::string_view text);
+
 // Reads `webhook_url` and `webhook_secret_file`. Returns nothing if both are absent.
 std::optional<WebhookConfig> ReadWebhookConfig(TomlReader& reader, const std::filesystem::path& directory);
 

@@ -49,6 +49,7 @@ struct LocalClusterOptions {
   // Without it, every user of this machine can read and change the cluster's metadata.
   bool enable_etcd_tls = true;
   LocalNetworkOptions network;
+  std::string node_settings;  // TOML that is appended to the configuration of each node.
   std::string webhook_url;
   std::filesystem::path webhook_secret_file;
   // The search for free ports starts here.

@@ -86,7 +86,7 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   }
   if (options.enable_fault_injection)
     text += fmt::format("fault_file = \"{}\"\n", GetNodeFaultFilePath(node_index));
-  return text;
+  return text + options.node_settings;
 }
 
 std::string FormatMonitorConfig(const LocalClusterOptions& options, const ClusterLayout& layout,

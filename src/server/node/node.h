@@ -19,6 +19,7 @@
 
 namespace ronde {
 
+class ObjectStore;
 struct RoomNetwork;
 class WebhookTransport;
 class WebRtcTransport;
@@ -44,6 +45,7 @@ struct NodeEnvironment {
   std::function<void(const NodeIdentity&)> on_registered;  // For each incarnation. May be null.
   // Decorates the node's access to the metadata, whichever path it takes. May be null.
   std::function<std::unique_ptr<MetadataStore>(std::unique_ptr<MetadataStore>)> wrap_metadata_store;
+  ObjectStore* object_store = nullptr;  // Null disables uploads.
 };
 
 class MembershipAgent;

@@ -9,6 +9,7 @@
 #include "base/io/socket_address.h"
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
+#include "recording/model/upload_config.h"
 
 namespace ronde {
 
@@ -26,6 +27,7 @@ struct NodeConfig {
   TurnConfig turn;
   std::string webhook_secret;
   std::optional<TimeDelta> recording_retention;
+  UploadConfig upload;
 };
 
 }  // namespace ronde

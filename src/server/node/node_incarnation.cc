@@ -52,7 +52,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
-                          membership, environment.counters, config.recording_retention}),
+                          membership, environment.counters, config.recording_retention,
+                          &environment.worker_pool, environment.object_store, config.upload}),
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
@@ -93,7 +94,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   whip_service_.AddRoutes(http_router_);
   AddPlacementRoute(http_router_, edge_.GetContext());
   AddMaintenanceRoutes(http_router_, edge_.GetContext(), membership.GetMetadataStore());
-  AddPlaybackRoutes(http_router_, recording_service_, environment.worker_pool);
+  AddPlaybackRoutes(http_router_, {cluster_clock, recording_service_, environment.worker_pool, keys.token_key,
+                                   config.public_url});
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(MakeJsonResponse(DescribeNode()));
   });

@@ -1,0 +1,237 @@
+#include "platform/s3_client.h"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <boost/property_tree/xml_parser.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+#include <sstream>
+
+#include "base/crypto/sha256.h"
+
+namespace ronde {
+namespace {
+
+using Xml = boost::property_tree::ptree;
+
+// Two uploads, and the reads of viewers.
+constexpr int kThreadCount = 12;
+constexpr int kNiceness = 19;
+constexpr size_t kMaxPendingCount = 256;
+// Above the size of any object that is read in one request.
+constexpr size_t kMaxResponseSize = 256 << 20;
+// NOLINTBEGIN(google-runtime-int): libcurl's options are of type long.
+using CurlLong = long;
+// NOLINTEND(google-runtime-int)
+constexpr CurlLong kConnectTimeoutSeconds = 5;
+// A request fails once it has been slower than the rate for the time, so a slow store still gets a large
+// part.
+constexpr CurlLong kMinBytesPerSecond = 4096;
+constexpr CurlLong kStallTimeoutSeconds = 30;
+
+size_t AppendToBody(char* data, size_t size, size_t count, void* body) {
+  Bytes& bytes = *static_cast<Bytes*>(body);
+  if (bytes.size() + size * count > kMaxResponseSize) return 0;
+  AppendBytes(bytes, AsBytes(std::string_view(data, size * count)));
+  return size * count;
+}
+
+int CheckStopFlag(void* is_stopping, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+  return *static_cast<std::atomic<bool>*>(is_stopping) ? 1 : 0;
+}
+
+// Returns an empty tree for anything but XML.
+Xml ParseXml(ByteView text) try {
+  std::istringstream stream{std::string(AsText(text))};
+  Xml tree;
+  boost::property_tree::read_xml(stream, tree);
+  return tree;
+} catch (const boost::property_tree::ptree_error&) {
+  return {};
+}
+
+// libcurl 7 signs the query as it is, so it must be canonical: sorted, encoded, and with '=' after each name.
+std::string FormatQuery(const std::map<std::string, std::string>& query) {
+  std::string text;
+  for (const auto& [name, value] : query)
+    text += fmt::format("{}{}={}", text.empty() ? '?' : '&', name,
+                        boost::urls::encode(value, boost::urls::unreserved_chars));
+  return text;
+}
+
+template <typename T>
+Status ToStatus(const Result<T>& result) {
+  return result ? Status(kOk) : result.GetError();
+}
+
+template <typename T>
+Status IgnoreAbsence(const Result<T>& result) {
+  return result || result.GetError().code == ErrorCode::kNotFound ? Status(kOk) : result.GetError();
+}
+
+}  // namespace
+
+S3Client::S3Client(EventLoop& loop, S3Config config)
+    : loop_(loop), config_(std::move(config)), threads_(kThreadCount, "ronde-s3", kNiceness) {
+  RONDE_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+}
+
+template <typename T, typename Operation>
+void S3Client::RunOperation(Callback<T> callback, Operation operation) {
+  if (pending_count_ >= kMaxPendingCount) {
+    return loop_.PostTask(guard_.Bind([callback = std::move(callback)] {
+      callback(Error{ErrorCode::kUnavailable,
+                     fmt::format("{} requests are waiting for the object store", kMaxPendingCount)});
+    }));
+  }
+  ++pending_count_;
+  Callback<T> finish = guard_.Bind([this, callback = std::move(callback)](Result<T> result) {
+    --pending_count_;
+    callback(std::move(result));
+  });
+  threads_.PostTask([this, operation = std::move(operation), finish = std::move(finish)]() mutable {
+    // The callback moves to the loop's thread, so that its captures are destroyed there.
+    loop_.PostTask([finish = std::move(finish), result = Result<T>(operation())]() mutable {
+      finish(std::move(result));
+    });
+  });
+}
+
+Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
+  const std::string url = GetLocation(request.key) + FormatQuery(request.query);
+  const auto make_error = [&](ErrorCode code, std::string_view cause) {
+    return Error{code, fmt::format("{} {}: {}", request.method, GetLocation(request.key), cause)};
+  };
+  if (is_stopping_) return make_error(ErrorCode::kUnavailable, "the node is stopping");
+  thread_local const std::unique_ptr<CURL, void (*)(CURL*)> connection(curl_easy_init(), curl_easy_cleanup);
+  CURL* handle = connection.get();
+  RONDE_CHECK(handle != nullptr);
+  curl_easy_reset(handle);
+  // The store rejects a body that does not have the signed hash.
+  curl_slist* headers =
+      curl_slist_append(nullptr, ("x-amz-content-sha256: " + ComputeSha256(request.body)).c_str());
+  for (const std::string& header : request.headers) headers = curl_slist_append(headers, header.c_str());
+  Response response;
+  curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
+  if (request.method[0] == 'P') {
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : AsText(request.body).data());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+  }
+  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
+  curl_easy_setopt(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
+  curl_easy_setopt(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
+  if (!config_.authority_file.empty())
+    curl_easy_setopt(handle, CURLOPT_CAINFO, config_.authority_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_USERAGENT, "ronde");
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendToBody);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
+  curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+  curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, CheckStopFlag);
+  curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &is_stopping_);
+  const CURLcode result = curl_easy_perform(handle);
+  curl_slist_free_all(headers);
+  if (result != CURLE_OK) return make_error(ErrorCode::kUnavailable, curl_easy_strerror(result));
+
+  CurlLong status = 0;
+  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  if (curl_header* header = nullptr;
+      curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK)
+    response.entity_tag = header->value;
+  // The completion of an upload can fail with status 200.
+  const Xml error =
+      status / 100 == 2 && request.method != std::string_view("POST") ? Xml() : ParseXml(response.body);
+  const std::string code = error.get("Error.Code", "");
+  if (status / 100 == 2 && code.empty()) return response;
+  return make_error(
+      code == "NoSuchKey" || code == "NoSuchUpload" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+      fmt::format("status={} code={:?} message={:?}", status, code, error.get("Error.Message", "")));
+}
+
+void S3Client::PutObject(std::string key, std::string content_type, Bytes data,
+                         Callback<std::monostate> callback) {
+  RunOperation(std::move(callback), [=, this, data = std::move(data)] {
+    return ToStatus(SendRequest({"PUT", key, {}, {"Content-Type: " + content_type}, data}));
+  });
+}
+
+void S3Client::ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) {
+  RunOperation(std::move(callback), [=, this]() -> Result<Bytes> {
+    Result<Response> response =
+        SendRequest({"GET", key, {}, {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)}});
+    if (!response) return response.GetError();
+    return std::move(response->body);
+  });
+}
+
+void S3Client::DeleteObject(std::string key, Callback<std::monostate> callback) {
+  RunOperation(std::move(callback), [=, this] { return IgnoreAbsence(SendRequest({"DELETE", key})); });
+}
+
+void S3Client::CreateUpload(std::string key, std::string content_type, Callback<std::string> callback) {
+  RunOperation(std::move(callback), [=, this]() -> Result<std::string> {
+    const Result<Response> response =
+        SendRequest({"POST", key, {{"uploads", ""}}, {"Content-Type: " + content_type}});
+    if (!response) return response.GetError();
+    std::string upload_id = ParseXml(response->body).get("InitiateMultipartUploadResult.UploadId", "");
+    if (!upload_id.empty()) return upload_id;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("POST {}: the response has no UploadId", GetLocation(key))};
+  });
+}
+
+void S3Client::UploadPart(std::string key, std::string upload_id, size_t part_number,
+                          std::shared_ptr<const Bytes> data, Callback<std::string> callback) {
+  RunOperation(std::move(callback), [=, this, data = std::move(data)]() -> Result<std::string> {
+    Result<Response> response =
+        SendRequest({"PUT",
+                     key,
+                     {{"partNumber", std::to_string(part_number)}, {"uploadId", upload_id}},
+                     {"Content-Type: application/octet-stream"},
+                     *data});
+    if (!response) return response.GetError();
+    return std::move(response->entity_tag);
+  });
+}
+
+void S3Client::CompleteUpload(std::string key, std::string upload_id, std::vector<std::string> entity_tags,
+                              Callback<std::monostate> callback) {
+  RunOperation(std::move(callback), [=, this] {
+    Xml document;
+    for (size_t index = 0; index < entity_tags.size(); ++index) {
+      Xml& part = document.add("CompleteMultipartUpload.Part", "");
+      part.put("PartNumber", index + 1);
+      part.put("ETag", entity_tags[index]);
+    }
+    std::ostringstream body;
+    boost::property_tree::write_xml(body, document);
+    return ToStatus(SendRequest(
+        {"POST", key, {{"uploadId", upload_id}}, {"Content-Type: application/xml"}, AsBytes(body.view())}));
+  });
+}
+
+void S3Client::AbortUploads(std::string key, std::string upload_id, Callback<std::monostate> callback) {
+  RunOperation(std::move(callback), [=, this]() -> Status {
+    const auto abort_upload = [&](const std::string& id) {
+      return IgnoreAbsence(SendRequest({"DELETE", key, {{"uploadId", id}}}));
+    };
+    if (!upload_id.empty()) return abort_upload(upload_id);
+    const Result<Response> listing = SendRequest({"GET", "", {{"prefix", key}, {"uploads", ""}}});
+    if (!listing) return IgnoreAbsence(listing);
+    const Xml uploads = ParseXml(listing->body).get_child("ListMultipartUploadsResult", Xml());
+    for (const auto& [name, upload] : uploads) {
+      if (name != "Upload" || upload.get("Key", "") != key) continue;
+      if (Status status = abort_upload(upload.get("UploadId", "")); !status) return status;
+    }
+    return kOk;
+  });
+}
+
+}  // namespace ronde

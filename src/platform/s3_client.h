@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "base/io/object_store.h"
+#include "platform/event_loop.h"
+#include "platform/thread_pool.h"
+
+namespace ronde {
+
+struct S3Config {
+  // Of the bucket, without a trailing '/': "https://host/bucket" or "https://bucket.host".
+  std::string url;
+  std::string region;
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string authority_file;  // Empty selects the system's certificate authorities.
+};
+
+// Speaks S3 with libcurl, which signs the requests, on threads of the lowest priority that each keep their
+// connection. It follows no redirect, and uses no proxy.
+class S3Client : public ObjectStore {
+ public:
+  S3Client(EventLoop& loop, S3Config config);
+  // Aborts the requests in flight, which takes up to a second.
+  ~S3Client() override { is_stopping_ = true; }
+
+  std::string GetLocation(const std::string& key) const override { return config_.url + "/" + key; }
+  void PutObject(std::string key, std::string content_type, Bytes data,
+                 Callback<std::monostate> callback) override;
+  void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) override;
+  void DeleteObject(std::string key, Callback<std::monostate> callback) override;
+  void CreateUpload(std::string key, std::string content_type, Callback<std::string> callback) override;
+  void UploadPart(std::string key, std::string upload_id, size_t part_number,
+                  std::shared_ptr<const Bytes> data, Callback<std::string> callback) override;
+  void CompleteUpload(std::string key, std::string upload_id, std::vector<std::string> entity_tags,
+                      Callback<std::monostate> callback) override;
+  void AbortUploads(std::string key, std::string upload_id, Callback<std::monostate> callback) override;
+
+ private:
+  struct Request {
+    const char* method = "GET";
+    std::string key;  // Needs no percent-encoding.
+    std::map<std::string, std::string> query;
+    std::vector<std::string> headers;
+    ByteView body;
+  };
+  struct Response {
+    Bytes body;
+    std::string entity_tag;
+  };
+
+  // Runs `operation` on one of the threads.
+  template <typename T, typename Operation>
+  void RunOperation(Callback<T> callback, Operation operation);
+  Result<Response> SendRequest(const Request& request);
+
+  EventLoop& loop_;
+  const S3Config config_;
+  size_t pending_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  CallbackGuard guard_;
+  ThreadPool threads_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,228 @@
+#include <boost/json/parse.hpp>
+
+#include "base/crypto/sha256.h"
+#include "recording/service/recording_test_support.h"
+
+namespace ronde {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// A recording with a failed writer between its two ledgers, which is still active.
+class UploadTest : public testing::Test {
+ protected:
+  static constexpr size_t kNodeCount = 6;
+
+  explicit UploadTest(bool should_drop_replicas = true, uint64_t seed = 1)
+      : cluster(kNodeCount, seed, 48h, UploadConfig{"prefix/", should_drop_replicas}) {
+    cluster.StartEncoder(1, id);
+    world.RunFor(5s);
+    cluster.RestartNode(1);
+    world.RunFor(1s);
+    cluster.StartEncoder(2, id);
+    world.RunFor(5s);
+  }
+
+  void StopRecording() {
+    cluster.StopRecording(0, id);
+    cluster.StopEncoders(2);
+    expected_timeline = cluster.GetTimeline(0, id);
+  }
+  RecordingRecord ReadRecord() {
+    return DecodeEntry(world.GetMetadataService().ReadRange({GetRecordKey(id)}).at(0))->record;
+  }
+  bool HasReplicas() {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      if (!cluster.ReadLedgerFiles(index).empty()) return true;
+    }
+    return false;
+  }
+  size_t WaitForUploader() {
+    EXPECT_TRUE(world.RunUntil([&] { return ReadRecord().upload && ReadRecord().upload->uploader; }, 20s));
+    return ToInteger(ReadRecord().upload->uploader->id);
+  }
+  void ExpectOnlyUploadedCopy() {
+    EXPECT_FALSE(HasReplicas());
+    EXPECT_THAT(bucket.objects, SizeIs(3));
+    EXPECT_THAT(bucket.uploads, IsEmpty());
+    const size_t reader = cluster.IsRunning(0) ? 0 : 1;
+    const RecordingTimeline timeline = cluster.GetTimeline(reader, id);
+    ExpectSegmentsKept(expected_timeline.segments, timeline);
+    EXPECT_EQ(GetGapReasons(timeline), GetGapReasons(expected_timeline));
+    cluster.ExpectValidTimeline(reader, timeline);
+  }
+  void DeleteRecording() {
+    ASSERT_TRUE(cluster.CallService<std::monostate>(0, &RecordingService::DeleteRecording, id));
+  }
+
+  RecordingCluster cluster;
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  simulation::SimulatedBucket& bucket = cluster.GetBucket();
+  const RecordingId id = cluster.StartRecording(0);
+  RecordingTimeline expected_timeline;
+};
+
+TEST_F(UploadTest, ManifestDescribesFileAndItsLoss) {
+  StopRecording();
+  world.RunFor(5s);
+  ExpectOnlyUploadedCopy();
+  const Bytes& video = bucket.objects.at("prefix/" + id + "/1/recording.mp4");
+  const auto manifest = boost::json::parse(AsText(bucket.objects.at("prefix/" + id + "/1/manifest.json")));
+  EXPECT_EQ(manifest.at("sha256").as_string(), ComputeSha256(video));
+  EXPECT_EQ(manifest.at_pointer("/gaps/0/reason"), "writer_failed");
+  const TimelineGap& gap = expected_timeline.gaps.at(0);
+  EXPECT_EQ(manifest.at("lost_us"), (gap.end_time - gap.start_time).count());
+  ASSERT_THAT(manifest.at("segments").as_array(), SizeIs(expected_timeline.segments.size()));
+  for (const boost::json::value& segment : manifest.at("segments").as_array()) {
+    EXPECT_EQ(segment.at("sha256").as_string(),
+              ComputeSha256(ByteView(video).subspan(segment.at("byte_offset").as_int64(),
+                                                    segment.at("byte_count").as_int64())));
+  }
+  EXPECT_EQ(cluster.GetTimeline(3, id).summary.uploaded_copy.value().byte_count, video.size());
+}
+
+TEST_F(UploadTest, KeepsReplicasWhileStoreIsDownAndBacksOff) {
+  bucket.is_available = false;
+  StopRecording();
+  world.RunFor(5s);
+  const Revision revision = world.GetMetadataService().ApplyTransaction({})->revision;
+  world.RunFor(300s);
+  cluster.ExpectThreeCopies(0, id);
+  EXPECT_LT(bucket.request_count, 120);
+  EXPECT_EQ(world.GetMetadataService().ApplyTransaction({})->revision, revision);
+  bucket.is_available = true;
+  world.RunFor(20s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, KeepsReplicasWhileStoreCorruptsUploads) {
+  bucket.corrupts_uploads = true;
+  StopRecording();
+  world.RunFor(30s);
+  EXPECT_FALSE(ReadRecord().upload.value().copy);
+  cluster.ExpectThreeCopies(0, id);
+  bucket.corrupts_uploads = false;
+  world.RunFor(20s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, AnotherHolderTakesOverFromOneThatCannotReachStore) {
+  bucket.latency = 1s;
+  StopRecording();
+  cluster.GetObjectStore(WaitForUploader()).SetReachable(false);
+  world.RunFor(150s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, RevokedUploaderThatContinuesLeavesNothingBehind) {
+  bucket.latency = 1s;
+  StopRecording();
+  const size_t uploader = WaitForUploader();
+  cluster.RevokeNode(uploader);
+  world.RunFor(40s);
+  cluster.RestartNode(uploader);
+  world.RunFor(10s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, RepeatsAnnouncementUntilItSucceedsAndOnlyThenDropsReplicas) {
+  int announcement_count = 0;
+  std::vector<Registration> observers;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    observers.push_back(cluster.GetService(index).SetObserver(
+        {.on_uploaded = [&](const auto&, const auto&, const auto& callback) {
+          EXPECT_FALSE(ReadRecord().AreReplicasDropped());
+          callback(++announcement_count < 3 ? Status(Error{ErrorCode::kUnavailable}) : kOk);
+        }}));
+  }
+  StopRecording();
+  world.RunFor(200s);
+  EXPECT_EQ(announcement_count, 3);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, ReportsStoreThatIsDownAsUnreachableAndCorruptObjectAsCorrupt) {
+  StopRecording();
+  world.RunFor(5s);
+  bucket.is_available = false;
+  EXPECT_EQ(cluster.CallService<RecordingTimeline>(3, &RecordingService::GetRecording, id).GetError().code,
+            ErrorCode::kUnavailable);
+  EXPECT_EQ(cluster.VerifyRecording(3, id).unreachable_copy_count, expected_timeline.segments.size());
+  bucket.is_available = true;
+  Bytes& video = bucket.objects.at("prefix/" + id + "/1/recording.mp4");
+  video.at(video.size() - 100) ^= 1;
+  EXPECT_EQ(cluster.VerifyRecording(3, id).corrupt_copy_count, 1);
+}
+
+TEST_F(UploadTest, DeletionReachesStoreThatWasDown) {
+  StopRecording();
+  world.RunFor(5s);
+  bucket.is_available = false;
+  DeleteRecording();
+  world.RunFor(30s);
+  bucket.is_available = true;
+  world.RunFor(15s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+}
+
+TEST_F(UploadTest, RetentionDeletesObjects) {
+  StopRecording();
+  world.RunFor(5s);
+  for (size_t index = 0; index < kNodeCount; ++index) cluster.GetNode(index).host.StepWallClock(49h);
+  world.RunFor(15s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+}
+
+class KeptReplicasTest : public UploadTest {
+ protected:
+  KeptReplicasTest() : UploadTest(false) {}
+};
+
+TEST_F(KeptReplicasTest, PlaysWithoutStoreAndUploadsOnce) {
+  StopRecording();
+  world.RunFor(5s);
+  ASSERT_THAT(bucket.objects, SizeIs(3));
+  const uint64_t request_count = bucket.request_count;
+  cluster.RestartNode(ToInteger(expected_timeline.summary.replicas.at(0)));
+  world.RunFor(200s);
+  cluster.ExpectThreeCopies(0, id);
+  cluster.ExpectValidTimeline(0, cluster.GetTimeline(0, id));
+  EXPECT_EQ(bucket.request_count, request_count);
+}
+
+// The parameter is the number of requests to the store that precede the fault, and the seed.
+class InterruptedUploadTest : public UploadTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  InterruptedUploadTest() : UploadTest(true, GetParam()) {
+    bucket.latency = 200ms;
+    StopRecording();
+    uploader = WaitForUploader();
+    EXPECT_TRUE(world.RunUntil([&] { return bucket.request_count >= GetParam(); }, 5s));
+  }
+
+  size_t uploader = 0;
+};
+
+TEST_P(InterruptedUploadTest, CrashOfUploaderLosesNothing) {
+  world.GetMetadataService().SetUnknownOutcomeProbability(0.2);
+  cluster.KillNode(uploader);
+  world.RunFor(30s);
+  world.GetMetadataService().SetUnknownOutcomeProbability(0);
+  cluster.RestartNode(uploader);
+  world.RunFor(90s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_P(InterruptedUploadTest, DeletionLeavesNoObject) {
+  DeleteRecording();
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+  EXPECT_THAT(bucket.uploads, IsEmpty());
+  EXPECT_FALSE(HasReplicas());
+}
+
+INSTANTIATE_TEST_SUITE_P(EachRequest, InterruptedUploadTest, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace ronde

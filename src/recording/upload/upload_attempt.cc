@@ -1,0 +1,241 @@
+#include "recording/upload/upload_attempt.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/crypto/sha256.h"
+#include "base/hash.h"
+#include "recording/playback/media_segment.h"
+#include "recording/playback/restorable_segment.h"
+#include "recording/upload/manifest.h"
+
+namespace ronde {
+namespace {
+
+constexpr size_t kPartSize = 8 << 20;
+// Parts grow by kPartSize after each this many, so that ObjectStore::kMaxPartCount of them hold 460 GB.
+constexpr size_t kPartsPerSize = 1000;
+constexpr TimeDelta kMaxBurst = 20ms;
+// Of one request, so that a brief fault of the store does not restart a long upload.
+constexpr int kMaxAttemptCount = 4;
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 1s, .max_delay = 8s};
+
+// The MP4 file so far. A worker thread extends it while the upload waits, and can outlive the upload.
+struct VideoFile {
+  Bytes part;  // Not yet uploaded.
+  uint64_t size = 0;
+  Sha256 hash;
+  ObjectIndex index;
+  std::map<uint64_t, std::string> digests;
+
+  void AppendData(ByteView data) {
+    AppendBytes(part, data);
+    hash.AddData(data);
+    size += data.size();
+  }
+
+  Status AppendEntry(const PlaylistEntry& entry, const Segment& segment) {
+    part.reserve(kPartSize + (1 << 20));
+    if (size == 0) AppendData(CreateInitializationSegment());
+    if (!entry.segment_index) {
+      AppendData(CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks));
+      return kOk;
+    }
+    Result<Bytes> data = CreateMediaSegment(segment, entry.start_time, entry.video_ticks);
+    if (!data) return data.GetError();
+    if (Status status = AppendRestorationBox(segment, *data); !status) return status;
+    // The replicas may be dropped on the strength of this.
+    if (const Result<Segment> restored = RestoreSegment(segment.info, *data); !restored)
+      return restored.GetError();
+    index.entries[*entry.segment_index] = {segment.info, size, static_cast<uint32_t>(data->size())};
+    digests[*entry.segment_index] = ComputeSha256(*data);
+    AppendData(*data);
+    return kOk;
+  }
+};
+
+class UploadAttempt {
+ public:
+  UploadAttempt(UploadContext& context, StoredRecording recording, std::string upload_id)
+      : context_(context),
+        recording_(std::move(recording)),
+        keys_(recording_.id, *recording_.record.upload, recording_.record.upload->attempt_count),
+        upload_id_(std::move(upload_id)) {}
+
+  Task<Result<UploadedCopy>> Run() {
+    const Result<RecordingTimeline> timeline =
+        co_await context_.reader.ReadTimeline(recording_.id, UnreachableSegments::kFail);
+    if (!timeline) co_return timeline.GetError();
+    const Playlist playlist = CreatePlaylist(*timeline, PlaylistKind::kSnapshot);
+    Status status = co_await UploadVideo(playlist);
+    for (const Range& range : parts_) {
+      if (status) status = co_await VerifyRange(keys_.video, range);
+    }
+    if (!status) co_return status.GetError();
+    const UploadedCopy copy = DescribeCopy(*timeline, playlist);
+    const Bytes index = file_->index.Encode();
+    const std::string manifest = FormatManifest(*timeline, playlist, copy, file_->index, file_->digests);
+    status = co_await PutObject(keys_.index, "application/octet-stream", index);
+    if (status) status = co_await PutObject(keys_.manifest, "application/json", AsBytes(manifest));
+    if (!status) co_return status.GetError();
+    co_return copy;
+  }
+
+ private:
+  struct Range {
+    uint64_t offset = 0;
+    size_t size = 0;
+    uint64_t hash = 0;
+  };
+
+  template <typename T, typename Method, typename... Arguments>
+  Task<Result<T>> CallWithRetries(Method method, const Arguments&... arguments) {
+    Backoff backoff(kRetryPolicy);
+    while (true) {
+      Result<T> result = co_await context_.CallStore<T>(method, arguments...);
+      if (result || result.GetError().code == ErrorCode::kNotFound ||
+          backoff.GetRetryCount() + 1 == kMaxAttemptCount)
+        co_return result;
+      co_await SleepFor(context_.recording.scheduler, backoff.TakeDelay(context_.recording.scheduler));
+    }
+  }
+
+  Task<bool> WaitForRate(Pacer& pacer, size_t byte_count) const {
+    return pacer.WaitForTurn(context_.config.max_rate.GetTransmissionTime(static_cast<int64_t>(byte_count)),
+                             kMaxBurst);
+  }
+
+  Task<Status> UploadVideo(const Playlist& playlist) {
+    if (playlist.entries.empty()) co_return Error{ErrorCode::kInternal, "the timeline is empty"};
+    for (const PlaylistEntry& entry : playlist.entries) {
+      Status status = co_await AppendEntry(entry);
+      const bool is_full = file_->part.size() >= kPartSize * (1 + parts_.size() / kPartsPerSize);
+      if (status && (is_full || &entry == &playlist.entries.back())) status = co_await UploadPart();
+      if (!status) co_return status;
+    }
+    const Status status = co_await CallWithRetries<std::monostate>(&ObjectStore::CompleteUpload, keys_.video,
+                                                                   upload_id_, entity_tags_);
+    // An earlier request may have completed the upload. Reading it back decides.
+    co_return status || status.GetError().code == ErrorCode::kNotFound ? kOk : status;
+  }
+
+  Task<Status> AppendEntry(const PlaylistEntry& entry) {
+    Result<Segment> segment = Segment();
+    if (entry.segment_index) {
+      segment =
+          co_await context_.reader.FetchSavedSegment(recording_.id, recording_.record, *entry.segment_index);
+      // The segment may have moved since the record was read.
+      if (!segment) segment = co_await context_.reader.ReadSavedSegment(recording_.id, *entry.segment_index);
+      if (!segment) co_return segment.GetError();
+    }
+    co_await WaitForRate(context_.write_pacer, segment->data.size());
+    Channel<bool> completions;
+    const auto status = std::make_shared<Status>(kOk);
+    context_.worker_pool.SubmitWork(
+        {.work = [file = file_, entry, segment = *std::move(segment),
+                  status] { *status = file->AppendEntry(entry, segment); },
+         .on_complete = [callback = completions.CreateCallback()]() mutable { callback(true); }});
+    co_await completions.Receive();
+    co_return *status;
+  }
+
+  // The main thread does not copy the part, which would delay live frames by milliseconds.
+  Task<Status> UploadPart() {
+    const size_t part_number = parts_.size() + 1;
+    const auto part = std::make_shared<const Bytes>(std::exchange(file_->part, {}));
+    parts_.push_back({file_->size - part->size(), part->size(), ComputeHash(*part)});
+    const Result<std::string> entity_tag = co_await CallWithRetries<std::string>(
+        &ObjectStore::UploadPart, keys_.video, upload_id_, part_number, part);
+    if (!entity_tag) co_return entity_tag.GetError();
+    entity_tags_.push_back(*entity_tag);
+    context_.recording.counters.GetCounter("recording_bytes_uploaded") += part->size();
+    co_return kOk;
+  }
+
+  Task<Status> PutObject(const std::string& key, std::string content_type, ByteView content) {
+    const Bytes data(content.begin(), content.end());
+    const Status status =
+        co_await CallWithRetries<std::monostate>(&ObjectStore::PutObject, key, content_type, data);
+    if (!status) co_return status;
+    const Range range{0, data.size(), ComputeHash(data)};
+    co_return co_await VerifyRange(key, range);
+  }
+
+  Task<Status> VerifyRange(const std::string& key, Range range) {
+    co_await WaitForRate(context_.read_pacer, range.size);
+    const Result<Bytes> data =
+        co_await CallWithRetries<Bytes>(&ObjectStore::ReadObject, key, range.offset, range.size);
+    if (!data) co_return data.GetError();
+    if (ComputeHash(*data) == range.hash) co_return kOk;
+    co_return Error{ErrorCode::kDataCorrupted,
+                    fmt::format("{} differs from what was written, within {} bytes at offset={}",
+                                context_.store.GetLocation(key), range.size, range.offset)};
+  }
+
+  UploadedCopy DescribeCopy(const RecordingTimeline& timeline, const Playlist& playlist) const {
+    const uint64_t segment_count = recording_.record.CountSealedSegments();
+    UploadedCopy copy{
+        .attempt = recording_.record.upload->attempt_count,
+        .time = context_.recording.scheduler.GetWallTime(),
+        .location = context_.store.GetLocation(keys_.directory),
+        .byte_count = file_->size,
+        .sha256 = file_->hash.Finish(),
+        .segment_count = segment_count,
+        .lost_segment_count = segment_count - std::min<uint64_t>(segment_count, timeline.segments.size()),
+        .duration = playlist.entries.back().start_time + playlist.entries.back().duration};
+    for (const TimelineGap& gap : timeline.gaps) {
+      if (gap.reason != GapReason::kNoVideo) copy.lost_duration += gap.end_time - gap.start_time;
+    }
+    return copy;
+  }
+
+  UploadContext& context_;
+  const StoredRecording recording_;
+  const ObjectKeys keys_;
+  const std::string upload_id_;
+  const std::shared_ptr<VideoFile> file_ = std::make_shared<VideoFile>();
+  std::vector<Range> parts_;
+  std::vector<std::string> entity_tags_;
+};
+
+}  // namespace
+
+Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording recording,
+                                         std::string upload_id) {
+  UploadAttempt attempt(context, std::move(recording), std::move(upload_id));
+  co_return co_await attempt.Run();
+}
+
+Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
+  recording.record.DropReplicas();
+  const Result<RecordingTimeline> timeline =
+      co_await context.reader.ListTimeline(recording.id, recording.record);
+  if (!timeline) co_return timeline.GetError();
+  for (const TimelineSegment& entry : timeline->segments) {
+    const Result<Segment> segment =
+        co_await context.reader.FetchSavedSegment(recording.id, recording.record, entry.index);
+    if (!segment) co_return segment.GetError();
+    co_await context.read_pacer.WaitForTurn(context.config.max_rate.GetTransmissionTime(segment->info.size),
+                                            kMaxBurst);
+  }
+  co_return kOk;
+}
+
+Task<Status> DeleteObjects(UploadContext& context, StoredRecording recording, uint32_t first_attempt,
+                           uint32_t last_attempt) {
+  const std::string any_upload;
+  for (uint32_t attempt = first_attempt; attempt <= last_attempt; ++attempt) {
+    const ObjectKeys keys(recording.id, *recording.record.upload, attempt);
+    Status status =
+        co_await context.CallStore<std::monostate>(&ObjectStore::AbortUploads, keys.video, any_upload);
+    const std::array object_keys = {keys.manifest, keys.index, keys.video};
+    for (const std::string& key : object_keys) {
+      if (status) status = co_await context.CallStore<std::monostate>(&ObjectStore::DeleteObject, key);
+    }
+    if (!status) co_return status;
+  }
+  co_return kOk;
+}
+
+}  // namespace ronde

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "recording/upload/upload_context.h"
+
+namespace ronde {
+
+// Writes the objects of `recording`, which has stopped, under the number `attempt_count` of its record, and
+// reads them back. `upload_id` is that of an empty multipart upload of the MP4 file. The manifest is written
+// last.
+Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording recording,
+                                         std::string upload_id);
+
+// Reads the index and the MP4 file of the uploaded copy, and fails unless they are intact.
+Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording);
+
+// Deletes the objects and the unfinished uploads of the attempts from `first_attempt` to `last_attempt`.
+Task<Status> DeleteObjects(UploadContext& context, StoredRecording recording, uint32_t first_attempt,
+                           uint32_t last_attempt);
+
+}  // namespace ronde

@@ -1,0 +1,264 @@
+#include "recording/upload/upload_scheduler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "recording/upload/upload_attempt.h"
+
+namespace ronde {
+namespace {
+
+using Change = RecordingCatalog::Change;
+
+// Each holds one part in memory.
+constexpr size_t kMaxRunningJobs = 2;
+// A holder waits this long for each live one that ranks before it, which may be unable to reach the store.
+constexpr TimeDelta kTakeoverDelay = 60s;
+constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay = 15s};
+// Lets the other recordings pass one that always fails.
+constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
+
+}  // namespace
+
+UploadScheduler::UploadScheduler(UploadContext context, Announcer announce)
+    : context_(std::move(context)),
+      recording_context_(context_.recording),
+      announce_(std::move(announce)),
+      backoff_(kNodeRetryPolicy),
+      timer_(recording_context_.scheduler, [this] { StartDueJobs(); }),
+      tasks_(recording_context_.scheduler) {}
+
+// A ledger that was closed without one replica can gain segments after the upload.
+bool UploadScheduler::NeedsUpload(const RecordingRecord& record) {
+  if (record.deletion_time || record.GetState() != RecordingState::kStopped || record.AreReplicasDropped())
+    return false;
+  return record.CountSealedSegments() >
+         (record.upload && record.upload->copy ? record.upload->copy->segment_count : 0);
+}
+
+bool UploadScheduler::NeedsFinish(const RecordingRecord& record) const {
+  return record.upload && record.upload->copy && (!record.upload->is_announced || CanDropReplicas(record));
+}
+
+// What is left of a corrupt copy stays too.
+bool UploadScheduler::CanDropReplicas(const RecordingRecord& record) const {
+  const UploadedCopy& copy = *record.upload->copy;
+  return context_.config.should_drop_replicas && !record.AreReplicasDropped() &&
+         copy.lost_segment_count == 0 && copy.segment_count == record.CountSealedSegments() &&
+         std::ranges::all_of(record.ledgers, &Ledger::IsFinal);
+}
+
+bool UploadScheduler::IsClaimedElsewhere(const RecordingRecord& record) const {
+  const Membership& membership = recording_context_.membership;
+  return record.upload && record.upload->uploader &&
+         record.upload->uploader != membership.GetSelf().identity &&
+         membership.IsLive(*record.upload->uploader);
+}
+
+// The nodes of the largest fragment come first, since they read most segments from their own disks.
+size_t UploadScheduler::ComputeRank(const StoredRecording& recording) const {
+  std::map<NodeId, uint64_t> segment_counts;
+  for (const Ledger& ledger : recording.record.ledgers) {
+    for (const Fragment& fragment : ledger.fragments) {
+      for (const NodeId node_id : fragment.nodes)
+        segment_counts[node_id] += fragment.end_index - fragment.begin_index;
+    }
+  }
+  const uint64_t id_hash = ComputeHash(AsBytes(recording.id));
+  const auto get_priority = [&](NodeId node_id, uint64_t segment_count) {
+    return std::tuple(recording_context_.IsNodeLive(node_id),
+                      !recording_context_.membership.IsUnschedulable(node_id), segment_count,
+                      ComputeHash(AsBytes(std::to_string(ToInteger(node_id))), id_hash));
+  };
+  const NodeId self = recording_context_.GetSelfId();
+  const auto own_priority = get_priority(self, segment_counts[self]);
+  return std::ranges::count_if(segment_counts, [&](const auto& entry) {
+    return get_priority(entry.first, entry.second) > own_priority;
+  });
+}
+
+void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_ledgers) {
+  if (IsArchivePage(recording.id)) return;
+  const RecordingRecord& record = recording.record;
+  const bool has_work = has_ledgers && (NeedsUpload(record) || NeedsFinish(record));
+  auto entry = jobs_.find(recording.id);
+  if (entry != jobs_.end() && entry->second.is_running) {
+    entry->second.has_new_work = has_work;
+  } else if (has_work) {
+    const size_t rank = ComputeRank(recording);
+    if (entry != jobs_.end() && entry->second.rank <= rank) return;
+    Job& job = jobs_[recording.id];
+    job.rank = rank;
+    SetDueTime(recording.id, job,
+               recording_context_.scheduler.GetNow() + kTakeoverDelay * static_cast<int>(rank));
+  } else if (entry != jobs_.end() &&
+             (!has_ledgers || record.deletion_time || (record.upload && record.upload->is_announced))) {
+    // Any other record without work is older than the one that created the job.
+    waiting_jobs_.erase({entry->second.due_time, recording.id});
+    jobs_.erase(entry);
+  }
+}
+
+size_t UploadScheduler::CountPendingUploads() const {
+  return std::ranges::count_if(jobs_, [](const auto& entry) { return entry.second.rank == 0; });
+}
+
+void UploadScheduler::SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time) {
+  waiting_jobs_.erase({job.due_time, recording_id});
+  job.due_time = due_time;
+  waiting_jobs_.emplace(due_time, recording_id);
+  timer_.StartNoLaterThan(std::max(due_time, next_start_time_));
+}
+
+void UploadScheduler::StartDueJobs() {
+  while (!waiting_jobs_.empty() &&
+         tasks_.GetTaskCount() < (backoff_.GetRetryCount() > 0 ? 1 : kMaxRunningJobs)) {
+    const Timestamp start_time = std::max(waiting_jobs_.begin()->first, next_start_time_);
+    if (start_time > recording_context_.scheduler.GetNow()) return timer_.StartNoLaterThan(start_time);
+    const RecordingId recording_id = waiting_jobs_.extract(waiting_jobs_.begin()).value().second;
+    Job& job = jobs_.at(recording_id);
+    job.is_running = true;
+    job.has_new_work = false;
+    tasks_.AddTask(RunJob(recording_id), std::bind_front(&UploadScheduler::FinishJob, this, recording_id));
+  }
+}
+
+void UploadScheduler::FinishJob(const RecordingId& recording_id, const Result<Outcome>& outcome) {
+  Scheduler& scheduler = recording_context_.scheduler;
+  Job& job = jobs_.at(recording_id);
+  job.is_running = false;
+  if (!outcome) {
+    recording_context_.counters.Increment("recording_upload_failures");
+    spdlog::warn("event=recording_upload_failed recording_id={} error={:?}", recording_id,
+                 outcome.GetError().message);
+    next_start_time_ = scheduler.GetNow() + backoff_.TakeDelay(scheduler);
+    // While nothing succeeds the store is at fault, and the node's delay is enough.
+    if (backoff_.GetRetryCount() == 1) ++job.failure_count;
+    SetDueTime(recording_id, job,
+               scheduler.GetNow() + AddJitter(kJobRetryPolicy.GetMaxDelay(job.failure_count), scheduler));
+  } else if (*outcome == Outcome::kClaimedElsewhere || job.has_new_work) {
+    if (*outcome == Outcome::kDone) backoff_.Reset();
+    // The failure of the other node is reported as a record, which lowers the rank.
+    job.rank = std::max<size_t>(job.rank, 1);
+    SetDueTime(recording_id, job, scheduler.GetNow() + kTakeoverDelay);
+  } else {
+    backoff_.Reset();
+    jobs_.erase(recording_id);
+  }
+  StartDueJobs();
+}
+
+Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recording_id) {
+  Result<StoredRecording> stored = co_await recording_context_.catalog.ReadRecording(recording_id);
+  if (!stored && stored.GetError().code == ErrorCode::kNotFound) co_return Outcome::kDone;
+  if (stored && NeedsUpload(stored->record)) {
+    if (IsClaimedElsewhere(stored->record)) co_return Outcome::kClaimedElsewhere;
+    stored = co_await UploadRecording(*stored);
+    if (!stored && stored.GetError().code == ErrorCode::kConflict) co_return Outcome::kClaimedElsewhere;
+  }
+  if (!stored) co_return stored.GetError();
+  Status status = kOk;
+  if (NeedsFinish(stored->record)) status = co_await FinishUpload(*stored);
+  if (!status) co_return status.GetError();
+  co_return Outcome::kDone;
+}
+
+Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording recording) {
+  RecordingCatalog& catalog = recording_context_.catalog;
+  const NodeIdentity self = recording_context_.membership.GetSelf().identity;
+  const UploadState previous =
+      recording.record.upload.value_or(UploadState{.key_prefix = context_.config.key_prefix});
+  const uint32_t attempt = previous.attempt_count + 1;
+  const ObjectKeys keys(recording.id, previous, attempt);
+  const std::string content_type = "video/mp4";
+  // It precedes the claim, so that a store that is down costs the metadata store no write.
+  const Result<std::string> upload_id =
+      co_await context_.CallStore<std::string>(&ObjectStore::CreateUpload, keys.video, content_type);
+  if (!upload_id) co_return upload_id.GetError();
+
+  const Error conflict{ErrorCode::kConflict, "the recording is deleted, or another node uploads it"};
+  const auto has_claim = [&](const RecordingRecord& record) {
+    return record.upload && record.upload->attempt_count == attempt && record.upload->uploader == self;
+  };
+  const RecordingCatalog::Mutation claim = [&](RecordingRecord& record) -> Result<Change> {
+    if (has_claim(record)) return Change::kNone;
+    if (!NeedsUpload(record) || record.upload.value_or(previous).attempt_count != previous.attempt_count)
+      return conflict;
+    if (!record.upload) record.upload = previous;
+    record.upload->attempt_count = attempt;
+    record.upload->uploader = self;
+    return Change::kWrite;
+  };
+  const Result<StoredRecording> claimed = co_await catalog.UpdateRecording(recording.id, claim);
+  if (!claimed) {
+    std::ignore =
+        co_await context_.CallStore<std::monostate>(&ObjectStore::AbortUploads, keys.video, *upload_id);
+    co_return claimed;
+  }
+
+  const Result<UploadedCopy> copy = co_await UploadObjects(context_, *claimed, *upload_id);
+  const RecordingCatalog::Mutation release = [&](RecordingRecord& record) -> Result<Change> {
+    if (record.upload && record.upload->copy && record.upload->copy->attempt == attempt) return Change::kNone;
+    if (!has_claim(record)) return conflict;
+    record.upload->uploader.reset();
+    if (copy) record.upload->copy = *copy;
+    if (copy) record.upload->is_announced = false;
+    return Change::kWrite;
+  };
+  Result<StoredRecording> released = co_await catalog.UpdateRecording(recording.id, release);
+  // A write whose outcome is unknown may yet name the objects, so they stay until the outcome is known.
+  for (Backoff backoff(kNodeRetryPolicy); !released && released.GetError().code == ErrorCode::kUnavailable;) {
+    co_await SleepFor(recording_context_.scheduler, backoff.TakeDelay(recording_context_.scheduler));
+    released = co_await catalog.UpdateRecording(recording.id, release);
+  }
+  if (!copy || (!released && released.GetError().code == ErrorCode::kConflict))
+    std::ignore = co_await DeleteObjects(context_, *claimed, attempt, attempt);
+  if (!copy && released) co_return copy.GetError();
+  co_return released;
+}
+
+Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
+  const UploadedCopy copy = *recording.record.upload->copy;
+  if (!recording.record.upload->is_announced) {
+    Channel<Status> announcements;
+    announce_(recording.id, copy, announcements.CreateCallback());
+    Status status = co_await announcements.Receive();
+    if (status) status = co_await DeleteObjects(context_, recording, 1, copy.attempt - 1);
+    if (!status) co_return status;
+    recording_context_.counters.Increment("recording_uploads");
+    spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,
+                 copy.location, copy.byte_count);
+  } else {
+    // The operator has turned on dropping since the upload, and the objects may be gone by now.
+    const Status status = co_await VerifyObjects(context_, recording);
+    if (!status) co_return status;
+  }
+  const RecordingCatalog::Mutation finish = [&](RecordingRecord& record) -> Result<Change> {
+    if (!NeedsFinish(record) || record.upload->copy->attempt != copy.attempt) return Change::kNone;
+    record.upload->is_announced = true;
+    if (CanDropReplicas(record)) record.DropReplicas();
+    return Change::kWrite;
+  };
+  const Result<StoredRecording> stored =
+      co_await recording_context_.catalog.UpdateRecording(recording.id, finish);
+  if (!stored) co_return stored.GetError();
+  co_return kOk;
+}
+
+Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {
+  // An upload that never got its claim has the next number.
+  const Status status =
+      co_await DeleteObjects(context_, tombstone, 1, tombstone.record.upload->attempt_count + 1);
+  if (!status) co_return status;
+  const RecordingCatalog::Mutation clear_upload = [](RecordingRecord& record) -> Result<Change> {
+    return std::exchange(record.upload, std::nullopt) ? Change::kWrite : Change::kNone;
+  };
+  const Result<StoredRecording> stored =
+      co_await recording_context_.catalog.UpdateRecording(tombstone.id, clear_upload);
+  if (!stored) co_return stored.GetError();
+  co_return kOk;
+}
+
+}  // namespace ronde

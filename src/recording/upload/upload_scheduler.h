@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "recording/upload/upload_context.h"
+
+namespace ronde {
+
+// Uploads the stopped recordings of which this node holds copies, and deletes the objects of deleted ones.
+// Every step is derived from the record, so any holder continues after another has failed:
+//
+//   1. Claim the next attempt number, by compare-and-swap.
+//   2. Write the attempt's objects, and read them back.
+//   3. Record the copy, if the claim still holds.
+//   4. Queue the webhook, and delete the objects of earlier attempts.
+//   5. Record that, and drop the replicas if the operator wants it.
+class UploadScheduler {
+ public:
+  // Calls back with success once the webhook can no longer be lost.
+  using Announcer = std::function<void(const RecordingId&, const UploadedCopy&, std::function<void(Status)>)>;
+
+  UploadScheduler(UploadContext context, Announcer announce);
+
+  // For each record that this node learns of.
+  void HandleRecord(const StoredRecording& recording, bool has_ledgers);
+  // Deletes the objects of a deleted recording, and then says so in its tombstone.
+  Task<Status> RemoveObjects(StoredRecording tombstone);
+  // The recordings for which this node is the first choice, and that are not uploaded yet.
+  size_t CountPendingUploads() const;
+
+ private:
+  struct Job {
+    Timestamp due_time;
+    // Of this node among the live holders, which take their turns in this order.
+    size_t rank = 0;
+    int failure_count = 0;
+    bool is_running = false;
+    bool has_new_work = false;  // As of the last record that arrived while it ran.
+  };
+  enum class Outcome : uint8_t { kDone, kClaimedElsewhere };
+
+  static bool NeedsUpload(const RecordingRecord& record);
+  bool NeedsFinish(const RecordingRecord& record) const;
+  bool CanDropReplicas(const RecordingRecord& record) const;
+  bool IsClaimedElsewhere(const RecordingRecord& record) const;
+  size_t ComputeRank(const StoredRecording& recording) const;
+  void SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time);
+  void StartDueJobs();
+  void FinishJob(const RecordingId& recording_id, const Result<Outcome>& outcome);
+
+  Task<Result<Outcome>> RunJob(RecordingId recording_id);
+  // Steps 1 to 3. kConflict means that another node has the claim.
+  Task<Result<StoredRecording>> UploadRecording(StoredRecording recording);
+  Task<Status> FinishUpload(StoredRecording recording);
+
+  UploadContext context_;
+  RecordingContext& recording_context_;
+  const Announcer announce_;
+  std::map<RecordingId, Job> jobs_;
+  std::set<std::pair<Timestamp, RecordingId>> waiting_jobs_;
+  // While the store fails, one job at a time tries it, so neither it nor the metadata store sees the whole
+  // queue.
+  Backoff backoff_;
+  Timestamp next_start_time_;
+  Timer timer_;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde

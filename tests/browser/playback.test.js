@@ -1,0 +1,70 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { chromium } from "playwright-core";
+
+import { Cluster, RONDE } from "./cluster.js";
+import { CHROMIUM } from "./participant.js";
+import { waitUntilPasses } from "./wait.js";
+
+/** Returns the options of `ronde up` for HTTPS with a self-signed certificate. */
+function createHttpsOptions(context) {
+  const directory = mkdtempSync(join(tmpdir(), "ronde-https-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  const options =
+    "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -addext subjectAltName=DNS:localhost -keyout key -out certificate";
+  execFileSync("openssl", options.split(" "), { cwd: directory, stdio: "pipe" });
+  return [
+    `--tls-certificate=${directory}/certificate`,
+    `--tls-key=${directory}/key`,
+    "--host-name=localhost",
+  ];
+}
+
+test("Chromium plays a link over HTTPS while the call is recorded, and to its end", async (context) => {
+  const cluster = await Cluster.start(context, createHttpsOptions(context));
+  const client = spawn(RONDE, ["call", "join", "demo", "--publish-demo"], {
+    cwd: cluster.directory,
+    stdio: "ignore",
+  });
+  context.after(() => client.kill("SIGKILL"));
+  const id = cluster.runCommand("recording", "start", "demo");
+  const measureSavedSeconds = async () => {
+    const { segments } = await (await cluster.fetchApi(`/v1/recordings/${id}`, cluster.getNodeUrl(0))).json();
+    return (segments.at(-1).end_us - segments[0].start_us) / 1e6;
+  };
+  // The player needs three entries of a live playlist.
+  await waitUntilPasses(async () => assert.ok((await measureSavedSeconds()) > 5));
+  const url = cluster.runCommand("recording", "link", id);
+  assert.match(url, /^https:\/\/localhost:/);
+
+  const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--ignore-certificate-errors"] });
+  cluster.browsers.push(browser);
+  const page = await browser.newPage();
+  await page.goto(new URL("/healthz", url).href);
+  await page.setContent(`<video src="${url}" muted autoplay></video>`);
+  const readPlayer = () =>
+    page.$eval("video", (video) => ({
+      time: video.currentTime,
+      height: video.videoHeight,
+      hasEnded: video.ended,
+      error: video.error?.message,
+    }));
+  const initialSeconds = await measureSavedSeconds();
+  await waitUntilPasses(async () => {
+    const player = await readPlayer();
+    assert.ok(player.time > initialSeconds + 6, JSON.stringify(player));
+  });
+  assert.deepEqual(
+    { ...(await readPlayer()), time: 0 },
+    { time: 0, height: 720, hasEnded: false, error: undefined },
+  );
+
+  cluster.runCommand("recording", "stop", id);
+  const totalSeconds = await measureSavedSeconds();
+  await waitUntilPasses(async () => assert.ok((await readPlayer()).hasEnded));
+  assert.ok((await readPlayer()).time > totalSeconds - 0.5);
+});

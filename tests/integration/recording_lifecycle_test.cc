@@ -1,0 +1,236 @@
+#include <fmt/format.h>
+
+#include "cluster/membership/membership_keys.h"
+#include "recording/catalog/catalog_format.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+
+// A call of one participant, recorded for 5 s so far. The API's node has no role in it.
+class RecordingLifecycleTest : public ApiTest {
+ protected:
+  RecordingLifecycleTest() : alice_(Join("alice", 0)), controller_(FindController()) {
+    api_node_index_ = controller_ == 1 ? 2 : 1;
+    path_ = StartRecording();
+    world_.RunFor(5s);
+  }
+
+  std::string StartRecording(const CallId& call_id = "call") {
+    const json::value summary =
+        RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
+    return "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+  }
+  json::value GetField(std::string_view name) { return RequestJson("GET", path_).at(name); }
+  size_t CountSegments() { return GetField("segments").as_array().size(); }
+  void Leave(ScriptedParticipant& participant) {
+    participant.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(500ms);
+  }
+  // The client sees its node fail, and does not resume by itself.
+  void LoseConnection(const ScriptedParticipant& participant) { RestartNodes({participant.node_index}); }
+  void RestartNodes(const std::vector<int>& indexes = {0, 1, 2, 3, 4}) {
+    for (const int index : indexes) cluster_.KillNode(index);
+    world_.RunFor(2s);
+    for (const int index : indexes) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+  }
+  void ExpectNextMeetingIsNotRecorded() {
+    const size_t segment_count = CountSegments();
+    const ScriptedParticipant& stranger = Join("stranger", 3);
+    world_.RunFor(6s);
+    EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
+    EXPECT_EQ(CountSegments(), segment_count);
+  }
+  std::vector<std::string> ListRecordingEvents() const {
+    std::vector<std::string> descriptions;
+    for (const json::value& event : events_) {
+      if (!event.at("type").as_string().starts_with("recording.")) continue;
+      const json::value* reason = event.as_object().if_contains("reason");
+      descriptions.emplace_back(reason != nullptr ? reason->as_string() : event.at("type").as_string());
+    }
+    return descriptions;
+  }
+
+  ScriptedParticipant& alice_;
+  const int controller_;
+  std::string path_;
+};
+
+TEST_F(RecordingLifecycleTest, EndsWithCallAndWithoutGap) {
+  Leave(alice_);
+  world_.RunFor(9s);
+  EXPECT_EQ(GetField("state"), "recording");
+  world_.RunFor(2s);
+  EXPECT_EQ(GetField("state"), "stopped");
+  EXPECT_EQ(GetField("gaps"), json::array());
+  EXPECT_THAT(ListRecordingEvents(), ElementsAre("recording.started", "participants_left"));
+}
+
+TEST_F(RecordingLifecycleTest, EndsWhenControllerRestartsAfterLastLeave) {
+  Leave(alice_);
+  RestartNodes({controller_});
+  world_.RunFor(15s);
+  EXPECT_EQ(GetField("stop_reason"), "participants_left");
+  ExpectNextMeetingIsNotRecorded();
+}
+
+TEST_F(RecordingLifecycleTest, MeetingThatStartsDuringMetadataOutageIsNotRecorded) {
+  const size_t max_segment_count = CountSegments() + 1;
+  world_.GetMetadataService().SetAvailable(false);
+  Leave(alice_);
+  world_.RunFor(15s);
+  Join("stranger", 3);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(15s);
+  EXPECT_EQ(GetField("stop_reason"), "participants_left");
+  EXPECT_LE(CountSegments(), max_segment_count);
+}
+
+TEST_F(RecordingLifecycleTest, EndsAfterLossOfAllNodesAndDoesNotRecordNextMeeting) {
+  RestartNodes();
+  world_.RunFor(12s);
+  ExpectNextMeetingIsNotRecorded();
+  world_.RunFor(115s);
+  EXPECT_EQ(GetField("stop_reason"), "participants_lost");
+}
+
+TEST_F(RecordingLifecycleTest, ContinuesWhenParticipantResumesAfter100Seconds) {
+  LoseConnection(alice_);
+  world_.RunFor(60s);
+  ExpectNextMeetingIsNotRecorded();
+  world_.RunFor(30s);
+  const size_t segment_count = CountSegments();
+  alice_.Connect(0);
+  world_.RunFor(60s);
+  EXPECT_EQ(GetField("state"), "recording");
+  EXPECT_GT(CountSegments(), segment_count + 25);
+}
+
+TEST_F(RecordingLifecycleTest, ContinuesAfterPageReload) {
+  Leave(alice_);
+  world_.RunFor(3s);
+  Join("alice", 3);
+  world_.RunFor(20s);
+  EXPECT_EQ(GetField("state"), "recording");
+  EXPECT_GT(CountSegments(), 10);
+}
+
+TEST_F(RecordingLifecycleTest, StartJustBeforeAutomaticStopRecordsNextMeeting) {
+  Leave(alice_);
+  world_.RunFor(9s);
+  const std::string previous_path = std::exchange(path_, StartRecording());
+  world_.RunFor(60s);
+  Join("bob", 3);
+  world_.RunFor(5s);
+  EXPECT_NE(path_, previous_path);
+  EXPECT_GT(CountSegments(), 0);
+}
+
+TEST_F(RecordingLifecycleTest, StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice) {
+  Join("bob", 0, "other");
+  const int controller = FindController("other");
+  api_node_index_ = controller == 3 ? 4 : 3;
+  const int answering_node = api_node_index_;
+  const auto count_active = [&] {
+    return world_.GetMetadataService().ReadRange({"active-recordings/", true}).size();
+  };
+  client_host_.SendHttpRequest(
+      cluster_.GetEndpoints().http_addresses.at(answering_node),
+      {"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"call_id": "other"})"},
+      1s, [](const auto&) {});
+  ASSERT_TRUE(world_.RunUntil([&] { return count_active() == 2; }, 1s));
+  cluster_.KillNode(answering_node);
+  api_node_index_ = 0;
+  world_.RunFor(3s);
+  EXPECT_TRUE(RequestJson("GET", "/v1/calls/other").at("recording_id").is_string());
+}
+
+TEST_F(RecordingLifecycleTest, ControllerWithdrawsPendingStopOfSupersededOne) {
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  StoredRecording stored = *DecodeEntry(metadata.ReadRange({"recordings/", true}).at(0));
+  stored.record.pending_stop = PendingStop{client_host_.GetWallTime(), client_host_.GetWallTime()};
+  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)},
+                                                    {"active-recordings/call", stored.id}}}));
+  world_.RunFor(1s);
+  EXPECT_FALSE(DecodeEntry(metadata.ReadRange({"recordings/", true}).at(0))->record.pending_stop);
+}
+
+TEST_F(RecordingLifecycleTest, SaysWithin5SecondsThatItIsNotBeingSaved) {
+  const auto set_disks_full = [&](bool is_full) {
+    for (const int index : {0, 1, 2}) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, is_full));
+  };
+  set_disks_full(true);
+  world_.RunFor(5s);
+  EXPECT_THAT(ListRecordingEvents(), Contains("storage_unavailable"));
+  EXPECT_EQ(alice_.FindLastMessage("call").at("recording_fault"), "storage_unavailable");
+  EXPECT_EQ(GetField("gaps").at_pointer("/0/reason"), "not_saved");
+  EXPECT_EQ(RequestJson("GET", "/v1/recordings?health=not_saving").at("recordings").as_array().size(), 1);
+  EXPECT_EQ(RequestJson("POST", path_ + "/verify").at("is_intact"), false);
+
+  set_disks_full(false);
+  world_.RunFor(5s);
+  EXPECT_THAT(ListRecordingEvents(),
+              ElementsAre("recording.started", "storage_unavailable", "recording.saving"));
+  EXPECT_EQ(alice_.FindLastMessage("call").at("recording_fault"), nullptr);
+  EXPECT_EQ(GetField("health"), "ok");
+}
+
+TEST_F(RecordingLifecycleTest, RestoreOfMetadataKeepsLaterStopsStartsAndDeletions) {
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  Join("bob", 3, "other");
+  const auto record_other_call = [&] {
+    const std::string path = StartRecording("other");
+    world_.RunFor(3s);
+    RequestJson("POST", path + "/stop");
+    return path;
+  };
+  const std::string deleted_path = record_other_call();
+  std::map<std::string, std::optional<std::string>> backup;
+  for (const char* prefix : {"recordings/", "active-recordings/"}) {
+    for (const MetadataEntry& entry : metadata.ReadRange({prefix, true})) backup[entry.key] = entry.value;
+  }
+  RequestJson("POST", path_ + "/stop");
+  const json::value expected_recording = RequestJson("GET", path_);
+  const std::string later_path = record_other_call();
+  RequestJson("DELETE", deleted_path);
+  world_.RunFor(1s);
+
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  for (const std::string_view prefix : {"recordings/", "/ronde/membership/nodes/"}) {
+    for (const MetadataEntry& entry : metadata.ReadRange({std::string(prefix), true}))
+      backup.try_emplace(entry.key);
+  }
+  backup[std::string(kGenerationKey)] = "1";
+  for (const auto& [key, value] : backup) ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
+  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  alice_.Connect(0);
+  world_.RunFor(10s);
+
+  EXPECT_EQ(RequestJson("GET", path_), expected_recording);
+  RequestJson("GET", deleted_path, "", 404);
+  EXPECT_EQ(RequestJson("POST", later_path + "/verify").at("is_intact"), true);
+  RequestJson("DELETE", later_path);
+}
+
+class RecordingWithoutSlotTest : public ApiTest {
+ protected:
+  RecordingWithoutSlotTest() : ApiTest(1, 0) {}
+};
+
+TEST_F(RecordingWithoutSlotTest, SaysWithin5SecondsThatItHasNoEncoder) {
+  const ScriptedParticipant& alice = Join("alice", 0);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(5s);
+  EXPECT_EQ(alice.FindLastMessage("call").at("recording_fault"), "no_encoder");
+  EXPECT_EQ(RequestJson("GET", "/v1/recordings").at_pointer("/recordings/0/not_saving_reason"), "no_encoder");
+}
+
+}  // namespace
+}  // namespace ronde::tools
