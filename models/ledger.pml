@@ -3,7 +3,8 @@
 // delayed or lost, because no transition is ever forced.
 //
 // CheckInvariants asserts that a closed ledger contains every saved segment, and that each saved or sealed
-// segment is on every undamaged disk that the metadata names for it.
+// segment is on every undamaged disk that the metadata names for it. Recovery also asserts that it hides no
+// listed segment. A ledger that is closed provisionally is RECOVERING here, since it can still gain segments.
 //
 // Each variant removes one rule, and must violate an assertion:
 // variant: NO_THIRD_ACKNOWLEDGEMENT
@@ -16,6 +17,8 @@
 // variant: NO_OLD_DISK_RULE
 // variant: NO_PAUSE_DURING_REPLACEMENT
 // variant: NO_TAIL_COPY
+// variant: NO_CONFIRMATION
+// variant: NO_LISTED_TAIL_RULE
 
 #define STORE_COUNT 4
 #ifndef SEGMENT_COUNT
@@ -59,6 +62,7 @@ byte acknowledged_end[STORE_COUNT];
 
 // The writer. `saved_count` is also the index of the segment in flight.
 byte saved_count;
+byte confirmed_count;  // Known to the stores that have not restarted, and to readers.
 byte writer_write_set = FIRST_WRITE_SET;
 byte writer_incarnations;
 byte acknowledging_stores;
@@ -129,6 +133,11 @@ end:
        MAY_SAVE && COUNT(acknowledging_stores & writer_write_set) >= REQUIRED_ACKNOWLEDGEMENTS ->
        saved_count++; acknowledging_stores = 0; writing_stores = 0;
        CheckInvariants()
+     }
+  :: d_step {
+       confirmed_count < saved_count &&
+       (writer_write_set & (fenced_stores | (incarnations ^ writer_incarnations))) == 0 ->
+       confirmed_count = saved_count
      }
   // The first alternative only names the new incarnations of restarted stores.
   :: d_step { replacement_state == UNUSED -> ProposeWriteSet(FIRST_WRITE_SET) }
@@ -201,7 +210,7 @@ inline FenceStore(store) {
   if
   :: IS_AUTHORITATIVE(store) ->
      end_index = (acknowledged_end[store] > end_index -> acknowledged_end[store] : end_index);
-     unanswered_stores = 0
+     unanswered_stores = 0; has_authoritative_answer = true
   :: else ->
      for (segment : 0 .. SEGMENT_COUNT - 1) {
        end_index = (CONTAINS(holders[segment], store) && segment >= end_index -> segment + 1 : end_index)
@@ -229,11 +238,19 @@ inline ReadAbsentTail() {
 #define HAS_TAIL (end_index > marked_sealed_count)
 #define IS_TAIL_READABLE (HAS_TAIL && (holders[end_index - 1] & marked_write_set) != 0)
 
+#if defined(NO_CONFIRMATION)
+#define MAY_TAIL_BE_LISTED true
+#elif defined(NO_LISTED_TAIL_RULE)
+#define MAY_TAIL_BE_LISTED false
+#else
+#define MAY_TAIL_BE_LISTED (confirmed_count >= end_index)
+#endif
+
 // An attempt that gets too few answers seals what it knows to be saved, and starts again.
 active [RECOVERY_COUNT] proctype Recovery() {
   byte marked_write_set, marked_incarnations, marked_sealed_count;
   byte unanswered_stores, end_index, tail_replicas;
-  bool is_tail_resolved;
+  bool is_tail_resolved, has_authoritative_answer;
 end:
   do
   :: d_step {
@@ -261,13 +278,19 @@ end:
           SealSegments(end_index - 1, write_set);
           if
           :: tail_replicas != 0 -> SealSegments(end_index, tail_replicas)
+          :: tail_replicas == 0 && end_index > sealed_count && MAY_TAIL_BE_LISTED ->
+             SealSegments(end_index, write_set); is_tail_resolved = true
+          // A restarted store can have lost the confirmation.
+          :: tail_replicas == 0 && !has_authoritative_answer
           :: else
           fi;
+          assert(!has_authoritative_answer || confirmed_count <= sealed_count);
           ledger_state = (unanswered_stores == 0 && is_tail_resolved -> CLOSED : ledger_state)
        :: else
        fi;
        marked_write_set = 0; marked_incarnations = 0; marked_sealed_count = 0;
        unanswered_stores = 0; end_index = 0; tail_replicas = 0; is_tail_resolved = false;
+       has_authoritative_answer = false;
        CheckInvariants()
      }
   od

@@ -10,6 +10,8 @@ import { Cluster, RONDE } from "./cluster.js";
 import { CHROMIUM } from "./participant.js";
 import { waitUntilPasses } from "./wait.js";
 
+const sumSeconds = (segments) => (segments.at(-1).end_us - segments[0].start_us) / 1e6;
+
 /** Returns the options of `ronde up` for HTTPS with a self-signed certificate. */
 function createHttpsOptions(context) {
   const directory = mkdtempSync(join(tmpdir(), "ronde-https-"));
@@ -32,18 +34,18 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
   });
   context.after(() => client.kill("SIGKILL"));
   const id = cluster.runCommand("recording", "start", "demo");
-  const measureSavedSeconds = async () => {
-    const { segments } = await (await cluster.fetchApi(`/v1/recordings/${id}`, cluster.getNodeUrl(0))).json();
-    return (segments.at(-1).end_us - segments[0].start_us) / 1e6;
-  };
+  const readSegments = async () =>
+    (await (await cluster.fetchApi(`/v1/recordings/${id}`, cluster.getNodeUrl(0))).json()).segments;
   // The player needs three entries of a live playlist.
-  await waitUntilPasses(async () => assert.ok((await measureSavedSeconds()) > 5));
+  await waitUntilPasses(async () => assert.ok((await readSegments()).length >= 3));
   const url = cluster.runCommand("recording", "link", id);
   assert.match(url, /^https:\/\/localhost:/);
 
   const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--ignore-certificate-errors"] });
   cluster.browsers.push(browser);
   const page = await browser.newPage();
+  const playedIndexes = new Set();
+  page.on("request", (request) => playedIndexes.add(Number(request.url().match(/segments\/(\d+)/)?.[1])));
   await page.goto(new URL("/healthz", url).href);
   await page.setContent(`<video src="${url}" muted autoplay></video>`);
   const readPlayer = () =>
@@ -53,7 +55,7 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
       hasEnded: video.ended,
       error: video.error?.message,
     }));
-  const initialSeconds = await measureSavedSeconds();
+  const initialSeconds = sumSeconds(await readSegments());
   await waitUntilPasses(async () => {
     const player = await readPlayer();
     assert.ok(player.time > initialSeconds + 6, JSON.stringify(player));
@@ -64,7 +66,14 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
   );
 
   cluster.runCommand("recording", "stop", id);
-  const totalSeconds = await measureSavedSeconds();
   await waitUntilPasses(async () => assert.ok((await readPlayer()).hasEnded));
-  assert.ok((await readPlayer()).time > totalSeconds - 0.5);
+  // The player's time starts at the segment where it joined the live recording.
+  const segments = await readSegments();
+  const playedSegments = segments.slice(segments.findIndex((segment) => playedIndexes.has(segment.index)));
+  assert.deepEqual(
+    playedSegments.filter((segment) => !playedIndexes.has(segment.index)),
+    [],
+  );
+  const { time } = await readPlayer();
+  assert.ok(time > sumSeconds(playedSegments) - 0.5, `ended at ${time} s of ${sumSeconds(playedSegments)} s`);
 });

@@ -62,8 +62,8 @@ add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdat
                   platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
   old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
-  recording/store/segment_store.cc "FenceLedgerResponse{false, *end_index}"
-  "FenceLedgerResponse{true, *end_index}")
+  recording/store/segment_store.cc "FenceLedgerResponse{false, *end_index"
+  "FenceLedgerResponse{true, *end_index")
 add_mutation_test(
   old_disk_append recording_service_test
   RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation recording/store/segment_store.cc
@@ -75,10 +75,9 @@ add_mutation_test(concurrent_sync recording_service_test FailedSyncTest.WriteFai
                   recording/store/ledger_files.cc "GetSyncFailureCount(file_name) == failure_count" "true")
 add_mutation_test(
   listed_tail recording_service_test StorageFaultTest.ListedTailStaysReadableWithoutThirdWritableNode
-  recording/repair/ledger_recovery.cc "end.listed_end_index.value_or(end.end_index) >= end.end_index" "false")
-add_mutation_test(
-  unlisted_tail recording_service_test StorageFaultTest.TailThatOnlyTwoNodesStoredIsNotListed
-  recording/repair/ledger_recovery.cc "end.listed_end_index.value_or(end.end_index) >= end.end_index" "true")
+  recording/repair/ledger_recovery.cc "end.confirmed_end_index >= end.end_index" "false")
+add_mutation_test(unlisted_tail recording_service_test StorageFaultTest.TailThatOnlyTwoNodesStoredIsNotListed
+                  recording/repair/ledger_recovery.cc "end.confirmed_end_index >= end.end_index" "true")
 add_mutation_test(
   trim_count recording_service_test StorageFaultTest.RepairDoesNotCountOnCopiesThatWereTrimmedMeanwhile
   recording/repair/fragment_repair.cc "record.trim_count != trim_count_" "false")

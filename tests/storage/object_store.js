@@ -91,7 +91,7 @@ export class ObjectStore {
     ];
     return [...listings.join().matchAll(/<Key>(.*?)<\/Key>/g)]
       .map((match) => match[1])
-      .filter((key) => !key.endsWith("/"));
+      .filter((key) => key.startsWith("meet/") && !key.endsWith("/"));
   }
 
   async #forwardRequest(incoming, outgoing) {

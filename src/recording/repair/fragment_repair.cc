@@ -1,6 +1,7 @@
 #include "recording/repair/fragment_repair.h"
 
 #include <algorithm>
+#include <list>
 
 #include "base/hash.h"
 #include "recording/repair/replica_client.h"
@@ -9,6 +10,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kMaxCopyBurst = 20ms;
+// One segment is then in transit while the target syncs the data of another and the index entry of a third.
+constexpr size_t kMaxConcurrentCopies = 3;
 
 }  // namespace
 
@@ -56,6 +59,14 @@ size_t FragmentRepair::CountMissingCopies() const {
   return missing_count;
 }
 
+bool FragmentRepair::IsKnownDegraded() const {
+  return std::ranges::any_of(fragment_.nodes, [&](NodeId node_id) {
+    const auto listing = listings_.find(node_id);
+    return listing == listings_.end() ? !context_.IsNodeLive(node_id)
+                                      : listing->second.size() < fragment_.end_index - fragment_.begin_index;
+  });
+}
+
 std::optional<NodeId> FragmentRepair::SelectCoordinator() const {
   if (!FindFirstHolder()) return std::nullopt;
   const auto get_rank = [&](const auto& entry) {
@@ -77,9 +88,13 @@ Task<Result<uint32_t>> FragmentRepair::RestoreCopies() {
   uint32_t begin_index = fragment_.begin_index;
   uint32_t lost_count = 0;
   bool has_unreachable_segment = false;
+  std::list<Task<Result<Outcome>>> copies;
   for (uint32_t index = begin_index; index <= fragment_.end_index; ++index) {
     if (index < fragment_.end_index) {
-      const Result<Outcome> outcome = co_await RestoreSegment(index);
+      while (copies.size() < std::min<size_t>(kMaxConcurrentCopies, fragment_.end_index - index))
+        copies.push_back(RestoreSegment(index + static_cast<uint32_t>(copies.size())));
+      const Result<Outcome> outcome = co_await copies.front();
+      copies.pop_front();
       if (!outcome) co_return outcome.GetError();
       lost_count += *outcome == Outcome::kLost ? 1 : 0;
       if (*outcome != Outcome::kUnreachable) continue;

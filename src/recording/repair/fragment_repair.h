@@ -26,6 +26,8 @@ class FragmentRepair {
   Task<bool> InspectCopies();
   size_t CountMissingCopies() const;
   bool NeedsMove() const { return GetNodeIds(replicas_) != fragment_.nodes; }
+  // False if the only trouble is a live node that has not answered.
+  bool IsKnownDegraded() const;
   // Returns the node that holds most segments. The hash spreads equal cases over the nodes.
   std::optional<NodeId> SelectCoordinator() const;
   // Returns the lowest of the fragment's nodes that holds a segment of it.

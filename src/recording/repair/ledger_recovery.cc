@@ -26,13 +26,14 @@ struct LedgerEnd {
   std::vector<NodeId> tail_sources;
   // Includes those that answered an earlier attempt.
   std::set<NodeId> fenced_nodes;
-  // Set by authoritative answers: no reader was told of a segment from this index on.
-  std::optional<uint32_t> listed_end_index;
+  bool has_authoritative_answer = false;
+  // The segments before it are known to be saved, and only of those can a reader have been told.
+  uint32_t confirmed_end_index = 0;
 
   // True if no later segment can have been saved. One authoritative answer is enough, since a saved segment
   // was acknowledged by all three stores. Without one, any of the three disks may be the only one that is not
   // old.
-  bool IsFinal() const { return listed_end_index || fenced_nodes.size() == tail_sources.size(); }
+  bool IsFinal() const { return has_authoritative_answer || fenced_nodes.size() == tail_sources.size(); }
 };
 
 Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Ledger ledger) {
@@ -46,7 +47,7 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
                            });
   }
   LedgerEnd end{ledger.GetSealedCount(), GetNodeIds(ledger.write_set), ledger.fenced_nodes};
-  for (size_t count = 0; count < ledger.write_set.size() && !end.listed_end_index; ++count) {
+  for (size_t count = 0; count < ledger.write_set.size() && !end.has_authoritative_answer; ++count) {
     const std::pair<NodeId, Result<FenceLedgerResponse>> reply = co_await responses.Receive();
     const Result<FenceLedgerResponse>& response = reply.second;
     if (!response) continue;
@@ -55,7 +56,8 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
       end.end_index = response->end_index;
       std::iter_swap(end.tail_sources.begin(), std::ranges::find(end.tail_sources, reply.first));
     }
-    if (response->is_authoritative) end.listed_end_index = response->confirmed_end_index;
+    end.confirmed_end_index = std::max(end.confirmed_end_index, response->confirmed_end_index);
+    end.has_authoritative_answer = response->is_authoritative;
   }
   co_return end;
 }
@@ -81,21 +83,18 @@ Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context,
 // Applies the outcome of one attempt. `tail_replicas` is empty if there is no tail.
 void SealLedger(const LedgerEnd& end, const Result<std::vector<NodeIdentity>>& tail_replicas, WallTime now,
                 Ledger& ledger) {
-  bool is_tail_resolved = true;
   if (end.end_index > 0) ledger.SealSegments(end.end_index - 1, ledger.write_set);
   if (tail_replicas) {
     if (!tail_replicas->empty()) ledger.SealSegments(end.end_index, *tail_replicas);
-  } else if (end.listed_end_index.value_or(end.end_index) >= end.end_index) {
+  } else if (end.confirmed_end_index >= end.end_index) {
     // A reader may have been told of the tail, so it stays readable, and repair restores its copies.
     ledger.SealSegments(end.end_index, ledger.write_set);
-  } else {
-    // If all three stores answer that they have no intact tail, there is nothing to wait for.
-    is_tail_resolved = tail_replicas.GetError().code == ErrorCode::kDataCorrupted;
-  }
-  if (end.IsFinal()) {
-    if (is_tail_resolved) ledger.CloseLedger(LedgerState::kRecovered);
+  } else if (tail_replicas.GetError().code != ErrorCode::kDataCorrupted) {
+    // The tail may be saved, unless all three stores answer that they have no intact one. So nothing is
+    // final.
     return;
   }
+  if (end.IsFinal()) return ledger.CloseLedger(LedgerState::kRecovered);
   ledger.fenced_nodes.insert(end.fenced_nodes.begin(), end.fenced_nodes.end());
   if (ledger.fenced_nodes.empty()) return;
   ledger.recovery_start_time = std::min(now, ledger.recovery_start_time.value_or(now));

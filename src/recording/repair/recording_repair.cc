@@ -65,7 +65,8 @@ Task<RepairResult> RepairRecording(RepairContext& repair_context, StoredRecordin
                             fragment);
       const bool is_healthy = co_await repair.InspectCopies();
       if (is_healthy) continue;
-      if (!result.reporting_node) result.reporting_node = repair.FindFirstHolder();
+      if (!result.reporting_node && repair.IsKnownDegraded())
+        result.reporting_node = repair.FindFirstHolder();
       const size_t missing_count = repair.CountMissingCopies();
       const NodeId coordinator = repair.SelectCoordinator().value_or(context.GetSelfId());
       // Copies of a lost segment are missing for good, so each node must find that out for itself.
@@ -89,7 +90,8 @@ Task<RepairResult> RepairRecording(RepairContext& repair_context, StoredRecordin
   }
   if (has_failed) context.counters.Increment("recording_repair_failures");
   if (has_failed) lost_count = std::max(lost_count, record->lost_segment_count);
-  const bool has_failed_repair = has_failed && (options.is_retry || record->has_failed_repair);
+  const bool has_failed_repair =
+      has_failed && result.reporting_node && (options.is_retry || record->has_failed_repair);
   if (is_complete &&
       (lost_count != record->lost_segment_count || has_failed_repair != record->has_failed_repair)) {
     if (lost_count > record->lost_segment_count)

@@ -6,8 +6,8 @@ namespace ronde {
 namespace {
 
 constexpr size_t kMaxRunningInspections = 16;
-// Each repair copies one segment at a time.
-constexpr size_t kMaxRunningRepairs = 4;
+// A short recording waits for syncs and the metadata store, not for bandwidth, which has its own limit.
+constexpr size_t kMaxRunningRepairs = 8;
 // Of all nodes together: about a tenth of what etcd reads in batches. Each node's first batches are not
 // delayed.
 constexpr int64_t kMaxClusterReadsPerSecond = 4000;

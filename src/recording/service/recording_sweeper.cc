@@ -15,6 +15,7 @@ constexpr TimeDelta kMinTombstoneAge = 7 * 24h;
 constexpr TimeDelta kMinArchiveAge = 24h;
 // A page is replaced once it has this many changes. A higher value leaves more keys in the metadata store.
 constexpr size_t kMinPageChangeCount = 16;
+constexpr TimeDelta kMaxStopDuration = 1min;
 constexpr int kMaxRangeKeyCount = 1000;
 constexpr TimeDelta kRangeInterval = 1s;
 constexpr TimeDelta kPassInterval = 10s;
@@ -80,6 +81,10 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
       std::ignore = co_await DeleteExpiredRecording(context, stored.id);
       continue;
     }
+    // No replica knows of a ledger whose writer failed before its first segment.
+    if (stored.record.GetState() == RecordingState::kStopping &&
+        now - *stored.record.stop_time >= kMaxStopDuration)
+      context.messenger.Send(context.GetSelfId(), CheckRecordingMessage{stored.id});
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
     if (deletion_time && stored.record.upload) {
       if (uploads != nullptr && object_status) object_status = co_await uploads->RemoveObjects(stored);

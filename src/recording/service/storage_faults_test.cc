@@ -14,7 +14,7 @@ class StorageFaultTest : public RecordingFaultTest {
     int copy_count = 0;
     for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
       const Bytes entries = cluster.ReadLedgerFiles(index)[id + ".0.1.index"];
-      copy_count += entries.size() > segment_index * 64 && entries[segment_index * 64] != 0 ? 1 : 0;
+      copy_count += entries.size() > segment_index * 64 && entries[segment_index * 64] == 1 ? 1 : 0;
     }
     return copy_count;
   }
@@ -99,6 +99,41 @@ TEST_F(StorageFaultTest, TailThatOnlyTwoNodesStoredIsNotListed) {
   cluster.KillNode(replicas[0]);
   world.RunFor(5s);
   EXPECT_EQ(GetTimeline().segments.size(), 2);
+}
+
+TEST_F(StorageFaultTest, RestartedReplicaKnowsWhetherItsTailWasListed) {
+  const simulation::SimulatedDisk::Snapshot confirmed_disk = cluster.GetDisk(replicas[0]).TakeSnapshot();
+  for (const size_t index : {replicas[1], replicas[2], writer, spare}) cluster.KillNode(index);
+  RestartWithDisk(replicas[0], confirmed_disk);
+  world.RunFor(5s);
+  ExpectSegmentsKept(saved_segments, GetTimeline());
+}
+
+TEST_F(StorageFaultTest, TailThatOnlyOneRestartedReplicaHasIsNotListed) {
+  cluster.CrashNode(replicas[1]);
+  cluster.CrashNode(replicas[2]);
+  world.RunFor(1200ms);
+  ASSERT_EQ(CountStoredCopies(2), 1);
+  for (const size_t index : {writer, spare}) cluster.KillNode(index);
+  cluster.RestartNode(replicas[0]);
+  for (const size_t index : {replicas[1], replicas[2]}) cluster.RevokeNode(index);
+  world.RunFor(40s);
+  EXPECT_EQ(GetTimeline().segments.size(), 2);
+}
+
+TEST_F(StorageFaultTest, SweepClosesLedgerOfWriterThatFailedBeforeItsFirstSegment) {
+  const RecordingId other_id = cluster.StartRecording(reader, "other");
+  cluster.StartEncoder(spare, other_id);
+  world.RunFor(100ms);
+  cluster.RestartNode(spare);
+  cluster.EditRecord(other_id, [](RecordingRecord& record) {
+    record.SetStopTime(record.start_time, StopReason::kParticipantsLost);
+  });
+  ASSERT_TRUE(world.GetMetadataService().ApplyTransaction({.writes = {{"active-recordings/other"}}}));
+  world.RunFor(80s);
+  const auto page =
+      cluster.CallService<RecordingPage>(reader, &RecordingService::ListRecordings, RecordingQuery{"other"});
+  EXPECT_EQ(page->recordings.at(0).state, RecordingState::kStopped);
 }
 
 TEST_F(StorageFaultTest, SlowDisksDelaySegmentsAndHideNone) {

@@ -19,6 +19,8 @@ constexpr std::string_view kIndexExtension = ".index";
 constexpr size_t kEntrySize = 64;
 constexpr size_t kHashOffset = 56;
 constexpr uint8_t kFormatVersion = 1;
+// In place of the version. The entry then has only zeros and the hash.
+constexpr uint8_t kConfirmationMark = 0xff;
 
 std::string GetFileName(const LedgerId& ledger_id, std::string_view extension) {
   return fmt::format("{}.{}.{}{}", ledger_id.recording_id, ledger_id.number, ToInteger(ledger_id.epoch),
@@ -58,6 +60,13 @@ Bytes EncodeEntry(const SegmentInfo& info, std::string_view file_name) {
   EntryLayout::AppendSerialized(entry, info);
   RONDE_CHECK(entry.size() <= kHashOffset);
   entry.resize(kHashOffset);
+  AppendBigEndian(entry, ComputeEntryHash(entry, file_name));
+  return entry;
+}
+
+Bytes EncodeConfirmation(std::string_view file_name) {
+  Bytes entry(kHashOffset);
+  entry.front() = kConfirmationMark;
   AppendBigEndian(entry, ComputeEntryHash(entry, file_name));
   return entry;
 }
@@ -136,6 +145,19 @@ Task<Result<uint32_t>> LedgerFiles::FindEndIndex(LedgerId ledger_id, uint32_t be
     if (page->empty()) co_return end_index;
     end_index = page->back().index + 1;
   }
+}
+
+void LedgerFiles::WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index) {
+  const std::string file_name = GetFileName(ledger_id, kIndexExtension);
+  disk_.WriteFile(file_name, end_index * kEntrySize, EncodeConfirmation(file_name), [](const Status&) {});
+}
+
+Task<bool> LedgerFiles::HasConfirmation(LedgerId ledger_id, uint32_t end_index) {
+  const std::string file_name = GetFileName(ledger_id, kIndexExtension);
+  Channel<Result<Bytes>> reads;
+  disk_.ReadFile(file_name, end_index * kEntrySize, kEntrySize, reads.CreateCallback());
+  const Result<Bytes> entry = co_await reads.Receive();
+  co_return entry && *entry == EncodeConfirmation(file_name);
 }
 
 Task<Result<std::map<LedgerId, uint32_t>>> LedgerFiles::ListLedgers() {

@@ -85,7 +85,12 @@ Task<Status> SegmentStore::HandleConfirm(NodeId, ConfirmSegmentsRequest request)
   const auto ledger = ledgers_.find(request.ledger_id);
   if (ledger == ledgers_.end() || ledger->second.is_fenced)
     co_return Error{ErrorCode::kStaleEpoch, "confirmation rejected: the ledger is fenced"};
-  ledger->second.confirmed_end_index = std::max(ledger->second.confirmed_end_index, request.end_index);
+  LedgerProgress& progress = ledger->second;
+  if (request.end_index <= progress.confirmed_end_index) co_return kOk;
+  progress.confirmed_end_index = request.end_index;
+  // Otherwise the entry is in use, and a later segment says the same.
+  if (request.end_index == progress.written_end_index)
+    files_.WriteConfirmation(request.ledger_id, request.end_index);
   co_return kOk;
 }
 
@@ -114,7 +119,8 @@ Task<Result<FenceLedgerResponse>> SegmentStore::HandleFence(NodeId, FenceLedgerR
   }
   const Result<uint32_t> end_index = co_await files_.FindEndIndex(request.ledger_id, request.begin_index);
   if (!end_index) co_return end_index.GetError();
-  co_return FenceLedgerResponse{false, *end_index};
+  const bool is_confirmed = co_await files_.HasConfirmation(request.ledger_id, *end_index);
+  co_return FenceLedgerResponse{false, *end_index, is_confirmed ? *end_index : 0};
 }
 
 Task<Result<std::vector<SegmentInfo>>> SegmentStore::HandleList(NodeId, ListSegmentsRequest request) {
@@ -157,6 +163,8 @@ Status SegmentStore::CheckFence(const LedgerId& ledger_id) {
 
 Task<Status> SegmentStore::WriteSegment(LedgerId ledger_id, Segment segment) {
   if (!segment.IsIntact()) co_return Error{ErrorCode::kDataCorrupted, "write rejected: checksum mismatch"};
+  if (const auto ledger = ledgers_.find(ledger_id); ledger != ledgers_.end())
+    ledger->second.written_end_index = std::max(ledger->second.written_end_index, segment.info.index + 1);
   const Status status = co_await files_.WriteSegment(ledger_id, std::move(segment));
   context_.counters.Increment(status ? "recording_copies_stored" : "recording_disk_write_errors");
   callbacks_.on_write_finished(status);

@@ -34,6 +34,7 @@ class SegmentStore {
     bool is_fenced = false;
     uint32_t acknowledged_end_index = 0;
     uint32_t confirmed_end_index = 0;
+    uint32_t written_end_index = 0;  // Of appends and copies, also those that are in progress or have failed.
   };
 
   template <typename Request>

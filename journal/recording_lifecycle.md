@@ -1,0 +1,58 @@
+# A recording starts and ends from durable state
+
+## Problem
+
+A start reached the controller by a notice from the answering node, and the stop was one unchecked request of the controller, 10 s after
+the call became empty. So a restart of the controller or an etcd outage in those 10 s left the recording active, and it recorded the next
+meeting under the same call ID. A lost notice gave a 200 that recorded nothing. And the 10 s were shorter than the 120 s for which the SDK
+resumes, so a network outage of 50 s ended the recording of a call that went on.
+
+## Who learns of a change
+
+| Option | Cost at the peak (5,000 recordings, 600 nodes) | Verdict |
+|---|---|---|
+| Each controller polls its call's key | 40,000 reads per interval, since any call may get a recording | No |
+| Each node watches `active-recordings/` | 3 million watch events when all stop | No |
+| The answering node waits for the controller's acknowledgement | Nothing, but an empty call still has nobody to end it after a failover | Not enough |
+| Two nodes watch, and notify the controllers | 10,000 watch events, and 330 messages a second for the refresh | **Chosen** |
+
+These costs are calculated. A notice carries the key's revision, so a repeat reads nothing. One announcer would do, except that a stop
+between its failure and its successor's snapshot is in no snapshot. If both miss it, the supervisor reads the key after 75 s without a notice.
+
+The first plan had the notice create a `CallController`. That would have started the controller's 5 s adoption window before any edge
+reports, and held the composite's slot for an empty call. The supervisor is therefore a separate object that a controller attaches to.
+
+## Who belongs to the meeting
+
+Two requirements conflict for 120 s: do not end while someone can resume, and never record the next meeting. So the recording is
+*suspended* while only newcomers are present. A resumed participant keeps its first join time, which makes the test one comparison with
+the time at which the call became empty. That time is written to the record 200 ms after the last leave: one more write per recording, and
+the reason why a successor stops after 10 s instead of 125 s.
+
+- Matching identities instead was rejected: a room has the same identity in every meeting.
+- Wrong at first: anyone who joined within 10 s of the call becoming empty continued the meeting, also after a lost connection. An edge
+  keeps a silent participant for up to 11 s, so a meeting 14 s after the real end was recorded, in 4 of 15,000 random fault schedules.
+  The 10 s now follow an explicit leave only.
+- If all nodes of a call fail, no such time is written. The successor takes the end of the last saved segment, and reads it only if nobody
+  has resumed after 5 s, which spares 1,700 timeline reads in a zone loss.
+
+A superseded controller sees an empty call too. It can write the pending stop, but the stop itself needs that mark to be 5 s old, and the
+current controller withdraws it within milliseconds. This does not depend on the stale node noticing that it is stale.
+
+A start on an active recording must hold as well: 9.9 s after the last leave it used to return a recording that stopped 0.1 s later. It
+now stops that recording and creates another, or re-arms it if the call is not known to be empty.
+
+## Not saving
+
+The writer reports every 2 s whether a complete segment has waited over 2.4 s, and the supervisor treats 4.5 s of silence as a fault. So
+one rule covers full disks, slow disks, a missing encoder and a lost writer. With three of five disks full, the first write failed at
+0 s, and the log of two recordings that were looked at had the fault at 4.2 s and 4.5 s. A threshold of 2 s would report each replacement
+of a replica that hangs.
+
+`state` did not get a new value, because clients wait for `state != "recording"` to mean the end. The fault is in `health`.
+
+## Load on etcd
+
+A stop polled the record every 25 to 500 ms: 6 reads, and 14 under load. It now waits on the writer, and takes 3 reads and 2 writes
+however long that takes. With all disks full, a writer wrote a new write set to etcd on each retry; it now first stores the segment on a
+node that has failed before, and made at most 3 writes in 60 s in the test.
