@@ -14,6 +14,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Most nodes reach no majority of the monitors. New encodes are refused, and none fails over.
+      - alert: RondeNodeDetached
+        expr: ronde_is_detached == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, and takes no new work."
+      - alert: RondeEtcdFull
+        expr: sum(increase(ronde_metadata_out_of_space_errors_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: etcd has reached its quota. Nodes cannot register, and no encode or recording starts.
       - alert: RondeNodeRevoked
         expr: increase(ronde_membership_self_revocations_total[10m]) > 0
         labels: { severity: warning }
@@ -37,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} drops pictures or packets. Lower its encoder_slots, or add nodes."
+      - alert: RondeRecordingsNotSaved
+        expr: sum(ronde_unsaved_recordings) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} active recordings are not being saved."
       - alert: RondeRecordingsDegraded
         expr: sum(ronde_degraded_recordings) > 0
         for: 5m

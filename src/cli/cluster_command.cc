@@ -56,9 +56,13 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
   table.AddRow({"Calls", fmt::format("{} with {} participants", get("/load/call_count"),
                                      get("/load/participant_count"))});
   table.AddRow(
-      {"Recordings", fmt::format("{} calls recorded, {} being written, {} replicas report a missing copy",
-                                 get("/load/recorded_call_count"), get("/load/recording_writer_count"),
-                                 get("/load/degraded_recording_count"))});
+      {"Recordings",
+       fmt::format("{} calls recorded, {} not being saved, {} lack a copy", get("/load/recorded_call_count"),
+                   get("/load/unsaved_recording_count"), get("/load/degraded_recording_count"))});
+  for (const auto& [title, key] :
+       {std::pair("Not being saved", "unsaved_recordings"), {"Lacking a copy", "degraded_recordings"}}) {
+    if (!status->at(key).as_array().empty()) table.AddRow({title, FormatCell(status->at(key))});
+  }
   table.AddRow({"Webhooks", fmt::format("{} events waiting", get("/load/pending_webhook_count"))});
   return options.PrintResult(*status, table.Format());
 }

@@ -38,11 +38,11 @@ test("the dashboard follows a recorded call through the loss of its encoder's no
   await dashboard.submitText("#key", ` ${cluster.readApiKey()} `);
   await dashboard.waitForText(
     "#figures",
-    /Nodes 5 of 5 .*slots 1 of .*Calls 1 3 participants.*1 being written/,
+    /Nodes 5 of 5 .*slots 1 of .*Calls 1 3 participants.*Recorded calls 1 0 not being saved/,
   );
   await dashboard.waitForText(
     "#recordings",
-    new RegExp(`demo\\S+ recording \\S+ \\S+ ${encoderId} \\d, \\d, \\d`),
+    new RegExp(`demo\\S+ ok recording \\S+ \\S+ ${encoderId} \\d, \\d, \\d`),
   );
   await dashboard.page.click("#calls a");
   await dashboard.waitForText(
@@ -52,7 +52,7 @@ test("the dashboard follows a recorded call through the loss of its encoder's no
   await dashboard.waitForText("#call-recording", /saved in [1-9]\d* segments/);
 
   cluster.signalNode(encoderId, "SIGKILL");
-  await dashboard.waitForText("#alerts", new RegExp(`Gone from the cluster.*: node ${encoderId}\\.`));
+  await dashboard.waitForText("#alerts", new RegExp(`Failed: node ${encoderId}\\.`));
   await dashboard.waitForText("#figures", /Nodes 4 of 5/);
   await dashboard.waitForText(
     "#call",
@@ -60,8 +60,29 @@ test("the dashboard follows a recorded call through the loss of its encoder's no
   );
   await dashboard.waitForText("#call-recording", /writer_failed/);
   await dashboard.saveScreenshot("dashboard");
+  await dashboard.page.setViewportSize({ width: 390, height: 844 });
+  await dashboard.saveScreenshot("dashboard-phone");
+  assert.ok(await dashboard.page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  await dashboard.page.setViewportSize({ width: 1400, height: 900 });
+
+  // The gaps of a stopped recording open while the call has a newer one, and the call's history outlives it.
+  const ownUrl = cluster.getNodeUrl(ownId);
+  const { recording_id: firstId } = await (await cluster.fetchApi("/v1/calls/demo", ownUrl)).json();
+  const serverArguments = ["--server", ownUrl, "--key-file", "ronde-data/keys.toml"];
+  cluster.runCommand("recording", "stop", firstId, ...serverArguments);
+  cluster.runCommand("recording", "start", "--call", "demo", ...serverArguments);
+  await dashboard.waitForText("#recordings", /stopped: requested/);
+  cluster.runCommand("call", "end", "demo", ...serverArguments);
+  await dashboard.page.click(`#recordings a >> text=${firstId}`);
+  await dashboard.waitForText("#call-recording", new RegExp(`^Recording ${firstId}: .*writer_failed`));
+  await dashboard.waitForText("#call", /^No participants now.*Loss down.*node_failed/);
+  await dashboard.saveScreenshot("dashboard-ended");
+  cluster.runCommand("call", "create", "demo", ...serverArguments);
+  await dashboard.waitForText("#calls", /demo created/);
   await dashboard.submitText("#lookup", "absent");
   await dashboard.waitForText("#call-error", /absent/);
+  await dashboard.page.fill("#lookup", "EM");
+  await dashboard.waitForText("#calls", /demo/);
 
   cluster.signalNode(ownId, "SIGKILL");
   await dashboard.waitForText("#alerts", new RegExp(`Lost node ${ownId}, which serves this page`));
@@ -73,7 +94,7 @@ test("the dashboard follows a recorded call through the loss of its encoder's no
   assert.ok(![storedText, ...dashboard.requestUrls].join().includes(cluster.readApiKey()));
   await dashboard.page.locator("#alerts a").first().click();
   await dashboard.submitText("#key", cluster.readApiKey());
-  await dashboard.waitForText("#figures", /Nodes 3 of 3/);
+  await dashboard.waitForText("#figures", /Nodes 3 of 5 ready; 2 failed/);
 });
 
 test("the dashboard pages through 40,000 calls on 600 nodes, and keeps names as text", async (context) => {
@@ -81,6 +102,13 @@ test("the dashboard pages through 40,000 calls on 600 nodes, and keeps names as 
   assert.equal(await dashboard.countElements(".node"), 600);
   await dashboard.page.click("#calls-pager >> text=Next");
   await dashboard.waitForText("#calls tbody", /^call-00050 .* call-00099 /);
+  assert.equal(await dashboard.page.evaluate(() => document.activeElement.textContent), "Next");
+  await dashboard.page.click("#recordings-pager >> text=Next");
+  await dashboard.page.click("#recordings a >> text=call-00396.1");
+  await dashboard.waitForText("#call-recording", /^Recording call-00396.1.* empty Nothing is saved/);
+  await dashboard.page.click("#call-panel >> text=Close");
+  await dashboard.waitForText("#recordings tbody", /^call-00200.1 /);
+  await waitUntilPasses(async () => assert.ok(await dashboard.page.evaluate(() => scrollY > 500)));
   await dashboard.page.click("#calls-pager >> text=Previous");
   await dashboard.waitForText("#calls tbody", /^call-00000 /);
 
@@ -90,16 +118,16 @@ test("the dashboard pages through 40,000 calls on 600 nodes, and keeps names as 
   await dashboard.waitForText("#nodes", /zone-b: 180 of 200 ready/);
   await dashboard.waitForText("#calls-error", /Calls may be missing/);
   await dashboard.waitForText("#figures", /580 of 600 .* Degraded recordings 20 /);
-  await dashboard.waitForText(
-    "#recordings",
-    /call-00000.1 recording .* call-00004.1 no writer .* call-00008.1 node 10 down/,
-  );
   assert.equal(await dashboard.page.evaluate(() => document.activeElement.dataset.id), "599");
   await dashboard.saveScreenshot("dashboard-600-nodes");
 
+  await dashboard.page.selectOption("#health", "not_saving");
+  await dashboard.waitForText("#recordings tbody", /^call-00004.1 not_saving: disk_full .* call-00604.1 /);
+  await dashboard.page.fill("#lookup", "3999");
+  await dashboard.waitForText("#calls tbody", /^call-03999 .* call-39999 /);
   await dashboard.submitText("#lookup", " call-39996 ");
   await dashboard.waitForText("#call", /^7 participants/);
-  await dashboard.waitForText("#recordings tbody", /^call-39996.1 [^-]*-\d\d-[^-]*$/);
+  await dashboard.waitForText("#call", /user-6 20.0% 0.0% 80 ms 2, 1.5 s/);
   await dashboard.submitText("#lookup", "call-00000");
   await dashboard.waitForText("#call", /^8,000 participants/);
   await dashboard.page.click("#call-pager >> text=Next");

@@ -25,7 +25,16 @@ function createCall(index) {
 
 function createRecording({ recording_id, call_id, controller_node: nodeId }) {
   const replicas = [nodeId, (nodeId + 1) % 600, (nodeId + 2) % 600];
-  return { recording_id, call_id, state: "recording", started_at_us: 1.8e15, writer_node: nodeId, replicas };
+  return {
+    recording_id,
+    call_id,
+    state: "recording",
+    health: nodeId === 4 ? "not_saving" : "ok",
+    not_saving_reason: nodeId === 4 ? "disk_full" : null,
+    started_at_us: 1.8e15,
+    writer_node: nodeId,
+    replicas,
+  };
 }
 
 function createSubscriber(index) {
@@ -43,6 +52,16 @@ function createSubscriber(index) {
     node_id: index % 600,
     state: "connected",
     downlink_estimate_kbps: 900,
+    quality: {
+      duration_ms: 60_000,
+      downlink_loss: 0.2,
+      uplink_loss: 0,
+      max_round_trip_ms: 80,
+      sent_video_kbps: 700,
+      received_kbps: 1500,
+      freeze_count: 2,
+      freeze_ms: 1500,
+    },
     slots: createRange(9).map(() => slot),
   };
 }
@@ -129,12 +148,18 @@ export class MockApi {
         recorded_call_count: 10_000,
         refused_rendition_count: 0,
         recording_writer_count: 10_000,
+        unsaved_recording_count: 0,
         degraded_recording_count: this.unreachableIds.length,
       };
       return {
         answering_node: 0,
         node_count: 600,
-        cut_off_node_count: 0,
+        node_counts_by_state: {
+          ready: 600 - this.unreachableIds.length,
+          ...(this.unreachableIds.length > 0 && { unreachable: this.unreachableIds.length }),
+        },
+        failed_nodes: [],
+        metadata_write_error: null,
         slots_total: 24_000,
         load,
         are_monitors_reachable: true,
@@ -142,15 +167,23 @@ export class MockApi {
       };
     }
     if (collection === "recordings") {
-      if (id) return { recording_id: id, segments: [], gaps: [] };
+      if (id) return { recording_id: id, health: "empty", segments: [], gaps: [] };
       const callId = parameters.get("call_id");
       return createPage(
         "recordings",
-        this.#recordings.filter(({ call_id }) => (callId ?? call_id) === call_id),
+        this.#recordings.filter(
+          ({ call_id, health }) =>
+            (callId ?? call_id) === call_id && (parameters.get("health") ?? health).includes(health),
+        ),
         "recording_id",
       );
     }
-    if (!id) return createPage("calls", this.#calls, "call_id");
+    if (!id)
+      return createPage(
+        "calls",
+        this.#calls.filter(({ call_id }) => call_id.includes(parameters.get("search") ?? "")),
+        "call_id",
+      );
     const call = this.#calls.find(({ call_id }) => call_id === id);
     if (!call) return null;
     const event = {
@@ -165,6 +198,7 @@ export class MockApi {
     return {
       call,
       renditions: [],
+      ended_connections: [],
       timeline: createRange(1100).map(() => event),
       ...createPage("subscribers", createRange(call.participant_count).map(createSubscriber), "identity"),
     };

@@ -83,6 +83,7 @@ TEST_F(MetricsTest, FollowsRecordedCallAndItsRepair) {
   cluster_.KillNode(1);
   world_.RunFor(10s);
   EXPECT_GE(SumSeries("ronde_degraded_recordings", 2), 1);
+  EXPECT_EQ(RequestJson("GET", "/v1/cluster").at_pointer("/degraded_recordings/0"), recording_id.c_str());
   for (int index = 2; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, false));
   world_.RunFor(60s);
   EXPECT_EQ(SumSeries("ronde_degraded_recordings", 2), 0);

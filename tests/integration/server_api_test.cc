@@ -156,6 +156,8 @@ TEST_F(ServerApiTest, PagesThroughActiveAndCreatedCallsAndParticipants) {
   const json::value last_page = RequestJson("GET", "/v1/calls?limit=2&start_after=b");
   EXPECT_THAT(ListField(last_page.at("calls"), "call_id"), ElementsAre("call", "d"));
   EXPECT_EQ(last_page.at("next_start_after"), nullptr);
+  EXPECT_THAT(ListField(RequestJson("GET", "/v1/calls?search=A").at("calls"), "call_id"),
+              ElementsAre("a", "call"));
 
   EXPECT_EQ(RequestJson("GET", "/v1/calls/call/participants?limit=2").at("next_start_after"), "bob");
   EXPECT_THAT(ListField(RequestJson("GET", "/v1/calls/call/participants?start_after=bob").at("participants"),

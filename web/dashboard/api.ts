@@ -12,12 +12,15 @@ export interface Load {
   refused_rendition_count: number;
   recording_writer_count: number;
   degraded_recording_count: number;
+  unsaved_recording_count: number;
 }
 
 export interface Cluster {
   answering_node: number;
   node_count: number;
-  cut_off_node_count: number;
+  node_counts_by_state: Record<string, number>;
+  failed_nodes: number[];
+  metadata_write_error: string | null;
   slots_total: number;
   load: Load;
   are_monitors_reachable: boolean;
@@ -60,15 +63,31 @@ export interface Slot extends SourceReference {
     layer_index: number | null;
     rendition: string | null;
     height: number;
-    frame_rate: number;
-    rate_kbps: number;
+    measured_frame_rate: number;
+    measured_rate_kbps: number;
   } | null;
 }
 
-export interface Subscriber {
+export interface Quality {
+  duration_ms: number;
+  downlink_loss: number | null;
+  uplink_loss: number | null;
+  max_round_trip_ms: number | null;
+  sent_video_kbps: number;
+  received_kbps: number;
+  freeze_count: number;
+  freeze_ms: number;
+}
+
+export interface Connection {
   identity: string;
-  name: string;
   node_id: number;
+  ended_at_us?: number;
+  quality: Quality | null;
+}
+
+export interface Subscriber extends Connection {
+  name: string;
   state: string;
   downlink_estimate_kbps: number | null;
   slots: Slot[];
@@ -86,6 +105,7 @@ export interface Explanation extends Page {
   call: Call;
   renditions: { rendition: string; node_id: number | null; epoch: number | null; refusal: string | null }[];
   subscribers: Subscriber[];
+  ended_connections: Connection[];
   timeline: TimelineEvent[];
   unreachable_nodes: number[];
 }
@@ -94,6 +114,9 @@ export interface Recording {
   recording_id: string;
   call_id: string;
   state: string;
+  health: string;
+  not_saving_reason: string | null;
+  stop_reason: string | null;
   started_at_us: number;
   writer_node: number | null;
   replicas: number[];
@@ -126,10 +149,11 @@ export class ApiClient {
     this.#headers = new Headers({ Authorization: `Bearer ${apiKey}` });
   }
 
-  async fetchJson<T>(path: string, parameters: Record<string, string> = {}): Promise<T> {
+  async fetchJson<T>(path: string, parameters: Record<string, string> = {}, method = "GET"): Promise<T> {
     let response, body;
     try {
       response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
+        method,
         headers: this.#headers,
         cache: "no-store",
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

@@ -2,7 +2,6 @@ import {
   type Content,
   createAlert,
   createBadge,
-  createElement,
   createNote,
   createTable,
   formatNumber,
@@ -13,8 +12,8 @@ import { getElement } from "../page/dom";
 import {
   type ApiClient,
   ApiError,
+  type Connection,
   type Explanation,
-  type RecordingTimeline,
   type Slot,
   type SourceReference,
   type Subscriber,
@@ -24,6 +23,7 @@ import { Pager } from "./pager";
 import { startPanel } from "./poller";
 
 const SUBSCRIBER_PAGE_SIZE = 20;
+const WARNING_LOSS = 0.02;
 /** Of delivery modes and timeline events; the others are neutral. */
 const SEVERITIES: Record<string, Severity> = {
   forward: "ok",
@@ -33,6 +33,9 @@ const SEVERITIES: Record<string, Severity> = {
   downgrade: "warning",
   downgraded: "warning",
   tile_late: "warning",
+  link_recovered: "ok",
+  link_degraded: "warning",
+  video_froze: "warning",
   refuse: "error",
   rendition_refused: "error",
   node_failed: "error",
@@ -52,7 +55,7 @@ function formatStream({ source, stream }: Slot): string {
   const name =
     (stream.rendition ?? `layer ${stream.layer_index}`) +
     (stream.source === source ? "" : ` of ${stream.source}`);
-  return `${name} from node ${stream.origin_node}, ${stream.height}p ${formatNumber(stream.frame_rate)} fps ${formatNumber(stream.rate_kbps)} kbps`;
+  return `${name} from node ${stream.origin_node}, ${stream.height}p ${formatNumber(stream.measured_frame_rate)} fps ${formatNumber(stream.measured_rate_kbps)} kbps`;
 }
 
 function createSubscriberRows(subscriber: Subscriber): Content[][] {
@@ -73,10 +76,35 @@ function createSubscriberRows(subscriber: Subscriber): Content[][] {
   ]);
 }
 
+function formatLoss(share: number | null): Content {
+  if (share === null) return "–";
+  const text = `${(100 * share).toFixed(1)}%`;
+  return share >= WARNING_LOSS ? createBadge(text, "warning") : text;
+}
+
+function createQualityRows({ identity, node_id, ended_at_us: endUs, quality }: Connection): Content[][] {
+  if (!quality) return [];
+  const { freeze_count: freezeCount, freeze_ms: freezeMs } = quality;
+  return [
+    [
+      identity,
+      formatLoss(quality.downlink_loss),
+      formatLoss(quality.uplink_loss),
+      `${formatNumber(quality.max_round_trip_ms)} ms`,
+      freezeCount === 0 ? "0" : createBadge(`${freezeCount}, ${formatNumber(freezeMs / 1000)} s`, "warning"),
+      `${formatNumber(quality.sent_video_kbps)} / ${formatNumber(quality.received_kbps)}`,
+      `${node_id}`,
+      `${formatNumber(Math.round(quality.duration_ms / 1000))} s`,
+      endUs === undefined ? "–" : formatDateTime(endUs).slice(0, 19),
+    ],
+  ];
+}
+
 function showExplanation({
   call,
   renditions,
   subscribers,
+  ended_connections: endedConnections,
   timeline,
   unreachable_nodes: nodeIds,
 }: Explanation): void {
@@ -99,62 +127,49 @@ function showExplanation({
     formatSource(event),
     event.detail,
   ]);
+  const history = [
+    createTable(
+      [
+        "Connection",
+        "Loss down",
+        "Loss up",
+        "Max. round trip",
+        "Freezes",
+        "kbps down / up",
+        "Node",
+        "Length",
+        "Ended (UTC)",
+      ],
+      [...subscribers, ...endedConnections.reverse()].flatMap(createQualityRows),
+      "No connections.",
+    ),
+    createTable(
+      ["Time (UTC), latest first", "Event", "Node", "Participant", "Source", "Detail"],
+      eventRows.reverse(),
+      "No events.",
+    ),
+  ];
+  if (call.participant_count === 0)
+    return showContent("call", createNote("No participants now."), ...history);
   showContent(
     "call",
     createNote(
       `${formatNumber(call.participant_count)} participants on ${call.edge_count} nodes, controller on node ${call.controller_node}`,
     ),
     createTable(
-      ["Subscriber", "Node", "Downlink", "Source", "Request", "Mode", "Reason", "Stream"],
+      ["Subscriber", "Node", "Downlink", "Source", "Request", "Mode", "Reason", "Stream, as sent"],
       subscribers.flatMap(createSubscriberRows),
       "No subscribers on this page.",
     ),
     createTable(["Shared encode", "Node", "Epoch", "Refusal"], renditionRows, "No shared encodes."),
-    createTable(
-      ["Time (UTC), latest first", "Event", "Node", "Participant", "Source", "Detail"],
-      eventRows.reverse(),
-      "No downgrades, late tiles or failovers.",
-    ),
-  );
-}
-
-function showRecording(recording: RecordingTimeline | null): void {
-  if (!recording) return showContent("call-recording");
-  const formatSeconds = (intervals: { start_us: number; end_us: number }[]) =>
-    `${formatNumber(intervals.reduce((sum, { start_us, end_us }) => sum + end_us - start_us, 0) / 1e6)} s`;
-  const { recording_id: id, segments, gaps } = recording;
-  const gapRows = gaps
-    .slice(-100)
-    .map((gap) => [formatDateTime(gap.start_us), formatSeconds([gap]), createBadge(gap.reason, "warning")]);
-  showContent(
-    "call-recording",
-    createElement(
-      "h3",
-      {},
-      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatNumber(segments.length)} segments, ${formatSeconds(gaps)} missing`,
-    ),
-    createTable(["Gap (UTC), latest first", "Length", "Reason"], gapRows.reverse(), "No gaps."),
+    ...history,
   );
 }
 
 /** Returns a function that opens the panel for one call, or with null closes it. */
 export function startCallPanel(api: ApiClient): (callId: string | null) => void {
   let callId: string | null = null;
-  let recordingId: string | null = null;
   const pager: Pager = new Pager("call-pager", SUBSCRIBER_PAGE_SIZE, () => poller.requestReload());
-  // The response lists every segment, so it is read less often than the explanation.
-  const recordingPoller = startPanel("call-recording", {
-    intervalMs: 10_000,
-    load: async () =>
-      recordingId === null
-        ? null
-        : api.fetchJson<RecordingTimeline>(`/v1/recordings/${encodeURIComponent(recordingId)}`),
-    onResult: showRecording,
-  });
-  const setRecordingId = (id: string | null) => {
-    if (id !== recordingId) recordingPoller.requestReload();
-    recordingId = id;
-  };
   const poller = startPanel("call", {
     intervalMs: 2000,
     async load() {
@@ -169,18 +184,15 @@ export function startCallPanel(api: ApiClient): (callId: string | null) => void 
     onResult(explanation) {
       if (!explanation) return;
       pager.setNextCursor(explanation.next_start_after);
-      setRecordingId(explanation.call.recording_id);
       showExplanation(explanation);
     },
   });
   return (id) => {
+    if (id === callId) return;
     callId = id;
-    setRecordingId(null);
-    for (const elementId of ["call", "call-error", "call-recording"]) showContent(elementId);
+    for (const elementId of ["call", "call-error"]) showContent(elementId);
     showContent("call-title", `Call ${id}`);
     getElement("call-panel").hidden = id === null;
-    getElement("call-panel").scrollIntoView({ block: "center" });
     pager.resetPage();
-    poller.requestReload();
   };
 }

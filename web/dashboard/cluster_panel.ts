@@ -2,18 +2,21 @@ import { createAlert, createElement, createFigure, formatNumber, showContent } f
 import { getElement } from "../page/dom";
 import { type ApiClient, ApiError, type Cluster } from "./api";
 import { formatNodeIds, formatTime } from "./format";
-import { NodePanel } from "./node_panel";
+import { NodePanel, RETIRED_STATES } from "./node_panel";
 import { Poller } from "./poller";
 
-function createFigures(cluster: Cluster, goneCount: number): HTMLElement[] {
-  const { load, node_count: nodeCount } = cluster;
-  const servingCount = nodeCount - cluster.unreachable_nodes.length - cluster.cut_off_node_count;
+function createFigures(cluster: Cluster): HTMLElement[] {
+  const { load, node_counts_by_state: counts } = cluster;
+  const readyCount = counts.ready ?? 0;
+  const expectedCount = cluster.node_count + cluster.failed_nodes.length;
+  const otherStates = Object.entries(counts).filter(([state]) => state !== "ready");
+  const isHealthy = otherStates.every(([state]) => state === "draining" || RETIRED_STATES.includes(state));
   return [
     createFigure(
       "Nodes",
-      `${formatNumber(servingCount)} of ${formatNumber(nodeCount + goneCount)}`,
-      "answer and hold a lease",
-      servingCount === nodeCount + goneCount ? "ok" : "error",
+      `${formatNumber(readyCount)} of ${formatNumber(expectedCount)}`,
+      ["ready", ...otherStates.map(([state, count]) => `${count} ${state.replace("_", " ")}`)].join("; "),
+      !isHealthy ? "error" : readyCount === expectedCount ? "ok" : "warning",
     ),
     createFigure(
       "Encoder slots",
@@ -30,34 +33,44 @@ function createFigures(cluster: Cluster, goneCount: number): HTMLElement[] {
     createFigure(
       "Recorded calls",
       formatNumber(load.recorded_call_count),
-      `${formatNumber(load.recording_writer_count)} being written`,
-      load.recording_writer_count < load.recorded_call_count ? "warning" : "neutral",
+      `${formatNumber(load.unsaved_recording_count)} not being saved`,
+      load.unsaved_recording_count > 0 ? "error" : "neutral",
     ),
     createFigure(
       "Degraded recordings",
       formatNumber(load.degraded_recording_count),
-      "counted once per remaining copy",
+      'lack a copy; the filter "Degraded" lists them',
       load.degraded_recording_count > 0 ? "warning" : "neutral",
     ),
   ];
 }
 
-function createClusterAlerts(cluster: Cluster, goneIds: number[]): HTMLElement[] {
-  const { unreachable_nodes: unreachableIds, cut_off_node_count: cutOffCount } = cluster;
+function createClusterAlerts(cluster: Cluster): HTMLElement[] {
+  const {
+    unreachable_nodes: unreachableIds,
+    failed_nodes: failedIds,
+    node_counts_by_state: counts,
+  } = cluster;
   const texts = [
     unreachableIds.length > 0 &&
       `No answer from ${formatNodeIds(unreachableIds)}. The figures are incomplete.`,
-    goneIds.length > 0 && `Gone from the cluster since this page opened: ${formatNodeIds(goneIds)}.`,
-    cutOffCount > 0 && `Nodes without a lease: ${cutOffCount}.`,
+    failedIds.length > 0 && `Failed: ${formatNodeIds(failedIds)}.`,
+    "cut_off" in counts && `Nodes without a lease: ${counts.cut_off}.`,
+    "detached" in counts && `Nodes that cannot reach etcd: ${counts.detached}.`,
+    cluster.load.unsaved_recording_count > 0 &&
+      `Recordings that are not being saved: ${cluster.load.unsaved_recording_count}.`,
     !cluster.are_monitors_reachable && "The monitors do not answer.",
     !cluster.is_metadata_store_reachable && "etcd does not answer.",
+    cluster.is_metadata_store_reachable &&
+      cluster.metadata_write_error !== null &&
+      `etcd refuses writes: ${cluster.metadata_write_error}`,
   ];
   return texts.filter((text) => text !== false).map((text) => createAlert("error", text));
 }
 
 /** The status line, the alerts and the sums. */
 export class ClusterPanel {
-  readonly nodePanel: NodePanel;
+  private readonly nodePanel: NodePanel;
   #updateTimeUs = Date.now() * 1000;
   #error: Error | undefined;
 
@@ -97,12 +110,11 @@ export class ClusterPanel {
   }
 
   #showCluster(): void {
-    const goneIds = this.nodePanel.listNodes("gone").map((node) => node.node_id);
     const [nodeId, updateTime] = [this.cluster.answering_node, formatTime(this.#updateTimeUs)];
     showContent("status", `From node ${nodeId}, updated ${updateTime}`);
-    showContent("figures", ...createFigures(this.cluster, goneIds.length));
+    showContent("figures", ...createFigures(this.cluster));
     getElement("figures").classList.toggle("stale", this.#error !== undefined);
-    if (!this.#error) return showContent("alerts", ...createClusterAlerts(this.cluster, goneIds));
+    if (!this.#error) return showContent("alerts", ...createClusterAlerts(this.cluster));
     const text = `Lost node ${nodeId}, which serves this page (${this.#error.message}). The data is from ${updateTime}.`;
     showContent("alerts", createAlert("error", text, ...this.#createFallbackLinks()));
   }

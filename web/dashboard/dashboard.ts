@@ -4,6 +4,7 @@ import { ApiClient, ApiError, type Cluster } from "./api";
 import { startCallPanel } from "./call_panel";
 import { ClusterPanel } from "./cluster_panel";
 import { startCallListing, startRecordingListing } from "./listings";
+import { startRecordingPanel } from "./recording_panel";
 
 /** Discards the key and all data, which exist only in the page's memory. */
 function signOut(): void {
@@ -14,14 +15,21 @@ function startDashboard(api: ApiClient, cluster: Cluster): void {
   getElement("sign-in").remove();
   getElement("dashboard").hidden = false;
   getElement("sign-out").onclick = signOut;
-  const { nodePanel } = new ClusterPanel(api, cluster, signOut);
+  new ClusterPanel(api, cluster, signOut);
   startCallListing(api);
-  const filterRecordings = startRecordingListing(api, nodePanel);
+  startRecordingListing(api);
   const openCall = startCallPanel(api);
+  const openRecording = startRecordingPanel(api);
+  // Closing the call returns to the position in the listings.
+  let listingScrollY = 0;
   const selectCall = () => {
-    const callId = new URLSearchParams(location.hash.slice(1)).get("call") || null;
-    filterRecordings(callId);
+    const parameters = new URLSearchParams(location.hash.slice(1));
+    const callId = parameters.get("call") || null;
+    if (getElement("call-panel").hidden) listingScrollY = scrollY;
     openCall(callId);
+    openRecording(callId, parameters.get("recording"));
+    if (callId === null) scrollTo(0, listingScrollY);
+    else getElement("call-panel").scrollIntoView();
   };
   addEventListener("hashchange", selectCall);
   selectCall();

@@ -18,6 +18,6 @@ export function formatTime(timeUs: number): string {
   return `${formatDateTime(timeUs).slice(11, 19)} UTC`;
 }
 
-export function createCallLink(callId: string, text = callId): HTMLElement {
-  return createElement("a", { href: `#${new URLSearchParams({ call: callId })}` }, text);
+export function createCallLink(callId: string): HTMLElement {
+  return createElement("a", { href: `#${new URLSearchParams({ call: callId })}` }, callId);
 }

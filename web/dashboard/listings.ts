@@ -1,19 +1,29 @@
 import { createAlert, createBadge, createTable, formatNumber, showContent } from "../common/elements";
+import { getElement } from "../page/dom";
 import type { ApiClient, Call, Page, Recording } from "./api";
-import { createCallLink, formatDateTime, formatNodeIds } from "./format";
-import type { NodePanel } from "./node_panel";
+import { createCallLink } from "./format";
 import { Pager } from "./pager";
 import { startPanel } from "./poller";
+import { createRecordingTable } from "./recording_table";
 
 const PAGE_SIZE = 50;
-const REPLICA_COUNT = 3;
+
+/** A filtered page can be empty although later ones are not. */
+function describeEmptyPage(noun: string, { next_start_after: cursor }: Page): string {
+  return cursor === null ? `No ${noun} on this page.` : `No ${noun} so far. Next searches further.`;
+}
 
 export function startCallListing(api: ApiClient): void {
+  const search = getElement<HTMLInputElement>("lookup");
+  search.oninput = () => pager.resetPage();
   const pager: Pager = new Pager("calls-pager", PAGE_SIZE, () => poller.requestReload());
   const poller = startPanel("calls", {
     intervalMs: 2000,
     load: () =>
-      api.fetchJson<Page & { calls: Call[]; is_complete: boolean }>("/v1/calls", pager.getParameters()),
+      api.fetchJson<Page & { calls: Call[]; is_complete: boolean }>("/v1/calls", {
+        ...pager.getParameters(),
+        search: search.value.trim(),
+      }),
     onResult(page) {
       pager.setNextCursor(page.next_start_after);
       const rows = page.calls.map((call) => [
@@ -31,7 +41,7 @@ export function startCallListing(api: ApiClient): void {
         createTable(
           ["Call", "State", "Participants", "Controller", "Encodes", "Recorded"],
           rows,
-          "No calls on this page.",
+          describeEmptyPage("calls", page),
         ),
       );
       if (!page.is_complete)
@@ -43,54 +53,20 @@ export function startCallListing(api: ApiClient): void {
   });
 }
 
-function createHealthBadge(recording: Recording, nodes: NodePanel): HTMLElement {
-  const isDown = (nodeId: number) => nodes.isAnswering(nodeId) === false;
-  if (recording.state === "recording" && (recording.writer_node === null || isDown(recording.writer_node))) {
-    return createBadge("no writer", "error");
-  }
-  const downIds = recording.replicas.filter(isDown);
-  if (downIds.length > 0) return createBadge(`${formatNodeIds(downIds)} down`, "warning");
-  if (recording.state !== "recording") return createBadge(recording.state, "neutral");
-  return recording.replicas.length < REPLICA_COUNT
-    ? createBadge(`${recording.replicas.length} of ${REPLICA_COUNT} replicas`, "warning")
-    : createBadge("recording", "ok");
-}
-
-/** Returns a function that restricts the listing to one call, or with null to none. */
-export function startRecordingListing(api: ApiClient, nodes: NodePanel): (callId: string | null) => void {
-  let filter = {};
+export function startRecordingListing(api: ApiClient): void {
+  const filter = getElement<HTMLSelectElement>("health");
   const pager: Pager = new Pager("recordings-pager", PAGE_SIZE, () => poller.requestReload());
   const poller = startPanel("recordings", {
     intervalMs: 4000,
     load: () =>
       api.fetchJson<Page & { recordings: Recording[] }>("/v1/recordings", {
         ...pager.getParameters(),
-        ...filter,
+        ...(filter.value !== "" && { health: filter.value }),
       }),
     onResult(page) {
       pager.setNextCursor(page.next_start_after);
-      const rows = page.recordings.map((recording) => [
-        createCallLink(recording.call_id, recording.recording_id),
-        createHealthBadge(recording, nodes),
-        formatDateTime(recording.started_at_us).slice(0, 16),
-        `${recording.writer_node ?? "–"}`,
-        recording.replicas.join(", ") || "–",
-      ]);
-      showContent(
-        "recordings",
-        createTable(
-          ["Recording", "Health", "Started (UTC)", "Writer", "Replicas"],
-          rows,
-          "No recordings on this page.",
-        ),
-      );
+      showContent("recordings", createRecordingTable(page.recordings, describeEmptyPage("recordings", page)));
     },
   });
-  return (callId) => {
-    filter = callId === null ? {} : { call_id: callId };
-    showContent("recordings-title", callId === null ? "Recordings" : `Recordings of ${callId}`);
-    showContent("recordings");
-    pager.resetPage();
-    poller.requestReload();
-  };
+  filter.onchange = () => pager.resetPage();
 }

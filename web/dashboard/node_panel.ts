@@ -1,10 +1,19 @@
-import { createElement, formatNumber, showContent } from "../common/elements";
+import { createAlert, createElement, formatNumber, type Severity, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import type { ApiClient, ClusterNode, Page } from "./api";
 import { startPanel } from "./poller";
 
 /** Above this count, the cells are too small for the node IDs. */
 const MAX_LABELLED_NODE_COUNT = 60;
+
+/** Nodes that have left the cluster on request. */
+export const RETIRED_STATES = ["drained", "stopped", "decommissioned"];
+
+function getSeverity({ state, load }: ClusterNode): Severity {
+  if (state === "ready") return "ok";
+  if (RETIRED_STATES.includes(state)) return "neutral";
+  return load ? "warning" : "error";
+}
 
 async function loadNodes(api: ApiClient): Promise<ClusterNode[]> {
   const nodes: ClusterNode[] = [];
@@ -30,7 +39,7 @@ function describeNode({ node_id, zone, state, slots_total, load }: ClusterNode):
 
 function createNodeCell(node: ClusterNode): HTMLElement {
   const attributes = {
-    class: `node ${node.state === "ready" ? "ok" : node.load ? "warning" : "error"}`,
+    class: `node ${getSeverity(node)}`,
     "aria-label": `Node ${node.node_id}: ${node.state}`,
     "data-id": node.node_id,
     "data-state": node.state,
@@ -53,7 +62,7 @@ function createZone(zone: string, nodes: ClusterNode[]): HTMLElement {
   );
 }
 
-/** The API omits a node once it has been declared failed. This panel keeps it, with the state "gone". */
+/** One cell per node, those that have left included. */
 export class NodePanel {
   readonly #nodes = new Map<number, ClusterNode>();
   #selectedId: number | undefined;
@@ -62,19 +71,20 @@ export class NodePanel {
     api: ApiClient,
     private readonly onChange: () => void,
   ) {
-    startPanel("nodes", {
+    const poller = startPanel("nodes", {
       intervalMs: 2000,
       load: () => loadNodes(api),
       onResult: (nodes) => {
-        for (const node of this.#nodes.values()) Object.assign(node, { state: "gone", load: null });
+        this.#nodes.clear();
         for (const node of nodes) this.#nodes.set(node.node_id, node);
         this.#showNodes();
       },
     });
-    getElement("forget-nodes").onclick = () => {
-      for (const node of this.listNodes("gone")) this.#nodes.delete(node.node_id);
-      this.#showNodes();
-    };
+    getElement("forget-node").onclick = () =>
+      api.fetchJson(`/v1/nodes/${this.#selectedId}`, {}, "DELETE").then(
+        () => poller.requestReload(),
+        (error: Error) => showContent("nodes-error", createAlert("error", error.message)),
+      );
     for (const type of ["mouseover", "focusin"]) {
       getElement("nodes").addEventListener(type, ({ target }) => {
         const id = (target as HTMLElement).dataset.id;
@@ -90,14 +100,11 @@ export class NodePanel {
       .sort((first, second) => first.node_id - second.node_id);
   }
 
-  /** Returns undefined until the nodes have been loaded. */
-  isAnswering(nodeId: number): boolean | undefined {
-    return this.#nodes.size === 0 ? undefined : Boolean(this.#nodes.get(nodeId)?.load);
-  }
-
   #showDetail(): void {
     const node = this.#nodes.get(this.#selectedId ?? -1);
-    showContent("node-detail", node ? describeNode(node) : "Point at a node to see its load.");
+    showContent("node-detail", node ? describeNode(node) : "Point at a node to see its state and load.");
+    getElement("forget-node").hidden = !node || ![...RETIRED_STATES, "failed"].includes(node.state);
+    showContent("forget-node", `Forget node ${this.#selectedId}`);
   }
 
   #showNodes(): void {
@@ -109,7 +116,6 @@ export class NodePanel {
     const zones = [...nodesByZone.keys()].sort();
     showContent("nodes", ...zones.map((zone) => createZone(zone, nodesByZone.get(zone)!)));
     getElement("nodes").classList.toggle("dense", this.#nodes.size > MAX_LABELLED_NODE_COUNT);
-    getElement("forget-nodes").hidden = this.listNodes("gone").length === 0;
     this.#showDetail();
     this.onChange();
   }

@@ -1,7 +1,7 @@
 import { createElement, formatNumber } from "../common/elements";
 import { getElement } from "../page/dom";
 
-/** The Previous and Next buttons of a listing. */
+/** The Previous and Next buttons of a listing. They are never `disabled`, which would take the focus away. */
 export class Pager {
   #cursors: string[] = [];
   #nextCursor: string | null = null;
@@ -12,33 +12,34 @@ export class Pager {
   constructor(
     id: string,
     private readonly pageSize: number,
-    onChange: () => void,
+    private readonly onChange: () => void,
   ) {
-    const moveTo = (cursors: string[]) => {
-      this.#cursors = cursors;
-      this.setNextCursor(null);
-      onChange();
-    };
-    this.#previous.onclick = () => moveTo(this.#cursors.slice(0, -1));
-    this.#next.onclick = () => this.#nextCursor !== null && moveTo([...this.#cursors, this.#nextCursor]);
+    this.#previous.onclick = () => this.#cursors.length > 0 && this.#moveTo(this.#cursors.slice(0, -1));
+    this.#next.onclick = () =>
+      this.#nextCursor !== null && this.#moveTo([...this.#cursors, this.#nextCursor]);
     getElement(id).append(this.#previous, this.#label, this.#next);
-    this.resetPage();
+    this.setNextCursor(null);
   }
 
   resetPage(): void {
-    this.#cursors = [];
-    this.setNextCursor(null);
+    this.#moveTo([]);
   }
 
   setNextCursor(cursor: string | null): void {
     this.#nextCursor = cursor;
-    this.#previous.toggleAttribute("disabled", this.#cursors.length === 0);
-    this.#next.toggleAttribute("disabled", cursor === null);
+    this.#previous.setAttribute("aria-disabled", `${this.#cursors.length === 0}`);
+    this.#next.setAttribute("aria-disabled", `${cursor === null}`);
     this.#label.textContent = ` Page ${formatNumber(this.#cursors.length + 1)} `;
   }
 
   getParameters(): Record<string, string> {
     const cursor = this.#cursors.at(-1);
     return { limit: `${this.pageSize}`, ...(cursor !== undefined && { start_after: cursor }) };
+  }
+
+  #moveTo(cursors: string[]): void {
+    this.#cursors = cursors;
+    this.setNextCursor(null);
+    this.onChange();
   }
 }

@@ -11,6 +11,9 @@ namespace json = boost::json;
 
 struct CallListing {
   PageQuery query;
+  std::string search;
+  // How many created calls are read.
+  int created_limit = 0;
   HttpResponder responder;
   std::optional<Survey> survey;
   std::optional<Result<std::vector<CallId>>> created_call_ids;
@@ -24,8 +27,15 @@ void RespondIfComplete(CallListing& listing) {
   std::map<CallId, const CallSummary*> calls;
   for (const CallSummary& summary : survey.calls) calls.emplace(summary.call_id, &summary);
   if (created_call_ids) {
+    // Later created calls have not been searched.
+    if (std::ssize(*created_call_ids) == listing.created_limit &&
+        !(survey.last_call_id && *survey.last_call_id < created_call_ids->back())) {
+      survey.last_call_id = created_call_ids->back();
+      calls.erase(calls.upper_bound(*survey.last_call_id), calls.end());
+    }
     for (const CallId& call_id : *created_call_ids) {
-      if (!survey.last_call_id || call_id <= *survey.last_call_id) calls.emplace(call_id, nullptr);
+      if ((!survey.last_call_id || call_id <= *survey.last_call_id) && MatchesSearch(call_id, listing.search))
+        calls.emplace(call_id, nullptr);
     }
   }
   json::array page;
@@ -47,16 +57,20 @@ void RespondIfComplete(CallListing& listing) {
 
 void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRequest& request,
                HttpResponder responder) {
-  const Result<PageQuery> query = ParsePageQuery(request);
+  const Result<PageQuery> query = ParsePageQuery(request, "search");
   if (!query) return responder(MakeErrorResponse(query.GetError()));
   if (const Status status = ValidateCallId(query->start_after); !status && !query->start_after.empty())
     return responder(MakeErrorResponse(status.GetError()));
-  const auto listing = std::make_shared<CallListing>(CallListing{*query, std::move(responder)});
-  survey.CollectCalls(query->start_after, query->limit, [listing](Survey result) {
+  const auto search = request.query_parameters.find("search");
+  const std::string search_text = search != request.query_parameters.end() ? search->second : "";
+  const int created_limit = (search_text.empty() ? query->limit : kMaxPageSize) + 1;
+  const auto listing =
+      std::make_shared<CallListing>(CallListing{*query, search_text, created_limit, std::move(responder)});
+  survey.CollectCalls(query->start_after, query->limit, search_text, [listing](Survey result) {
     listing->survey = std::move(result);
     RespondIfComplete(*listing);
   });
-  settings_store.ListCreatedCalls(query->start_after, query->limit + 1,
+  settings_store.ListCreatedCalls(query->start_after, created_limit,
                                   [listing](Result<std::vector<CallId>> call_ids) {
                                     listing->created_call_ids = std::move(call_ids);
                                     RespondIfComplete(*listing);

@@ -17,7 +17,7 @@ constexpr TimeDelta kWriteCheckInterval = 5s;
 constexpr std::string_view kFailedState = "failed";
 
 json::object SumCounts(std::span<const NodeStatus> statuses) {
-  constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 8> kCounts = {
+  constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 9> kCounts = {
       {{"slots_used", &NodeStatus::slots_used},
        {"participant_count", &NodeStatus::participant_count},
        {"call_count", &NodeStatus::call_count},
@@ -25,6 +25,7 @@ json::object SumCounts(std::span<const NodeStatus> statuses) {
        {"refused_rendition_count", &NodeStatus::refused_rendition_count},
        {"recording_writer_count", &NodeStatus::recording_writer_count},
        {"pending_webhook_count", &NodeStatus::pending_webhook_count},
+       {"unsaved_recording_count", &NodeStatus::unsaved_recording_count},
        {"degraded_recording_count", &NodeStatus::degraded_recording_count}}};
   json::object counts;
   for (const auto& [name, member] : kCounts) {
@@ -33,6 +34,16 @@ json::object SumCounts(std::span<const NodeStatus> statuses) {
     counts[name] = sum;
   }
   return counts;
+}
+
+json::array ListRecordingIds(const Survey& survey, std::vector<std::string> NodeStatus::* member) {
+  json::array ids;
+  for (const NodeStatus& status : survey.nodes) {
+    for (const std::string& id : status.*member) {
+      if (ids.size() < NodeStatus::kMaxRecordingIdCount) ids.emplace_back(id);
+    }
+  }
+  return ids;
 }
 
 std::string_view GetDepartedState(NodeExit exit) {
@@ -195,6 +206,8 @@ ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest) {
   status["failed_nodes"] = ToIdArray(failed_nodes);
   status["slots_total"] = slot_count;
   status["load"] = SumCounts(survey.nodes);
+  status["degraded_recordings"] = ListRecordingIds(survey, &NodeStatus::degraded_recording_ids);
+  status["unsaved_recordings"] = ListRecordingIds(survey, &NodeStatus::unsaved_recording_ids);
   status["are_monitors_reachable"] = context_.membership.IsControlPlaneReachable();
   status["is_metadata_store_reachable"] = is_store_reachable;
   status["metadata_write_error"] = write_error_ ? json::value(write_error_->message) : json::value();

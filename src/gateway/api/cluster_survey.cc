@@ -1,5 +1,6 @@
 #include "gateway/api/cluster_survey.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
 namespace ronde {
@@ -44,6 +45,10 @@ void SortSurvey(Survey& survey) {
 
 }  // namespace
 
+bool MatchesSearch(const CallId& call_id, std::string_view search) {
+  return boost::icontains(call_id, search);
+}
+
 void LimitCalls(Survey& survey, size_t limit) {
   if (survey.calls.size() <= limit) return;
   survey.calls.resize(limit);
@@ -76,9 +81,10 @@ void ClusterSurvey::CollectRecords(const CallRecordQuery& query, Callback callba
   Collect(request, SelectGroupSize(request.node_ids.size()), std::move(callback));
 }
 
-void ClusterSurvey::CollectCalls(const CallId& start_after, size_t limit, Callback callback) {
+void ClusterSurvey::CollectCalls(const CallId& start_after, size_t limit, const std::string& search,
+                                 Callback callback) {
   const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
-  SurveyRequest request{{}, start_after, EstimateCallsPerNode(limit, nodes.size())};
+  SurveyRequest request{{}, start_after, EstimateCallsPerNode(limit, nodes.size()), search};
   std::ranges::transform(nodes, std::back_inserter(request.node_ids), GetNodeId);
   Collect(request, SelectGroupSize(nodes.size()), [limit, callback = std::move(callback)](Survey survey) {
     LimitCalls(survey, limit);
@@ -101,6 +107,7 @@ void ClusterSurvey::Collect(const SurveyRequest& request, size_t group_size, Cal
     CollectGroup({{group.begin(), group.end()},
                   request.start_after,
                   request.calls_per_node,
+                  request.search,
                   request.notice,
                   request.record_query},
                  [collection](Survey part) {
@@ -127,7 +134,10 @@ Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
   if (request.record_query) return {.records = sources_.find_records(*request.record_query)};
   if (request.notice) return {.was_connected = sources_.apply_notice(*request.notice)};
   if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
-  Survey survey{.calls = sources_.list_calls(request.start_after, request.calls_per_node + 1)};
+  Survey survey{.calls = sources_.list_calls(request.start_after,
+                                             request.search.empty() ? request.calls_per_node + 1 : SIZE_MAX)};
+  std::erase_if(survey.calls,
+                [&](const CallSummary& call) { return !MatchesSearch(call.call_id, request.search); });
   LimitCalls(survey, request.calls_per_node);
   return survey;
 }

@@ -10,6 +10,8 @@ namespace ronde {
 
 // What one node is doing. The counts of calls are of those that it controls.
 struct NodeStatus {
+  static constexpr size_t kMaxRecordingIdCount = 5;
+
   NodeId node_id{};
   bool has_lease = false;
   uint32_t slots_used = 0;
@@ -20,10 +22,15 @@ struct NodeStatus {
   uint32_t recording_writer_count = 0;
   uint32_t pending_webhook_count = 0;
   uint32_t degraded_recording_count = 0;
+  uint32_t unsaved_recording_count = 0;
+  // A few of each.
+  std::vector<std::string> degraded_recording_ids;
+  std::vector<std::string> unsaved_recording_ids;
 
   RONDE_SERIALIZE(node_id, has_lease, slots_used, participant_count, call_count, recorded_call_count,
                   refused_rendition_count, recording_writer_count, pending_webhook_count,
-                  degraded_recording_count)
+                  degraded_recording_count, unsaved_recording_count, degraded_recording_ids,
+                  unsaved_recording_ids)
 };
 
 struct Survey {
@@ -46,12 +53,13 @@ struct SurveyRequest {
   std::vector<NodeId> node_ids;
   CallId start_after;
   uint32_t calls_per_node = 0;  // Zero asks for `Survey::nodes` instead of calls.
+  std::string search;           // If not empty, only the calls whose ID contains it.
   // If present, each node applies it to its own participants instead.
   std::optional<CallSettingsNotice> notice;
   // If present, it asks for `Survey::records` instead.
   std::optional<CallRecordQuery> record_query;
 
-  RONDE_SERIALIZE(node_ids, start_after, calls_per_node, notice, record_query)
+  RONDE_SERIALIZE(node_ids, start_after, calls_per_node, notice, record_query, search)
 };
 
 // Collects from many nodes through a tree of two levels, so that no node sends more than about twice the
@@ -74,7 +82,7 @@ class ClusterSurvey {
   void CollectRecords(const CallRecordQuery& query, Callback callback);
   // Returns up to `limit` calls of all live nodes. With very uneven IDs, it may return fewer although more
   // follow.
-  void CollectCalls(const CallId& start_after, size_t limit, Callback callback);
+  void CollectCalls(const CallId& start_after, size_t limit, const std::string& search, Callback callback);
 
  private:
   void Collect(const SurveyRequest& request, size_t group_size, Callback callback);
@@ -86,6 +94,9 @@ class ClusterSurvey {
   Registration request_handler_;
   CallbackGuard guard_;
 };
+
+// Ignores the letter case.
+bool MatchesSearch(const CallId& call_id, std::string_view search);
 
 // Keeps the first `limit` calls of a survey.
 void LimitCalls(Survey& survey, size_t limit);

@@ -132,7 +132,16 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
                     .slots_used = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount()),
                     .participant_count = static_cast<uint32_t>(edge_.CountParticipants()),
                     .recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount())};
-  status.degraded_recording_count = recording_service_.ListDegradedRecordings().count;
+  const auto limit_ids = [](std::vector<RecordingId> ids) {
+    ids.resize(std::min(ids.size(), NodeStatus::kMaxRecordingIdCount));
+    return ids;
+  };
+  const DegradedRecordings degraded = recording_service_.ListDegradedRecordings();
+  const std::vector<RecordingId> unsaved_ids = controller_service_.ListUnsavedRecordings();
+  status.degraded_recording_count = degraded.count;
+  status.degraded_recording_ids = limit_ids(degraded.first_ids);
+  status.unsaved_recording_count = static_cast<uint32_t>(unsaved_ids.size());
+  status.unsaved_recording_ids = limit_ids(unsaved_ids);
   if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;

@@ -43,6 +43,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
   page.AddGauge("refused_renditions", status.refused_rendition_count);
   page.AddGauge("recording_writers", status.recording_writer_count);
   page.AddGauge("degraded_recordings", status.degraded_recording_count);
+  page.AddGauge("unsaved_recordings", status.unsaved_recording_count);
   page.AddGauge("pending_webhook_events", status.pending_webhook_count);
   AddSubscriptions(page, edge);
   if (environment.measure_process) {

@@ -1,0 +1,65 @@
+import { createBadge, createElement, createTable, formatNumber, showContent } from "../common/elements";
+import type { ApiClient, Recording, RecordingTimeline } from "./api";
+import { formatDateTime } from "./format";
+import { startPanel } from "./poller";
+import { createHealthBadge, createRecordingTable } from "./recording_table";
+
+const MAX_GAP_COUNT = 100;
+
+function formatSeconds(intervals: { start_us: number; end_us: number }[]): string {
+  return `${formatNumber(intervals.reduce((sum, { start_us, end_us }) => sum + end_us - start_us, 0) / 1e6)} s`;
+}
+
+function createTimeline(recording: RecordingTimeline): HTMLElement[] {
+  const { recording_id: id, segments, gaps } = recording;
+  const gapRows = gaps
+    .slice(-MAX_GAP_COUNT)
+    .map((gap) => [formatDateTime(gap.start_us), formatSeconds([gap]), createBadge(gap.reason, "warning")]);
+  return [
+    createElement(
+      "h3",
+      {},
+      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatNumber(segments.length)} segments, ${formatSeconds(gaps)} missing `,
+      createHealthBadge(recording),
+    ),
+    createTable(
+      ["Gap (UTC), latest first", "Length", "Reason"],
+      gapRows.reverse(),
+      segments.length === 0 ? "Nothing is saved." : "No gaps in what is saved.",
+    ),
+  ];
+}
+
+/** Returns a function that shows a call's recordings, and the gaps of one: by default, of the latest. */
+export function startRecordingPanel(
+  api: ApiClient,
+): (callId: string | null, recordingId: string | null) => void {
+  let selection: { callId: string; recordingId: string | null } | null = null;
+  // The response lists every segment, so it is read less often than the explanation.
+  const poller = startPanel("call-recording", {
+    intervalMs: 5000,
+    async load() {
+      if (selection === null) return [];
+      const { callId, recordingId } = selection;
+      const { recordings } = await api.fetchJson<{ recordings: Recording[] }>("/v1/recordings", {
+        call_id: callId,
+      });
+      recordings.sort((first, second) => second.started_at_us - first.started_at_us);
+      const id = recordingId ?? recordings[0]?.recording_id;
+      if (id === undefined) return [];
+      const timeline = await api.fetchJson<RecordingTimeline>(`/v1/recordings/${encodeURIComponent(id)}`, {
+        allow_partial: "true",
+      });
+      return [
+        ...createTimeline(timeline),
+        ...(recordings.length > 1 ? [createRecordingTable(recordings, "")] : []),
+      ];
+    },
+    onResult: (content) => showContent("call-recording", ...content),
+  });
+  return (callId, recordingId) => {
+    selection = callId === null ? null : { callId, recordingId };
+    for (const id of ["call-recording", "call-recording-error"]) showContent(id);
+    poller.requestReload();
+  };
+}

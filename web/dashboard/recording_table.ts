@@ -1,0 +1,36 @@
+import { createBadge, createElement, createTable, type Severity } from "../common/elements";
+import type { Recording } from "./api";
+import { formatDateTime } from "./format";
+
+/** Any other health is a warning. */
+const HEALTH_SEVERITIES: Record<string, Severity> = {
+  ok: "ok",
+  damaged: "error",
+  not_saving: "error",
+  empty: "error",
+};
+
+export function createHealthBadge({ health, not_saving_reason: reason }: Recording): HTMLElement {
+  return createBadge(reason ? `${health}: ${reason}` : health, HEALTH_SEVERITIES[health] ?? "warning");
+}
+
+/** Each row links to the gaps of its recording. */
+export function createRecordingTable(recordings: Recording[], emptyText: string): HTMLElement {
+  const rows = recordings.map((recording) => [
+    createElement(
+      "a",
+      { href: `#${new URLSearchParams({ call: recording.call_id, recording: recording.recording_id })}` },
+      recording.recording_id,
+    ),
+    createHealthBadge(recording),
+    recording.stop_reason ? `${recording.state}: ${recording.stop_reason}` : recording.state,
+    formatDateTime(recording.started_at_us).slice(0, 16),
+    `${recording.writer_node ?? "–"}`,
+    recording.replicas.join(", ") || "–",
+  ]);
+  return createTable(
+    ["Recording", "Health", "State", "Started (UTC)", "Writer", "Replicas"],
+    rows,
+    emptyText,
+  );
+}
