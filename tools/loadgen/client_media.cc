@@ -65,6 +65,7 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientInd
                                  ClientHistory& history, VideoSender::Config config) {
   config.track_index = static_cast<int>(tracks_.size());
   OfferedTrack track{MediaKind::kVideo, TrackDirection::kSend, {config.codec}};
+  if (config.kind == SourceKind::kCamera && config.codec == Codec::kVp8) track.codecs.push_back(Codec::kH264);
   boost::json::array layers;
   for (const VideoFormat& format : config.formats) {
     boost::json::object layer = DescribeLayer(format);
@@ -96,6 +97,10 @@ void ClientMedia::StopSending() {
 
 void ClientMedia::SetSenderConditions(const SenderConditions& conditions) {
   for (VideoSender& sender : video_senders_) sender.SetConditions(conditions);
+}
+
+void ClientMedia::SetH264Requested(bool is_requested) {
+  for (VideoSender& sender : video_senders_) sender.SetH264Requested(is_requested);
 }
 
 void ClientMedia::SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) {

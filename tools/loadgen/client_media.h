@@ -28,6 +28,7 @@ class ClientMedia {
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
   void StopSending();
   void SetSenderConditions(const SenderConditions& conditions);
+  void SetH264Requested(bool is_requested);
   void SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers);
   void HandleKeyframeRequest(int track_index, int layer_index);
   void ObserveSentDatagram(ByteView datagram);

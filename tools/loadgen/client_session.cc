@@ -160,6 +160,9 @@ void ClientSession::HandleMessage(const json::value& message) {
         GetInteger<uint32_t>(message, "rtp_timestamp"),
         {GetInteger<uint32_t>(message, "generation"),
          CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
+  } else if (type == "call") {
+    const json::value* codec = message.as_object().if_contains("camera_codec");
+    client_.media.SetH264Requested(codec != nullptr && *codec == "h264");
   } else if (type == "layers") {
     client_.media.SetActiveLayers(RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
                                   json::value_to<std::vector<bool>>(message.at("active")));

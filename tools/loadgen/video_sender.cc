@@ -77,6 +77,18 @@ void VideoSender::SetActiveLayers(const std::vector<bool>& active_layers) {
   }
 }
 
+void VideoSender::SetH264Requested(bool is_requested) {
+  const Codec codec = is_requested && config_.kind == SourceKind::kCamera ? Codec::kH264 : config_.codec;
+  if (std::exchange(codec_, codec) == codec) return;
+  for (Layer& layer : layers_) {
+    if (auto* stream = std::get_if<SyntheticVideoStream>(&layer.stream)) {
+      stream->SetCodec(codec);
+      layer.keyframe_time = RunTime::min();
+    }
+  }
+  if (!history_.has_media && connection_ != nullptr) ScheduleCapture();
+}
+
 void VideoSender::HandleKeyframeRequest(int layer_index) {
   const RunTime now = clock_.GetNow();
   history_.keyframe_requests.push_back({now, config_.kind, static_cast<uint8_t>(layer_index)});

@@ -40,6 +40,8 @@ class VideoSender {
   void StopSending();
   void SetConditions(const SenderConditions& conditions);
   void SetActiveLayers(const std::vector<bool>& active_layers);
+  // A camera changes to H.264, or back to its own codec, with a keyframe. Recorded footage keeps its codec.
+  void SetH264Requested(bool is_requested);
   // The keyframe is the first frame that is captured at least one frame interval from now.
   void HandleKeyframeRequest(int layer_index);
   // Fills in the history from the cleartext RTP header of a datagram that enters the cluster now.
@@ -79,6 +81,7 @@ class VideoSender {
   const Config config_;
   const RunTime first_capture_time_;
   std::vector<Layer> layers_;
+  Codec codec_ = config_.codec;
   int64_t frame_index_ = 0;  // Of the next capture.
   SenderConditions conditions_;
   // When `conditions_` took effect, and how far the RTP clock was ahead of real time then.

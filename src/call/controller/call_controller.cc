@@ -12,6 +12,8 @@ namespace {
 
 // An edge that is live but cannot reach this node loses its participants after this long.
 constexpr TimeDelta kSilentEdgeTimeout = 10s;
+// Cameras return to their own codec this long after the last demand for H.264. Each change costs keyframes.
+constexpr TimeDelta kH264Hold = 10s;
 // A longer hold prevents more flapping when people interrupt each other.
 constexpr TimeDelta kMinSpeakerHold = 400ms;
 // Together these bound the cost of a large call's updates, each of which goes to every edge.
@@ -106,6 +108,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
     edge.participant_count = static_cast<int>(report.participants.size() + evicted_count);
     edge.settings_version = report.settings_version;
+    if (report.needs_h264_cameras) h264_end_time_ = now + kH264Hold;
     confirmations_.CheckEdges();
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
@@ -152,6 +155,7 @@ void CallController::AdoptState(const CallState& state) {
     }
   }
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
+  if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
   recording_.AdoptState(state);
 }
@@ -254,6 +258,7 @@ void CallController::UpdateState() {
   recording_.SetCompositeRefused(renditions_.IsRefused(kMainComposite));
   state.renditions = renditions_.ListStatuses();
   state.settings_version = settings_.version;
+  state.needs_h264_cameras = context_.scheduler.GetNow() < h264_end_time_;
 
   const bool has_urgent_change = state != state_;
   state.participant_count = static_cast<uint32_t>(roster_.GetParticipantCount());

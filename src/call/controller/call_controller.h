@@ -84,6 +84,7 @@ class CallController {
   DataLimiter data_limiter_;
   RecordingSupervisor& recording_;
 
+  Timestamp h264_end_time_ = Timestamp::min();
   Timestamp speaker_change_time_;
   Timestamp publish_time_;
   Timer update_timer_;

@@ -149,7 +149,7 @@ void RenditionSupervisor::PlaceRendition() {
 // Otherwise a freed slot goes to whichever refused rendition retries first, usually one on the slot's own
 // node.
 bool RenditionSupervisor::IsYieldingFreeSlots() const {
-  return is_failover_ && refusal_ == DeliveryReason::kEncoderBudgetExhausted &&
+  return refusal_ == DeliveryReason::kEncoderBudgetExhausted &&
          context_.scheduler.GetNow() <
              *free_slot_time_ + GetFreedSlotDelay(key_.IsComposite(),
                                                   specification_->recording_id.has_value(),

@@ -9,6 +9,7 @@ CallOverview CreateCallOverview(const CallState& state) {
       overview.sources.push_back({source.id, publisher.identity, publisher.name});
   }
   overview.recording_fault = state.recording_fault;
+  overview.needs_h264_cameras = state.needs_h264_cameras;
   return overview;
 }
 

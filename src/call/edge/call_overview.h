@@ -19,6 +19,7 @@ struct CallOverview {
   std::optional<ParticipantId> active_speaker;
   bool is_recording = false;
   std::vector<Source> sources;  // The most recent speaker's first.
+  bool needs_h264_cameras = false;
   std::optional<SaveFault> recording_fault;
 
   bool operator==(const CallOverview&) const = default;

@@ -162,6 +162,11 @@ void EdgeCall::RemoveRenditionDemand(const RenditionKey& key) {
   controller_link_.ScheduleReport();
 }
 
+void EdgeCall::ChangeH264Demand(int count_change) {
+  h264_demand_count_ += count_change;
+  if (count_change != 0) controller_link_.ScheduleReport();
+}
+
 void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)>& callback) {
   const Status status = data_limiter_.AdmitMessage(message, controller_link_.GetState().participant_count,
                                                    context_.scheduler.GetNow());
@@ -190,6 +195,7 @@ void EdgeCall::FillReport(EdgeReport& report) {
     if (!local.is_handover_pending) report.participants.push_back(local.participant);
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
+  report.needs_h264_cameras = h264_demand_count_ > 0;
 }
 
 void EdgeCall::HandleStateChange(const CallState& previous_state) {
@@ -202,6 +208,7 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
     BroadcastParticipantList();
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
+      state.needs_h264_cameras != previous_state.needs_h264_cameras ||
       state.recording_id != previous_state.recording_id ||
       state.recording_fault != previous_state.recording_fault) {
     BroadcastOverview();

@@ -63,6 +63,8 @@ class EdgeCall {
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
+  // Counts the subscriptions that need the call's cameras in H.264.
+  void ChangeH264Demand(int count_change);
 
   // `callback` gets the controller's answer, or runs at once if this node refuses the message.
   void PublishData(DataMessage message, const std::function<void(Status)>& callback);
@@ -107,6 +109,7 @@ class EdgeCall {
   const CallId call_id_;
   std::map<ParticipantId, LocalParticipant> participants_;
   std::map<RenditionKey, int> rendition_demand_counts_;
+  int h264_demand_count_ = 0;
   ControllerLink controller_link_;
   CallAudio audio_;
   std::vector<VideoSource> sources_;

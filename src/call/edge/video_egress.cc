@@ -19,6 +19,8 @@ constexpr TimeDelta kUpgradeCheckInterval = 250ms;
 // Keeps arithmetic on a camera's position in range, whatever the wall clock of its node shows. The caller
 // limits a composite's; see `LimitPositions`.
 constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
+// Each change of a substitute camera costs a keyframe, and a room system may reset its decoder for it.
+constexpr TimeDelta kMinSubstituteHold = 2s;
 constexpr size_t kMaxRememberedPositions = 256;
 // A higher estimate may only reflect what the view has needed, and not the link's capacity.
 constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
@@ -182,6 +184,19 @@ ScreenBacklog::Level VideoEgress::UpdateScreenBacklog(const DeliveryPlan& plan) 
   return level;
 }
 
+void VideoEgress::HoldSubstitute(const DeliveryPlan& plan) {
+  std::optional<SourceId> substitute;
+  for (const DeliveryDecision& decision : plan.decisions) {
+    if (decision.option && decision.option->source != decision.request.source)
+      substitute = decision.option->source;
+  }
+  const Timestamp now = context_.scheduler.GetNow();
+  if (std::exchange(substitute_, substitute) != substitute)
+    substitute_hold_end_time_ = now + kMinSubstituteHold;
+  if (substitute && now < substitute_hold_end_time_)
+    update_timer_.StartNoLaterThan(substitute_hold_end_time_);
+}
+
 void VideoEgress::UpdateSlots() {
   const Timestamp now = context_.scheduler.GetNow();
   const CallMedia media = call_.GetMedia();
@@ -189,7 +204,9 @@ void VideoEgress::UpdateSlots() {
   link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
                              (connect_time_ && now - *connect_time_ >= kMeasurementTime);
   const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slots_.size());
+  link_.held_substitute = now < substitute_hold_end_time_ ? substitute_ : std::nullopt;
   DeliveryPlan plan = PlanDelivery(requests, media, link_, viewer_);
+  HoldSubstitute(plan);
   if (!connect_time_ && is_prefetch_enabled_ && prefetcher_.IsActive()) PrefetchStreams(requests, plan);
   allocated_rate_ = plan.allocated_rate;
   desired_rate_ = plan.desired_rate;
@@ -245,6 +262,8 @@ std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(
 
 void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
                                        const std::optional<DeliveryDecision>& next) {
+  call_.ChangeH264Demand(int{next && next->needs_h264_cameras} -
+                         int{previous && previous->needs_h264_cameras});
   if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
   if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
   if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason &&

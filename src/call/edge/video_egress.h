@@ -21,8 +21,6 @@ class VideoEgress {
               ParticipantObserver& observer);
   ~VideoEgress();
 
-  // No camera replaces a refused composite.
-  void RefuseSubstitutes() { link_.accepts_substitute = false; }
   // `observer` gets the capture time of each composite frame before the client does.
   void ObserveCompositeTime(std::function<void(CaptureTime)> observer) {
     composite_time_observer_ = std::move(observer);
@@ -54,6 +52,7 @@ class VideoEgress {
   std::vector<std::optional<DeliveryDecision>> AssignSlots(std::vector<DeliveryDecision> decisions) const;
   void ReportDecisionChange(const std::optional<DeliveryDecision>& previous,
                             const std::optional<DeliveryDecision>& next);
+  void HoldSubstitute(const DeliveryPlan& plan);
   void SendSlots();
   void HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles);
 
@@ -76,6 +75,8 @@ class VideoEgress {
   std::vector<SourceId> late_tiles_;
   std::function<void(CaptureTime)> composite_time_observer_;
   Timestamp suspension_end_time_ = Timestamp::min();
+  std::optional<SourceId> substitute_;
+  Timestamp substitute_hold_end_time_;
   Timer update_timer_;
 };
 

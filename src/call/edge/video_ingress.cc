@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rtc/rtp/h264_syntax.h"
+
 namespace ronde {
 namespace {
 
@@ -20,6 +22,18 @@ constexpr TimeDelta kInitialKeyframeWait = 150ms;
 // A screen's first keyframe follows those of the camera, and a second one would stall it for as long again.
 constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
 
+// The byte after the header of a sequence parameter set is its profile_idc (ITU-T H.264, section 7.3.2.1.1).
+bool ExceedsBaselineProfile(ByteView access_unit) {
+  constexpr std::array<uint8_t, 3> kStartCode = {0, 0, 1};
+  constexpr uint8_t kBaselineProfile = 66;
+  while (const auto start_code = std::ranges::search(access_unit, kStartCode)) {
+    access_unit = {start_code.end(), access_unit.end()};
+    if (access_unit.size() >= 2 && GetH264UnitType(access_unit[0]) == H264UnitType::kSequenceParameterSet)
+      return access_unit[1] != kBaselineProfile;
+  }
+  return false;
+}
+
 }  // namespace
 
 VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection,
@@ -37,8 +51,7 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
-    // H.264 packets do not identify their temporal layer, so none can be dropped.
-    if (source_.codec == Codec::kH264) source_.layers[index].format.temporal_layer_count = 1;
+    layers_[index].declared_temporal_layer_count = source_.layers[index].format.temporal_layer_count;
     const StreamLocation location = source_.GetLayerLocation(index);
     layers_[index].publication =
         context.router.Publish(location.stream_id, location.epoch,
@@ -49,6 +62,24 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
                                       if (has_subscribers && !layers_[index].is_active) UpdateLayerStates();
                                     }});
   }
+  ApplyTemporalLayerCounts();
+}
+
+// H.264 packets do not identify their temporal layer, so none can be dropped.
+void VideoIngress::ApplyTemporalLayerCounts() {
+  for (size_t index = 0; index < layers_.size(); ++index) {
+    source_.layers[index].format.temporal_layer_count =
+        source_.codec == Codec::kH264 ? 1 : layers_[index].declared_temporal_layer_count;
+  }
+}
+
+void VideoIngress::UpdateCodec(const Frame& keyframe) {
+  const bool exceeds_baseline = keyframe.codec == Codec::kH264 && ExceedsBaselineProfile(keyframe.payload);
+  const bool has_new_profile =
+      std::exchange(source_.exceeds_baseline_profile, exceeds_baseline) != exceeds_baseline;
+  const bool has_new_codec = std::exchange(source_.codec, keyframe.codec) != keyframe.codec;
+  if (has_new_codec) ApplyTemporalLayerCounts();
+  if (has_new_codec || has_new_profile) on_source_changed_();
 }
 
 void VideoIngress::HandleConnected() {
@@ -96,7 +127,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   if (frame->is_keyframe) {
     layers_[GetEncodingIndex(layer_index)].limiter.ClearRequest();
     requested_keyframe_layers_ &= ~(1 << layer_index);
-    if (std::exchange(source_.codec, frame->codec) != frame->codec) on_source_changed_();
+    UpdateCodec(*frame);
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
   if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);

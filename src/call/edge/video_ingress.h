@@ -40,6 +40,7 @@ class VideoIngress {
 
  private:
   struct Layer {
+    uint8_t declared_temporal_layer_count = 1;
     std::unique_ptr<Publication> publication;
     KeyframeRequestLimiter limiter;
     TransitWindow transit_window;
@@ -56,6 +57,8 @@ class VideoIngress {
   // limiter.
   int GetEncodingIndex(int layer_index) const { return has_spatial_layers_ ? 0 : layer_index; }
   bool HasSubscribers(int encoding_index) const;
+  void UpdateCodec(const Frame& keyframe);
+  void ApplyTemporalLayerCounts();
   void SendDueKeyframeRequests();
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);

@@ -48,9 +48,11 @@ struct EdgeReport {
   std::vector<Departure> departures;
   // A client is connected whose handover is not committed. It needs the call's state, and is not listed.
   bool has_pending_handover = false;
+  // See DeliveryDecision.
+  bool needs_h264_cameras = false;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, has_pending_handover)
+                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras)
 };
 
 struct CallStateUpdate {

@@ -61,6 +61,8 @@ struct CallState {
   std::optional<std::vector<Participant>> attendees;
   // An edge applies the state only together with these settings or newer ones.
   Epoch settings_version{};
+  // Senders are asked for H.264, so that a camera can replace the refused composite of a room.
+  bool needs_h264_cameras = false;
   // Set while the recording is not being saved.
   std::optional<SaveFault> recording_fault;
 
@@ -72,7 +74,8 @@ struct CallState {
 
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
-                  recording_id, speaker_change_count, attendees, settings_version, recording_fault)
+                  recording_id, speaker_change_count, attendees, settings_version, recording_fault,
+                  needs_h264_cameras)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

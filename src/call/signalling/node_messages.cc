@@ -103,6 +103,7 @@ std::string FormatCall(const CallOverview& overview) {
       "call", {{"participant_count", overview.participant_count},
                {"active_speaker", active_speaker},
                {"recording", overview.is_recording},
+               {"camera_codec", overview.needs_h264_cameras ? json::value("h264") : json::value()},
                {"recording_fault",
                 overview.recording_fault ? json::value(GetName(*overview.recording_fault)) : nullptr},
                {"sources", ConvertToArray(overview.sources, ConvertSource)}});

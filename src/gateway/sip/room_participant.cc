@@ -30,7 +30,6 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
                {callbacks_.on_superseded, std::bind_front(&RoomParticipant::HandleEviction, this)}),
       camera_(EnterCall()),
       keyframe_timer_(context.scheduler, [this] { HandleKeyframeRequest(); }) {
-  session_.GetEgress().RefuseSubstitutes();
   if (composite_time) session_.GetEgress().AdvancePositions({{kCompositeSource, {0, *composite_time}}});
   session_.Start();
 }
@@ -111,7 +110,7 @@ bool RoomParticipant::SendFrame(int track_index, int /*layer_index*/, const Fram
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
   // A decoder that joins packets up to a marker bit may hold the start of the previous owner's last frame. A
   // delimiter ends that frame, which would otherwise corrupt the first keyframe.
-  if (composite_time_ && composite_epoch_ == Epoch{}) {
+  if (!std::exchange(has_sent_video_, true) && is_resumed_) {
     const Frame delimiter{
         .codec = Codec::kH264, .position = frame->position, .payload = {0, 0, 0, 1, 0x09, 0xf0}};
     connection_.SendFrame(track_index, std::make_shared<Frame>(delimiter), rtp_timestamp - 1, csrc);
@@ -122,6 +121,8 @@ bool RoomParticipant::SendFrame(int track_index, int /*layer_index*/, const Fram
     HandleFrameDropped();
     return false;
   }
+  // A camera that replaces the composite has its own timeline.
+  if (frame->participant_id != kCompositeSource.participant_id) return true;
   const std::optional<CaptureTime> previous_time =
       std::exchange(composite_time_, frame->position.capture_time);
   if (std::exchange(composite_epoch_, frame->epoch) != frame->epoch ||

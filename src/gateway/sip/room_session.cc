@@ -99,8 +99,9 @@ void RoomSession::ReportAdmission() {
     return ReplicateRecord();
   }
   if (media_.IsReceivingVideo() && !has_video_status) return;
+  // With another camera in the call, the room is forwarded the speaker until a slot frees.
   // While the control plane is unavailable, no node could do better, so the room gets audio until it returns.
-  if (has_video_status && decision_->mode == DeliveryMode::kRefuse &&
+  if (has_video_status && decision_->mode == DeliveryMode::kRefuse && !decision_->needs_h264_cameras &&
       decision_->reason == DeliveryReason::kEncoderBudgetExhausted) {
     SipMessage response = CreateRefusal(
         pending_invite_->request,

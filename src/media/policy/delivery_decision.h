@@ -58,6 +58,8 @@ struct DeliveryDecision {
   std::optional<DeliveryOption> option;  // Empty if no video is sent.
   // The rendition that the subscriber uses or waits for.
   std::optional<RenditionKey> demanded_rendition;
+  // The composite is refused, and the subscriber can be forwarded only H.264.
+  bool needs_h264_cameras = false;
 
   bool operator==(const DeliveryDecision&) const = default;
 };

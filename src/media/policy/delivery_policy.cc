@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/policy/delivery_options.h"
+#include "media/policy/substitute_selection.h"
 
 namespace ronde {
 namespace {
@@ -18,8 +19,9 @@ struct Candidate {
 
 class DeliveryPlanner {
  public:
-  DeliveryPlanner(const CallMedia& media, const SubscriberLink& link, ParticipantId viewer)
-      : media_(media), link_(link), viewer_(viewer) {}
+  DeliveryPlanner(std::span<const SubscriptionRequest> requests, const CallMedia& media,
+                  const SubscriberLink& link, ParticipantId viewer)
+      : requests_(requests), media_(media), link_(link), viewer_(viewer) {}
 
   // `budget` is what the cheapest options of the earlier requests leave.
   Candidate SelectMode(const SubscriptionRequest& request, DataRate budget, bool may_start) const {
@@ -31,7 +33,7 @@ class DeliveryPlanner {
     if (HasFittingOption(forward, budget)) return forward;
     if (!link_.supports_h264 && !link_.supports_vp8) return forward;
 
-    const bool is_supported = SupportsCodec(source->codec);
+    const bool is_supported = link_.SupportsCodec(source->codec);
     Candidate transcode{{request, DeliveryMode::kTranscode,
                          is_supported ? DeliveryReason::kNoLayerFits : DeliveryReason::kCodecUnsupported},
                         ListRenditionOptions(request, link_.supports_h264 ? Codec::kH264 : Codec::kVp8)};
@@ -51,18 +53,13 @@ class DeliveryPlanner {
     return !candidate.options.empty() && candidate.options.front().rate <= budget;
   }
 
-  bool SupportsCodec(Codec codec) const {
-    if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? link_.supports_vp9 : link_.supports_av1;
-    return codec == Codec::kH264 ? link_.supports_h264 : link_.supports_vp8;
-  }
-
   const RenditionStatus* FindRendition(const RenditionKey& key) const {
     const auto status = std::ranges::find(media_.renditions, key, &RenditionStatus::key);
     return status == media_.renditions.end() ? nullptr : &*status;
   }
 
   Candidate SelectForward(const SubscriptionRequest& request, const VideoSource& source) const {
-    if (!SupportsCodec(source.codec))
+    if (!link_.SupportsCodec(source.codec))
       return {{request, DeliveryMode::kPause, DeliveryReason::kCodecUnsupported}};
     Candidate candidate{{request, DeliveryMode::kForward, DeliveryReason::kLayerFits},
                         ListForwardOptions(source, request)};
@@ -87,21 +84,7 @@ class DeliveryPlanner {
               {},
               requested_option.rate};
     }
-    composite = SelectRendition(std::move(composite), budget, true);
-    if (composite.decision.mode == DeliveryMode::kTranscode &&
-        composite.options.back().height < requested_option.height)
-      composite.decision.reason = DeliveryReason::kBandwidthLimited;
-
-    const VideoSource* main_source = FindMainSource(media_.sources, viewer_);
-    if (composite.decision.mode == DeliveryMode::kRefuse && main_source != nullptr &&
-        link_.accepts_substitute) {
-      Candidate substitute = SelectForward(request, *main_source);
-      if (HasFittingOption(substitute, budget)) {
-        composite.decision.mode = DeliveryMode::kDowngrade;
-        composite.options = std::move(substitute.options);
-      }
-    }
-    return composite;
+    return SelectRendition(std::move(composite), budget, true);
   }
 
   // Reduces `candidate.options` to those of the best running rendition that fits, and demands the best
@@ -135,9 +118,20 @@ class DeliveryPlanner {
       if (decision.reason != DeliveryReason::kCodecUnsupported)
         decision.reason = DeliveryReason::kBandwidthLimited;
     }
+    if (decision.mode == DeliveryMode::kRefuse) AddSubstitute(candidate, budget);
     return candidate;
   }
 
+  void AddSubstitute(Candidate& refused, DataRate budget) const {
+    DeliveryDecision& decision = refused.decision;
+    refused.options =
+        ListSubstituteOptions(decision.request, requests_, media_.sources, link_, viewer_, budget);
+    if (!refused.options.empty()) decision.mode = DeliveryMode::kDowngrade;
+    decision.needs_h264_cameras =
+        decision.request.source == kCompositeSource && NeedsH264Cameras(media_.sources, link_, viewer_);
+  }
+
+  std::span<const SubscriptionRequest> requests_;
   const CallMedia& media_;
   const SubscriberLink& link_;
   ParticipantId viewer_;
@@ -167,7 +161,7 @@ std::vector<size_t> DistributeBudget(std::span<const Candidate> candidates, Data
 
 DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const CallMedia& media,
                           const SubscriberLink& link, ParticipantId viewer) {
-  const DeliveryPlanner planner(media, link, viewer);
+  const DeliveryPlanner planner(requests, media, link, viewer);
   std::vector<Candidate> candidates;
   DataRate budget = link.budget;
   for (const SubscriptionRequest& request : requests) {

@@ -16,8 +16,14 @@ struct SubscriberLink {
   bool supports_h264 = true;
   bool supports_vp9 = true;
   bool supports_av1 = true;
-  // Whether a forwarded camera may replace a refused composite.
-  bool accepts_substitute = true;
+  // The camera that stays the substitute of a refused rendition, although another participant has spoken
+  // since.
+  std::optional<SourceId> held_substitute;
+
+  bool SupportsCodec(Codec codec) const {
+    if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? supports_vp9 : supports_av1;
+    return codec == Codec::kH264 ? supports_h264 : supports_vp8;
+  }
 };
 
 // The video that a call offers.

@@ -19,6 +19,7 @@ class FrameSequencer {
   const StreamContext& GetContext() const { return context_; }
   // Ends that frame. Its `position` is the stamped capture time in generation zero.
   Frame CreateFrame(const FrameStamp& stamp, Bytes payload);
+  void SetCodec(Codec codec) { codec_ = codec; }
 
  private:
   Codec codec_;

@@ -27,6 +27,11 @@ Frame SyntheticVideoStream::GenerateFrame(FrameStamp stamp, bool force_keyframe)
       stamp, WriteSyntheticFrame(codec_, stamp, GenerateFrameSize(stamp), sequencer_.GetContext()));
 }
 
+void SyntheticVideoStream::SetCodec(Codec codec) {
+  codec_ = codec;
+  sequencer_.SetCodec(codec);
+}
+
 size_t SyntheticVideoStream::GenerateFrameSize(const FrameStamp& stamp) {
   if (stamp.is_keyframe) return kKeyframeSizeFactor * GetMeanFrameSize(format_.bitrate, format_.frame_rate);
   const double deviation = 2.0 * random_engine_() / std::minstd_rand::max() - 1;

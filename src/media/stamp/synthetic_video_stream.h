@@ -18,6 +18,8 @@ class SyntheticVideoStream {
   // The caller sets the fields of `stamp` from `source` to `tiles`; this sets the others. The first frame
   // is always a keyframe. In the result, `position` is the stamped capture time in generation zero.
   Frame GenerateFrame(FrameStamp stamp, bool force_keyframe);
+  // The next frame must be a keyframe.
+  void SetCodec(Codec codec);
 
  private:
   size_t GenerateFrameSize(const FrameStamp& stamp);

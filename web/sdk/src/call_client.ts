@@ -257,6 +257,8 @@ export class CallClient {
         this.resumeInfo = message;
         return;
       case "call":
+        media.setH264Requested(message.camera_codec === "h264");
+        return this.listener.onMessage(message);
       case "participants":
       case "data":
       case "muted":

@@ -98,6 +98,21 @@ export function selectVideoCodec(codec: VideoCodec): VideoCodec {
     : "vp8";
 }
 
+/** A VP8 camera also offers H.264, which the node requests while a room system has no composite. */
+export function listSendCodecs({ kind, codec }: LocalSource): Codec[] {
+  return kind === "camera" && codec === "vp8" ? [codec, "h264"] : [codec];
+}
+
+/** Selects one of the negotiated codecs. A browser without `RTCRtpEncodingParameters.codec` ignores it. */
+export function applyCodec(parameters: RTCRtpSendParameters, source: LocalSource, codec: Codec): void {
+  const entry = parameters.codecs.find((candidate) => isCodec(candidate, codec));
+  if (!entry) return;
+  parameters.encodings.forEach((encoding, index) => {
+    const layerCount = codec === "h264" ? 1 : (source.layers[index]?.temporal_layers ?? 1);
+    Object.assign(encoding, { codec: entry, scalabilityMode: `L1T${layerCount}` });
+  });
+}
+
 /** Offers one profile of each codec, which also keeps the offer small enough for a failover on a slow link. */
 export function preferCodecs(transceiver: RTCRtpTransceiver, codecs: Codec[]): void {
   const available = RTCRtpReceiver.getCapabilities(transceiver.receiver.track.kind)?.codecs ?? [];

@@ -1,6 +1,8 @@
 import { AudioBufferControl } from "./audio_buffer.js";
 import {
+  applyCodec,
   convertToEncodings,
+  listSendCodecs,
   type LocalSource,
   preferCodecs,
   RECEIVE_CODECS,
@@ -23,6 +25,7 @@ export class MediaConnection {
   private offerSdp = "";
   /** Of the sources, and then of the slots. */
   private mids: string[] = [];
+  private isH264Requested = false;
   private pendingUpdate = Promise.resolve();
 
   /** As they were declared. */
@@ -35,14 +38,14 @@ export class MediaConnection {
   ) {
     this.sources = sources.map((source) => ({ ...source }));
     for (const source of sources) {
-      const { kind, codec, track } = source;
+      const { kind, track } = source;
       const init: RTCRtpTransceiverInit = {
         direction: "sendonly",
         sendEncodings: convertToEncodings(source),
       };
       const mediaKind = kind === "microphone" ? "audio" : "video";
       const transceiver = this.peerConnection.addTransceiver(track ?? mediaKind, init);
-      preferCodecs(transceiver, [codec]);
+      preferCodecs(transceiver, listSendCodecs(source));
       this.transceivers.set(kind, transceiver);
     }
     for (let index = 0; index < AUDIO_SLOT_COUNT + videoSlotCount; ++index) {
@@ -95,6 +98,16 @@ export class MediaConnection {
     return this.updateParameters(kind, ({ encodings }) =>
       encodings.forEach((encoding, index) => (encoding.active = activeLayers[index] ?? false)),
     );
+  }
+
+  /** Changes the camera's codec without a negotiation. The call continues with the old one if that fails. */
+  setH264Requested(isRequested: boolean): void {
+    const camera = this.sources.find(({ kind }) => kind === "camera");
+    if (!camera || listSendCodecs(camera).length < 2 || this.isH264Requested === isRequested) return;
+    this.isH264Requested = isRequested;
+    this.updateParameters("camera", (parameters) =>
+      applyCodec(parameters, camera, isRequested ? "h264" : camera.codec),
+    ).catch((error: Error) => console.warn(`the camera's codec cannot change: ${error.message}`));
   }
 
   setDegradationPreference(degradationPreference: RTCDegradationPreference): Promise<void> {

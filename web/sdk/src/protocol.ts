@@ -83,6 +83,7 @@ export interface CallState {
   active_speaker: number | null;
   recording: boolean;
   recording_fault?: RecordingFault | null;
+  camera_codec?: "h264" | null;
   sources: { source: string }[];
 }
 

@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+
+#include "tools/checker/run_report.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
+
+namespace ronde::tools {
+namespace {
+
+// The other calls hold every slot outside the reserve from the start until 12 s.
+constexpr std::string_view kWorkload = R"(
+name = "test"
+duration_s = 18
+warmup_s = 2
+[cluster]
+nodes = 3
+encoder_slots = 1
+[[calls]]
+name = "hybrid"
+members = { browser = 2, room = 1 }
+start_s = [2, 2]
+join_spread_s = 0.5
+speaker_change_s = 3
+[[calls]]
+name = "other"
+count = 2
+members = { room = 1 }
+join_spread_s = 0
+length_s = [12, 12]
+)";
+
+TEST(ForwardedFallbackTest, RoomSeesSpeakerWithoutSlotAndThenComposite) {
+  const RunHistory history = *RunSimulation(*CreateRunPlan(*ParseWorkload(kWorkload, "test.toml", {})));
+  const RunReport report = CreateRunReport(history);
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  const auto room = std::ranges::find(history.plan.clients, ClientKind::kRoom, &PlannedClient::kind);
+  const ClientHistory& client = history.clients.at(room - history.plan.clients.begin());
+  const auto count_frames = [&](TimeDelta start, TimeDelta end, bool is_composite) {
+    return std::ranges::count_if(client.received_frames, [&](const ReceivedFrameRecord& frame) {
+      return frame.exit_time >= RunTime(start) && frame.exit_time < RunTime(end) &&
+             client.streams.at(frame.stream_index).rendition.has_value() == is_composite;
+    });
+  };
+  EXPECT_GE(count_frames(5s, 12s, false), 7 * 30 * 0.8);
+  EXPECT_GE(count_frames(16s, 18s, true), 55);
+}
+
+}  // namespace
+}  // namespace ronde::tools
