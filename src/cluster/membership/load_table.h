@@ -28,7 +28,7 @@ struct LoadChanges {
 class LoadTable {
  public:
   // The encoded changes of one reply, in bytes. A forwarded heartbeat reply then fits one datagram.
-  static constexpr size_t kMaxChangesSize = 1050;
+  static constexpr size_t kMaxChangesSize = 900;
 
   // `table_id` differs from that of every other table, those of earlier processes included.
   explicit LoadTable(uint64_t table_id) : table_id_(table_id) {}

@@ -16,6 +16,6 @@ enum class Lane : uint8_t {
 };
 
 inline constexpr size_t kMaxPeerMessageSize = 8 << 20;
-inline constexpr size_t kMaxUnreliableMessageSize = 1240;
+inline constexpr size_t kMaxUnreliableMessageSize = 1090;
 
 }  // namespace ronde

@@ -9,6 +9,8 @@ struct PeerCounters {
   uint64_t& bytes_sent = counters.GetCounter("peer_bytes_sent");
   uint64_t& packets_sent = counters.GetCounter("peer_packets_sent");
   uint64_t& retransmitted_bytes = counters.GetCounter("peer_retransmitted_bytes");
+  // One per link that starts, and one every 10 s on a path whose MTU is too small for full-size packets.
+  uint64_t& base_size_probes = counters.GetCounter("peer_base_size_probes");
   // Not acknowledged within their lifetime. They may have been delivered.
   uint64_t& expired_messages = counters.GetCounter("peer_expired_messages");
   uint64_t& oversized_messages = counters.GetCounter("peer_oversized_messages");

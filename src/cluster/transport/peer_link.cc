@@ -11,11 +11,11 @@ constexpr TimeDelta kMaxHandshakeInterval = 80ms;
 constexpr TimeDelta kUnreliableLifetime = 200ms;
 constexpr size_t kMaxUnreliableQueueLength = 256;
 constexpr size_t kMaxWaitingProbes = 8;
-constexpr size_t kMaxPacketsPerMessage =
-    std::min(DatagramSocket::kMaxSegmentCount, DatagramSocket::kMaxMessageSize / PeerLink::kMaxPacketSize);
+constexpr size_t kMaxPacketsPerMessage = std::min(
+    DatagramSocket::kMaxSegmentCount, DatagramSocket::kMaxMessageSize / PacketSizeSelector::kFullSize);
 // Fits a routing record of another link.
 constexpr size_t kMaxDetourPacketSize =
-    PeerLink::kMaxPacketSize - PeerSession::kMaxOverhead - kRoutingRecordHeaderSize;
+    PacketSizeSelector::kBaseSize - PeerSession::kMaxOverhead - kRoutingRecordHeaderSize;
 static_assert(kMaxUnreliableMessageSize + 3 + PeerSession::kMaxOverhead <= kMaxDetourPacketSize);
 
 std::array<LaneReceiver, kReliableLaneCount> CreateReceivers() {
@@ -48,7 +48,7 @@ void PeerLink::SendRoutingRecord(const RoutingRecord& record) {
   last_activity_time_ = context_.scheduler.GetNow();
   // Another link may be flushing the shared payload buffer.
   Bytes payload;
-  const size_t payload_size = kMaxPacketSize - session_.GetOverhead();
+  const size_t payload_size = PacketSizeSelector::kFullSize - session_.GetOverhead();
   if (kRoutingRecordHeaderSize + record.packet.size() > payload_size) return;
   if (session_.IsEstablished()) {
     RecordWriter(payload, payload_size).WriteRouting(record);
@@ -88,7 +88,13 @@ bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& out
     } else if (const auto* ack = std::get_if<AckRecord>(&record)) {
       HandleAck(*ack);
     } else if (const auto* routing = std::get_if<RoutingRecord>(&record)) {
-      routing_record = *routing;
+      if (routing->operation == RoutingRecord::Operation::kSizeProbe) {
+        SendRoutingRecord({RoutingRecord::Operation::kSizeProbeReply, RoutingRecord::Hop::kDirect});
+      } else if (routing->operation == RoutingRecord::Operation::kSizeProbeReply) {
+        packet_size_.HandleProbeReply();
+      } else {
+        routing_record = *routing;
+      }
     } else if (const auto* unreliable = std::get_if<UnreliableRecord>(&record)) {
       output.push_back({Lane::kUnreliable, unreliable->message});
     } else {
@@ -119,6 +125,15 @@ void PeerLink::SendProbes(Timestamp now) {
   }
 }
 
+void PeerLink::SendSizeProbe() {
+  static constexpr std::array<uint8_t, PacketSizeSelector::kFullSize> kPadding{};
+  SendRoutingRecord({RoutingRecord::Operation::kSizeProbe,
+                     RoutingRecord::Hop::kDirect,
+                     {},
+                     ByteView(kPadding).subspan(session_.GetOverhead() + kRoutingRecordHeaderSize)});
+  if (packet_size_.GetPacketSize() < PacketSizeSelector::kFullSize) ++context_.counters.base_size_probes;
+}
+
 void PeerLink::SendThroughDetour(ByteView payloads, size_t payload_size) {
   std::array<uint8_t, kMaxDetourPacketSize> buffer{};
   do {
@@ -140,8 +155,10 @@ void PeerLink::Flush() {
 
   SendProbes(now);
   const bool has_detour = path_.GetDetour().has_value();
-  const size_t payload_size = (has_detour ? kMaxDetourPacketSize : kMaxPacketSize) - session_.GetOverhead();
+  const size_t payload_size =
+      (has_detour ? kMaxDetourPacketSize : packet_size_.GetPacketSize()) - session_.GetOverhead();
   RecordWriter writer(context_.payload_buffer, payload_size);
+  const uint64_t retransmitted_bytes = context_.counters.retransmitted_bytes;
   bool needs_handshake = session_.IsReplyRequested();
   if (session_.IsEstablished()) {
     for (const UnreliableMessage& message : unreliable_messages_) writer.WriteUnreliable(*message.bytes);
@@ -157,12 +174,18 @@ void PeerLink::Flush() {
     has_detour ? SendThroughDetour(context_.payload_buffer, payload_size)
                : SendPayloads(context_.payload_buffer, payload_size);
   }
+  const bool has_large_packets =
+      !has_detour && context_.payload_buffer.size() + session_.GetOverhead() > PacketSizeSelector::kBaseSize;
+  if (has_large_packets &&
+      packet_size_.PollProbe(context_.counters.retransmitted_bytes > retransmitted_bytes, now))
+    SendSizeProbe();
   session_.ClearReplyRequest();
   ScheduleFlush();
 }
 
 void PeerLink::SendPayloads(ByteView payloads, size_t payload_size) {
   const size_t overhead = session_.GetOverhead();
+  const size_t max_packet_size = payload_size + overhead;
   const size_t ip_overhead = address_.IsIpv4() ? 28 : 48;
   do {
     const size_t packet_count =
@@ -170,9 +193,9 @@ void PeerLink::SendPayloads(ByteView payloads, size_t payload_size) {
     const size_t message_size =
         std::min(payloads.size(), packet_count * payload_size) + packet_count * overhead;
     MutableByteView output =
-        context_.socket.QueueMessage(address_, message_size, std::min(message_size, kMaxPacketSize));
+        context_.socket.QueueMessage(address_, message_size, std::min(message_size, max_packet_size));
     while (!output.empty()) {
-      const size_t packet_size = std::min(output.size(), kMaxPacketSize);
+      const size_t packet_size = std::min(output.size(), max_packet_size);
       session_.SealPacket(payloads.first(packet_size - overhead), output.first(packet_size));
       payloads = payloads.subspan(packet_size - overhead);
       output = output.subspan(packet_size);

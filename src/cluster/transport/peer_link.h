@@ -6,6 +6,7 @@
 #include "base/io/timer.h"
 #include "cluster/transport/lane_receiver.h"
 #include "cluster/transport/lane_sender.h"
+#include "cluster/transport/packet_size_selector.h"
 #include "cluster/transport/path_selector.h"
 #include "cluster/transport/peer_session.h"
 
@@ -33,8 +34,6 @@ struct PeerContext {
 // of input, so all messages of one event loop iteration share datagrams and one GSO message.
 class PeerLink {
  public:
-  static constexpr size_t kMaxPacketSize = 1400;
-
   PeerLink(PeerContext& context, const SocketAddress& address);
 
   // Returns false if the lane's queue is full.
@@ -60,6 +59,7 @@ class PeerLink {
   void HandleAck(const AckRecord& ack);
   void Flush();
   void SendProbes(Timestamp now);
+  void SendSizeProbe();
   void SendThroughDetour(ByteView payloads, size_t payload_size);
   void SendPayloads(ByteView payloads, size_t payload_size);
   void ScheduleFlush();
@@ -71,6 +71,7 @@ class PeerLink {
   std::array<LaneReceiver, kReliableLaneCount> receivers_;
   std::array<uint64_t, kReliableLaneCount> last_ack_offsets_{};
   PathSelector path_;
+  PacketSizeSelector packet_size_;
   std::vector<RoutingRecord> waiting_probes_;
   std::vector<UnreliableMessage> unreliable_messages_;
   Timestamp handshake_time_ = Timestamp::min();

@@ -65,6 +65,32 @@ struct Link {
   Endpoint receiver{world};
 };
 
+TEST(PeerTransportTest, FollowsPathMtuWithoutIcmp) {
+  Link link;
+  size_t max_size = PacketSizeSelector::kBaseSize;
+  size_t largest_size = 0;
+  link.world.GetNetwork().SetDatagramFilter(
+      [&](const SocketAddress&, const SocketAddress&, ByteView datagram) {
+        if (datagram.size() <= max_size) largest_size = std::max(largest_size, datagram.size());
+        return datagram.size() <= max_size;
+      });
+  // Returns how many of 600 frames at 30 frames/s are lost.
+  const auto count_lost_frames = [&] {
+    link.receiver.received.clear();
+    for (uint32_t index = 0; index < 600; ++index) {
+      link.sender.SendMessage(link.receiver, Lane::kRealtime, index, 5000);
+      link.world.RunFor(33ms);
+    }
+    return 600 - link.receiver.received[Lane::kRealtime].size();
+  };
+  EXPECT_EQ(count_lost_frames(), 0);
+  max_size = 1500;
+  EXPECT_EQ(count_lost_frames(), 0);
+  EXPECT_EQ(largest_size, PacketSizeSelector::kFullSize);
+  max_size = 1392;
+  EXPECT_LE(count_lost_frames(), 12);
+}
+
 TEST(PeerTransportTest, LimitsWhatItForwardsAsDetour) {
   Link link;
   Endpoint detour(link.world);

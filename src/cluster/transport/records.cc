@@ -39,7 +39,7 @@ std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord
     std::ranges::copy(reader.ReadBytes(record.address.ip.size()), record.address.ip.begin());
     record.address.port = reader.ReadInteger<uint16_t>();
     record.packet = reader.ReadBytes(reader.ReadInteger<uint16_t>());
-    if (reader.HasFailed() || record.operation > RoutingRecord::Operation::kPacket ||
+    if (reader.HasFailed() || record.operation > RoutingRecord::Operation::kSizeProbeReply ||
         record.hop > RoutingRecord::Hop::kFromDetour)
       return kMalformed;
     return record;

@@ -62,13 +62,13 @@ struct UnreliableRecord {
 
 // Always travels on a direct path, alone in its packet.
 struct RoutingRecord {
-  enum class Operation : uint8_t { kProbe, kProbeReply, kPacket };
+  enum class Operation : uint8_t { kProbe, kProbeReply, kPacket, kSizeProbe, kSizeProbeReply };
   enum class Hop : uint8_t { kDirect, kToDetour, kFromDetour };
 
   Operation operation{};
   Hop hop{};
   SocketAddress address;  // The destination for kToDetour, the source for kFromDetour.
-  ByteView packet;        // For kPacket: sealed by the source for the destination.
+  ByteView packet;        // For kPacket: sealed by the source for the destination. Padding for kSizeProbe.
 };
 
 struct EndOfPacket {
