@@ -45,5 +45,37 @@ TEST(ForwardedFallbackTest, RoomSeesSpeakerWithoutSlotAndThenComposite) {
   EXPECT_GE(count_frames(16s, 18s, true), 55);
 }
 
+// A zone's renditions outnumber the free slots, and its recordings alone do not.
+TEST(ForwardedFallbackTest, RecordingsTakeFreeSlotsFirstAfterZoneLoss) {
+  const Result<Workload> workload = ParseWorkload(R"(
+name = "test"
+duration_s = 9
+warmup_s = 2
+expect = [{ figure = "recording.max_gap_ms", max = 3000 }, { figure = "encoder.downgraded", min = 1 }]
+[cluster]
+nodes = 6
+encoder_slots = 3
+[[calls]]
+name = "recorded"
+count = 4
+members = { phone = 1 }
+recorded_share = 1.0
+join_spread_s = 0
+[[calls]]
+name = "rooms"
+count = 10
+members = { phone = 1, room = 1 }
+senders = { phone = 1 }
+join_spread_s = 0.5
+[[events]]
+at_s = 4
+action = "kill_node"
+target = "zone"
+)",
+                                                  "test.toml", {});
+  const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*workload)));
+  EXPECT_TRUE(report.is_successful) << report.summary;
+}
+
 }  // namespace
 }  // namespace ronde::tools

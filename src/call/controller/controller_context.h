@@ -8,6 +8,7 @@
 namespace ronde {
 
 class CallHistory;
+class SlotShortage;
 
 // The services of one incarnation that controllers use. They outlive them.
 struct ControllerContext {
@@ -15,7 +16,8 @@ struct ControllerContext {
   Messenger& messenger;
   Membership& membership;
   Counters& counters;
-  CallHistory* history = nullptr;  // Without it, no timeline is kept.
+  CallHistory* history = nullptr;               // Without it, no timeline is kept.
+  const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
 };
 
 }  // namespace ronde

@@ -13,11 +13,13 @@ constexpr TimeDelta kMaintenanceInterval = 250ms;
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
                                      MetadataStore& metadata_store, CallObserver* observer)
-    : context_(context),
+    : slot_shortage_(context.scheduler, context.membership),
+      context_(context),
       recording_service_(recording_service),
       observer_(observer),
       settings_store_(context_, metadata_store),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
+  context_.slot_shortage = &slot_shortage_;
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
       [this](const MessageSender& sender, EdgeReport report, const auto& responder) {

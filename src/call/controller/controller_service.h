@@ -7,6 +7,7 @@
 #include "call/controller/call_placer.h"
 #include "call/controller/edge_coverage.h"
 #include "call/controller/recording_supervisors.h"
+#include "call/controller/slot_shortage.h"
 
 namespace ronde {
 
@@ -34,7 +35,8 @@ class ControllerService {
   void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
 
-  const ControllerContext context_;
+  SlotShortage slot_shortage_;
+  ControllerContext context_;
   RecordingService& recording_service_;
   CallObserver* const observer_;
   SettingsStore settings_store_;

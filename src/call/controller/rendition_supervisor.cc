@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "call/controller/slot_shortage.h"
 #include "media/policy/placement.h"
 
 namespace ronde {
@@ -17,6 +18,8 @@ constexpr TimeDelta kHandoverTimeout = 4s;
 // With the age of the load figures, this bounds the time until a freed slot serves a waiting request.
 constexpr TimeDelta kRefusalRetryInterval = 400ms;
 constexpr TimeDelta kErrorRetryInterval = 50ms;
+// Once recordings have taken every slot, the others are refused without further delay.
+constexpr TimeDelta kReservationPollInterval = 100ms;
 // Bounds the requests of one placement when many controllers compete for the last slots.
 constexpr size_t kMaxCandidates = 8;
 
@@ -137,6 +140,9 @@ void RenditionSupervisor::PlaceRendition() {
   const bool is_admitted = IsAdmitted(priority, nodes);
   free_slot_time_ = is_admitted ? free_slot_time_.value_or(now) : std::optional<Timestamp>();
   if (!is_admitted || IsYieldingFreeSlots()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  const Timestamp reservation_end_time = context_.slot_shortage->GetReservationEndTime();
+  if (!specification_->recording_id && now < reservation_end_time)
+    return timer_.StartAt(std::min(reservation_end_time, now + kReservationPollInterval));
   free_slot_time_.reset();
   candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
   std::ranges::stable_partition(candidates_,
