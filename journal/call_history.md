@@ -23,7 +23,10 @@ The packet path gains three stores and a comparison per sent frame. Loss and rou
 reads every 2 s, so no message is added between threads. One video frame in 31 carries its arrival time, for the histogram of the forwarding delay.
 
 **Receiver reports hid the loss.** With 20% loss for 10 of 15 s towards a room, they said 0.2%: without RTX, a retransmitted packet counts as
-received. The loss is now the larger of the reports' and the share of packets that NACKs requested.
+received. The loss is now the larger of the reports' and the share of packets that the client's NACKs requested.
+
+Counting the node's own NACKs for the uplink then showed 44 to 77% loss from Chromium on loopback. They include guesses at a lost tail, so they
+are left out, and the uplink loss of a room without RTX is that after repair.
 
 A freeze is measured where frames leave the node. One that only the downlink causes shows as loss and keyframe requests instead.
 

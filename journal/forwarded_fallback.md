@@ -29,7 +29,11 @@ The guess was that H.264 sources would make a composite clearly more expensive. 
 ## What is forwarded
 
 A room gets the most recent speaker whose layer fits its level, frame rate and link, and is Baseline profile. It changes at most every 2 s. A room
-that dials in without a slot is answered if the call has another camera, and refused with 486 as before if it has none.
+that dials in without a slot is answered if the call has another camera, and refused with 486 as before otherwise.
+
+**Packetization mode 0 failed silently.** With baresip, the node reported a downgrade and the room decoded nothing: that account offered only mode 0,
+and a browser's NAL units do not fit one packet. Such a room is now refused explicitly. Asking browsers for mode 0 was not tried: it rules out
+their hardware encoders, for everyone in the call.
 
 A phone's screen share is replaced by the speaker's smallest layer. A camera is never replaced by another person's: the page would show the wrong
 face under a name.
@@ -38,7 +42,7 @@ face under a name.
 
 Failovers were ordered by delays of 8 to 84 ms. That fails when a recording's senders were on the lost nodes: its controller asks only after they
 have resumed. On 15 simulated nodes with 6 slots, 27 recordings and 48 rooms, a zone loss left 10 free slots for at most 8 recordings, and in one
-of three seeds a room took a recording's slot: a gap of 9.3 s, until the run ended.
+of three seeds a room took a recording's slot: a gap of 9.3 s, until the run ended. With the change below, its longest gap is 1.9 s.
 
 While the revoked nodes had more renditions than there are free slots, only recordings are now placed for 900 ms. A failure that the reserve covers
 is not delayed. The wait for a freed slot, which already favoured recordings among displaced renditions, now applies to new ones too.

@@ -20,12 +20,13 @@ export class BaresipRoom {
   #socket;
   #responseHandlers = [];
 
-  /** `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest. */
+  /** `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest.
+   * Without `offersAllVideoCodecs`, it offers only H.264 packetization mode 0. */
   static async dial(
     site,
     nodeId,
     color,
-    { transport = "udp", audioCodec, usesPin, usesSrtp, certificateFile },
+    { transport = "udp", audioCodec, usesPin, usesSrtp, offersAllVideoCodecs, certificateFile },
   ) {
     const room = new BaresipRoom();
     room.directory = join(site.cluster.directory, color);
@@ -38,7 +39,7 @@ export class BaresipRoom {
     room.#writeConfiguration(color, certificateFile);
     writeFileSync(
       join(room.directory, "accounts"),
-      `"Room ${color}" <sip:${color}@${SITE_IP}:${room.#port}>;regint=0;video_codecs=H264;audio_codecs=${audioCodec}` +
+      `"Room ${color}" <sip:${color}@${SITE_IP}:${room.#port}>;regint=0${offersAllVideoCodecs ? "" : ";video_codecs=H264"};audio_codecs=${audioCodec}` +
         `${usesPin ? "" : `;auth_user=${username};auth_pass=${password}`}${usesSrtp ? ";mediaenc=srtp-mand" : ""}\n`,
     );
     room.#process = spawn("baresip", ["-4", "-f", room.directory], {

@@ -41,11 +41,13 @@ test("without encoder slots, a room is forwarded the speaker as H.264 until a sl
   await yellow.page.click("#microphone");
   assert.deepEqual(await listSentCodecs(blue), ["video/VP8"]);
 
-  const room = await BaresipRoom.dial(site, 2, "red", { audioCodec: "PCMU" });
+  const room = await BaresipRoom.dial(site, 2, "red", { audioCodec: "PCMU", offersAllVideoCodecs: true });
   await waitForColors(room, ["blue"]);
   assert.deepEqual(await listSentCodecs(blue), ["video/H264"]);
   await waitForColors(yellow, ["blue", "red"]);
-  assert.match(site.cluster.runCommand("call", "explain", "demo"), /downgrade +encoder_budget_exhausted/);
+  const explanation = site.cluster.runCommand("call", "explain", "demo");
+  assert.match(explanation, /downgrade +encoder_budget_exhausted/);
+  assert.doesNotMatch(explanation, /uplink loss [1-9]\d/);
 
   await blue.page.click("#microphone");
   await yellow.page.click("#microphone");

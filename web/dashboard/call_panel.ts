@@ -90,7 +90,7 @@ function createQualityRows({ identity, node_id, ended_at_us: endUs, quality }: C
       identity,
       formatLoss(quality.downlink_loss),
       formatLoss(quality.uplink_loss),
-      `${formatNumber(quality.max_round_trip_ms)} ms`,
+      quality.max_round_trip_ms === null ? "–" : `${formatNumber(quality.max_round_trip_ms)} ms`,
       freezeCount === 0 ? "0" : createBadge(`${freezeCount}, ${formatNumber(freezeMs / 1000)} s`, "warning"),
       `${formatNumber(quality.sent_video_kbps)} / ${formatNumber(quality.received_kbps)}`,
       `${node_id}`,

@@ -39,7 +39,7 @@ function createFigures(cluster: Cluster): HTMLElement[] {
     createFigure(
       "Degraded recordings",
       formatNumber(load.degraded_recording_count),
-      'lack a copy; the filter "Degraded" lists them',
+      "lack a copy; see Recordings",
       load.degraded_recording_count > 0 ? "warning" : "neutral",
     ),
   ];

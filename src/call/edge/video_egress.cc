@@ -81,6 +81,8 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
     slots_.emplace_back(context, client_, index);
     link_.supports_vp8 &= HasCodec(tracks[index], Codec::kVp8);
     link_.supports_h264 &= HasCodec(tracks[index], Codec::kH264);
+    link_.supports_fragments &=
+        tracks[index].formats.empty() || !tracks[index].formats.front().is_single_unit_mode;
     link_.supports_vp9 &= HasCodec(tracks[index], Codec::kVp9);
     link_.supports_av1 &= HasCodec(tracks[index], Codec::kAv1);
   }

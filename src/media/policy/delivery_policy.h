@@ -14,6 +14,8 @@ struct SubscriberLink {
   bool is_budget_measured = true;
   bool supports_vp8 = true;
   bool supports_h264 = true;
+  // False for H.264 packetization mode 0, which cannot carry the large NAL units of a camera.
+  bool supports_fragments = true;
   bool supports_vp9 = true;
   bool supports_av1 = true;
   // The camera that stays the substitute of a refused rendition, although another participant has spoken

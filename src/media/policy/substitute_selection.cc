@@ -33,7 +33,7 @@ std::vector<DeliveryOption> ListSubstituteOptions(const SubscriptionRequest& req
                                                   std::span<const VideoSource> sources,
                                                   const SubscriberLink& link, ParticipantId viewer,
                                                   DataRate budget) {
-  if (request.source.kind == SourceKind::kCamera) return {};
+  if (request.source.kind == SourceKind::kCamera || !link.supports_fragments) return {};
   SubscriptionRequest camera_request = request;
   if (request.source.kind == SourceKind::kScreen) camera_request.height = kSmallLayerHeight;
   std::vector<DeliveryOption> selected;
@@ -48,9 +48,9 @@ std::vector<DeliveryOption> ListSubstituteOptions(const SubscriptionRequest& req
 
 bool NeedsH264Cameras(std::span<const VideoSource> sources, const SubscriberLink& link,
                       ParticipantId viewer) {
-  return !link.supports_vp8 && std::ranges::any_of(sources, [&](const VideoSource& source) {
-    return IsOtherCamera(source, viewer);
-  });
+  return !link.supports_vp8 && link.supports_fragments &&
+         std::ranges::any_of(sources,
+                             [&](const VideoSource& source) { return IsOtherCamera(source, viewer); });
 }
 
 }  // namespace ronde

@@ -41,11 +41,15 @@ TEST_F(SubstituteSelectionTest, RoomGetsMostRecentSpeakerThatSendsH264) {
   EXPECT_EQ(DecideWithoutSlots({composite}, 4000).option.value().source, sources[1].id);
 }
 
-TEST_F(SubstituteSelectionTest, RoomGetsNothingBeyondItsLevelOrProfile) {
+TEST_F(SubstituteSelectionTest, RoomGetsNothingBeyondItsLevelProfileOrPacketizationMode) {
   link.supports_vp8 = false;
   sources = {CreateRoomCamera(1)};
   EXPECT_EQ(DecideWithoutSlots({composite}, 4000).mode, DeliveryMode::kDowngrade);
   EXPECT_EQ(DecideWithoutSlots({{kCompositeSource, 360, 30, true}}, 4000).mode, DeliveryMode::kRefuse);
+  link.supports_fragments = false;
+  EXPECT_EQ(DecideWithoutSlots({composite}, 4000).mode, DeliveryMode::kRefuse);
+  EXPECT_FALSE(DecideWithoutSlots({composite}, 4000).needs_h264_cameras);
+  link.supports_fragments = true;
   sources[0].exceeds_baseline_profile = true;
   EXPECT_EQ(DecideWithoutSlots({composite}, 4000).mode, DeliveryMode::kRefuse);
 }

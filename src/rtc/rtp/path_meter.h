@@ -27,8 +27,8 @@ class PathMeter {
  public:
   void AddPeerReports(std::span<const ReportBlock> blocks) { sent_.AddBlocks(blocks); }
   void AddOwnReports(std::span<const ReportBlock> blocks) { received_.AddBlocks(blocks); }
+  // The session's own NACKs are no measure, since they include guesses at a lost tail.
   void AddPeerNack(const Nack& nack) { sent_.AddNack(nack); }
-  void AddOwnNack(const Nack& nack) { received_.AddNack(nack); }
   void SetRoundTrip(TimeDelta round_trip) { round_trip_.store(round_trip, std::memory_order_relaxed); }
   PathStatistics GetStatistics() const;
 

@@ -55,7 +55,6 @@ void RtcpWriter::AddReportBlocks(std::span<const ReportBlock> blocks) {
 
 void RtcpWriter::AddNack(const Nack& nack) {
   if (!is_nack_enabled_) return;
-  if (path_meter_ != nullptr) path_meter_->AddOwnNack(nack);
   auto next = nack.sequence_numbers.begin();
   const auto end = nack.sequence_numbers.end();
   while (next != end) {

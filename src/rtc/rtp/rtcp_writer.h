@@ -3,7 +3,6 @@
 #include <string>
 
 #include "rtc/rtp/packet_sink.h"
-#include "rtc/rtp/path_meter.h"
 #include "rtc/rtp/rtcp_messages.h"
 #include "rtc/rtp/transport_feedback.h"
 
@@ -26,8 +25,6 @@ class RtcpWriter {
   void AddTmmbn(const BitrateLimit& limit);
   void AddTransportFeedback(uint32_t media_ssrc, const TransportFeedback& feedback);
 
-  // `meter` must outlive this object.
-  void SetPathMeter(PathMeter& meter) { path_meter_ = &meter; }
   // Makes `AddNack` do nothing.
   void DisableNack() { is_nack_enabled_ = false; }
 
@@ -42,7 +39,6 @@ class RtcpWriter {
 
   uint32_t local_ssrc_;
   bool is_reduced_size_;
-  PathMeter* path_meter_ = nullptr;
   bool is_nack_enabled_ = true;
   uint8_t next_fir_sequence_number_ = 0;
   PacketSink& sink_;

@@ -60,7 +60,6 @@ class RtpSession::Implementation {
         receiver(parameters, options, callbacks, round_trip, counters),
         sender(parameters, options, callbacks, rtcp_writer, sink, counters) {
     if (!parameters.sends_nack) rtcp_writer.DisableNack();
-    rtcp_writer.SetPathMeter(path_meter);
   }
 
   void StartReports(Timestamp now) {
