@@ -168,7 +168,8 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     if (!stored) co_return stored;
     const bool was_active = !stored->record.stop_time && !IsArchivePage(recording_id);
     const auto meeting_state = GetMeetingState(stored->record);
-    const Result<Change> change = mutation(stored->record);
+    RecordingRecord record = stored->record;
+    const Result<Change> change = mutation(record);
     if (!change) co_return change.GetError();
     if (*change == Change::kNone) {
       // The repeat of a write whose outcome was unknown conflicts with that write.
@@ -176,6 +177,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
       co_return stored;
     }
     has_sent_write = true;
+    stored->record = std::move(record);
     stored->record.UpdateStorageNodes();
 
     const CallId call_id = *ParseCallId(recording_id);

@@ -15,7 +15,9 @@ bool MergeLedger(const Ledger& copy, Ledger& ledger) {
     ledger = copy;
     return true;
   }
-  if (copy.epoch != ledger.epoch) return false;
+  // A ledger without a writer describes only some files, and knows nothing of the end.
+  if (copy.epoch != ledger.epoch || (copy.writer == NodeIdentity() && ledger.writer != copy.writer))
+    return false;
   const bool is_longer = copy.GetSealedCount() > ledger.GetSealedCount();
   const bool is_closed_later =
       copy.IsFinal() && !ledger.IsFinal() && copy.GetSealedCount() >= ledger.GetSealedCount();
@@ -66,7 +68,7 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
 
 bool AddStoredSegments(const LedgerId& ledger_id, uint32_t end_index, NodeId node_id,
                        RecordingRecord& record) {
-  if (record.deletion_time || record.AreReplicasDropped()) return false;
+  if (end_index == 0 || record.deletion_time || record.AreReplicasDropped()) return false;
   if (record.ledgers.size() <= ledger_id.number)
     record.ledgers.resize(ledger_id.number + 1,
                           {.state = LedgerState::kRecovered, .open_time = record.start_time});

@@ -44,7 +44,6 @@ Task<Result<StoredRecording>> InsertLostRecord(RecordingContext& context, Stored
 
 Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, RecordingId recording_id,
                                             std::optional<RecordCopy> copy) {
-  if (copy && copy->record.deletion_time && !copy->record.upload) co_return CreateNotFoundError(recording_id);
   const Result<bool> was_purged = co_await WasPurged(context, recording_id);
   if (!was_purged) co_return was_purged.GetError();
   if (*was_purged) co_return CreateNotFoundError(recording_id);
@@ -91,14 +90,16 @@ Task<Result<StoredRecording>> ReconcileWithLocalFiles(RecordingContext& context,
   const Result<std::map<LedgerId, uint32_t>> end_indexes =
       co_await FindLocalEnds(context, files, stored->record);
   if (!end_indexes) co_return end_indexes.GetError();
+  bool has_changed = false;
   const RecordingCatalog::Mutation merge_files = [&](RecordingRecord& record) -> Result<Change> {
-    bool has_changed = *copy && MergeRecord((*copy)->record, record);
+    has_changed = *copy && MergeRecord((*copy)->record, record);
     for (const auto& [ledger_id, end_index] : *end_indexes)
       has_changed |= AddStoredSegments(ledger_id, end_index, context.GetSelfId(), record);
     return has_changed ? Change::kWrite : Change::kNone;
   };
-  if (*merge_files(stored->record) == Change::kWrite)
+  if (RecordingRecord merged = stored->record; *merge_files(merged) == Change::kWrite)
     stored = co_await context.catalog.UpdateRecording(files.recording_id, merge_files);
+  if (stored && has_changed) context.counters.Increment("recording_records_merged");
   // A full disk must not prevent the repair. The next check writes the copy.
   if (stored) std::ignore = co_await files.record_files.SaveCopy(stored->id, stored->record);
   co_return stored;

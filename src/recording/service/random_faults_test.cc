@@ -53,6 +53,8 @@ class RandomFaultRun {
     }
     EXPECT_GE(segment_count, cluster_.GetCounter("recording_segments_saved"));
     EXPECT_GT(segment_count, 0);
+    // Only a restored metadata store can lack what a disk knows.
+    EXPECT_EQ(cluster_.GetCounter("recording_records_merged"), 0);
   }
 
  private:

@@ -1,3 +1,4 @@
+#include "recording/model/messages.h"
 #include "recording/service/recording_fault_test_support.h"
 #include "recording/store/ledger_files.h"
 
@@ -280,6 +281,20 @@ TEST_F(StorageFaultTest, RestoresRecordOfFilesWithoutCopyOfIt) {
   cluster.ExpectThreeCopies(reader, id);
   ASSERT_TRUE(cluster.CallService<std::monostate>(reader, &RecordingService::DeleteRecording, id));
   world.RunFor(1s);
+  EXPECT_EQ(CountStoredCopies(0), 0);
+}
+
+TEST_F(StorageFaultTest, ReplicaThatMissedDeletionDoesNotRestoreRecording) {
+  StopAndCheckRecording();
+  world.RunFor(1s);
+  cluster.CrashNode(replicas[0]);
+  ASSERT_TRUE(cluster.CallService<std::monostate>(reader, &RecordingService::DeleteRecording, id));
+  world.RunFor(1s);
+  EraseRecordKey();
+  cluster.GetNode(reader).messenger->Send(NodeId(replicas[1]), CheckRecordingMessage{id});
+  world.RunFor(1s);
+  cluster.RestartNode(replicas[0]);
+  world.RunFor(5s);
   EXPECT_EQ(CountStoredCopies(0), 0);
 }
 
