@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/serializable.h"
+#include "base/units.h"
 
 namespace ronde {
 
@@ -32,8 +33,11 @@ std::string_view GetName(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
   std::string message;
+  // Positive if the operation was refused for load, had no effect, and should not be repeated any sooner.
+  TimeDelta retry_after{};
 
-  RONDE_SERIALIZE(code, message)
+  int64_t GetRetrySeconds() const { return std::chrono::ceil<std::chrono::seconds>(retry_after).count(); }
+  RONDE_SERIALIZE(code, message, retry_after)
 };
 
 // A value or the error that prevented it. Accessing the absent alternative aborts.

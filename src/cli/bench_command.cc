@@ -78,7 +78,13 @@ void AddExternalClusterOptions(CLI::App& bench, ExternalClusterArguments& argume
       ->needs(server);
   bench.add_option("--etcd-tls-directory", options.etcd_tls_directory, "Client certificates for that etcd")
       ->needs("--etcd");
-  bench.add_flag("--etcd-tls", options.enable_etcd_tls, "Give the local cluster's etcd mutual TLS")
+  bench
+      .add_flag("--etcd-tls,!--no-etcd-tls", options.enable_etcd_tls,
+                "Give the local cluster's etcd mutual TLS (default)")
+      ->excludes(server);
+  bench
+      .add_flag("!--no-overload-control", options.enable_overload_control,
+                "Let the local cluster's nodes admit every client, and shed nothing")
       ->excludes(server);
   AddGeneratorOptions(bench, options);
 }

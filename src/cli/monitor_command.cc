@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/proxy_thread.h"
 #include "cluster/membership/monitor.h"
+#include "platform/async_log.h"
 #include "platform/etcd_store.h"
 #include "platform/json_log_formatter.h"
 #include "platform/signals.h"
@@ -21,6 +22,7 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   EventLoop loop;
   Counters counters;
+  const AsyncLog async_log(loop, counters);
   const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
   const auto socket = CreateUdpSocket(loop, counters, config->address, {.enable_gro = true});
   if (!socket) return socket.GetError();

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/io/timer.h"
 #include "base/serialization.h"
@@ -8,6 +9,8 @@
 #include "cli/sip_listeners.h"
 #include "cli/web_files.h"
 #include "cluster/membership/membership.h"
+#include "platform/async_log.h"
+#include "platform/core_count.h"
 #include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
 #include "platform/etcd_store.h"
@@ -16,6 +19,7 @@
 #include "platform/http_server.h"
 #include "platform/json_log_formatter.h"
 #include "platform/process_meter.h"
+#include "platform/resource_meter.h"
 #include "platform/signals.h"
 #include "platform/thread_cpu_burner.h"
 #include "platform/thread_worker_pool.h"
@@ -36,7 +40,7 @@ constexpr TimeDelta kLeaveTimeout = 2s;
 constexpr int kDecommissionedExitCode = 4;
 
 int GetEncoderThreadCount(int encoder_slots) {
-  return std::max(1, std::min(encoder_slots, static_cast<int>(std::thread::hardware_concurrency())));
+  return std::max(1, std::min(encoder_slots, static_cast<int>(std::ceil(CountAvailableCores()))));
 }
 
 Result<int> ServeUntilSignal(EventLoop& loop, const NodeProcessConfig& config, Node& node) {
@@ -112,6 +116,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   ProcessMeter process_meter;
   EventLoop loop;
   Counters counters;
+  const AsyncLog async_log(loop, counters);
   const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
   const auto fault_injector = StartFaultInjector(loop, *config);
   if (!fault_injector) return fault_injector.GetError();
@@ -121,11 +126,13 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   std::unique_ptr<DatagramSocket> media_socket;
   std::unique_ptr<WebRtcTransport> transport;
   std::vector<RtpLoop*> rtp_loops;
+  std::vector<const EventLoop*> packet_loops = {&loop};
   if (config->media_threads > 0) {
     auto threads =
         ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads, config->burst_rate);
     if (!threads) return threads.GetError();
     rtp_loops = (*threads)->ListRtpLoops();
+    packet_loops = (*threads)->ListEventLoops();
     transport = *std::move(threads);
   } else {
     auto socket = MediaSocket::Bind(loop, counters, media_addresses);
@@ -136,7 +143,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
     if (config->burst_rate) server->LimitBursts(*config->burst_rate);
     transport = std::move(server);
   }
-  auto peer_socket = CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true});
+  auto peer_socket =
+      CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true, .probes_link = true});
   if (!peer_socket) return peer_socket.GetError();
   const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();
@@ -147,6 +155,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   }
   ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
   ThreadCpuBurner cpu_burner(worker_pool);
+  ResourceMeter resource_meter(packet_loops, [&] { return worker_pool.GetCpuTime(); });
 
   const auto has_media = [&](const CallId& call_id) {
     return !config->enable_thinned_calls || !call_id.starts_with(kThinnedCallPrefix);
@@ -171,6 +180,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
                               webhook_transport ? &*webhook_transport : nullptr,
                               [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },
                               std::bind_front(InjectFaults, fault_injector->get())};
+  environment.measure_resources = [&] { return resource_meter.MeasureUsage(); };
   if (object_store) environment.object_store = &*object_store;
   Node node(config->node, key_watcher.GetKeyRings(), std::move(environment));
   return ServeUntilSignal(loop, *config, node);

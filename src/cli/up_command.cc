@@ -116,7 +116,8 @@ void AddUpCommand(CLI::App& app) {
   const CLI::Option* node_count =
       up.add_option("--nodes", options->node_count, "Number of media nodes; a later start keeps it")
           ->check(CLI::Range(1, 200));
-  up.add_option("--encoder-slots", options->encoder_slots, "Encoder slots per node")
+  up.add_option("--encoder-slots", options->encoder_slots,
+                "Encoder slots per node. Default: from its share of the cores")
       ->check(CLI::Range(0, 10'000));
   up.add_option_function<std::vector<std::string>>(
       "--node-setting",

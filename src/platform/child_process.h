@@ -33,6 +33,8 @@ class ChildProcess {
   void KillGroup();
   void KillAndWait();
   bool IsRunning();
+  // Returns zero after the exit.
+  pid_t GetProcessId() { return IsRunning() ? process_id_ : 0; }
 
   // After an unexpected exit, returns its status and the end of the log, once.
   std::optional<std::string> PollUnexpectedExit();

@@ -15,8 +15,11 @@ namespace {
 constexpr size_t kMaxEventCount = 256;
 constexpr TimeDelta kConditionInterval = 10ms;
 constexpr TimeDelta kMaxBlockingTime = 1h;
-// Tasks that keep scheduling due tasks yield to input and output after this time.
-constexpr TimeDelta kMaxTaskPhaseDuration = 5ms;
+// Marks the IDs of urgent tasks. The slot index in the lower half of an ID never reaches it.
+constexpr uint64_t kUrgentTaskBit = uint64_t{1} << 31;
+
+// The meter of the loop whose `Run` is active on this thread.
+thread_local LoopMeter* running_loop_meter = nullptr;
 
 }  // namespace
 
@@ -37,8 +40,9 @@ EventLoop::~EventLoop() {
   if (network_thread_) network_thread_->Stop();
   posted_tasks_.clear();
   posted_background_tasks_.clear();
+  foreground_tasks_.clear();
   background_tasks_.clear();
-  while (tasks_.PopDueTask(Timestamp::max())) continue;
+  while (tasks_.PopDueTask(Timestamp::max()) || urgent_tasks_.PopDueTask(Timestamp::max())) continue;
   network_thread_.reset();
 }
 
@@ -51,6 +55,16 @@ TaskId EventLoop::ScheduleTask(Timestamp deadline, std::function<void()> task) {
   return tasks_.AddTask(deadline, std::move(task));
 }
 
+TaskId EventLoop::ScheduleUrgentTask(Timestamp deadline, std::function<void()> task) {
+  if (deadline <= now_) due_time_ = std::max(due_time_, deadline);
+  return TaskId{static_cast<uint64_t>(urgent_tasks_.AddTask(deadline, std::move(task))) | kUrgentTaskBit};
+}
+
+void EventLoop::CancelTask(TaskId task_id) {
+  const auto value = static_cast<uint64_t>(task_id);
+  (value & kUrgentTaskBit ? urgent_tasks_ : tasks_).CancelTask(TaskId{value & ~kUrgentTaskBit});
+}
+
 void EventLoop::Run() { RunIterations(nullptr, Timestamp::max()); }
 
 bool EventLoop::RunUntil(const std::function<bool()>& condition, TimeDelta timeout) {
@@ -60,12 +74,16 @@ bool EventLoop::RunUntil(const std::function<bool()>& condition, TimeDelta timeo
 Timestamp EventLoop::RunOnce(bool handles_input) {
   RONDE_CHECK(!std::exchange(is_running_, true));
   UpdateNow();
+  const Timestamp start_time = now_;
   if (handles_input) HandleInput(now_, /*may_sleep=*/false);
   RunPostedTasks();
   RunDueTasks();
   RunFlushCallbacks();
+  UpdateNow();
+  meter_.busy_time_us.Add((now_ - start_time).count());
+  if (running_loop_meter != nullptr) running_loop_meter->busy_time_us.Add((start_time - now_).count());
   is_running_ = false;
-  return has_backlog_ ? now_ : tasks_.GetNextDeadline();
+  return has_backlog_ ? now_ : GetNextDeadline();
 }
 
 void EventLoop::Wake() { eventfd_write(wake_event_.GetValue(), 1); }
@@ -116,6 +134,8 @@ bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp 
   is_running_ = true;
   RequestShortTimeSlice();
   UpdateNow();
+  iteration_start_time_ = now_;
+  LoopMeter* const outer_loop_meter = std::exchange(running_loop_meter, &meter_);
   bool is_satisfied = false;
   while (true) {
     is_satisfied = condition && condition();
@@ -124,10 +144,11 @@ bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp 
     UpdateNow();
     const Timestamp wake_deadline = now_ + (condition ? kConditionInterval : kMaxBlockingTime);
     // Input comes first, so that after a stall no timeout fires for a message that has already arrived.
-    HandleInput(std::min({deadline, wake_deadline, tasks_.GetNextDeadline()}));
+    HandleInput(std::min({deadline, wake_deadline, GetNextDeadline()}));
     RunPostedTasks();
     RunDueTasks();
   }
+  running_loop_meter = outer_loop_meter;
   is_running_ = false;
   is_stopping_ = false;
   return is_satisfied;
@@ -135,15 +156,21 @@ bool EventLoop::RunIterations(const std::function<bool()>& condition, Timestamp 
 
 void EventLoop::HandleInput(Timestamp wake_deadline, bool may_sleep) {
   last_iteration_duration_ = now_ - iteration_start_time_;
+  meter_.iteration_count.Add(1);
+  if (may_sleep) meter_.busy_time_us.Add(last_iteration_duration_.count());
   if (may_sleep && (is_busy_ || polled_descriptor_count_ > 0) && !has_backlog_) {
-    std::this_thread::sleep_for(GetNextPollTime() - now_);
+    const Timestamp wake_time = std::max(GetNextPollTime(), now_);
+    std::this_thread::sleep_for(wake_time - now_);
     UpdateNow();
+    // The thread has waited for a core meanwhile.
+    meter_.busy_time_us.Add(std::max(now_ - wake_time, 0us).count());
   }
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = WaitForInput(events, wake_deadline);
   has_backlog_ = event_count == kMaxEventCount;
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     const auto descriptor = static_cast<size_t>(event.data.fd);
+    current_events_ = event.events;
     // The copy outlives a callback that destroys its own registration.
     if (const auto reader = descriptor < readers_.size() ? readers_[descriptor] : nullptr) (*reader)();
   }
@@ -171,24 +198,25 @@ int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadli
 }
 
 void EventLoop::RunPostedTasks() {
-  std::vector<std::function<void()>> tasks;
   {
     const std::lock_guard lock(mutex_);
-    tasks.swap(posted_tasks_);
+    std::ranges::move(posted_tasks_, std::back_inserter(foreground_tasks_));
+    posted_tasks_.clear();
     std::ranges::move(posted_background_tasks_, std::back_inserter(background_tasks_));
     posted_background_tasks_.clear();
     is_blocked_ = false;
   }
-  for (std::function<void()>& task : tasks) {
-    UpdateNow();
-    std::exchange(task, nullptr)();
-  }
-  if (background_tasks_.empty()) return;
+  RunTasksForPhase(foreground_tasks_);
+  RunTasksForPhase(background_tasks_);
+}
+
+void EventLoop::RunTasksForPhase(std::deque<std::function<void()>>& tasks) {
+  if (tasks.empty()) return;
   UpdateNow();
-  for (const Timestamp yield_time = now_ + kMaxTaskPhaseDuration; !background_tasks_.empty(); UpdateNow()) {
+  for (const Timestamp yield_time = now_ + kMaxPhaseDuration; !tasks.empty(); UpdateNow()) {
     if (now_ >= yield_time) return SkipNextSleep();
-    std::exchange(background_tasks_.front(), nullptr)();
-    background_tasks_.pop_front();
+    std::exchange(tasks.front(), nullptr)();
+    tasks.pop_front();
   }
 }
 
@@ -196,14 +224,17 @@ void EventLoop::RunDueTasks() {
   // A task that became due after the input was read waits for the next iteration.
   due_time_ = std::max(due_time_, iteration_start_time_);
   UpdateNow();
-  const Timestamp yield_time = now_ + kMaxTaskPhaseDuration;
-  while (const std::function<void()> task = tasks_.PopDueTask(due_time_)) {
+  const Timestamp yield_time = now_ + kMaxPhaseDuration;
+  while (true) {
+    std::function<void()> task = urgent_tasks_.PopDueTask(due_time_);
+    if (!task) task = tasks_.PopDueTask(due_time_);
+    if (!task) return;
     task();
     // Each polled socket belongs to one client, so waiting batches nothing, and delays its packets beyond
     // the send times that it records.
     if (polled_descriptor_count_ > 0) RunFlushCallbacks();
     UpdateNow();
-    if (now_ >= yield_time) return SkipNextSleep();
+    if (now_ >= yield_time && urgent_tasks_.GetNextDeadline() > due_time_) return SkipNextSleep();
   }
 }
 

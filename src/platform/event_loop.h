@@ -13,6 +13,7 @@
 #include "base/io/scheduler.h"
 #include "base/lifetime.h"
 #include "platform/file_descriptor.h"
+#include "platform/loop_meter.h"
 #include "platform/task_queue.h"
 
 namespace ronde {
@@ -32,6 +33,10 @@ class EventLoop final : public Scheduler {
   // Raising it saves CPU and adds up to the same amount of delay to each hop and timer.
   static constexpr TimeDelta kDefaultPollInterval = 1ms;
 
+  // Each socket, the posted tasks, the background tasks and the due tasks yield to the others after this
+  // time, so an iteration is short at any load, and urgent tasks are never far behind.
+  static constexpr TimeDelta kMaxPhaseDuration = 5ms;
+
   explicit EventLoop(TimeDelta poll_interval = kDefaultPollInterval);
   ~EventLoop() override;
 
@@ -40,7 +45,8 @@ class EventLoop final : public Scheduler {
   WallTime GetWallTime() const override;
   uint64_t GenerateRandom() override { return random_engine_(); }
   TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override;
-  void CancelTask(TaskId task_id) override { tasks_.CancelTask(task_id); }
+  TaskId ScheduleUrgentTask(Timestamp deadline, std::function<void()> task) override;
+  void CancelTask(TaskId task_id) override;
 
   // Runs until `Stop`.
   void Run();
@@ -52,6 +58,8 @@ class EventLoop final : public Scheduler {
   // Runs one iteration without waiting, and reads no input unless `handles_input`. Returns the
   // time by which it must be called again with `handles_input`. For a loop that another loop drives.
   Timestamp RunOnce(bool handles_input);
+  // True if the last iteration had no time for some posted tasks.
+  bool HasWaitingTasks() const { return !foreground_tasks_.empty(); }
   // Is readable while the loop has input, and after `Wake`.
   int GetDescriptor() const { return epoll_.GetValue(); }
   // Thread-safe.
@@ -65,6 +73,8 @@ class EventLoop final : public Scheduler {
   // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
   // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
   Registration WatchReadable(int descriptor, std::function<void()> callback, bool is_polled = false);
+  // For a callback of `WatchReadable`: whether its descriptor has an error or an entry in its error queue.
+  bool HasSocketError() const { return (current_events_ & EPOLLERR) != 0; }
   // While set, the callback of the watched `descriptor` also runs when the descriptor is writable.
   void SetWriteInterest(int descriptor, bool is_set);
   // Calls `callback` once, at the latest before the thread sleeps. It only
@@ -77,7 +87,12 @@ class EventLoop final : public Scheduler {
   // Without the wait that followed it.
   TimeDelta GetLastIterationDuration() const { return last_iteration_duration_; }
   // Advances `GetNow` to the current time.
-  void UpdateNow() { now_ = ReadMonotonicClock(); }
+  void UpdateNow() {
+    now_ = ReadMonotonicClock();
+    meter_.progress_count.Add(1);
+  }
+  LoopMeter& GetMeter() { return meter_; }
+  const LoopMeter& GetMeter() const { return meter_; }
 
   // Returns the thread that serves this loop's TCP connections, and starts it on first use.
   NetworkThread& GetNetworkThread();
@@ -92,7 +107,9 @@ class EventLoop final : public Scheduler {
   int WaitForInput(std::span<epoll_event> events, Timestamp wake_deadline);
   void EnqueueTask(std::vector<std::function<void()>>& queue, std::function<void()> task);
   void RunPostedTasks();
+  void RunTasksForPhase(std::deque<std::function<void()>>& tasks);
   void RunDueTasks();
+  Timestamp GetNextDeadline() { return std::min(tasks_.GetNextDeadline(), urgent_tasks_.GetNextDeadline()); }
   void RunFlushCallbacks();
 
   const TimeDelta poll_interval_;
@@ -113,9 +130,14 @@ class EventLoop final : public Scheduler {
 
   std::vector<std::shared_ptr<std::function<void()>>> readers_;  // Indexed by descriptor.
   int polled_descriptor_count_ = 0;
+  uint32_t current_events_ = 0;
   TaskQueue tasks_;
+  TaskQueue urgent_tasks_;
+  LoopMeter meter_;
   std::vector<std::function<void()>> flush_callbacks_;
 
+  // Those that were posted, and that an earlier iteration had no time for.
+  std::deque<std::function<void()>> foreground_tasks_;
   std::deque<std::function<void()>> background_tasks_;
 
   std::mutex mutex_;

@@ -6,15 +6,20 @@
 #include <algorithm>
 #include <array>
 
+#include "base/io/stale_input_filter.h"
+#include "platform/link_probe.h"
 #include "platform/native_address.h"
 
 namespace ronde {
 namespace {
 
 constexpr size_t kBatchSize = 64;
-// Bounds the time for which one flooded socket can keep timers and other sockets waiting.
-constexpr int kMaxBatchesPerIteration = 16;
 constexpr size_t kPrefetchedMessageCount = 16;
+constexpr size_t kDatagramOverhead = 28;  // IPv4 and UDP.
+// Audio, feedback and consent checks fit this size. They are dropped only at this age, which is below a
+// client's timeout.
+constexpr size_t kMaxEssentialDatagramSize = 300;
+constexpr TimeDelta kMaxEssentialDatagramAge = 250ms;
 constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
@@ -79,7 +84,10 @@ class UdpSocket final : public DatagramSocket {
         socket_(std::move(socket)),
         local_address_(local_address),
         enable_gro_(options.enable_gro),
-        watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {}
+        drops_stale_datagrams_(options.drops_stale_datagrams),
+        watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {
+    if (options.probes_link) link_probe_ = std::make_unique<LinkProbe>(socket_);
+  }
 
   ~UdpSocket() override {
     *is_alive_ = false;
@@ -122,7 +130,9 @@ class UdpSocket final : public DatagramSocket {
   void SendQueuedMessages() {
     std::array<mmsghdr, kBatchSize> headers;
     std::array<iovec, kBatchSize> vectors;
-    std::array<ControlBuffer<CMSG_SPACE(sizeof(uint16_t))>, kBatchSize> controls;
+    std::array<ControlBuffer<CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(uint32_t))>, kBatchSize>
+        controls;
+    size_t datagram_count = 0;
     for (size_t index = 0; index < queue_.size(); ++index) {
       QueuedMessage& message = queue_[index];
       vectors[index] = {send_buffer_.data() + message.offset, message.size};
@@ -130,20 +140,28 @@ class UdpSocket final : public DatagramSocket {
       header = {.msg_name = &message.destination,
                 .msg_namelen = sizeof(NativeAddress),
                 .msg_iov = &vectors[index],
-                .msg_iovlen = 1};
+                .msg_iovlen = 1,
+                .msg_control = &controls[index]};
+      ++datagram_count;
       if (message.size <= message.segment_size) continue;
-      header.msg_control = &controls[index];
-      header.msg_controllen = sizeof(controls[index]);
+      datagram_count += (message.size - 1) / message.segment_size;
+      header.msg_controllen = CMSG_SPACE(sizeof(uint16_t));
       cmsghdr* control = CMSG_FIRSTHDR(&header);
       *control = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
       const auto segment_size = static_cast<uint16_t>(message.segment_size);
       std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
     }
-    for (size_t index = 0; index < queue_.size();) {
-      const int sent_count = sendmmsg(socket_.GetValue(), &headers[index], queue_.size() - index, 0);
+    const bool has_sample =
+        link_probe_ && !queue_.empty() &&
+        link_probe_->AttachSampleRequest(headers[queue_.size() - 1].msg_hdr, loop_.GetNow());
+    int sent_count = 0;
+    for (size_t index = 0; index < queue_.size(); index += std::max(sent_count, 1)) {
+      sent_count = sendmmsg(socket_.GetValue(), &headers[index], queue_.size() - index, 0);
       if (sent_count <= 0) HandleSendError(queue_[index]);
-      index += std::max(sent_count, 1);
     }
+    loop_.GetMeter().sent_message_count.Add(std::ssize(queue_));
+    if (link_probe_) CountSentBytes(queued_size_ + datagram_count * kDatagramOverhead);
+    if (has_sample && sent_count > 0) link_probe_->RecordSample();
     queue_.clear();
     queued_size_ = 0;
   }
@@ -165,11 +183,15 @@ class UdpSocket final : public DatagramSocket {
   void ReceiveMessages() {
     const std::shared_ptr<bool> is_alive = is_alive_;
     ReceiveBatch& batch = GetReceiveBatch(enable_gro_);
-    for (int batch_index = 0; batch_index < kMaxBatchesPerIteration; ++batch_index) {
+    if (link_probe_ && loop_.HasSocketError()) link_probe_->ReadDepartures(loop_.GetNow());
+    loop_.UpdateNow();
+    for (const Timestamp yield_time = loop_.GetNow() + EventLoop::kMaxPhaseDuration;
+         loop_.GetNow() < yield_time; loop_.UpdateNow()) {
       batch.ResetHeaders();
       batch.used_count =
           std::max(0, recvmmsg(socket_.GetValue(), batch.headers.data(), kBatchSize, 0, nullptr));
       loop_.UpdateNow();
+      loop_.GetMeter().received_message_count.Add(static_cast<int64_t>(batch.used_count));
       const WallTime wall_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
       for (size_t index = 0; index < batch.used_count; ++index) {
         if (prefetcher_ && index % kPrefetchedMessageCount == 0)
@@ -211,6 +233,12 @@ class UdpSocket final : public DatagramSocket {
     }
     // The kernel stamps with the wall clock. The bounds keep arrival times ordered when that clock steps.
     last_arrival_time_ = std::max(last_arrival_time_, loop_.GetNow() - std::max(queueing_time, 0us));
+    const TimeDelta age = loop_.GetNow() - last_arrival_time_;
+    loop_.GetMeter().queue_delay_us.Add(age.count());
+    if (drops_stale_datagrams_ && stale_input_filter_.ShouldDrop(last_arrival_time_, loop_.GetNow()) &&
+        (message.msg_len > kMaxEssentialDatagramSize || age > kMaxEssentialDatagramAge)) {
+      return counters_.Increment("udp_stale_datagrams");
+    }
     const SocketAddress source = FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name));
     const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
     for (size_t offset = 0; offset < payload.size() && is_alive && receiver_; offset += segment_size) {
@@ -225,6 +253,8 @@ class UdpSocket final : public DatagramSocket {
   const FileDescriptor socket_;
   const NativeAddress local_address_;
   const bool enable_gro_;
+  const bool drops_stale_datagrams_;
+  StaleInputFilter stale_input_filter_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
   std::shared_ptr<Receiver> receiver_;
@@ -232,6 +262,7 @@ class UdpSocket final : public DatagramSocket {
   Timestamp last_arrival_time_ = loop_.GetNow();
   uint32_t drop_count_ = 0;
 
+  std::unique_ptr<LinkProbe> link_probe_;
   Bytes send_buffer_;
   size_t queued_size_ = 0;
   std::vector<QueuedMessage> queue_;

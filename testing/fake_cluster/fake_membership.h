@@ -26,12 +26,16 @@ class FakeMembership : public Membership {
   bool IsRevoked(const NodeIdentity& node) const override { return revoked_nodes_.contains(node); }
   bool HasLease() const override { return has_lease_; }
   Timestamp GetLeaseExpiryTime() const override { return has_lease_ ? Timestamp::max() : Timestamp::min(); }
+  bool IsIsolated() const override { return !has_lease_; }
   bool IsControlPlaneReachable() const override { return is_control_plane_reachable_; }
   ViewVersion GetViewVersion() const override { return view_version_; }
   bool HasCurrentView() const override { return true; }
   void SetLocalSlotsUsed(int slots_used) override { loads_[self_.identity.id].slots_used = slots_used; }
   void SetLocalParticipantCount(int participant_count) override {
     loads_[self_.identity.id].participant_count = participant_count;
+  }
+  void SetLocalLoadPercent(int load_percent) override {
+    loads_[self_.identity.id].load_percent = load_percent;
   }
   NodeLoad GetLoad(NodeId node_id) const override;
 

@@ -8,6 +8,7 @@
 #include <list>
 #include <random>
 
+#include "platform/core_count.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
 #include "platform/toml_file.h"
@@ -17,6 +18,7 @@
 #include "tools/bench/external_cluster.h"
 #include "tools/bench/local_cluster_driver.h"
 #include "tools/bench/metadata_sampler.h"
+#include "tools/bench/node_limits.h"
 #include "tools/history/external_faults.h"
 #include "tools/history/split_history.h"
 #include "tools/loadgen/media_selection.h"
@@ -71,8 +73,31 @@ size_t GetDefaultThreadCount(const RunHistory& history) {
   const size_t media_count = std::ranges::count_if(history.clients, &ClientHistory::has_media);
   const size_t total_thread_count =
       media_count / kClientsPerThread + (history.clients.size() - media_count) / kThinnedClientsPerThread;
-  return std::min<size_t>(total_thread_count / history.share.count + 1,
-                          std::max(1U, std::thread::hardware_concurrency() / 2));
+  // Nodes with cores of their own leave the others to the clients and the control hosts.
+  const int core_count = CountAffinityCores();
+  const int max_count = history.plan.workload.cluster.node_core_count ? core_count - 1 : core_count / 2;
+  return std::min<size_t>(total_thread_count / history.share.count + 1, std::max(1, max_count));
+}
+
+// Applies `node_cores` and `node_link_mbps` as far as that precedes the cluster's start.
+Status PrepareNodeLimits(const BenchOptions& options, WorkloadCluster& cluster,
+                         LocalClusterOptions& cluster_options) {
+  if (const std::optional<int> core_count = cluster.node_core_count) {
+    Result<std::vector<std::string>> core_lists = ReserveNodeCores(cluster.node_count, *core_count);
+    if (!core_lists) return core_lists.GetError();
+    cluster_options.node_core_lists = *std::move(core_lists);
+    cluster_options.media_threads = options.media_threads.value_or(GetDefaultMediaThreadCount(*core_count));
+    if (!cluster.has_explicit_encoder_slots) {
+      cluster_options.encoder_slots = cluster.encoder_slots =
+          GetDefaultEncoderSlots(*core_count, cluster_options.encoder_kind, cluster.burn_ns_per_pixel);
+    }
+  }
+  for (int index = 0; index < cluster.node_count; ++index) {
+    cluster_options.node_settings.push_back(
+        (options.enable_overload_control ? "" : "overload_control = false\n") +
+        (cluster.node_link_rate ? FormatRtpPortSettings(index) : ""));
+  }
+  return cluster.node_link_rate ? EnterPrivateNetwork() : kOk;
 }
 
 // Marks the IDs of the calls without media for the nodes. With a `run_id`, the run joins no call that the
@@ -155,10 +180,19 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
         ErrorCode::kInvalidArgument,
         fmt::format("data_directory={:?} is not empty: a run starts a new cluster", data_directory.native())};
   }
+  Workload& workload = history.plan.workload;
+  LocalClusterOptions cluster_options = CreateClusterOptions(workload, options, data_directory);
+  const Registration affinity_restorer = SaveAffinityMask();
+  if (const Status status = PrepareNodeLimits(options, workload.cluster, cluster_options); !status)
+    return status.GetError();
   SignalWatch signal_watch;
-  const Result<std::unique_ptr<LocalCluster>> cluster =
-      LocalCluster::Start(CreateClusterOptions(history.plan.workload, options, data_directory));
+  const Result<std::unique_ptr<LocalCluster>> cluster = LocalCluster::Start(cluster_options);
   if (!cluster) return cluster.GetError();
+  if (const std::optional<DataRate> rate = workload.cluster.node_link_rate) {
+    const Result<ClusterLayout> layout = LoadClusterLayout(data_directory);
+    const Status status = layout ? LimitNodeLinks(*layout, *rate) : layout.GetError();
+    if (!status) return status.GetError();
+  }
   LocalClusterDriver driver(**cluster);
   PrefixCallIds(std::nullopt, history);
   BenchOptions local_options = options;

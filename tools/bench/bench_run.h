@@ -20,9 +20,10 @@ struct BenchOptions {
   // The share of the calls with full media. Below 1, one machine carries many more participants. It is 1 by
   // default because the promises are checked in that share only; see journal/real_scale_runs.md.
   double media_share = 1;
-  // Gives the local cluster's etcd mutual TLS, as in a deployment. It is off because that cluster is
-  // temporary and holds only generated calls; turn it on to include the cost of TLS. See journal/etcd_tls.md.
-  bool enable_etcd_tls = false;
+  // Gives the local cluster's etcd mutual TLS, as in a deployment.
+  bool enable_etcd_tls = true;
+  // See NodeConfig.
+  bool enable_overload_control = true;
   // The client's certificates for the etcd of `external_cluster`. Empty if it has no TLS.
   std::filesystem::path etcd_tls_directory;
   // For a workload with `encoder = "software"`.

@@ -34,7 +34,7 @@ Result<std::string> RequestNodeStatus(HttpClient& client, const ClusterEndpoints
   return response->body;
 }
 
-Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const WorkloadCluster& cluster) {
+Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, WorkloadCluster& cluster) {
   EventLoop loop;
   HttpClient client(loop);
   const Result<std::string> body = RequestNodeStatus(client, endpoints, node_index);
@@ -45,6 +45,8 @@ Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const 
     return MakeArgumentError("node_id={}, expected {}: list the servers by node ID, from 0",
                              ToInteger(sample.node.id), node_index);
   }
+  if (!std::exchange(cluster.has_explicit_encoder_slots, true))
+    cluster.encoder_slots = static_cast<int>(sample.slots_total);
   if (std::cmp_not_equal(sample.slots_total, cluster.encoder_slots)) {
     return MakeArgumentError("encoder_slots={}, but the workload has cluster.encoder_slots={}",
                              sample.slots_total, cluster.encoder_slots);
@@ -55,7 +57,7 @@ Status ValidateNode(const ClusterEndpoints& endpoints, size_t node_index, const 
 
 }  // namespace
 
-Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunHistory& history) {
+Status ValidateExternalCluster(const ClusterEndpoints& endpoints, RunHistory& history) {
   const RunPlan& plan = history.plan;
   for (const WorkloadEvent& event : plan.workload.events) {
     if (IsClientAction(event.action)) continue;
@@ -63,7 +65,9 @@ Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunHisto
         "{}: action={} cannot be applied with --server: apply it and list it in --faults", event.location,
         GetName(event.action));
   }
-  const WorkloadCluster& cluster = plan.workload.cluster;
+  WorkloadCluster& cluster = history.plan.workload.cluster;
+  if (cluster.node_core_count || cluster.node_link_rate)
+    return MakeArgumentError("cluster.node_cores and cluster.node_link_mbps cannot be applied with --server");
   if (std::ssize(endpoints.http_addresses) != cluster.node_count) {
     return MakeArgumentError("--server has {} addresses, but the workload has cluster.nodes={}",
                              endpoints.http_addresses.size(), cluster.node_count);

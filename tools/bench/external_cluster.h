@@ -6,7 +6,8 @@ namespace ronde::tools {
 
 // Fails unless the nodes of `history.share` answer with a lease and match the `[cluster]` table of the plan,
 // and the plan has no node action.
-Status ValidateExternalCluster(const ClusterEndpoints& endpoints, const RunHistory& history);
+// A workload without `encoder_slots` gets those of the cluster.
+Status ValidateExternalCluster(const ClusterEndpoints& endpoints, RunHistory& history);
 
 // Returns when the wall clock of the first node will show `unix_time`, on this machine's monotonic clock. The
 // generators of a run therefore agree whatever their own clocks show. Fails if the time has passed.

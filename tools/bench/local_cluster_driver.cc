@@ -18,6 +18,13 @@ Status LocalClusterDriver::SetNodePartition(int node_index, bool is_output_block
       node_index, is_input_blocked ? NodePartition::kBothDirections : NodePartition::kOutgoing);
 }
 
+Status LocalClusterDriver::SetNodeSlowdown(int node_index, double factor) {
+  throttles_.erase(node_index);
+  const pid_t process_id = cluster_.GetNodeProcessId(node_index);
+  if (factor > 1 && process_id != 0) throttles_.try_emplace(node_index, process_id, factor);
+  return kOk;
+}
+
 Status LocalClusterDriver::CorruptNodeDisk(int node_index, uint64_t seed) {
   const Result<int> file_count = cluster_.CorruptNodeDisk(node_index, seed);
   return file_count ? Status(kOk) : file_count.GetError();

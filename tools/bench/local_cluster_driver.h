@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "server/local_cluster/local_cluster.h"
+#include "tools/bench/node_limits.h"
 #include "tools/loadgen/cluster_driver.h"
 
 namespace ronde::tools {
@@ -35,6 +38,7 @@ class LocalClusterDriver : public ClusterDriver {
   Status SetNodeSyncFailing(int node_index, bool is_failing) override {
     return cluster_.SetNodeSyncFailing(node_index, is_failing);
   }
+  Status SetNodeSlowdown(int node_index, double factor) override;
   Status SnapshotNodeDisk(int node_index) override { return cluster_.SnapshotNodeDisk(node_index); }
   Status CorruptNodeDisk(int node_index, uint64_t seed) override;
   std::optional<int> FindMetadataLeader() override;
@@ -50,6 +54,7 @@ class LocalClusterDriver : public ClusterDriver {
  private:
   LocalCluster& cluster_;
   const ClusterEndpoints endpoints_;
+  std::map<int, ProcessThrottle> throttles_;
 };
 
 }  // namespace ronde::tools

@@ -157,8 +157,15 @@ class SubscriptionBuilder {
 
 RunTime GetFirstAttemptTime(const RunHistory& history, ClientIndex client_index) {
   const std::vector<ConnectionRecord>& connections = history.clients[client_index].connections;
-  return connections.empty() ? history.plan.clients[client_index].join_time
-                             : connections.front().attempt_time;
+  const PlannedClient& planned = history.plan.clients[client_index];
+  if (connections.empty()) return planned.join_time;
+  RunTime time = connections.front().attempt_time;
+  for (auto connection = connections.begin(); connection != connections.end() && !connection->joined_time;
+       ++connection) {
+    if (connection->is_refused_for_load)
+      time = connection + 1 == connections.end() ? planned.leave_time : (connection + 1)->attempt_time;
+  }
+  return time;
 }
 
 std::vector<DemandedSubscription> DeriveDemand(const CallRecord& call, ClientIndex viewer_index) {

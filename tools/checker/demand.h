@@ -32,7 +32,8 @@ struct DemandedSubscription {
 // Returns the subscriptions of `viewer_index` by start time.
 std::vector<DemandedSubscription> DeriveDemand(const CallRecord& call, ClientIndex viewer_index);
 
-// Returns the time of the client's first connection attempt, or its planned join time without one.
+// Returns the time of the client's first connection attempt, or its planned join time without one. Attempts
+// up to a refusal for load do not count, and a client that was refused to the end has its leave time.
 RunTime GetFirstAttemptTime(const RunHistory& history, ClientIndex client_index);
 
 }  // namespace ronde::tools

@@ -94,7 +94,7 @@ struct UnservedFindings {
 struct SecondFindings {
   int64_t participant_count = 0;
   ShareCounter served;
-  ShareCounter admitted_served;  // Without the windows that were denied for lack of a slot.
+  ShareCounter admitted_served;  // Without the windows that were explicitly refused or downgraded.
   int64_t slots_used = 0;
   int64_t keyframe_request_count = 0;
   int64_t late_source_count = 0;  // Sources that a composite flagged late.
@@ -124,6 +124,9 @@ struct RunFindings {
   ShareCounter served;
   std::array<ShareCounter, kClientKinds.size()> served_by_kind;
   std::vector<ShareCounter> served_by_group;
+  // Without the seconds that were explicitly refused or downgraded.
+  ShareCounter admitted_served;
+  std::vector<ShareCounter> admitted_served_by_group;
   std::map<std::string_view, UnservedFindings> unserved_by_cause;
   // Without the weights of a media sample: in all its calls, and in those that a fault touched.
   ShareCounter sample_served;
@@ -135,7 +138,10 @@ struct RunFindings {
 
   int64_t refused_count = 0;
   int64_t downgraded_count = 0;
-  int64_t outage_denial_count = 0;  // Subscriptions refused or downgraded for lack of the control plane.
+  int64_t outage_denial_count = 0;   // Subscriptions refused or downgraded for lack of the control plane.
+  int64_t refused_client_count = 0;  // For load, like the next two.
+  int64_t shed_client_count = 0;
+  DurationHistogram refusal_latency;
   int64_t keyframe_request_count = 0;
   int64_t max_keyframe_requests_per_second = 0;
 

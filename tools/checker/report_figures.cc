@@ -25,8 +25,10 @@ void AddServedFigures(const Workload& workload, const RunFindings& findings, jso
     if (counter.total > 0) by_kind[GetName(kind)] = ToJson(counter);
   }
   json::object by_group;
+  json::object admitted_by_group;
   for (size_t index = 0; index < workload.groups.size(); ++index) {
     by_group[workload.groups[index].name] = ToJson(findings.served_by_group[index]);
+    admitted_by_group[workload.groups[index].name] = ToJson(findings.admitted_served_by_group[index]);
   }
   json::object by_cause;
   for (const auto& [cause, unserved] : findings.unserved_by_cause) by_cause[cause] = unserved.second_count;
@@ -34,6 +36,11 @@ void AddServedFigures(const Workload& workload, const RunFindings& findings, jso
   figures["served_share"] = ToJson(findings.served);
   figures["served_share_by_kind"] = std::move(by_kind);
   figures["served_share_by_group"] = std::move(by_group);
+  figures["admitted_served_share"] = ToJson(findings.admitted_served);
+  figures["admitted_served_share_by_group"] = std::move(admitted_by_group);
+  figures["admission"] = json::object{{"clients_refused", findings.refused_client_count},
+                                      {"refusal_ms", ronde::tools::ToJson(findings.refusal_latency)},
+                                      {"clients_shed", findings.shed_client_count}};
   figures["demanded_seconds"] = findings.served.total;
   figures["unserved_seconds_by_cause"] = std::move(by_cause);
   figures["audio_served_share"] = ToJson(findings.audio_served);

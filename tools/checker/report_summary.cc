@@ -15,6 +15,8 @@ namespace json = boost::json;
 constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
                                                                "served_share_by_kind",
                                                                "served_share_by_group",
+                                                               "admitted_served_share",
+                                                               "admission",
                                                                "audio_served_share",
                                                                "frozen_tile_share",
                                                                "forward_delay_ms",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tools/checker/load_refusals.h"
 #include "tools/checker/measurements.h"
 #include "tools/checker/promise_checks.h"
 #include "tools/checker/sampled_calls.h"
@@ -33,6 +34,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   CheckLiveness(call, recording, findings.liveness);
   CheckModeration(call, recording, findings.moderation);
   MeasureFrozenTiles(call, findings);
+  MeasureRefusedDemand(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
   if (recording) {
     CheckSingleWriter(*recording, findings.single_writer);
@@ -55,6 +57,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   RunAnalysis analysis{.run_errors = history.run_errors};
   RunFindings& findings = analysis.findings;
   findings.served_by_group.resize(plan.workload.groups.size());
+  findings.admitted_served_by_group.resize(plan.workload.groups.size());
   findings.timeline.resize(std::chrono::ceil<std::chrono::seconds>(plan.workload.duration).count());
   for (LatencyFindings* latency : {&findings.forward_delay, &findings.composite_delay}) {
     const int64_t interval_s = 1 + std::ssize(findings.timeline) / kMaxLatencyIntervalCount;
@@ -75,6 +78,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   for (const ClientHistory& client : history.clients) {
     CountKeyframeRequests(client, findings);
     CountDenials(client, findings);
+    CountLoadRefusals(client, findings);
   }
   CheckBudget(history, findings.budget);
   CheckSharedEncode(history, findings.shared_encode);
@@ -125,6 +129,8 @@ std::vector<std::string> ListGateFailures(const RunHistory& history, const RunAn
   require_at_most("switch_ms.p99", get_p99(findings.switch_latency), 2000);
   require_at_most("encoder.refused", findings.refused_count, 0);
   require_at_most("encoder.downgraded", findings.downgraded_count, 0);
+  require_at_most("admission.clients_refused", findings.refused_client_count, 0);
+  require_at_most("admission.clients_shed", findings.shed_client_count, 0);
   require_at_most("false_failovers", findings.false_failover_count, 0);
   require_at_most("violations", analysis.CountViolations(), 0);
   if (history.is_load_generator_saturated) failures.emplace_back("the load generator was saturated");

@@ -31,6 +31,8 @@ std::vector<ShareCounter*> ListShareCounters(RunFindings& findings) {
                                          &findings.saved_microseconds};
   for (ShareCounter& counter : findings.served_by_kind) counters.push_back(&counter);
   for (ShareCounter& counter : findings.served_by_group) counters.push_back(&counter);
+  counters.push_back(&findings.admitted_served);
+  for (ShareCounter& counter : findings.admitted_served_by_group) counters.push_back(&counter);
   for (SecondFindings& second : findings.timeline)
     counters.insert(counters.end(), {&second.served, &second.admitted_served});
   return counters;

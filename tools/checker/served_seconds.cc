@@ -70,10 +70,11 @@ class SubscriptionInspector {
     for (; time + 1s <= period.end - kInFlightAllowance; time += 1s) {
       const std::string_view cause = FindUnservedCause(period, time, time + 1s);
       findings_.timeline.at(time / 1s).served.AddCase(cause.empty());
-      if (cause != "encoder_budget") findings_.timeline.at(time / 1s).admitted_served.AddCase(cause.empty());
+      const bool is_admitted = cause != "encoder_budget" && cause != "shed_for_load";
+      if (is_admitted) findings_.timeline.at(time / 1s).admitted_served.AddCase(cause.empty());
       CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;
-      CountSecond(cause.empty());
+      CountSecond(cause.empty(), is_admitted);
       if (cause == open_cause) continue;
       ReportInterval(open_cause, period, open_start, time);
       open_cause = cause;
@@ -88,6 +89,17 @@ class SubscriptionInspector {
     if (!source_) return "no_source_assigned";
     if (std::ranges::any_of(viewer_.FindSlots(source_, start, end), IsDeniedForBudget))
       return "encoder_budget";
+    // The notice and the frames travel on different paths, and a layer returns with a keyframe.
+    const std::string_view cause = FindMediaFault(period, start, end);
+    const bool is_shed =
+        std::ranges::any_of(viewer_.FindSlots(source_, start, end), IsShedForLoad) ||
+        (!cause.empty() &&
+         std::ranges::any_of(viewer_.FindSlots(source_, start - kStartupAllowance, end + kInFlightAllowance),
+                             IsShedForLoad));
+    return is_shed ? "shed_for_load" : cause;
+  }
+
+  std::string_view FindMediaFault(const DemandPeriod& period, RunTime start, RunTime end) const {
     if (viewer_.call.IsStaticScreen(source_)) return FindUnservedSlideCause(period, start, end);
     if (viewer_.FindDecodedFrames(source_, start, end).empty()) return "no_decodable_frame";
     const auto overlaps = [&](const FrameGap& gap) { return gap.start < end && start < gap.end; };
@@ -127,7 +139,11 @@ class SubscriptionInspector {
     });
   }
 
-  void CountSecond(bool is_served) {
+  void CountSecond(bool is_served, bool is_admitted) {
+    if (is_admitted) {
+      findings_.admitted_served.AddCase(is_served);
+      findings_.admitted_served_by_group[viewer_.call.call.group_index].AddCase(is_served);
+    }
     findings_.served.AddCase(is_served);
     findings_.served_by_kind[ToInteger(viewer_.call.plan.clients[viewer_.client_index].kind)].AddCase(
         is_served);

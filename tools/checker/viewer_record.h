@@ -78,5 +78,7 @@ inline SlotRequestClass GetSlotRequestClass(std::optional<PlannedSource> source)
 
 // Returns true if `slot` reports a refusal or a downgrade for lack of an encoder slot.
 bool IsDeniedForBudget(const SlotRecord* slot);
+// Likewise for the load of the node.
+inline bool IsShedForLoad(const SlotRecord* slot) { return slot && slot->reason == "node_overloaded"; }
 
 }  // namespace ronde::tools

@@ -23,9 +23,11 @@ struct ConnectionRecord {
   std::optional<RunTime> end_time;        // The client stopped using the connection, or the attempt failed.
   NodeId node_id{};
   ParticipantId participant_id{};
-  std::string end_reason;  // For diagnostics, for example "websocket closed".
+  std::string end_reason;            // For diagnostics, for example "websocket closed".
+  bool is_refused_for_load = false;  // The refusal, at `end_time`, had a retry time.
 
-  RONDE_SERIALIZE(attempt_time, joined_time, connected_time, end_time, node_id, participant_id, end_reason)
+  RONDE_SERIALIZE(attempt_time, joined_time, connected_time, end_time, node_id, participant_id, end_reason,
+                  is_refused_for_load)
 };
 
 // One encoded frame of one layer. Appended when it is captured; the times are filled in later.

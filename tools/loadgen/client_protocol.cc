@@ -77,6 +77,12 @@ std::string FormatJoin(json::object credentials, const std::string& sdp, const C
   return json::serialize(join);
 }
 
+SessionFailure ReadFailure(const json::value& error_message) {
+  const bool has_retry_time = error_message.as_object().contains("retry_after_ms");
+  return {GetString(error_message, "code"),
+          has_retry_time ? GetInteger(error_message, "retry_after_ms") * 1ms : 0ms};
+}
+
 SourceId GetSource(const json::value& object) {
   return RequireValue(SourceId::Parse(GetString(object, "source")), "source");
 }

@@ -7,14 +7,12 @@
 #include <stdexcept>
 
 #include "base/auth/tokens.h"
+#include "base/failover_budget.h"
 #include "tools/loadgen/client_media.h"
+#include "tools/loadgen/reconnect_backoff.h"
 
 namespace ronde::tools {
 
-inline constexpr TimeDelta kSilenceBeforePing = 300ms;
-inline constexpr TimeDelta kPongTimeout = 500ms;
-// After an unanswered ping. With a handshake's two round trips, this is about the monitors' silence timeout.
-inline constexpr TimeDelta kStandbyProbeDelay = 200ms;
 inline constexpr size_t kParallelReconnectCount = 2;
 
 JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex client_index);
@@ -32,6 +30,7 @@ auto RequireValue(const Parsed& parsed, std::string_view key) {
 }
 
 // These throw, for `ReadJson`, if a field is missing or invalid.
+SessionFailure ReadFailure(const boost::json::value& error_message);
 SourceId GetSource(const boost::json::value& object);
 std::vector<SocketAddress> ReadStandbys(const boost::json::value& message);
 std::vector<SocketAddress> ReadRedirect(const boost::json::value& message, std::string_view key = "url");

@@ -45,7 +45,7 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
       probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
-                     [this] { std::function(callbacks_.on_failed)(std::string(*error_code_)); }) {
+                     [this] { std::function(callbacks_.on_failed)(SessionFailure(*failure_)); }) {
   web_socket_->SetCallbacks({
       .on_message =
           [this](std::string_view text) {
@@ -74,7 +74,8 @@ void ClientSession::CloseMedia() {
 }
 
 void ClientSession::Leave() {
-  error_code_.emplace();
+  failure_.emplace();
+  silence_failure_time_.reset();
   liveness_timer_.Stop();
   failure_timer_.Stop();
   if (GetRecord().end_reason.empty()) GetRecord().end_reason = "left";
@@ -102,7 +103,7 @@ void ClientSession::CheckHandover() {
   };
   const bool is_ready = !client_.history.has_media || messages.empty() ||
                         std::ranges::none_of(messages.back().slots, is_waiting);
-  if (!error_code_ &&
+  if (!failure_ &&
       (is_ready || client_.environment.clock.GetNow() - *GetRecord().connected_time >= kMaxHandoverDuration))
     callbacks_.on_joined();
 }
@@ -138,17 +139,18 @@ void ClientSession::UpdatePacingRate() {
 void ClientSession::HandleMessage(const json::value& message) {
   const std::string type = GetString(message, "type");
   if (type == "error") {
-    const std::string code = GetString(message, "code");
-    Fail(fmt::format("error {}: {}", code, GetString(message, "message")), code);
+    const SessionFailure failure = ReadFailure(message);
+    GetRecord().is_refused_for_load = failure.retry_after > 0us;
+    Fail(fmt::format("error {}: {}", failure.error_code, GetString(message, "message")), failure);
   } else if (type == "redirect") {
     callbacks_.on_resume_token({}, ReadRedirect(message));
-    Fail(type, type);
+    Fail(type, {type});
   } else if (type == "reconnect" && message.as_object().contains("handover_url")) {
-    if (!error_code_ && !handover_) callbacks_.on_handover_offered(ReadRedirect(message, "handover_url"));
+    if (!failure_ && !handover_) callbacks_.on_handover_offered(ReadRedirect(message, "handover_url"));
   } else if (type == "reconnect") {
     Fail("reconnect: " + GetString(message, "reason"));
   } else if (!connection_) {
-    if (type == "joined" && !error_code_) HandleJoined(message);
+    if (type == "joined" && !failure_) HandleJoined(message);
   } else if (type == "resume_token") {
     HandleResumeToken(message);
   } else if (type == "slots") {
@@ -168,7 +170,7 @@ void ClientSession::HandleMessage(const json::value& message) {
                                   json::value_to<std::vector<bool>>(message.at("active")));
   } else if (type == "pong") {
     last_pong_time_ = client_.environment.scheduler.GetNow();
-    if (!error_code_) CheckLiveness();
+    if (!failure_) CheckLiveness();
   }
 }
 
@@ -240,12 +242,12 @@ bool ClientSession::IsPingUnanswered() const {
 }
 
 void ClientSession::ProbeStandby() {
-  if (error_code_ || !first_standby_ || !IsPingUnanswered()) return;
+  if (failure_ || !first_standby_ || !IsPingUnanswered()) return;
   standby_probe_ = std::make_unique<EmulatedWebSocket>(
       client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
       EmulatedWebSocket::Callbacks{.on_open =
                                        [this] {
-                                         if (IsPingUnanswered()) Fail("no answer to ping");
+                                         if (IsPingUnanswered()) FailForSilence();
                                        },
                                    .on_message = [](std::string_view) {},
                                    .on_close = [] {}});
@@ -255,7 +257,7 @@ void ClientSession::CheckLiveness() {
   if (!connection_) return Fail("no answer to join");
   const Timestamp now = client_.environment.scheduler.GetNow();
   const Timestamp last_activity_time = std::max(connection_->GetLastReceiveTime(), last_pong_time_);
-  if (IsPingUnanswered()) return Fail("no answer to ping");
+  if (IsPingUnanswered()) return FailForSilence();
   ping_time_.reset();
   probe_timer_.Stop();
   standby_probe_.reset();
@@ -271,9 +273,27 @@ void ClientSession::CheckLiveness() {
     probe_timer_.StartAfter(kStandbyProbeDelay);
 }
 
-void ClientSession::Fail(std::string reason, std::string error_code) {
-  if (error_code_) return;
-  error_code_ = std::move(error_code);
+void ClientSession::FailForSilence() {
+  if (failure_) return;
+  Fail("no answer to ping");
+  silence_failure_time_ = client_.environment.scheduler.GetNow();
+}
+
+bool ClientSession::TryRecover() {
+  if (!silence_failure_time_ ||
+      std::max(connection_->GetLastReceiveTime(), last_pong_time_) < *silence_failure_time_)
+    return false;
+  silence_failure_time_.reset();
+  failure_.reset();
+  GetRecord().end_reason.clear();
+  CheckLiveness();
+  return true;
+}
+
+void ClientSession::Fail(std::string reason, SessionFailure failure) {
+  silence_failure_time_.reset();
+  if (failure_) return;
+  failure_ = std::move(failure);
   GetRecord().end_reason = std::move(reason);
   liveness_timer_.Stop();
   failure_timer_.StartAfter({});

@@ -8,6 +8,7 @@
 #include "tools/loadgen/emulated_socket.h"
 #include "tools/loadgen/emulated_web_socket.h"
 #include "tools/loadgen/position_tracker.h"
+#include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/video_handover.h"
 
 namespace ronde::tools {
@@ -31,8 +32,8 @@ class ClientSession {
     std::function<void()> on_joined;
     std::function<void(std::string resume_token, const std::vector<SocketAddress>& standbys)> on_resume_token;
     // Called at most once, from a timer; it may destroy the session. A session that has joined continues to
-    // send and receive. `error_code` is that of an `error` message, or empty.
-    std::function<void(const std::string& error_code)> on_failed;
+    // send and receive. It is called again after a `TryRecover`.
+    std::function<void(const SessionFailure& failure)> on_failed;
     std::function<void(const std::vector<SocketAddress>& targets)> on_handover_offered;
   };
 
@@ -42,6 +43,8 @@ class ClientSession {
                 TimeDelta join_timeout, bool is_handover, Callbacks callbacks);
   ~ClientSession();
 
+  // Undoes the failure, and returns true, if its cause was silence and the node has been heard since.
+  bool TryRecover();
   void SendPositions();
   bool IsConnected() const { return connection_ && connection_->IsConnected(); }
   // Call after the previous session was destroyed. Does nothing without a handover.
@@ -71,7 +74,8 @@ class ClientSession {
   void CheckLiveness();
   // A standby that completes a handshake first shows that the silence is the node's, and not the link's.
   void ProbeStandby();
-  void Fail(std::string reason, std::string error_code = {});
+  void Fail(std::string reason, SessionFailure failure = {});
+  void FailForSilence();
   void CloseMedia();
 
   const Client client_;
@@ -86,7 +90,8 @@ class ClientSession {
   std::optional<SocketAddress> first_standby_;
   std::unique_ptr<EmulatedWebSocket> standby_probe_;
   std::optional<Timestamp> ping_time_;
-  std::optional<std::string> error_code_;  // Set once the session has failed or left.
+  std::optional<SessionFailure> failure_;          // Set once the session has failed or left.
+  std::optional<Timestamp> silence_failure_time_;  // Set while silence is the only failure.
   std::optional<PendingHandover> handover_;
   Timer handover_timer_;
   Timer liveness_timer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/failover_budget.h"
 #include "tools/loadgen/random_draw.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/signalling_client/json_fields.h"
@@ -27,8 +28,10 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
       link_(link),
       all_nodes_(all_nodes),
       on_open_(std::move(on_open)),
+      preference_timer_(scheduler, [this] { CompleteOpenAttempt(); }),
       hedge_timer_(scheduler,
                    [this] {
+                     if (!attempts_.empty()) attempts_.front().is_preferred = false;
                      for (size_t count = 0; count < parallel_count_; ++count) StartAttempt();
                    }),
       timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
@@ -58,6 +61,8 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
 void NodeConnector::RestartAttempts() {
   attempts_.clear();
   while (attempts_.size() < parallel_count_) StartAttempt();
+  attempts_.front().is_preferred = true;
+  preference_timer_.Stop();
   refusal_count_ = 0;
   hedge_timer_.StartAfter(kHedgeDelay);
   timeout_timer_.StartAfter(kHandshakeTimeout);
@@ -73,17 +78,29 @@ void NodeConnector::StartAttempt() {
   candidates_.pop_front();
   attempt->web_socket = std::make_unique<EmulatedWebSocket>(
       scheduler_, network_, link_, attempt->node, "/v1/signal",
-      EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { CompleteAttempt(attempt); },
+      EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { HandleOpen(attempt); },
                                    .on_message = [](std::string_view) {},
                                    .on_close = [this, attempt] { HandleRefusal(attempt); }});
 }
 
 void NodeConnector::HandleRefusal(std::list<Attempt>::iterator attempt) {
+  if (attempt->is_preferred && preference_timer_.IsRunning()) preference_timer_.StartAfter({});
   attempts_.erase(attempt);
   if (++refusal_count_ < kMaxCandidateCount) return StartAttempt();
   if (!attempts_.empty()) return;
   hedge_timer_.Stop();
   timeout_timer_.StartAfter(AddJitter(kRefusedRoundDelay, scheduler_));
+}
+
+void NodeConnector::HandleOpen(std::list<Attempt>::iterator attempt) {
+  if (attempt->is_preferred || !attempts_.front().is_preferred) return CompleteAttempt(attempt);
+  attempt->is_open = true;
+  preference_timer_.StartNoLaterThan(scheduler_.GetNow() + kFirstStandbyPreference);
+}
+
+void NodeConnector::CompleteOpenAttempt() {
+  const auto attempt = std::ranges::find_if(attempts_, &Attempt::is_open);
+  if (attempt != attempts_.end()) CompleteAttempt(attempt);
 }
 
 void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
@@ -92,6 +109,7 @@ void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
   // The nodes that were merely slower remain candidates in case the winner refuses the join.
   for (const Attempt& loser : attempts_) candidates_.push_front(loser.node);
   attempts_.clear();
+  preference_timer_.Stop();
   hedge_timer_.Stop();
   timeout_timer_.Stop();
   on_open_(std::move(winner.web_socket));

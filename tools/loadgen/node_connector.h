@@ -36,18 +36,22 @@ class NodeConnector {
   void StartFirstConnection(std::optional<HttpRequest> lookup);
 
   // Opens `parallel_count` connections at once, as many again if those are slow, and passes the first that
-  // completes to `on_open`.
+  // completes to `on_open`. The first candidate has a lead of kFirstStandbyPreference.
   void StartConnecting(size_t parallel_count);
 
  private:
   struct Attempt {
     SocketAddress node;
     std::unique_ptr<EmulatedWebSocket> web_socket;
+    bool is_preferred = false;
+    bool is_open = false;
   };
 
   void RestartAttempts();
+  void CompleteOpenAttempt();
   void StartAttempt();
   void HandleRefusal(std::list<Attempt>::iterator attempt);
+  void HandleOpen(std::list<Attempt>::iterator attempt);
   void CompleteAttempt(std::list<Attempt>::iterator attempt);
 
   Scheduler& scheduler_;
@@ -59,6 +63,7 @@ class NodeConnector {
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
   size_t refusal_count_ = 0;  // Since the last restart of the attempts.
+  Timer preference_timer_;
   Timer hedge_timer_;
   Timer timeout_timer_;
   CallbackGuard guard_;

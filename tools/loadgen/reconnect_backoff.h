@@ -1,10 +1,27 @@
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "base/io/backoff.h"
 
 namespace ronde::tools {
+
+// The SDK has the same values in web/sdk/src/reconnect_policy.ts, and a test compares the two.
+
+// One immediate retry for each standby. A refusal is cheap for a node, and this delay is part of the time to
+// resume after an outage.
+inline constexpr BackoffPolicy kRefusalBackoff{100ms, 400ms, 4};
+// For lost sessions and unanswered joins, until a session has lasted for kStableSessionDuration.
+inline constexpr BackoffPolicy kFailureBackoff{250ms, 8s, 2};
+inline constexpr TimeDelta kStableSessionDuration = 10s;
+// By the number of unanswered joins, so that a slow link succeeds too.
+inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
+
+// Why a join or a session has ended.
+struct SessionFailure {
+  std::string error_code;   // That of an `error` message, "redirect", or empty.
+  TimeDelta retry_after{};  // Positive for a refusal for load.
+};
 
 // The delays and timeouts of one client's reconnects; see docs/integrate/protocol.md. A failover is not
 // delayed, and clients that keep failing put less and less load on the cluster.
@@ -14,23 +31,19 @@ class ReconnectBackoff {
 
   void RecordJoin();
   // Each returns the delay before the next attempt.
-  TimeDelta RecordRefusal();
-  TimeDelta RecordUnansweredJoin();
-  TimeDelta RecordFailedJoin(std::string_view error_code);  // An empty `error_code` means no answer.
+  TimeDelta RecordFailedJoin(const SessionFailure& failure);
   TimeDelta RecordLostSession();
 
-  TimeDelta GetJoinTimeout() const;
+  TimeDelta GetJoinTimeout() const { return kJoinTimeouts.GetMaxDelay(unanswered_join_count_); }
+  // Since the last successful one. Such a join may have replaced the client's previous session.
+  bool HasUnansweredJoin() const { return unanswered_join_count_ > 0; }
 
  private:
-  TimeDelta RecordFailure();
-
   Scheduler& scheduler_;
   Timestamp join_time_;
-  // Both since the last join.
-  int refusal_count_ = 0;
   int unanswered_join_count_ = 0;
-  // Lost sessions and unanswered joins since the last stable session.
-  int failure_count_ = 0;
+  Backoff refusal_backoff_{kRefusalBackoff};
+  Backoff failure_backoff_{kFailureBackoff};
 };
 
 }  // namespace ronde::tools

@@ -102,9 +102,10 @@ void RoomCall::HandleInviteResponse(const SipMessage& response) {
   if (response.status == 401 && !response.digests.empty() && dialog_.local_sequence_number == 1)
     return SendInvite(response.digests.front());
   RecordVideoStatus(response);
+  room_.history.connections.back().is_refused_for_load = response.status == 503 && response.retry_after_s > 0;
   if (!response.IsSuccess())
     return EndCall(fmt::format("status {}: {}", response.status, response.warning),
-                   response.status == 503 ? 0ms : kRefusedRedialDelay);
+                   response.status == 503 ? response.retry_after_s * 1s : kRefusedRedialDelay);
   connection_.emplace(
       scheduler_, room_.environment.counters, rtp_sockets_,
       RtpChannel::Options{.cname = "room", .pacing_rate = room_.link.GetPacingRate()},

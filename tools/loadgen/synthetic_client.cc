@@ -23,7 +23,7 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
                                 if (session_) session_->RequestKeyframes();
                                 if (room_call_) room_call_->RequestKeyframe();
                               }),
-      retry_timer_(scheduler_, [this] { StartConnecting(kParallelReconnectCount); }) {
+      retry_timer_(scheduler_, [this] { Retry(); }) {
   ApplyEvents();
   if (planned_client_.kind == ClientKind::kRoom) {
     DialRoomCall(handover ? std::optional(handover->node_id) : std::nullopt);
@@ -38,8 +38,22 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
     StartConnecting(1);
     return;
   }
+  StartFirstConnection();
+}
+
+void SyntheticClient::StartFirstConnection() {
   history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
   connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
+}
+
+void SyntheticClient::Retry() {
+  if (TryStay()) return;
+  const bool was_turned_away = resume_token_.empty() && history_.connections.back().is_refused_for_load;
+  was_turned_away ? StartFirstConnection() : StartConnecting(kParallelReconnectCount);
+}
+
+bool SyntheticClient::TryStay() {
+  return session_ && !backoff_.HasUnansweredJoin() && session_->TryRecover();
 }
 
 void SyntheticClient::Leave() {
@@ -101,6 +115,11 @@ void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
+  if (!is_handing_over_ && TryStay()) {
+    history_.connections.back().end_time = environment_.clock.GetNow();
+    history_.connections.back().end_reason = "the previous node has answered";
+    return;
+  }
   boost::json::object credentials = CreateJoinCredentials(environment_, client_index_, resume_token_,
                                                           ++generation_, FormatPositions(positions_));
   joining_session_ = std::make_unique<ClientSession>(
@@ -114,9 +133,9 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
                 connector_->SetStandbys(standbys);
               },
           .on_failed =
-              [this, generation = generation_](const std::string& error_code) {
-                is_handing_over_ ? HandleHandoverFailure(generation == session_generation_, error_code)
-                                 : HandleFailure(error_code);
+              [this, generation = generation_](const SessionFailure& failure) {
+                is_handing_over_ ? HandleHandoverFailure(generation == session_generation_, failure)
+                                 : HandleFailure(failure);
               },
           .on_handover_offered = std::bind_front(&SyntheticClient::StartHandover, this)});
 }
@@ -138,7 +157,7 @@ void SyntheticClient::StartHandover(const std::vector<SocketAddress>& targets) {
 }
 
 // If the new session has failed, the client stays where it is, and the node repeats its offer.
-void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code) {
+void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const SessionFailure& failure) {
   if (has_old_session_failed && joining_session_ && joining_session_->IsConnected()) return HandleJoined();
   is_handing_over_ = false;
   // After a commit, `video_handover_` still describes that earlier handover.
@@ -146,20 +165,20 @@ void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const s
     video_handover_->RestoreOldFrames();
   joining_session_.reset();
   video_handover_.reset();
-  if (has_old_session_failed) HandleFailure(error_code);
+  if (has_old_session_failed) HandleFailure(failure);
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.
-TimeDelta SyntheticClient::ComputeRetryDelay(const std::string& error_code) {
-  return joining_session_ ? backoff_.RecordFailedJoin(error_code) : backoff_.RecordLostSession();
+TimeDelta SyntheticClient::ComputeRetryDelay(const SessionFailure& failure) {
+  return joining_session_ ? backoff_.RecordFailedJoin(failure) : backoff_.RecordLostSession();
 }
 
-void SyntheticClient::HandleFailure(const std::string& error_code) {
-  const TimeDelta delay = ComputeRetryDelay(error_code);
+void SyntheticClient::HandleFailure(const SessionFailure& failure) {
+  const TimeDelta delay = ComputeRetryDelay(failure);
   joining_session_.reset();
-  if (error_code == "unauthenticated") resume_token_.clear();
+  if (failure.error_code == "unauthenticated") resume_token_.clear();
   if (delay > 0us) return retry_timer_.StartAfter(delay);
-  StartConnecting(error_code == "redirect" ? 1 : kParallelReconnectCount);
+  StartConnecting(failure.error_code == "redirect" ? 1 : kParallelReconnectCount);
 }
 
 }  // namespace ronde::tools

@@ -32,14 +32,18 @@ class SyntheticClient {
 
  private:
   void ApplyEvents();
+  void StartFirstConnection();
+  void Retry();
+  // Returns true if the client stays with its session, whose node was only slow.
+  bool TryStay();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
   void HandleJoined();
   void StartHandover(const std::vector<SocketAddress>& targets);
-  void HandleHandoverFailure(bool has_old_session_failed, const std::string& error_code);
-  TimeDelta ComputeRetryDelay(const std::string& error_code);
-  void HandleFailure(const std::string& error_code);
+  void HandleHandoverFailure(bool has_old_session_failed, const SessionFailure& failure);
+  TimeDelta ComputeRetryDelay(const SessionFailure& failure);
+  void HandleFailure(const SessionFailure& failure);
 
   ClientScheduler scheduler_;
   const ClientEnvironment environment_;

@@ -56,10 +56,14 @@ void SignallingClient::Join() {
   connector_.emplace(environment_.scheduler, environment_.network, access_link_,
                      environment_.endpoints.http_addresses,
                      std::bind_front(&SignallingClient::SendJoin, this));
+  StartFirstConnection();
+  plan_timer_.StartAt(environment_.clock.ToTimestamp(GetPlan().leave_time));
+}
+
+void SignallingClient::StartFirstConnection() {
   state_ = State::kConnecting;
   history_.connections.push_back({.attempt_time = environment_.clock.GetNow()});
   connector_->StartFirstConnection(CreatePlacementLookup(environment_, client_index_));
-  plan_timer_.StartAt(environment_.clock.ToTimestamp(GetPlan().leave_time));
 }
 
 void SignallingClient::Leave() {
@@ -121,10 +125,10 @@ void SignallingClient::HandleMessage(const boost::json::value& message) {
   if (state_ == State::kFailed) return;
   const std::string type = GetString(message, "type");
   if (type == "error") {
-    Fail("error " + GetString(message, "code"), GetString(message, "code"));
+    Fail("error " + GetString(message, "code"), ReadFailure(message));
   } else if (type == "redirect") {
     connector_->SetStandbys(ReadRedirect(message));
-    Fail(type, type);
+    Fail(type, {type});
   } else if (type == "reconnect") {
     Fail("reconnect: " + GetString(message, "reason"));
   } else if (type == "slots") {
@@ -175,15 +179,17 @@ void SignallingClient::HandleTimeout() {
   IgnoreEvents(*web_socket_);
   if (history_.connections.back().joined_time) previous_web_socket_ = std::move(web_socket_);
   web_socket_.reset();
+  if (resume_token_.empty() && history_.connections.back().is_refused_for_load) return StartFirstConnection();
   StartConnecting(history_.connections.back().end_reason == "redirect" ? 1 : kParallelReconnectCount);
 }
 
-void SignallingClient::Fail(std::string reason, const std::string& error_code) {
+void SignallingClient::Fail(std::string reason, const SessionFailure& failure) {
   if (state_ == State::kFailed) return;
   const TimeDelta delay =
-      state_ == State::kJoining ? backoff_.RecordFailedJoin(error_code) : backoff_.RecordLostSession();
-  if (error_code == "unauthenticated") resume_token_.clear();
+      state_ == State::kJoining ? backoff_.RecordFailedJoin(failure) : backoff_.RecordLostSession();
+  if (failure.error_code == "unauthenticated") resume_token_.clear();
   state_ = State::kFailed;
+  history_.connections.back().is_refused_for_load = failure.retry_after > 0us;
   history_.connections.back().end_time = environment_.clock.GetNow();
   history_.connections.back().end_reason = std::move(reason);
   state_timer_.StartAfter(delay);

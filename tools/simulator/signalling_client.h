@@ -26,12 +26,13 @@ class SignallingClient {
   const PlannedClient& GetPlan() const { return environment_.plan.clients[client_index_]; }
   void Join();
   void Leave();
+  void StartFirstConnection();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   void HandleMessage(const boost::json::value& message);
   void HandleSilence();
   void HandleTimeout();
-  void Fail(std::string reason, const std::string& error_code = {});
+  void Fail(std::string reason, const SessionFailure& failure = {});
 
   enum class State : uint8_t { kWaiting, kConnecting, kJoining, kJoined, kSilent, kPinging, kFailed, kLeft };
 

@@ -25,6 +25,11 @@ class Scheduler {
   // current batch of input and before the thread sleeps, so it can flush batched output. IDs are nonzero.
   virtual TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) = 0;
 
+  // As `ScheduleTask`, but a thread that is behind runs the task before the other due ones. For heartbeats.
+  virtual TaskId ScheduleUrgentTask(Timestamp deadline, std::function<void()> task) {
+    return ScheduleTask(deadline, std::move(task));
+  }
+
   // Does nothing if the task has run or was cancelled.
   virtual void CancelTask(TaskId task_id) = 0;
 };

@@ -24,7 +24,9 @@ void Timer::Stop() {
 
 void Timer::ScheduleCallback(Timestamp deadline) {
   deadline_ = deadline;
-  task_id_ = scheduler_.ScheduleTask(deadline, [this] { RunCallback(); });
+  const auto task = [this] { RunCallback(); };
+  task_id_ = priority_ == Priority::kUrgent ? scheduler_.ScheduleUrgentTask(deadline, task)
+                                            : scheduler_.ScheduleTask(deadline, task);
 }
 
 void Timer::RunCallback() {

@@ -10,8 +10,10 @@ namespace ronde {
 // or restart its own timer.
 class Timer {
  public:
-  Timer(Scheduler& scheduler, std::function<void()> callback)
-      : scheduler_(scheduler), callback_(std::move(callback)) {}
+  enum class Priority : uint8_t { kNormal, kUrgent };  // See Scheduler::ScheduleUrgentTask.
+
+  Timer(Scheduler& scheduler, std::function<void()> callback, Priority priority = Priority::kNormal)
+      : scheduler_(scheduler), callback_(std::move(callback)), priority_(priority) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
   ~Timer() { Stop(); }
@@ -34,6 +36,7 @@ class Timer {
   TaskId task_id_{};
   Timestamp deadline_;
   TimeDelta period_{};
+  const Priority priority_;
 };
 
 }  // namespace ronde

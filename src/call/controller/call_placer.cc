@@ -1,6 +1,7 @@
 #include "call/controller/call_placer.h"
 
 #include "cluster/membership/rendezvous_hash.h"
+#include "cluster/overload/overload_control.h"
 
 namespace ronde {
 namespace {
@@ -35,11 +36,18 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
   std::vector<EdgeCandidate> candidates;
   size_t new_node_count = 0;
   double total_load = 0;
+  const auto is_full = [&, limit = GetNodeAdmissionLimit(
+                               call_counts.empty() ? ClientPriority::kNewCall : ClientPriority::kJoin,
+                               nodes)](const NodeRecord& node) {
+    return context_.membership.GetLoad(node.identity.id).GetShare() >= limit;
+  };
+  const bool are_all_full = std::ranges::all_of(nodes, is_full);
   // The first node in this order is the call's controller, and the second is its successor.
   for (const NodeRecord* node : RankNodesByHash(nodes, request.call_id)) {
     const NodeId node_id = node->identity.id;
     const int load = EstimateLoad(node_id);
     total_load += load;
+    if (!are_all_full && is_full(*node)) continue;
     if (const auto count = call_counts.find(node_id); count != call_counts.end()) {
       candidates.push_back({node_id, load, count->second});
     } else if (new_node_count++ < kNewNodeCandidateCount) {
@@ -56,7 +64,11 @@ NodeId CallPlacer::SelectLightlyLoadedNode() const {
   };
   const NodeId first = draw_node();
   const NodeId second = draw_node();
-  return EstimateLoad(second) < EstimateLoad(first) ? second : first;
+  const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
+  const auto get_cost = [&](NodeId node_id) {
+    return std::pair(context_.membership.GetLoad(node_id).GetShare() >= limit, EstimateLoad(node_id));
+  };
+  return get_cost(second) < get_cost(first) ? second : first;
 }
 
 int CallPlacer::EstimateLoad(NodeId node_id) const {

@@ -56,6 +56,11 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const SetRecordingRequest& request, const auto& responder) {
         SetRecording(request, responder);
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CallEdgesRequest>(
+      [this](const MessageSender&, const CallEdgesRequest& request, const auto& responder) {
+        const CallController* controller = FindController(request.call_id);
+        responder(controller != nullptr ? controller->CountParticipantsByEdge() : CallEdges());
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<PlacementRequest>(
       [this](const MessageSender&, const PlacementRequest& request, const auto& responder) {
         const CallController* controller = FindController(request.call_id);

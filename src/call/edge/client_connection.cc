@@ -27,6 +27,17 @@ Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParamete
   return *track_index;
 }
 
+// Only the ratios matter: a browser that sends three layers and shows a grid costs about three phones.
+double EstimateClientWeight(const JoinRequest& join) {
+  const bool shows_one_video =
+      join.view.layout == ViewLayout::kMain || join.view.layout == ViewLayout::kComposite;
+  double weight = shows_one_video ? 0.3 : 0.7;
+  for (const SourceDeclaration& source : join.sources) {
+    if (source.is_enabled) weight += 0.15 * static_cast<double>(source.formats.size());
+  }
+  return weight;
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(const Host& host, const ObserverFactory& create_observer,
@@ -47,8 +58,14 @@ void ClientConnection::AdviseReconnect(std::string_view reason) {
   if (session_) observer_->HandleReconnectAdvice(reason);
 }
 
-void ClientConnection::OfferHandover(const NodeRecord& target) {
-  observer_->HandleHandoverOffer(GetSignallingUrl(target));
+bool ClientConnection::CanMoveWithoutPause(TimeDelta min_age) const {
+  return session_ && !session_->IsHandoverPending() &&
+         host_.context.scheduler.GetNow() - join_time_ >= min_age &&
+         !session_->GetEgress().IsLinkTooSlowForHandover();
+}
+
+void ClientConnection::OfferHandover(const NodeRecord& target, std::string_view reason) {
+  observer_->HandleHandoverOffer(GetSignallingUrl(target), reason);
   session_->GetEgress().SuspendVideoOnSlowLink();
 }
 
@@ -77,7 +94,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
   if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
     if (context.membership.IsUnschedulable(context.membership.GetSelf().identity.id))
       return Error{ErrorCode::kUnavailable, "this node is draining: try another node"};
-    return StartSession(join);
+    return AdmitLoad(join);
   }
   is_placing_ = true;
   RequestPlacement(context.messenger, context.membership,
@@ -97,6 +114,30 @@ void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node)
   // The lease and the admission may have changed meanwhile.
   join.allows_redirect = false;
   if (const Status status = Join(join); !status) CloseWithError(status.GetError());
+}
+
+// It precedes the parsing of the offer, so that a refusal is cheap.
+Status ClientConnection::AdmitLoad(const JoinRequest& join) {
+  OverloadControl& overload = host_.overload;
+  ClientPriority priority = ClientPriority::kNewCall;
+  if (join.resume) {
+    priority = ClientPriority::kResume;
+  } else if (is_call_running_.value_or(false) || host_.has_members(admission_.call_id)) {
+    priority = ClientPriority::kJoin;
+  } else if (!is_call_running_ && !overload.HasRoomFor(priority) &&
+             overload.HasRoomFor(ClientPriority::kJoin)) {
+    is_placing_ = true;
+    RequestCallEdges(host_.context.messenger, host_.context.membership, admission_.call_id, guard_,
+                     [this, join](const CallEdges& edges) {
+                       is_call_running_ = !edges.empty();
+                       HandlePlacement(join, host_.context.membership.GetSelf());
+                     });
+    return kOk;
+  }
+  if (Status status = overload.AdmitClient(priority); !status) return status;
+  load_registration_ = overload.AddClient(EstimateClientWeight(join));
+  join_time_ = host_.context.scheduler.GetNow();
+  return StartSession(join);
 }
 
 Status ClientConnection::StartSession(const JoinRequest& join) {

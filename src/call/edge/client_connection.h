@@ -3,6 +3,7 @@
 #include "call/edge/call_preview.h"
 #include "call/edge/client_observer.h"
 #include "call/edge/participant_session.h"
+#include "cluster/overload/overload_control.h"
 #include "rtc/webrtc/webrtc_transport.h"
 
 namespace ronde {
@@ -14,10 +15,12 @@ class ClientConnection {
   // What the connections of one node share.
   struct Host {
     const EdgeContext& context;
+    OverloadControl& overload;
     WebRtcTransport& transport;
     KeyRing token_key;
     TurnConfig turn;
     std::function<EdgeCall&(const CallId&)> get_call;
+    std::function<bool(const CallId&)> has_members;
   };
 
   // Returns the protocol's side of a connection, which the connection owns.
@@ -40,7 +43,9 @@ class ClientConnection {
   void CommitHandover();
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
-  void OfferHandover(const NodeRecord& target);
+  void OfferHandover(const NodeRecord& target, std::string_view reason = "node_draining");
+  // Whether the client has been here for `min_age`, and its link can carry its video twice.
+  bool CanMoveWithoutPause(TimeDelta min_age) const;
 
   void AdviseReconnect(std::string_view reason);
   // Issues a new resume token if the standbys have changed or the token or its key is old.
@@ -54,6 +59,7 @@ class ClientConnection {
 
  private:
   void HandlePlacement(JoinRequest join, const NodeRecord& node);
+  Status AdmitLoad(const JoinRequest& join);
   Status StartSession(const JoinRequest& join);
   // Creates the media connection and the session, and returns the SDP answer.
   Result<std::string> AcceptOffer(const JoinRequest& join, EdgeCall& call);
@@ -67,6 +73,10 @@ class ClientConnection {
   // further.
   CaptureTime resumed_time_limit_;
   bool is_placing_ = false;
+  // Known once the controller has been asked.
+  std::optional<bool> is_call_running_;
+  Timestamp join_time_;
+  Registration load_registration_;
   std::string standby_group_;
   std::vector<std::string> standbys_;
   Timestamp token_time_;

@@ -21,7 +21,7 @@ class ClientObserver : public ParticipantObserver {
   virtual void HandleJoined(const JoinResponse& response) = 0;
   virtual void HandleResumeInfo(const ResumeInfo& /*resume*/) {}
   virtual void HandleReconnectAdvice(std::string_view /*reason*/) {}
-  virtual void HandleHandoverOffer(std::string_view /*url*/) {}
+  virtual void HandleHandoverOffer(std::string_view /*url*/, std::string_view /*reason*/) {}
 
   // The connection closes after each of these.
   virtual void HandleFailure(const Error& error) = 0;

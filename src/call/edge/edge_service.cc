@@ -4,15 +4,23 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 500ms;
+constexpr TimeDelta kIsolationCheckInterval = 20ms;
 
 }  // namespace
 
-EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key,
-                         TurnConfig turn)
+EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, WebRtcTransport& transport,
+                         KeyRing token_key, TurnConfig turn)
     : context_(context),
-      host_{context_, transport, std::move(token_key), std::move(turn),
-            std::bind_front(&EdgeService::GetCall, this)},
+      host_{context_,
+            overload,
+            transport,
+            std::move(token_key),
+            std::move(turn),
+            std::bind_front(&EdgeService::GetCall, this),
+            std::bind_front(&EdgeService::HasMembers, this)},
+      call_mover_(context_, overload, calls_, connections_),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
+      isolation_timer_(context.scheduler, [this] { CheckIsolation(); }),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
           [this](const MessageSender&, CallStateUpdate update) {
             const auto call = calls_.find(update.call_id);
@@ -29,11 +37,11 @@ EdgeService::EdgeService(const EdgeContext& context, WebRtcTransport& transport,
             responder(call != calls_.end() ? call->second.DescribeSubscribers(request.participant_ids)
                                            : DescribeSubscribersRequest::Response());
           })),
-      membership_observer_(
-          context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
-                                          [this](const NodeIdentity&) { HandleMembershipChange(); },
-                                          [this](bool has_lease) { HandleLeaseChange(has_lease); },
-                                          [this](const NodeRecord&) { HandleMembershipChange(); }})) {
+      membership_observer_(context.membership.AddObserver(
+          {[this](const NodeRecord&) { HandleMembershipChange(); },
+           [this](const NodeIdentity&) { HandleMembershipChange(); }, [this](bool) { CheckIsolation(); },
+           [this](const NodeRecord&) { HandleMembershipChange(); }})) {
+  overload.SetSheddingObserver([this] { ShedVideo(); });
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
@@ -61,8 +69,32 @@ void EdgeService::HandleMembershipChange() {
   for (auto& [call_id, call] : calls_) call.GetControllerLink().HandleMembershipChange();
 }
 
-void EdgeService::HandleLeaseChange(bool has_lease) {
-  if (has_lease) return;
+bool EdgeService::HasMembers(const CallId& call_id) const {
+  const auto call = calls_.find(call_id);
+  return call != calls_.end() && call->second.CountMembers() > 0;
+}
+
+// The calls that came to this node last are shed first.
+void EdgeService::ShedVideo() {
+  std::map<std::string_view, uint64_t> first_connection_ids;
+  std::multimap<uint64_t, ParticipantSession*, std::greater<>> sessions;
+  for (auto& [connection_id, connection] : connections_) {
+    if (const Admission* admission = connection.FindAdmission()) {
+      sessions.emplace(first_connection_ids.try_emplace(admission->call_id, connection_id).first->second,
+                       connection.FindSession());
+    }
+  }
+  double index = 0;
+  for (const auto& [connection_id, session] : sessions) {
+    session->GetEgress().SetSheddingLevel(SelectSheddingLevel(
+        host_.overload.GetSheddingDepth(), index++ / static_cast<double>(sessions.size())));
+  }
+}
+
+// Without its lease a node still forwards, so a node that is only slow keeps its clients.
+void EdgeService::CheckIsolation() {
+  if (context_.membership.HasLease()) return isolation_timer_.Stop();
+  if (!context_.membership.IsIsolated()) return isolation_timer_.StartAfter(kIsolationCheckInterval);
   for (auto& [connection_id, connection] : connections_) connection.AdviseReconnect("node_cut_off");
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "call/edge/call_mover.h"
 #include "call/edge/client_connection.h"
 
 namespace ronde {
@@ -10,7 +11,8 @@ namespace ronde {
 // Serves the clients of one incarnation.
 class EdgeService {
  public:
-  EdgeService(const EdgeContext& context, WebRtcTransport& transport, KeyRing token_key, TurnConfig turn);
+  EdgeService(const EdgeContext& context, OverloadControl& overload, WebRtcTransport& transport,
+              KeyRing token_key, TurnConfig turn);
 
   // The connection lasts until a task after its `Close`.
   ClientConnection& AcceptClient(const ClientConnection::ObserverFactory& create_observer);
@@ -18,13 +20,16 @@ class EdgeService {
   // Creates the call if necessary. It lasts while it has members.
   EdgeCall& GetCall(const CallId& call_id);
   const EdgeContext& GetContext() const { return context_; }
+  OverloadControl& GetOverloadControl() { return host_.overload; }
   const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
   size_t CountParticipants() const;
   std::map<uint64_t, ClientConnection>& GetConnections() { return connections_; }
 
  private:
   void HandleMembershipChange();
-  void HandleLeaseChange(bool has_lease);
+  bool HasMembers(const CallId& call_id) const;
+  void CheckIsolation();
+  void ShedVideo();
   void RunMaintenance();
 
   const EdgeContext context_;
@@ -33,7 +38,9 @@ class EdgeService {
   std::map<uint64_t, ClientConnection> connections_;
   uint64_t next_connection_id_ = 0;
   bool has_membership_changed_ = false;
+  CallMover call_mover_;
   Timer maintenance_timer_;
+  Timer isolation_timer_;
   Registration state_handler_;
   Registration data_handler_;
   Registration description_handler_;

@@ -118,10 +118,18 @@ void VideoEgress::HandleConnected() {
   UpdateSlots();
 }
 
-void VideoEgress::SuspendVideoOnSlowLink() {
+void VideoEgress::SetSheddingLevel(SheddingLevel level) {
+  if (std::exchange(shedding_level_, level) != level) UpdateSlots();
+}
+
+bool VideoEgress::IsLinkTooSlowForHandover() const {
   // A view that is not served now may be served during the handover.
   const bool fits_twice = allocated_rate_ > DataRate() && GetAvailableRate() >= allocated_rate_ * 2;
-  if (fits_twice || GetAvailableRate() >= kMaxSlowLinkRate) return;
+  return !fits_twice && GetAvailableRate() < kMaxSlowLinkRate;
+}
+
+void VideoEgress::SuspendVideoOnSlowLink() {
+  if (!IsLinkTooSlowForHandover()) return;
   context_.counters.Increment("edge_handover_suspensions");
   suspension_end_time_ = context_.scheduler.GetNow() + kHandoverSuspension;
   for (VideoSlot& slot : slots_) slot.StopStream();
@@ -230,6 +238,7 @@ void VideoEgress::UpdateSlots() {
              std::ranges::find(media.sources, entry.first, &VideoSource::id) == media.sources.end();
     });
   }
+  ShedVideo(shedding_level_, media, plan);
   const auto decisions = AssignSlots(std::move(plan.decisions));
   bool has_changed = false;
   for (size_t index = 0; index < slots_.size(); ++index) {
@@ -283,7 +292,9 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
   context_.counters.Increment(
       fmt::format("edge_decisions_{}_{}", GetName(next->mode), GetName(next->reason)));
   const bool is_denied = next->mode == DeliveryMode::kRefuse || next->mode == DeliveryMode::kDowngrade;
-  spdlog::log(is_denied ? spdlog::level::info : spdlog::level::debug,
+  // The node logs its overload once.
+  spdlog::log(is_denied && next->reason != DeliveryReason::kNodeOverloaded ? spdlog::level::info
+                                                                           : spdlog::level::debug,
               "delivery decision call_id={} participant_id={} source={} mode={} reason={} budget_kbps={}",
               call_.GetCallId(), ToInteger(viewer_), next->request.source.ToString(), GetName(next->mode),
               GetName(next->reason), link_.budget.GetKbps());

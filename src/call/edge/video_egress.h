@@ -8,6 +8,7 @@
 #include "call/edge/video_slot.h"
 #include "media/policy/delivery_policy.h"
 #include "media/policy/video_budget.h"
+#include "media/policy/video_shedding.h"
 
 namespace ronde {
 
@@ -33,6 +34,8 @@ class VideoEgress {
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   void HandleConnected();
   void HandleEstimateChange();
+  void SetSheddingLevel(SheddingLevel level);
+  bool IsLinkTooSlowForHandover() const;
   // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
   void SuspendVideoOnSlowLink();
   void HandleKeyframeRequest(int track_index);
@@ -67,6 +70,7 @@ class VideoEgress {
   SubscriberLink link_;
   VideoBudget budget_;
   ScreenBacklog screen_backlog_;
+  SheddingLevel shedding_level_ = SheddingLevel::kNone;
   DataRate allocated_rate_;
   DataRate desired_rate_;
   std::optional<Timestamp> connect_time_;

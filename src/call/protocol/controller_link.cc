@@ -8,9 +8,10 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kRefreshInterval = 1s;
-constexpr TimeDelta kReportTimeout = 500ms;
+// A controller that fails is replaced by a change of the membership, and not by this timeout.
+constexpr TimeDelta kReportTimeout = kControlLaneLifetime;
 // Two views of the membership differ for milliseconds, during which a controller refuses reports.
-constexpr TimeDelta kRetryDelay = 30ms;
+constexpr BackoffPolicy kRetryBackoff{.initial_delay = 30ms, .max_delay = 400ms};
 // Bounds the reporting cost of a large call, whose every report lists all its local participants.
 constexpr TimeDelta kSpacingPerParticipant = 200us;
 // While no controller answers. A departure beyond it is noticed by timeout.
@@ -30,6 +31,7 @@ ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& 
       membership_(membership),
       callbacks_(std::move(callbacks)),
       controller_(SelectController(membership, call_id_)),
+      retry_backoff_(kRetryBackoff),
       report_timer_(scheduler, [this] { SendReport(); }) {}
 
 void ControllerLink::ScheduleReport() {
@@ -44,6 +46,7 @@ void ControllerLink::HandleMembershipChange() {
   guard_.CancelCallbacks();
   is_in_flight_ = false;
   is_attached_ = false;
+  retry_backoff_.Reset();
   earliest_report_time_ = scheduler_.GetNow();
   ScheduleReport();
 }
@@ -107,9 +110,10 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   is_in_flight_ = false;
   is_attached_ = response.IsOk();
   if (!response) {
-    earliest_report_time_ = scheduler_.GetNow() + kRetryDelay;
+    earliest_report_time_ = scheduler_.GetNow() + retry_backoff_.TakeDelay(scheduler_);
     return ScheduleReport();
   }
+  retry_backoff_.Reset();
   report_timer_.StartAfter(kRefreshInterval);
   if (has_changes_) ScheduleReport();
   departures_.erase(departures_.begin(),

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/io/backoff.h"
 #include "base/io/timer.h"
 #include "call/protocol/call_messages.h"
 #include "cluster/membership/messenger.h"
@@ -64,6 +65,7 @@ class ControllerLink {
   // The controller has acknowledged a report, and so has the previous controller's state.
   bool is_attached_ = false;
   Timestamp earliest_report_time_;
+  Backoff retry_backoff_;
   Timer report_timer_;
   CallbackGuard guard_;
 };

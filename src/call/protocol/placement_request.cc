@@ -10,6 +10,14 @@ constexpr TimeDelta kPlacementTimeout = 150ms;
 
 }  // namespace
 
+void RequestCallEdges(Messenger& messenger, const Membership& membership, const CallId& call_id,
+                      CallbackGuard& guard, std::function<void(const CallEdges&)> callback) {
+  messenger.Call(SelectController(membership, call_id).id, CallEdgesRequest{call_id}, kPlacementTimeout,
+                 guard.Bind([callback = std::move(callback)](const Result<CallEdges>& edges) {
+                   callback(edges ? *edges : CallEdges());
+                 }));
+}
+
 void RequestPlacement(Messenger& messenger, const Membership& membership, const PlacementRequest& request,
                       CallbackGuard& guard, std::function<void(const NodeRecord&)> callback) {
   const NodeIdentity placer = request.strategy == PlacementStrategy::kTogether

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "call/protocol/call_state.h"
 #include "cluster/membership/messenger.h"
@@ -20,6 +21,22 @@ struct PlacementRequest {
 
   RONDE_SERIALIZE(call_id, strategy, connected_node)
 };
+
+// A call's participant count on each node that has any.
+using CallEdges = std::map<NodeId, int>;
+
+struct CallEdgesRequest {
+  static constexpr MessageType kType{"call.edges", Lane::kControl};
+  using Response = CallEdges;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
+};
+
+// Calls back with no edges if the call's controller does not answer in time.
+void RequestCallEdges(Messenger& messenger, const Membership& membership, const CallId& call_id,
+                      CallbackGuard& guard, std::function<void(const CallEdges&)> callback);
 
 // Calls back with a live node, which is the local one if the call's controller does not answer in time.
 // `membership` must outlive `guard`.

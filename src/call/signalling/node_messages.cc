@@ -50,7 +50,9 @@ json::object ConvertSource(const CallOverview::Source& source) {
 }
 
 json::object ConvertError(const Error& error) {
-  return {{"code", GetName(error.code)}, {"message", error.message}};
+  json::object fields = {{"code", GetName(error.code)}, {"message", error.message}};
+  if (error.retry_after > 0us) fields["retry_after_ms"] = error.retry_after / 1ms;
+  return fields;
 }
 
 json::object ConvertSlot(const SlotAssignment& slot) {
@@ -164,8 +166,8 @@ std::string FormatReconnect(std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}});
 }
 
-std::string FormatHandover(std::string_view url) {
-  return FormatMessage("reconnect", {{"reason", "node_draining"}, {"handover_url", url}});
+std::string FormatHandover(std::string_view url, std::string_view reason) {
+  return FormatMessage("reconnect", {{"reason", reason}, {"handover_url", url}});
 }
 
 std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }

@@ -27,7 +27,7 @@ std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);
 std::string FormatReconnect(std::string_view reason);
 // Returns a `reconnect` message that offers a handover to `url`.
-std::string FormatHandover(std::string_view url);
+std::string FormatHandover(std::string_view url, std::string_view reason);
 std::string FormatError(const Error& error);
 // Returns an `error` message with a `reason`.
 std::string FormatEviction(DepartureReason reason);

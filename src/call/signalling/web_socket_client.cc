@@ -24,7 +24,9 @@ class WebSocketClient final : public ClientObserver {
   void HandleJoined(const JoinResponse& response) override { SendMessage(FormatJoined(response)); }
   void HandleResumeInfo(const ResumeInfo& resume) override { SendMessage(FormatResumeToken(resume)); }
   void HandleReconnectAdvice(std::string_view reason) override { SendMessage(FormatReconnect(reason)); }
-  void HandleHandoverOffer(std::string_view url) override { SendMessage(FormatHandover(url)); }
+  void HandleHandoverOffer(std::string_view url, std::string_view reason) override {
+    SendMessage(FormatHandover(url, reason));
+  }
   void HandleFailure(const Error& error) override { SendMessage(FormatError(error)); }
   void HandleEviction(DepartureReason reason) override { SendMessage(FormatEviction(reason)); }
   void HandleRedirect(std::string_view url) override { SendMessage(FormatRedirect(url)); }

@@ -24,6 +24,9 @@ class ClusterClock final : public Scheduler {
   TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override {
     return scheduler_.ScheduleTask(deadline, std::move(task));
   }
+  TaskId ScheduleUrgentTask(Timestamp deadline, std::function<void()> task) override {
+    return scheduler_.ScheduleUrgentTask(deadline, std::move(task));
+  }
   void CancelTask(TaskId task_id) override { scheduler_.CancelTask(task_id); }
 
  private:

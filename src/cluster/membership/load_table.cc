@@ -5,14 +5,22 @@
 #include "base/serialization.h"
 
 namespace ronde {
+namespace {
+
+// Admission compares only high loads with its limits.
+int GetLoadTolerance(int load_percent) { return load_percent < 45 ? 10 : 2; }
+
+}  // namespace
 
 void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
   uint64_t& version = versions_[node_id];
   if (const auto entry = loads_by_version_.find(version); entry != loads_by_version_.end()) {
     const NodeLoad& published = entry->second.second;
     const int64_t difference = int64_t{load.participant_count} - published.participant_count;
-    if (load.slots_used == published.slots_used && std::abs(difference) <= published.participant_count / 8)
+    if (load.slots_used == published.slots_used && std::abs(difference) <= published.participant_count / 8 &&
+        std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent)) {
       return;
+    }
     loads_by_version_.erase(entry);
   }
   version = ++last_version_;

@@ -45,6 +45,8 @@ class Membership {
   virtual bool HasLease() const = 0;
   // The time until which `HasLease` holds, unless the lease is given up.
   virtual Timestamp GetLeaseExpiryTime() const = 0;
+  // Whether the node has no lease for another reason than its own slowness, so its clients should leave.
+  virtual bool IsIsolated() const = 0;
   // Whether a majority of the monitors answers. A node can hold its lease without them.
   virtual bool IsControlPlaneReachable() const = 0;
 
@@ -67,6 +69,7 @@ class Membership {
   // The setters change one field each, since different components own them.
   virtual void SetLocalSlotsUsed(int slots_used) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
+  virtual void SetLocalLoadPercent(int load_percent) = 0;
   // Exact for the local node and zero for an unknown one. For others it is about 200 ms old, and the
   // participant count is within an eighth.
   virtual NodeLoad GetLoad(NodeId node_id) const = 0;

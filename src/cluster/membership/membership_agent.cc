@@ -34,7 +34,7 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
       revoked_timer_(scheduler, callbacks_.on_revoked),
       lease_timer_(scheduler, [this] { UpdateLeaseState(); }) {
   config_.self.identity.incarnation = {};
-  messenger_.SetFallbackDetours(config_.monitor_addresses);
+  messenger_.SetMonitorAddresses(config_.monitor_addresses);
 }
 
 MembershipAgent::~MembershipAgent() = default;
@@ -129,6 +129,10 @@ bool MembershipAgent::IsRevoked(const NodeIdentity& node) const { return directo
 
 bool MembershipAgent::HasLease() const { return scheduler_.GetNow() < GetLeaseExpiryTime(); }
 
+bool MembershipAgent::IsIsolated() const {
+  return !HasLease() && (state_ != State::kRegistered || monitor_client_->HasLostMajority());
+}
+
 bool MembershipAgent::IsControlPlaneReachable() const {
   return scheduler_.GetNow() < GetMonitorLeaseExpiryTime();
 }
@@ -139,6 +143,10 @@ void MembershipAgent::SetLocalSlotsUsed(int slots_used) {
 
 void MembershipAgent::SetLocalParticipantCount(int participant_count) {
   monitor_client_->GetLocalLoad().participant_count = participant_count;
+}
+
+void MembershipAgent::SetLocalLoadPercent(int load_percent) {
+  monitor_client_->GetLocalLoad().load_percent = load_percent;
 }
 
 NodeLoad MembershipAgent::GetLoad(NodeId node_id) const {

@@ -55,11 +55,13 @@ class MembershipAgent : public Membership {
   bool IsRevoked(const NodeIdentity& node) const override;
   bool HasLease() const override;
   Timestamp GetLeaseExpiryTime() const override;
+  bool IsIsolated() const override;
   bool IsControlPlaneReachable() const override;
   ViewVersion GetViewVersion() const override { return directory_.GetVersion(); }
   bool HasCurrentView() const override { return view_follower_.IsCurrent(); }
   void SetLocalSlotsUsed(int slots_used) override;
   void SetLocalParticipantCount(int participant_count) override;
+  void SetLocalLoadPercent(int load_percent) override;
   NodeLoad GetLoad(NodeId node_id) const override;
 
  private:

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/failover_budget.h"
 #include "base/io/metadata_store.h"
 #include "base/units.h"
 #include "cluster/membership/load_table.h"
@@ -12,24 +13,13 @@
 
 namespace ronde {
 
-inline constexpr TimeDelta kHeartbeatInterval = 100ms;
-// Counted from when the heartbeat or probe was sent. A node that stalls for longer than this, less one
-// heartbeat interval, stops writing until its next renewal.
-inline constexpr TimeDelta kLeaseDuration = 500ms;
-// A monitor votes against a node after this much silence. A lower value shortens each failover, and
-// revokes more nodes that have only stalled.
-inline constexpr TimeDelta kSilenceTimeout = 600ms;
 // A node has lost the monitors when its last renewal is this old, that is, after one missed reply.
 inline constexpr TimeDelta kMonitorLossTimeout = 2 * kHeartbeatInterval;
 // A vote needs half the nodes to have renewed this long after the monitor last heard the suspect.
 inline constexpr TimeDelta kRenewalLead = 400ms;
-// Subtracted by a node from an interval that another process measures too. Covers clock rate error.
-inline constexpr TimeDelta kClockMargin = 25ms;
 // No vote is cast for this long after an outage, and a new node has this much longer for its first
 // heartbeat. It delays the failovers that follow an outage.
 inline constexpr TimeDelta kGracePeriod = 750ms;
-
-static_assert(kLeaseDuration + kClockMargin <= kSilenceTimeout);
 
 struct Heartbeat {
   static constexpr MessageType kType{"membership.heartbeat", Lane::kUnreliable};

@@ -108,6 +108,11 @@ std::vector<SocketAddress> Messenger::SelectDetours(const SocketAddress& peer, i
   return detours;
 }
 
+void Messenger::SetMonitorAddresses(std::vector<SocketAddress> addresses) {
+  transport_->DropStalePacketsExceptFrom(addresses);
+  fallback_detours_ = std::move(addresses);
+}
+
 void Messenger::LimitForwarding(size_t max_bytes_per_second) {
   transport_->LimitForwarding(max_bytes_per_second);
 }

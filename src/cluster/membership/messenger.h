@@ -38,8 +38,9 @@ class Messenger {
   // Supplies the local identity and the nodes' addresses. The Membership implementation calls this.
   Registration AttachMembership(Membership& membership);
 
-  // Processes other than nodes that serve as detours once no node has answered as one.
-  void SetFallbackDetours(std::vector<SocketAddress> addresses) { fallback_detours_ = std::move(addresses); }
+  // For a node. The monitors serve as detours once no node has answered as one, and theirs are the only
+  // packets that it still reads however late it is.
+  void SetMonitorAddresses(std::vector<SocketAddress> addresses);
   // Limits what this process passes on as the detour of two others. The excess is dropped.
   void LimitForwarding(size_t max_bytes_per_second);
 

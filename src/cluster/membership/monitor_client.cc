@@ -24,7 +24,7 @@ MonitorClient::MonitorClient(NodeIdentity self, const std::vector<SocketAddress>
           [this](const MessageSender&, const ForwardedHeartbeatReply& forwarded) {
             HandleReply(forwarded.monitor_address, forwarded.reply, false);
           })),
-      heartbeat_timer_(scheduler, [this] { SendHeartbeats(); }) {
+      heartbeat_timer_(scheduler, [this] { SendHeartbeats(); }, Timer::Priority::kUrgent) {
   RONDE_CHECK(!monitor_addresses.empty());
   for (const SocketAddress& address : monitor_addresses) monitors_.push_back({address});
   load_monitor_index_ = ToInteger(self.id) % monitors_.size();
@@ -36,6 +36,13 @@ void MonitorClient::StopHeartbeats() {
   heartbeat_timer_.Stop();
   reply_handler_ = {};
   forwarded_reply_handler_ = {};
+}
+
+bool MonitorClient::HasLostMajority() const {
+  const size_t lost_count = std::ranges::count_if(monitors_, [](const MonitorState& monitor) {
+    return monitor.ungranted_round_count * kHeartbeatInterval >= kIsolationTimeout;
+  });
+  return 2 * lost_count >= monitors_.size();
 }
 
 NodeLoad MonitorClient::GetLoad(NodeId node_id) const {
@@ -68,6 +75,7 @@ void MonitorClient::SelectForwarder() {
 
 void MonitorClient::SendHeartbeats() {
   SelectForwarder();
+  for (MonitorState& monitor : monitors_) ++monitor.ungranted_round_count;
   // A whole cycle returns to the same monitor.
   for (size_t step = 0; step < monitors_.size(); ++step) {
     const MonitorState& monitor = monitors_[load_monitor_index_];
@@ -111,6 +119,7 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
   }
   // The last heartbeat counted as silence, so do not wait for the next one.
   if (!was_replying) SendHeartbeat(*monitor);
+  if (reply.outcome == HeartbeatOutcome::kGranted) monitor->ungranted_round_count = 0;
   if (reply.outcome == HeartbeatOutcome::kGranted && monitor->granted_send_time < reply.heartbeat_send_time) {
     monitor->granted_send_time = reply.heartbeat_send_time;
     UpdateRenewalTime();

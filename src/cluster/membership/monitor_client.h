@@ -26,6 +26,9 @@ class MonitorClient {
   std::optional<Timestamp> GetRenewalTime() const { return renewal_time_; }
   // Heartbeats attest no renewal before `end_time`.
   void SuspendAttestation(Timestamp end_time) { attestation_start_time_ = end_time; }
+  // Whether a majority of the monitors has granted nothing, however late, for kIsolationTimeout. It counts
+  // heartbeats, so a pause of this process does not add to it.
+  bool HasLostMajority() const;
   void StopHeartbeats();
 
   NodeLoad& GetLocalLoad() { return local_load_; }
@@ -38,6 +41,7 @@ class MonitorClient {
     Timestamp direct_reply_time = Timestamp::min();
     TimeDelta min_clock_offset{};  // A lower bound of the monitor's clock minus the local one.
     std::optional<Timestamp> granted_send_time;
+    int64_t ungranted_round_count = 0;  // Since the last grant arrived.
   };
 
   bool IsReplying(const MonitorState& monitor) const;

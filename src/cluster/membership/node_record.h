@@ -44,9 +44,12 @@ inline const NodeRecord* FindNodeById(std::span<const NodeRecord> nodes, NodeId 
 struct NodeLoad {
   int slots_used = 0;
   int participant_count = 0;
+  // Of the capacity of the packet path or the link, whichever is fuller. At most 200.
+  int load_percent = 0;
 
+  double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
-  RONDE_SERIALIZE(slots_used, participant_count)
+  RONDE_SERIALIZE(slots_used, participant_count, load_percent)
 };
 
 }  // namespace ronde

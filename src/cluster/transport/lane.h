@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/units.h"
+
 namespace ronde {
 
 // The delivery class of a message. Lanes do not block each other. In all lanes but kUnreliable, the
@@ -15,6 +17,8 @@ enum class Lane : uint8_t {
   kUnreliable,  // One datagram: no acknowledgement, retransmission or order.
 };
 
+// Repeating a message of the control lane within this time only adds load.
+inline constexpr TimeDelta kControlLaneLifetime = 2s;
 inline constexpr size_t kMaxPeerMessageSize = 8 << 20;
 inline constexpr size_t kMaxUnreliableMessageSize = 1090;
 

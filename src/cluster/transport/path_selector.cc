@@ -1,11 +1,16 @@
 #include "cluster/transport/path_selector.h"
 
+#include "base/io/backoff.h"
+
 namespace ronde {
 namespace {
 
 // Below the lifetime of a frame, so that a detour saves most frames. A false alarm costs four small probes.
 constexpr TimeDelta kStallTimeout = 100ms;
 constexpr TimeDelta kProbeInterval = 100ms;
+// Of a search for a peer that is heard, and so is probably only slow. The undelayed rounds try all
+// candidates.
+constexpr BackoffPolicy kSlowPeerBackoff{.initial_delay = 100ms, .max_delay = 1s, .immediate_retry_count = 5};
 // Gives the peer the time to probe the direct path too. Otherwise each side would follow the other back to
 // the detour forever.
 constexpr TimeDelta kDirectHoldTime = 500ms;
@@ -22,6 +27,7 @@ PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, int retry_sc
   if (!IsStalled(now)) search_round_ = 0;
   if ((!is_stalled && !detour_) || now < next_probe_time_) return {};
   next_probe_time_ = now + kProbeInterval * retry_scale;
+  if (HearsPeerDirectly(now)) next_probe_time_ += kSlowPeerBackoff.GetMaxDelay(search_round_);
   // The third round is the first with the monitors, and must start within the resume deadline.
   if (retry_scale > 1 && search_round_ == 1) ++search_round_;
   return {true, is_stalled ? std::optional(search_round_++) : std::nullopt};
@@ -33,8 +39,13 @@ void PathSelector::HandleDirectReply(Timestamp now) {
   HandleProgress();
 }
 
-void PathSelector::HandleDetourReply(const SocketAddress& detour, Timestamp now) {
-  if (!IsStalled(now)) return;
+bool PathSelector::HearsPeerDirectly(Timestamp now) const {
+  return direct_packet_time_ > now - kStallTimeout;
+}
+
+void PathSelector::HandleDetourReply(const SocketAddress& detour, bool does_peer_hear_directly,
+                                     Timestamp now) {
+  if (!IsStalled(now) || (does_peer_hear_directly && HearsPeerDirectly(now))) return;
   detour_ = detour;
   HandleProgress();
 }

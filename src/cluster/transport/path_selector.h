@@ -28,7 +28,11 @@ class PathSelector {
   }
   void HandleProgress() { wait_start_time_.reset(); }
   void HandleDirectReply(Timestamp now);
-  void HandleDetourReply(const SocketAddress& detour, Timestamp now);
+  // A detour is selected only if one direction of the direct path delivers nothing. For a peer that is slow
+  // it would double the packets, and be no faster.
+  void HandleDetourReply(const SocketAddress& detour, bool does_peer_hear_directly, Timestamp now);
+  void HandleDirectPacket(Timestamp now) { direct_packet_time_ = now; }
+  bool HearsPeerDirectly(Timestamp now) const;
   // The peer has selected `detour`, so it may not be receiving this side's acknowledgements.
   void HandleDetourPacket(const SocketAddress& detour, Timestamp now);
 
@@ -39,6 +43,7 @@ class PathSelector {
   std::optional<Timestamp> wait_start_time_;
   Timestamp next_probe_time_;
   Timestamp direct_reply_time_ = Timestamp::min();
+  Timestamp direct_packet_time_ = Timestamp::min();
   int search_round_ = 0;
 };
 

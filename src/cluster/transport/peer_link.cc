@@ -32,11 +32,12 @@ PeerLink::PeerLink(PeerContext& context, const SocketAddress& address)
                LaneSender(Lane::kBulk, context.counters)},
       receivers_(CreateReceivers()),
       handshake_interval_(kMinHandshakeInterval),
-      flush_timer_(context.scheduler, [this] { Flush(); }) {}
+      flush_timer_(context.scheduler, [this] { Flush(); }),
+      urgent_flush_timer_(context.scheduler, [this] { Flush(); }, Timer::Priority::kUrgent) {}
 
 bool PeerLink::EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message) {
   last_activity_time_ = context_.scheduler.GetNow();
-  flush_timer_.StartNoLaterThan(last_activity_time_);
+  (lane == Lane::kUnreliable ? urgent_flush_timer_ : flush_timer_).StartNoLaterThan(last_activity_time_);
   if (lane != Lane::kUnreliable)
     return senders_[static_cast<size_t>(lane)].EnqueueMessage(std::move(message));
   if (unreliable_messages_.size() >= kMaxUnreliableQueueLength) return false;

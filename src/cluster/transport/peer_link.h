@@ -78,6 +78,7 @@ class PeerLink {
   TimeDelta handshake_interval_;
   Timestamp last_activity_time_;
   Timer flush_timer_;
+  Timer urgent_flush_timer_;  // For the unreliable lane, which carries the heartbeats.
 };
 
 }  // namespace ronde

@@ -28,8 +28,8 @@ PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const
       idle_timer_(scheduler, [this] { RemoveIdleLinks(); }) {
   RONDE_CHECK(cluster_key.GetCurrentKey().size() >= AesGcm::kKeySize);
   context_.send_routing_record = std::bind_front(&PeerTransport::SendRoutingRecord, this);
-  socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp) {
-    HandlePacket(source, packet);
+  socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp arrival_time) {
+    ReceiveDatagram(source, packet, arrival_time);
   });
   idle_timer_.StartPeriodic(kIdleTimeout / 4);
 }
@@ -76,6 +76,18 @@ void PeerTransport::SendRoutingRecord(const SocketAddress& neighbor, const Routi
   if (PeerLink* link = FindLink(neighbor)) link->SendRoutingRecord(record);
 }
 
+void PeerTransport::ReceiveDatagram(const SocketAddress& source, MutableByteView packet,
+                                    Timestamp arrival_time) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!essential_addresses_ || !stale_input_filter_.ShouldDrop(arrival_time, now) ||
+      std::ranges::count(*essential_addresses_, source) > 0) {
+    return HandlePacket(source, packet);
+  }
+  ++context_.counters.stale_packets;
+  if (const auto link = links_.find(source); link != links_.end())
+    link->second->GetPath().HandleDirectPacket(now);
+}
+
 void PeerTransport::HandlePacket(const SocketAddress& source, MutableByteView packet,
                                  const std::optional<SocketAddress>& detour) {
   std::optional<RoutingRecord> routing_record;
@@ -91,7 +103,9 @@ void PeerTransport::HandlePacket(const SocketAddress& source, MutableByteView pa
     link = links_.emplace(source, std::move(new_link)).first;
     UpdateRetryScale();
   }
-  if (detour) link->second->GetPath().HandleDetourPacket(*detour, context_.scheduler.GetNow());
+  PathSelector& path = link->second->GetPath();
+  const Timestamp now = context_.scheduler.GetNow();
+  detour ? path.HandleDetourPacket(*detour, now) : path.HandleDirectPacket(now);
   if (!received_messages_.empty()) return DeliverMessages(source, received_messages_);
   if (routing_record && !detour) HandleRoutingRecord(source, *routing_record);
 }
@@ -104,19 +118,21 @@ void PeerTransport::HandleRoutingRecord(const SocketAddress& neighbor, RoutingRe
     return SendRoutingRecord(record.address, {record.operation, Hop::kFromDetour, neighbor, record.packet});
   }
   const bool is_direct = record.hop == Hop::kDirect;
+  const Timestamp now = context_.scheduler.GetNow();
+  const auto link = links_.find(is_direct ? neighbor : record.address);
   if (record.operation == Operation::kProbe) {
-    return SendRoutingRecord(
-        neighbor, {Operation::kProbeReply, is_direct ? Hop::kDirect : Hop::kToDetour, record.address});
+    const bool is_heard = link != links_.end() && link->second->GetPath().HearsPeerDirectly(now);
+    return SendRoutingRecord(neighbor, {is_heard ? Operation::kProbeReply : Operation::kUnheardProbeReply,
+                                        is_direct ? Hop::kDirect : Hop::kToDetour, record.address});
   }
   if (record.operation == Operation::kPacket) {
     Bytes packet(record.packet.begin(), record.packet.end());
     return HandlePacket(record.address, packet, neighbor);
   }
-  const auto link = links_.find(is_direct ? neighbor : record.address);
   if (link == links_.end()) return;
   PathSelector& path = link->second->GetPath();
-  const Timestamp now = context_.scheduler.GetNow();
-  is_direct ? path.HandleDirectReply(now) : path.HandleDetourReply(neighbor, now);
+  is_direct ? path.HandleDirectReply(now)
+            : path.HandleDetourReply(neighbor, record.operation == Operation::kProbeReply, now);
 }
 
 bool PeerTransport::AdmitForwardedPacket(size_t size) {

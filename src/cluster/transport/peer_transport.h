@@ -3,6 +3,7 @@
 #include <functional>
 #include <unordered_map>
 
+#include "base/io/stale_input_filter.h"
 #include "base/lifetime.h"
 #include "base/result.h"
 #include "cluster/transport/peer_link.h"
@@ -39,6 +40,11 @@ class PeerTransport {
     max_forwarded_bytes_per_second_ = max_bytes_per_second;
   }
 
+  // While this process cannot keep up, it drops the packets that have waited, except those from `addresses`.
+  void DropStalePacketsExceptFrom(std::vector<SocketAddress> addresses) {
+    essential_addresses_ = std::move(addresses);
+  }
+
   size_t GetPeerCount() const { return links_.size(); }
 
  private:
@@ -46,6 +52,7 @@ class PeerTransport {
   // Creates the link if there is none. Returns null at the limit of peers.
   PeerLink* FindLink(const SocketAddress& address);
   void SendRoutingRecord(const SocketAddress& neighbor, const RoutingRecord& record);
+  void ReceiveDatagram(const SocketAddress& source, MutableByteView packet, Timestamp arrival_time);
   void HandlePacket(const SocketAddress& source, MutableByteView packet,
                     const std::optional<SocketAddress>& detour = {});
   void HandleRoutingRecord(const SocketAddress& neighbor, RoutingRecord record);
@@ -65,6 +72,8 @@ class PeerTransport {
   std::optional<size_t> max_forwarded_bytes_per_second_;
   // When the packets forwarded so far conform to that rate.
   Timestamp forwarding_conforming_time_;
+  std::optional<std::vector<SocketAddress>> essential_addresses_;
+  StaleInputFilter stale_input_filter_;
   Timer local_delivery_timer_;
   Timer idle_timer_;
 };

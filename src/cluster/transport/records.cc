@@ -12,7 +12,7 @@ constexpr size_t kOffsetSize = 6;
 
 constexpr std::array<LaneLimits, kReliableLaneCount> kLaneLimits = {{
     {.lifetime = 200ms, .window_size = 1 << 20, .queue_size = 16 << 20},
-    {.lifetime = 2s, .window_size = 256 << 10, .queue_size = 16 << 20},
+    {.lifetime = kControlLaneLifetime, .window_size = 256 << 10, .queue_size = 16 << 20},
     {.lifetime = 10s, .window_size = 128 << 10, .queue_size = 64 << 20},
 }};
 

@@ -86,7 +86,11 @@ HttpResponse MakeJsonResponse(const boost::json::value& value, int status) {
 
 HttpResponse MakeErrorResponse(const Error& error) {
   const boost::json::object description = {{"code", GetName(error.code)}, {"message", error.message}};
-  return MakeJsonResponse(boost::json::object{{"error", description}}, GetHttpStatus(error.code));
+  HttpResponse response =
+      MakeJsonResponse(boost::json::object{{"error", description}}, GetHttpStatus(error.code));
+  if (error.retry_after > 0us)
+    response.headers.emplace_back("Retry-After", std::to_string(error.GetRetrySeconds()));
+  return response;
 }
 
 void HttpRouter::AddRoute(std::string method, std::string_view path_pattern, Handler handler, Access access) {

@@ -26,6 +26,7 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
       connection_(connection),
       callbacks_(std::move(callbacks)),
       composite_time_(composite_time),
+      load_registration_(context.edge.GetOverloadControl().AddClient(/*weight=*/1)),
       session_(context, context.edge.GetCall(admission.call_id), admission.participant, *this,
                {callbacks_.on_superseded, std::bind_front(&RoomParticipant::HandleEviction, this)}),
       camera_(EnterCall()),

@@ -70,6 +70,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   bool is_awaiting_keyframe_ = false;
   std::optional<CaptureTime> composite_time_;
   Epoch composite_epoch_{};
+  const Registration load_registration_;
   ParticipantSession session_;
   VideoIngress& camera_;
   Timer keyframe_timer_;

@@ -47,7 +47,9 @@ SipMessage CreateRefusal(const SipMessage& request, int status, std::string_view
 }
 
 SipMessage CreateRefusal(const SipMessage& request, const Error& error, std::string_view to_tag) {
-  return CreateRefusal(request, SelectStatus(error.code), error.message, to_tag);
+  SipMessage response = CreateRefusal(request, SelectStatus(error.code), error.message, to_tag);
+  if (error.retry_after > 0us) response.AddHeader("Retry-After", std::to_string(error.GetRetrySeconds()));
+  return response;
 }
 
 std::optional<SipMessage> CheckSessionRequest(const SipMessage& request, std::string_view to_tag) {

@@ -28,7 +28,7 @@ HttpResponse CreateAnswer(const JoinResponse& join, const std::string& session_u
 HttpResponder AllowAnyOrigin(HttpResponder responder) {
   return [responder = std::move(responder)](HttpResponse response) {
     response.headers.emplace_back("Access-Control-Allow-Origin", "*");
-    response.headers.emplace_back("Access-Control-Expose-Headers", "Location, Link");
+    response.headers.emplace_back("Access-Control-Expose-Headers", "Location, Link, Retry-After");
     responder(std::move(response));
   };
 }

@@ -9,15 +9,16 @@ std::string_view GetName(DeliveryMode mode) {
 }
 
 std::string_view GetName(DeliveryReason reason) {
-  constexpr std::array<std::string_view, 9> kNames = {"layer_fits",
-                                                      "bandwidth_limited",
-                                                      "composite",
-                                                      "no_layer_fits",
-                                                      "codec_unsupported",
-                                                      "rendition_starting",
-                                                      "encoder_budget_exhausted",
-                                                      "control_plane_unavailable",
-                                                      "estimating_bandwidth"};
+  constexpr std::array<std::string_view, 10> kNames = {"layer_fits",
+                                                       "bandwidth_limited",
+                                                       "composite",
+                                                       "no_layer_fits",
+                                                       "codec_unsupported",
+                                                       "rendition_starting",
+                                                       "encoder_budget_exhausted",
+                                                       "control_plane_unavailable",
+                                                       "estimating_bandwidth",
+                                                       "node_overloaded"};
   return kNames.at(ToInteger(reason));
 }
 

@@ -21,6 +21,7 @@ enum class DeliveryReason : uint8_t {
   kEncoderBudgetExhausted,
   kControlPlaneUnavailable,
   kEstimatingBandwidth,
+  kNodeOverloaded,
 };
 
 // Return the names that clients, logs and counters use.

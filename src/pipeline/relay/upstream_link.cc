@@ -2,16 +2,20 @@
 
 #include <algorithm>
 
+#include "base/failover_budget.h"
+
 namespace ronde {
 namespace {
 
 constexpr int kRefreshTicks = 5;
 // A stream that stops triggers a refresh this early, which halves the time to detect an unreachable parent.
 constexpr int kFrameSilenceTicks = 2;
+// The control lane retransmits a request for this long, so an earlier repetition would only add load.
+constexpr int kLaneLifetimeTicks = kControlLaneLifetime / kRelayTickInterval;
 // The membership may not have listed the parent when the first request was sent.
 constexpr int kAttachRetryTicks = 2;
 // At least 600 ms. With less, a stall that is too short for a revocation moves streams and costs keyframes.
-constexpr int kResponseTimeoutTicks = 4;
+constexpr int kResponseTimeoutTicks = kSilenceTimeout / kRelayTickInterval + 1;
 // Leaves a parent the time to repair its own route.
 constexpr int kDisconnectedTimeoutTicks = 5;
 constexpr int kMaxRedirectCount = 32;
@@ -32,6 +36,7 @@ void UpstreamLink::SendRequest(std::optional<FramePosition> position, bool needs
   context_.messenger.Send(parent_.id, SubscribeMessage{location_, position, needs_keyframe, excluded_nodes_});
   is_request_due_ = false;
   is_awaiting_response_ = true;
+  is_request_in_lane_ = context_.membership.IsLive(parent_);
   has_frame_since_request_ = false;
   ticks_since_request_ = 0;
 }
@@ -73,6 +78,12 @@ void UpstreamLink::HandleTick() {
   ticks_since_frame_ = std::min(ticks_since_frame_ + 1, kFrameSilenceTicks);
   if (is_awaiting_response_) ++unanswered_ticks_;
   if (!route_.is_connected) ++disconnected_ticks_;
+  // The origin has no replacement.
+  if (parent_ == location_.origin && is_awaiting_response_ && is_request_in_lane_) {
+    if (unanswered_ticks_ >= kResponseTimeoutTicks) route_ = {};
+    if (ticks_since_request_ < kLaneLifetimeTicks) return;
+    is_request_due_ = true;
+  }
   if (unanswered_ticks_ >= kResponseTimeoutTicks || disconnected_ticks_ >= kDisconnectedTimeoutTicks) {
     return ReplaceFailedParent();
   }

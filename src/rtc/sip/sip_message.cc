@@ -102,6 +102,8 @@ void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message)
                                    std::ranges::count(message.required_extensions, "timer") > 0;
   message.digests = ReadDigests(home, message.IsRequest() ? sip.sip_authorization : sip.sip_www_authenticate);
   if (sip.sip_warning != nullptr) message.warning = CopyText(sip.sip_warning->w_text);
+  if (sip.sip_retry_after != nullptr)
+    message.retry_after_s = static_cast<uint32_t>(sip.sip_retry_after->af_delta);
   if (sip.sip_content_type != nullptr) message.content_type = CopyLowerCase(sip.sip_content_type->c_type);
   if (sip.sip_payload != nullptr) message.body.assign(sip.sip_payload->pl_data, sip.sip_payload->pl_len);
 }

@@ -84,6 +84,7 @@ struct SipMessage {
   bool supports_session_timer = false;
   std::vector<DigestParameters> digests;  // From Authorization or WWW-Authenticate.
   std::string warning;
+  uint32_t retry_after_s = 0;
 };
 
 // Copies the headers that identify the transaction. `to_tag` applies if the request has none.

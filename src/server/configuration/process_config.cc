@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
 
+#include "platform/core_count.h"
 #include "platform/files.h"
 #include "platform/toml_file.h"
 #include "server/configuration/address_conflicts.h"
@@ -50,11 +50,6 @@ void CheckDataDirectory(TomlReader& reader, const Path& directory) {
 
 }  // namespace
 
-int GetDefaultMediaThreadCount(int node_count) {
-  // Idle media threads cost little, and a node that takes over the clients of others needs them.
-  return std::min(static_cast<int>(std::thread::hardware_concurrency()) / (2 * node_count), 8);
-}
-
 Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   Result<TomlReader> reader = LoadTomlFile(path);
   if (!reader) return reader.GetError();
@@ -75,17 +70,23 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   node.turn = config.network.turn;
   node.peer_address = ReadAddress(*reader, "peer_address");
   node.monitor_addresses = config.cluster.monitor_addresses;
-  node.encoder_slots = static_cast<int>(reader->ReadInteger("encoder_slots", 0, 10'000, node.encoder_slots));
   node.encoder_kind = static_cast<EncoderKind>(reader->ReadChoice(
       "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
+  const double core_count = CountAvailableCores();
+  node.encoder_slots = static_cast<int>(
+      reader->ReadInteger("encoder_slots", 0, 10'000,
+                          GetDefaultEncoderSlots(core_count, node.encoder_kind, node.burn_ns_per_pixel)));
+  if (reader->HasKey("link_mbps"))
+    node.link_rate = DataRate::FromKbps(1000 * reader->ReadInteger("link_mbps", 1, 1'000'000));
+  node.enable_overload_control = reader->ReadBoolean("overload_control", true);
   node.placement = static_cast<PlacementStrategy>(
       reader->ReadChoice("placement", {kPlacementStrategyNames.begin(), kPlacementStrategyNames.end()},
                          ToInteger(node.placement)));
   if (reader->HasKey("recording_retention_days"))
     node.recording_retention = 24h * reader->ReadInteger("recording_retention_days", 1, 36'500);
   config.media_threads =
-      static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(1)));
+      static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(core_count)));
   if (reader->HasKey("keyframe_burst_mbps"))
     config.burst_rate = DataRate::FromKbps(1000 * reader->ReadInteger("keyframe_burst_mbps", 10, 1'000'000));
   config.enable_thinned_calls = reader->ReadBoolean("enable_thinned_calls", false);

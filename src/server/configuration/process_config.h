@@ -49,9 +49,6 @@ struct MonitorProcessConfig {
   ClusterAccess cluster;
 };
 
-// Returns the media threads of each of `node_count` nodes that share this machine.
-int GetDefaultMediaThreadCount(int node_count);
-
 Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);
 // Returns the `public_url` of a node of the local cluster in `data_directory`.
 Result<std::string> LoadLocalNodeUrl(const std::filesystem::path& data_directory, size_t node_index);

@@ -139,6 +139,7 @@ class ProcessCluster final : public LocalCluster {
     return descriptions;
   }
 
+  pid_t GetNodeProcessId(int node_index) override { return nodes_.at(node_index).GetProcessId(); }
   void KillNode(int node_index) override {
     if (options_.should_kill_watchdogs) return nodes_.at(node_index).KillGroup();
     nodes_.at(node_index).SendSignal(SIGKILL);
@@ -278,8 +279,11 @@ class ProcessCluster final : public LocalCluster {
   Status AddRondeProcess(std::deque<ChildProcess>& processes, const std::string& role,
                          std::string_view config) {
     const Path config_path = directory_ / fmt::format("{}-{}.toml", role, processes.size());
-    processes.emplace_back(std::vector<std::string>{options_.ronde_executable, role, config_path},
-                           GetLogPath(role, processes.size()));
+    std::vector<std::string> command = {options_.ronde_executable, role, config_path};
+    if (&processes == &nodes_ && !options_.node_core_lists.empty())
+      command.insert(command.begin(),
+                     {"taskset", "--cpu-list", options_.node_core_lists.at(processes.size())});
+    processes.emplace_back(std::move(command), GetLogPath(role, processes.size()));
     return WriteWholeFile(config_path, config);
   }
 

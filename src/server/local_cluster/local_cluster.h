@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -36,11 +38,15 @@ struct LocalClusterOptions {
   std::filesystem::path data_directory;
   int node_count = 5;
   int zone_count = 3;
-  int encoder_slots = 24;
+  std::optional<int> encoder_slots;  // Per node. By default, from its share of the machine's cores.
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
+  // Both are empty, or indexed by node: its cores as a list for taskset(1), and further lines of its
+  // configuration.
+  std::vector<std::string> node_core_lists;
+  std::vector<std::string> node_settings;
   // A killed node then falls silent, as if its machine had failed.
   bool should_kill_watchdogs = false;
   // Required by the `SetNode...` methods.
@@ -91,6 +97,8 @@ class LocalCluster {
   // Describes each process that exited by itself since the last call, with the last lines of its log.
   virtual std::vector<std::string> PollUnexpectedExits() = 0;
 
+  // Returns zero if the node does not run.
+  virtual pid_t GetNodeProcessId(int node_index) = 0;
   virtual void KillNode(int node_index) = 0;    // SIGKILL
   virtual void DrainNode(int node_index) = 0;   // SIGTERM
   virtual void PauseNode(int node_index) = 0;   // SIGSTOP

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "platform/core_count.h"
 #include "server/configuration/etcd_certificates.h"
 #include "server/configuration/process_config.h"
 
@@ -74,11 +75,15 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
       fmt::format("http_address = \"{}\"\npeer_address = \"{}\"\n",
                   layout.http_addresses[node_index].ToString(), layout.peer_addresses[node_index].ToString());
   text += FormatNetworkConfig(options.network, layout, node_index);
-  text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", options.encoder_slots,
+  const double core_count = CountAvailableCores() / options.node_count;
+  const int encoder_slots = options.encoder_slots.value_or(
+      GetDefaultEncoderSlots(core_count, options.encoder_kind, options.burn_ns_per_pixel));
+  text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", encoder_slots,
                       kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
   text += fmt::format("placement = \"{}\"\n", kPlacementStrategyNames.at(ToInteger(options.placement)));
   text += fmt::format("media_threads = {}\n",
-                      options.media_threads.value_or(GetDefaultMediaThreadCount(options.node_count)));
+                      options.media_threads.value_or(GetDefaultMediaThreadCount(core_count)));
+  if (!options.node_settings.empty()) text += options.node_settings.at(node_index);
   if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
   if (!options.webhook_url.empty()) {
     text += fmt::format("webhook_url = {}\nwebhook_secret_file = {}\n", QuoteText(options.webhook_url),

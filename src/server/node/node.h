@@ -12,6 +12,7 @@
 #include "base/io/http.h"
 #include "base/io/metadata_store.h"
 #include "base/io/process_usage.h"
+#include "base/io/resource_usage.h"
 #include "base/io/scheduler.h"
 #include "base/io/worker_pool.h"
 #include "cluster/membership/known_node.h"
@@ -45,6 +46,8 @@ struct NodeEnvironment {
   std::function<void(const NodeIdentity&)> on_registered;  // For each incarnation. May be null.
   // Decorates the node's access to the metadata, whichever path it takes. May be null.
   std::function<std::unique_ptr<MetadataStore>(std::unique_ptr<MetadataStore>)> wrap_metadata_store;
+  // Returns the usage since its previous call. Null for a machine without limits.
+  std::function<ResourceUsage()> measure_resources;
   ObjectStore* object_store = nullptr;  // Null disables uploads.
 };
 

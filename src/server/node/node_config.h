@@ -28,6 +28,14 @@ struct NodeConfig {
   std::string webhook_secret;
   std::optional<TimeDelta> recording_retention;
   UploadConfig upload;
+  // The rate of the outgoing link, if something outside the machine limits it.
+  std::optional<DataRate> link_rate;
+  // See OverloadControl. Turn it off only to measure what a machine carries.
+  bool enable_overload_control = true;
 };
+
+// Return the defaults of a node that has `core_count` cores to itself.
+int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel);
+int GetDefaultMediaThreadCount(double core_count);
 
 }  // namespace ronde

@@ -40,6 +40,16 @@ boost::json::value DescribeProcess(const NodeEnvironment& environment) {
           {"file_descriptors", usage.file_descriptor_count}};
 }
 
+boost::json::value DescribeLoad(const OverloadControl& overload) {
+  const OverloadControl::Loads loads = overload.GetLoads();
+  const std::optional<DataRate> link_rate = overload.GetLinkRate();
+  return {{"packet_path", loads.packet_path},
+          {"link", loads.link},
+          {"encoder", loads.encoder},
+          {"link_kbps", link_rate ? boost::json::value(link_rate->GetKbps()) : nullptr},
+          {"shedding_depth", overload.GetSheddingDepth()}};
+}
+
 }  // namespace
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
@@ -50,6 +60,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       membership_(membership),
       call_history_(cluster_clock, messenger, membership,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
+      overload_({environment.measure_resources, config.link_rate, config.enable_overload_control},
+                environment.scheduler, membership, environment.counters),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
                           membership, environment.counters, config.recording_retention,
@@ -68,7 +80,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_},
-            environment.webrtc_transport, keys.token_key, config.turn),
+            overload_, environment.webrtc_transport, keys.token_key, config.turn),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -100,7 +112,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     responder(MakeJsonResponse(DescribeNode()));
   });
   http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
-    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, environment_));
+    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, overload_, environment_));
   });
   http_router_.AddRoute(
       "GET", "/readyz",
@@ -180,6 +192,7 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"slots_total", self.encoder_slots},
           {"slots_used", rendition_host_.GetUsedSlotCount()},
           {"participant_count", edge_.CountParticipants()},
+          {"load", DescribeLoad(overload_)},
           {"sip_dialog_count", rooms_ ? rooms_->GetSessionCount() : 0},
           {"sip_standby_count", rooms_ ? rooms_->GetStandbyRecordCount() : 0},
           {"encoder_cpu_us", GetEncoderCpuTime(environment_).count()},

@@ -31,6 +31,7 @@ class NodeIncarnation {
   const HttpRouter& GetHttpRouter() const { return http_router_; }
   EdgeService& GetEdge() { return edge_; }
   const EdgeService& GetEdge() const { return edge_; }
+  const OverloadControl& GetOverloadControl() const { return overload_; }
   const StreamRouter& GetStreamRouter() const { return stream_router_; }
   const RenditionHost& GetRenditionHost() const { return rendition_host_; }
   const ControllerService& GetControllerService() const { return controller_service_; }
@@ -44,6 +45,7 @@ class NodeIncarnation {
   const NodeEnvironment& environment_;
   Membership& membership_;
   CallHistory call_history_;
+  OverloadControl overload_;
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;

@@ -26,7 +26,7 @@ void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
 }  // namespace
 
 HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membership, const EdgeService& edge,
-                            const NodeEnvironment& environment) {
+                            const OverloadControl& overload, const NodeEnvironment& environment) {
   MetricsPage page;
   const NodeRecord& self = membership.GetSelf();
   page.AddGauge("node_info", 1,
@@ -45,6 +45,11 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
   page.AddGauge("degraded_recordings", status.degraded_recording_count);
   page.AddGauge("unsaved_recordings", status.unsaved_recording_count);
   page.AddGauge("pending_webhook_events", status.pending_webhook_count);
+  const OverloadControl::Loads loads = overload.GetLoads();
+  page.AddGauge("load", loads.packet_path, {{"resource", "packet_path"}});
+  page.AddGauge("load", loads.link, {{"resource", "link"}});
+  page.AddGauge("load", loads.encoder, {{"resource", "encoder"}});
+  page.AddGauge("shedding_depth", overload.GetSheddingDepth());
   AddSubscriptions(page, edge);
   if (environment.measure_process) {
     const ProcessUsage usage = environment.measure_process();

@@ -6,10 +6,11 @@
 namespace ronde {
 
 class EdgeService;
+class OverloadControl;
 
 // Returns the response to GET /metrics (docs/operate/monitoring.md). No label holds the ID of a call or
 // participant.
 HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membership, const EdgeService& edge,
-                            const NodeEnvironment& environment);
+                            const OverloadControl& overload, const NodeEnvironment& environment);
 
 }  // namespace ronde

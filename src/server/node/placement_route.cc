@@ -17,9 +17,11 @@ void AddPlacementRoute(HttpRouter& router, const EdgeContext& context) {
               {ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"}));
         }
         RequestPlacement(context.messenger, context.membership, {call_id, context.placement}, *guard,
-                         [responder](const NodeRecord& node) {
+                         [&context, responder](const NodeRecord& node) {
                            responder(MakeJsonResponse(
-                               {{"node_id", ToInteger(node.identity.id)}, {"url", node.public_url}}));
+                               {{"node_id", ToInteger(node.identity.id)},
+                                {"url", node.public_url},
+                                {"load", context.membership.GetLoad(node.identity.id).GetShare()}}));
                          });
       });
 }

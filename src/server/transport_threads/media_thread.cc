@@ -1,15 +1,16 @@
 #include "server/transport_threads/media_thread.h"
 
+#include "base/failover_budget.h"
 #include "platform/udp_socket.h"
 #include "server/transport_threads/connection_proxy.h"
 
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kProgressCheckInterval = 250ms;
-// The node's heartbeats attest that its media threads make progress, so it aborts once one has ignored this
-// many checks. Counting checks, not time, tolerates a pause of the whole process.
-constexpr int kMaxUnansweredChecks = 40;
+constexpr TimeDelta kProgressCheckInterval = 200ms;
+// The node's heartbeats attest that its media threads make progress, so it aborts once one has finished no
+// task during this many checks. Counting checks, not time, tolerates a pause of the whole process.
+constexpr int kMaxStalledCheckCount = kMediaThreadHangTimeout / kProgressCheckInterval - 1;
 constexpr size_t kMaxForwardedDatagrams = 4096;
 // The approximate CPU time of sending a frame to one client, mostly in the kernel.
 constexpr TimeDelta kFrameSendCost = 6us;
@@ -48,7 +49,9 @@ void MediaThread::Stop() {
   if (!driver_) return;
   driver_.reset();
   to_thread_.Flush();
-  loop_.RunOnce(/*handles_input=*/false);
+  do {
+    loop_.RunOnce(/*handles_input=*/false);
+  } while (loop_.HasWaitingTasks());
 }
 
 bool MediaThread::SendFrame(PeerConnection& connection, OutgoingFrame frame) {
@@ -84,10 +87,15 @@ bool MediaThread::AdmitFrame(size_t payload_size) {
 }
 
 void MediaThread::CheckProgress() {
-  RONDE_CHECK(unanswered_check_count_ < kMaxUnansweredChecks);
-  if (unanswered_check_count_++ > 0) return;
+  const int64_t progress_count = loop_.GetMeter().progress_count.GetValue();
+  const bool has_progressed = std::exchange(checked_progress_count_, progress_count) != progress_count;
+  stalled_check_count_ = has_progressed ? 0 : stalled_check_count_ + 1;
+  const bool is_media_thread_hung = stalled_check_count_ >= kMaxStalledCheckCount;
+  RONDE_CHECK(!is_media_thread_hung);
+  // A thread whose reply waits for the main thread still has to show its progress.
+  if (std::exchange(is_check_pending_, true)) return PostTask([] {});
   const auto reply = guard_.Bind([this](const std::map<std::string, uint64_t>& increments) {
-    unanswered_check_count_ = 0;
+    is_check_pending_ = false;
     for (const auto& [name, increment] : increments) environment_.main_counters.GetCounter(name) += increment;
   });
   PostTask([this, reply, wall_clock_offset = environment_.main_loop.GetWallClockOffset()] {

@@ -40,6 +40,7 @@ class MediaThread final : public RtpLoop {
   Result<SocketOpener> BindSocket(const SocketAddress& address) override;
   bool PostSendTask(size_t payload_size, std::function<void()> task) override;
   Scheduler& GetScheduler() override { return loop_; }
+  const EventLoop& GetLoop() const { return loop_; }
   Counters& GetCounters() override { return counters_; }
   void PostReply(std::function<void()> task) override { to_main_.PostTask(std::move(task)); }
   bool IsMainLoopCongested() const override { return to_main_.IsCongested(); }
@@ -66,7 +67,9 @@ class MediaThread final : public RtpLoop {
   std::atomic<size_t> forwarded_datagram_count_ = 0;
 
   alignas(64) BatchChannel<SendFrameTask> to_thread_;
-  int unanswered_check_count_ = 0;
+  bool is_check_pending_ = false;
+  int64_t checked_progress_count_ = 0;
+  int stalled_check_count_ = 0;
   Timer progress_timer_;
   CallbackGuard guard_;
   TimeDelta queued_send_cost_{};  // Of the tasks that `to_thread_` has not posted yet.

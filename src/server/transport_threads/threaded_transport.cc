@@ -32,6 +32,12 @@ std::vector<RtpLoop*> ThreadedTransport::ListRtpLoops() {
   return loops;
 }
 
+std::vector<const EventLoop*> ThreadedTransport::ListEventLoops() const {
+  std::vector<const EventLoop*> loops = {&main_loop_};
+  for (const MediaThread& thread : threads_) loops.push_back(&thread.GetLoop());
+  return loops;
+}
+
 std::unique_ptr<MediaConnection> ThreadedTransport::CreateConnection(AnsweredOffer offer,
                                                                      PeerConnectionCallbacks callbacks) {
   return std::make_unique<ConnectionProxy>(main_loop_, directory_, std::move(offer), std::move(callbacks));

@@ -22,6 +22,7 @@ class ThreadedTransport final : public WebRtcTransport {
                                                     PeerConnectionCallbacks callbacks) override;
   // The threads also serve SIP rooms.
   std::vector<RtpLoop*> ListRtpLoops();
+  std::vector<const EventLoop*> ListEventLoops() const;
 
  private:
   ThreadedTransport(EventLoop& main_loop, std::vector<SocketAddress> announced_addresses)

@@ -1,0 +1,154 @@
+#include "call/edge/call_mover.h"
+
+#include "call/protocol/placement_request.h"
+
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMoveInterval = 500ms;
+// A failover has ended by then, and the client's link is measured.
+constexpr TimeDelta kMinConnectionAge = 3s;
+constexpr TimeDelta kHandoverDuration = 2s;
+// Placement spreads a larger call on purpose.
+constexpr size_t kMaxMovedCallSize = 32;
+// Each handover costs its target a handshake and keyframes.
+constexpr int kMaxGatheredCallsPerInterval = 4;
+constexpr double kMaxRelievedLoadPerInterval = 0.07;
+// A call gathers only on a node below this load.
+constexpr double kMaxGatheringLoad = 0.8;
+// Relief starts this far above the limit for joins, and ends this far above the mean.
+constexpr double kReliefMargin = 0.08;
+constexpr TimeDelta kReturnMemory = 60s;
+constexpr int kTargetCandidateCount = 4;
+
+}  // namespace
+
+CallMover::CallMover(const EdgeContext& context, const OverloadControl& overload,
+                     const std::map<CallId, EdgeCall>& calls, Connections& connections)
+    : context_(context),
+      overload_(overload),
+      calls_(calls),
+      connections_(connections),
+      timer_(context.scheduler, [this] { MoveCalls(); }),
+      membership_observer_(context.membership.AddObserver({.on_node_added = [this](const NodeRecord& node) {
+        return_times_[node.identity.id] = context_.scheduler.GetNow();
+      }})) {
+  if (context.placement == PlacementStrategy::kTogether) timer_.StartPeriodic(kMoveInterval);
+}
+
+std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
+  std::map<CallId, LocalCall> calls;
+  for (const auto& [connection_id, connection] : connections_) {
+    const Admission* admission = connection.FindAdmission();
+    if (admission == nullptr) continue;
+    LocalCall& call = calls[admission->call_id];
+    call.connection_ids.push_back(connection_id);
+    call.has_resumed_client |= admission->participant.generation > 1;
+    call.is_movable &= connection.CanMoveWithoutPause(kMinConnectionAge);
+  }
+  // A room system cannot be handed over.
+  std::erase_if(calls, [this](const auto& entry) {
+    const auto call = calls_.find(entry.first);
+    return !entry.second.is_movable || call == calls_.end() ||
+           call->second.CountMembers() != entry.second.connection_ids.size() ||
+           call->second.GetState().participant_count > kMaxMovedCallSize;
+  });
+  return calls;
+}
+
+void CallMover::MoveCalls() {
+  const Timestamp now = context_.scheduler.GetNow();
+  const Membership& membership = context_.membership;
+  std::erase_if(attempts_, [this](const auto& entry) { return !calls_.contains(entry.first); });
+  std::erase_if(return_times_, [&](const auto& entry) { return entry.second < now - kReturnMemory; });
+  leaving_loads_.erase(leaving_loads_.begin(), leaving_loads_.upper_bound(now));
+  if (!membership.HasLease() || membership.IsUnschedulable(membership.GetSelf().identity.id)) return;
+
+  const double load = overload_.GetNodeLoad();
+  is_relieving_ =
+      !return_times_.empty() &&
+      (is_relieving_ ||
+       load > GetAdmissionLimit(ClientPriority::kJoin, membership.GetLiveNodes()) + kReliefMargin) &&
+      load > overload_.GetMeanNodeLoad() + kReliefMargin;
+  const auto is_split = [](const auto& entry) {
+    return entry.second.GetState().participant_count > entry.second.CountMembers();
+  };
+  if (!is_relieving_ && std::ranges::none_of(calls_, is_split)) return;
+
+  const std::map<CallId, LocalCall> calls = ListLocalCalls();
+  if (is_relieving_) RelieveNode(calls);
+  int gathered_count = 0;
+  for (const auto& [call_id, call] : calls) {
+    if (!call.has_resumed_client || !is_split(*calls_.find(call_id)) || !StartAttempt(call_id)) continue;
+    GatherCall(call_id, call);
+    if (++gathered_count == kMaxGatheredCallsPerInterval) break;
+  }
+}
+
+bool CallMover::StartAttempt(const CallId& call_id) {
+  Attempts& attempts = attempts_[call_id];
+  if (context_.scheduler.GetNow() < attempts.next_time) return false;
+  attempts.next_time = context_.scheduler.GetNow() + attempts.backoff.TakeDelay(context_.scheduler);
+  return true;
+}
+
+void CallMover::GatherCall(const CallId& call_id, const LocalCall& call) {
+  RequestCallEdges(context_.messenger, context_.membership, call_id, guard_,
+                   [this, call](const CallEdges& edges) {
+                     // Every edge finds the same one, so two of them never swap their clients.
+                     const auto host = std::ranges::max_element(edges, {}, &CallEdges::value_type::second);
+                     const Membership& membership = context_.membership;
+                     if (host == edges.end() || host->first == membership.GetSelf().identity.id) return;
+                     const NodeRecord* target = membership.FindNode(host->first);
+                     if (target == nullptr || !target->IsSchedulable() ||
+                         membership.GetLoad(host->first).GetShare() >= kMaxGatheringLoad) {
+                       return;
+                     }
+                     context_.counters.Increment("edge_gathered_calls");
+                     OfferHandovers(call, *target);
+                   });
+}
+
+void CallMover::RelieveNode(const std::map<CallId, LocalCall>& calls) {
+  const double load = overload_.GetNodeLoad();
+  double excess = load - overload_.GetMeanNodeLoad();
+  for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
+  excess = std::min(excess, kMaxRelievedLoadPerInterval);
+  const NodeRecord* target = SelectReturnedNode();
+  for (const auto& [call_id, call] : calls) {
+    if (target == nullptr || excess <= 0) return;
+    if (!StartAttempt(call_id)) continue;
+    const double call_load =
+        load * static_cast<double>(call.connection_ids.size()) / static_cast<double>(connections_.size());
+    excess -= call_load;
+    leaving_loads_.emplace(context_.scheduler.GetNow() + kHandoverDuration, call_load);
+    context_.counters.Increment("edge_relieved_calls");
+    OfferHandovers(call, *target);
+  }
+}
+
+// Only a few nodes are compared, so that the nodes of a large cluster do not all choose the same.
+const NodeRecord* CallMover::SelectReturnedNode() {
+  const NodeRecord* target = nullptr;
+  double min_load = overload_.GetMeanNodeLoad() - kReliefMargin;
+  for (int index = 0; index < kTargetCandidateCount; ++index) {
+    const auto offset = static_cast<ptrdiff_t>(context_.scheduler.GenerateRandom() % return_times_.size());
+    const NodeId node_id = std::next(return_times_.begin(), offset)->first;
+    const NodeRecord* node = context_.membership.FindNode(node_id);
+    const double load = context_.membership.GetLoad(node_id).GetShare();
+    if (node == nullptr || !node->IsSchedulable() || load >= min_load) continue;
+    target = node;
+    min_load = load;
+  }
+  return target;
+}
+
+void CallMover::OfferHandovers(const LocalCall& call, const NodeRecord& target) {
+  for (const uint64_t connection_id : call.connection_ids) {
+    const auto connection = connections_.find(connection_id);
+    if (connection != connections_.end() && !connection->second.IsClosing())
+      connection->second.OfferHandover(target, "rebalancing");
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(overload DEPENDS ronde_membership TEST_DEPENDS ronde_fake_cluster)

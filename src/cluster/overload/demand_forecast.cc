@@ -1,0 +1,39 @@
+#include "cluster/overload/demand_forecast.h"
+
+#include <algorithm>
+#include <array>
+
+namespace ronde {
+namespace {
+
+constexpr size_t kSampleCount = 11;
+// The initial cost counts as much as a measurement of clients with this weight.
+constexpr double kInitialCostWeight = 20;
+// Per sample. Refused clients retry all the time, so without an average each dip would admit some.
+constexpr double kAverageGain = 0.04;
+
+}  // namespace
+
+void DemandForecast::AddSample(double usage, double client_weight) {
+  if (samples_.empty()) samples_.resize(kSampleCount);
+  samples_.pop_front();
+  samples_.push_back({usage, client_weight});
+  std::array<double, kSampleCount> usages{};
+  std::ranges::transform(samples_, usages.begin(), &Sample::usage);
+  std::ranges::nth_element(usages, usages.begin() + kSampleCount / 2);
+  usage_ = usages[kSampleCount / 2];
+  // The median is half the window old, and a client's media starts about as long after its admission.
+  settled_weight_ = samples_.front().client_weight;
+  average_.usage += kAverageGain * (usage_ - average_.usage);
+  average_.client_weight += kAverageGain * (settled_weight_ - average_.client_weight);
+}
+
+double DemandForecast::PredictUsage(double client_weight, double initial_cost) const {
+  const double cost = (usage_ + initial_cost * kInitialCostWeight) / (settled_weight_ + kInitialCostWeight);
+  const double prediction = usage_ + cost * std::max(client_weight - settled_weight_, 0.0);
+  const double remaining_share =
+      client_weight < average_.client_weight ? client_weight / average_.client_weight : 1;
+  return std::max(prediction, average_.usage * remaining_share);
+}
+
+}  // namespace ronde

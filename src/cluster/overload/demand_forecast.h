@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "base/units.h"
+
+namespace ronde {
+
+// Predicts the use of one resource once the clients that were admitted so far are all sending and receiving.
+// A measurement alone would admit a whole burst before the first client of it had any effect.
+class DemandForecast {
+ public:
+  // `usage` was measured over the interval that ends now. `client_weight` is the sum for the admitted
+  // clients.
+  void AddSample(double usage, double client_weight);
+
+  // The median of the last second, which a stall does not move.
+  double GetUsage() const { return usage_; }
+  // `initial_cost` is the usage per weight that is assumed while there are few clients.
+  double PredictUsage(double client_weight, double initial_cost) const;
+
+ private:
+  struct Sample {
+    double usage = 0;
+    double client_weight = 0;
+  };
+
+  std::deque<Sample> samples_;
+  double usage_ = 0;
+  // Of the clients that `usage_` includes.
+  double settled_weight_ = 0;
+  Sample average_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+
+namespace ronde {
+
+// Decides how much of the admitted video a node withholds, so that the rest is sent without a queue.
+class LoadShedder {
+ public:
+  // At this depth every viewer has audio only.
+  static constexpr double kMaxDepth = 4;
+
+  // `load` is the highest share of a capacity that was used in the last interval.
+  void AddSample(double load, TimeDelta queue_delay);
+
+  // From 0 to kMaxDepth. At 1.25, a quarter of the viewers is at the second level and the rest at the first.
+  double GetDepth() const { return depth_; }
+  // The lowest of the recent samples, so a stall does not count.
+  TimeDelta GetStandingQueueDelay() const;
+
+ private:
+  // A pause makes one late sample, and the backlog after it at most two more.
+  static constexpr size_t kSampleCount = 4;
+
+  std::array<double, kSampleCount> loads_{};
+  std::array<TimeDelta, kSampleCount> queue_delays_{};
+  size_t sample_count_ = 0;
+  double depth_ = 0;
+};
+
+}  // namespace ronde

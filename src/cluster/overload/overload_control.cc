@@ -1,0 +1,168 @@
+#include "cluster/overload/overload_control.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/io/backoff.h"
+
+namespace ronde {
+namespace {
+
+// The loss of one zone of three adds half to the load of the others.
+constexpr double kNewCallLimitWithReserve = 0.65;
+constexpr double kNewCallLimitWithoutReserve = 0.85;
+// Lets the calls that were admitted fill up.
+constexpr double kJoinAllowance = 0.05;
+// The reserve is the cluster's, so one node may exceed the limit by this much while the mean does not.
+constexpr double kImbalanceAllowance = 0.05;
+// More packets would take time that running renditions need.
+constexpr double kEncoderLimit = 0.9;
+// Shedding cannot make room for a resume any more, and another node may be faster.
+constexpr TimeDelta kMaxResumeQueueDelay = 100ms;
+
+// Assumed per weight until it is measured. A higher cost admits a burst on an idle node in smaller steps.
+constexpr double kInitialCoreCost = 1.0 / 650;
+constexpr double kInitialBitRateCost = 1.5e6;
+// Beyond this, the main thread limits the packet path.
+constexpr double kMaxInitialCoreCount = 6;
+
+// Each is the upper end of a jittered delay.
+constexpr TimeDelta kResumeRetryDelay = 400ms;
+constexpr TimeDelta kPredictedRetryDelay = 2s;
+constexpr TimeDelta kMeasuredRetryDelay = 10s;
+constexpr TimeDelta kMeanLoadLifetime = 200ms;
+
+constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
+
+}  // namespace
+
+double GetAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes) {
+  const bool has_several_zones =
+      std::ranges::any_of(nodes, [&](const NodeRecord& node) { return node.zone != nodes.front().zone; });
+  return (has_several_zones ? kNewCallLimitWithReserve : kNewCallLimitWithoutReserve) +
+         (priority == ClientPriority::kNewCall ? 0 : kJoinAllowance);
+}
+
+double GetNodeAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes) {
+  return GetAdmissionLimit(priority, nodes) + kImbalanceAllowance;
+}
+
+OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership& membership,
+                                 Counters& counters)
+    : config_(std::move(config)),
+      scheduler_(scheduler),
+      membership_(membership),
+      counters_(counters),
+      link_capacity_(config_.link_rate),
+      sample_time_(scheduler.GetNow()),
+      sample_timer_(scheduler, [this] { TakeSample(); }, Timer::Priority::kUrgent) {
+  for (const std::string_view name : kClassNames)
+    counters.GetCounter(fmt::format("overload_refused_{}", name));
+  if (!config_.measure_usage) return;
+  packet_path_core_count_ = config_.measure_usage().packet_path_core_count;
+  sample_timer_.StartAfter(kSampleInterval);
+}
+
+double OverloadControl::GetLinkShare(double bits_per_second) const {
+  const std::optional<DataRate> rate = link_capacity_.GetRate();
+  return rate ? bits_per_second / static_cast<double>(std::max<int64_t>(rate->GetBitsPerSecond(), 1)) : 0;
+}
+
+OverloadControl::Loads OverloadControl::GetLoads() const {
+  if (!config_.measure_usage) return {};
+  return {packet_path_.PredictUsage(
+              client_weight_, kInitialCoreCost / std::min(packet_path_core_count_, kMaxInitialCoreCount)),
+          GetLinkShare(link_.PredictUsage(client_weight_, kInitialBitRateCost)), encoder_.GetUsage()};
+}
+
+double OverloadControl::GetNodeLoad() const {
+  const Loads loads = GetLoads();
+  return std::max({loads.packet_path, loads.link, shedder_.GetDepth() > 0 ? 1.0 : 0.0});
+}
+
+double OverloadControl::GetMeanNodeLoad() const {
+  if (scheduler_.GetNow() < mean_load_expiry_time_) return mean_load_;
+  mean_load_expiry_time_ = scheduler_.GetNow() + kMeanLoadLifetime;
+  const std::vector<NodeRecord>& nodes = membership_.GetSchedulableNodes();
+  double total_load = 0;
+  for (const NodeRecord& node : nodes) total_load += membership_.GetLoad(node.identity.id).GetShare();
+  return mean_load_ = total_load / static_cast<double>(nodes.size());
+}
+
+std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPriority priority) const {
+  if (!config_.is_enabled) return std::nullopt;
+  if (priority == ClientPriority::kResume) {
+    if (shedder_.GetStandingQueueDelay() <= kMaxResumeQueueDelay) return std::nullopt;
+    return Shortage{"packet path", 1, 1};
+  }
+  const double cluster_limit = GetAdmissionLimit(priority, membership_.GetLiveNodes());
+  const double limit = cluster_limit + kImbalanceAllowance;
+  const Loads loads = GetLoads();
+  if (loads.packet_path > limit)
+    return Shortage{"packet path", loads.packet_path, limit, packet_path_.GetUsage() <= cluster_limit};
+  if (loads.link > limit)
+    return Shortage{"link", loads.link, limit, GetLinkShare(link_.GetUsage()) <= cluster_limit};
+  if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
+  if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
+  if (const double mean_load = GetMeanNodeLoad(); mean_load > cluster_limit) {
+    return Shortage{"cluster", mean_load, cluster_limit,
+                    std::max(packet_path_.GetUsage(), GetLinkShare(link_.GetUsage())) <
+                        cluster_limit - kImbalanceAllowance};
+  }
+  return std::nullopt;
+}
+
+Status OverloadControl::AdmitClient(ClientPriority priority) {
+  const std::optional<Shortage> shortage = FindShortage(priority);
+  if (!shortage) return kOk;
+  counters_.Increment(fmt::format("overload_refused_{}", kClassNames.at(ToInteger(priority))));
+  const TimeDelta max_delay = priority == ClientPriority::kResume ? kResumeRetryDelay
+                              : shortage->is_predicted            ? kPredictedRetryDelay
+                                                                  : kMeasuredRetryDelay;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("no capacity: the load of the {} is {:.0f}%, and the limit for {} is {:.0f}%",
+                           shortage->resource, 100 * shortage->load, kClassNames.at(ToInteger(priority)),
+                           100 * shortage->limit),
+               AddJitter(max_delay, scheduler_)};
+}
+
+Registration OverloadControl::AddClient(double weight) {
+  client_weight_ += weight;
+  return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
+}
+
+bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
+  const auto count = static_cast<double>(rendition_count);
+  return !config_.is_enabled || rendition_count == 0 ||
+         encoder_.GetUsage() * (count + 1) / count <= kEncoderLimit;
+}
+
+void OverloadControl::TakeSample() {
+  // A periodic timer would follow a late sample with a short one, which measures only the backlog.
+  sample_timer_.StartAfter(kSampleInterval);
+  const TimeDelta interval = scheduler_.GetNow() - std::exchange(sample_time_, scheduler_.GetNow());
+  const ResourceUsage usage = config_.measure_usage();
+  const double bit_rate = 8 * static_cast<double>(usage.link.sent_bytes) / ToSeconds(interval);
+  packet_path_core_count_ = usage.packet_path_core_count;
+  link_capacity_.AddSample(usage.link, interval);
+  packet_path_.AddSample(usage.packet_path_load, client_weight_);
+  link_.AddSample(bit_rate, client_weight_);
+  encoder_.AddSample(usage.encoder_load, 0);
+  if (!config_.is_enabled) return;
+
+  const bool was_shedding = shedder_.GetDepth() > 0;
+  shedder_.AddSample(std::max(usage.packet_path_load, GetLinkShare(bit_rate)), usage.queue_delay);
+  const bool is_shedding = shedder_.GetDepth() > 0;
+  if (is_shedding && !was_shedding) {
+    counters_.Increment("overload_shedding_episodes");
+    spdlog::warn(
+        "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} queue_delay_ms={}",
+        usage.packet_path_load, GetLinkShare(bit_rate), usage.queue_delay / 1ms);
+  }
+  if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
+  if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
+  membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))));
+}
+
+}  // namespace ronde

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+
+#include "base/counters.h"
+#include "base/io/timer.h"
+#include "base/result.h"
+#include "cluster/membership/membership.h"
+#include "cluster/overload/demand_forecast.h"
+#include "cluster/overload/link_capacity.h"
+#include "cluster/overload/load_shedder.h"
+
+namespace ronde {
+
+// In ascending order of priority.
+enum class ClientPriority : uint8_t { kNewCall, kJoin, kResume };
+
+// Return the load up to which `nodes` admit `priority`, which is not kResume: their mean, and that of
+// each. With several zones it leaves room for the clients of one zone of three.
+double GetAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes);
+double GetNodeAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes);
+
+// The one owner of a node's overload decisions: whom it admits, how much video it sheds, and which load it
+// publishes for placement. A load is a share of a capacity. See docs/operate/overload.md.
+class OverloadControl {
+ public:
+  static constexpr TimeDelta kSampleInterval = 100ms;
+
+  struct Config {
+    // Returns the usage since its previous call. Null for a machine without limits.
+    std::function<ResourceUsage()> measure_usage;
+    std::optional<DataRate> link_rate;
+    // Without it the node admits every client and sheds nothing, which shows what its machine carries.
+    bool is_enabled = true;
+  };
+
+  // Each includes the clients whose media has not started yet.
+  struct Loads {
+    double packet_path = 0;
+    double link = 0;
+    double encoder = 0;
+  };
+
+  OverloadControl(Config config, Scheduler& scheduler, Membership& membership, Counters& counters);
+
+  // Whether a client of `priority` would be admitted now.
+  bool HasRoomFor(ClientPriority priority) const { return !FindShortage(priority); }
+  // Counts a refusal, which is kUnavailable with a retry time.
+  Status AdmitClient(ClientPriority priority);
+  // Counts an admitted client until the registration, which must not outlive this object, is destroyed. A
+  // browser in a small meeting has a `weight` of about 1.
+  Registration AddClient(double weight);
+  // Whether the cores have time for one more rendition besides `rendition_count`.
+  bool HasRoomForRendition(size_t rendition_count) const;
+
+  // See LoadShedder. `observer` runs after each sample that leaves or has left a depth above zero.
+  double GetSheddingDepth() const { return shedder_.GetDepth(); }
+  void SetSheddingObserver(std::function<void()> observer) { shedding_observer_ = std::move(observer); }
+
+  Loads GetLoads() const;
+  // The highest load that a lost zone would raise, and at least 1 while video is shed.
+  double GetNodeLoad() const;
+  // Of the schedulable nodes, as they have published it.
+  double GetMeanNodeLoad() const;
+  std::optional<DataRate> GetLinkRate() const { return link_capacity_.GetRate(); }
+
+ private:
+  struct Shortage {
+    std::string_view resource;
+    double load = 0;
+    double limit = 0;
+    // Only the forecast exceeds the limit, so a measurement may soon admit the client.
+    bool is_predicted = false;
+  };
+
+  std::optional<Shortage> FindShortage(ClientPriority priority) const;
+  double GetLinkShare(double bits_per_second) const;
+  void TakeSample();
+
+  const Config config_;
+  Scheduler& scheduler_;
+  Membership& membership_;
+  Counters& counters_;
+  double client_weight_ = 0;
+  double packet_path_core_count_ = 1;
+  DemandForecast packet_path_;
+  DemandForecast link_;  // In bits per second.
+  DemandForecast encoder_;
+  LinkCapacity link_capacity_;
+  LoadShedder shedder_;
+  std::function<void()> shedding_observer_;
+  Timestamp sample_time_;
+  // A cache, since the mean takes time in proportion to the cluster's size.
+  mutable double mean_load_ = 0;
+  mutable Timestamp mean_load_expiry_time_;
+  Timer sample_timer_;
+};
+
+}  // namespace ronde
