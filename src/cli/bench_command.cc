@@ -115,8 +115,10 @@ void AddBenchCommand(CLI::App& app) {
             ToMilliseconds(load.max_lateness), load.dropped_datagram_count);
         return std::move(result->history);
       });
-  bench.add_option("--data-directory", options->data_directory,
-                   "Keep the cluster's logs and data in this new directory");
+  bench
+      .add_option("--data-directory", options->data_directory,
+                  "Keep the cluster's logs and data in this new directory")
+      ->excludes("--find-capacity");
   bench
       .add_option("--client-threads", options->client_thread_count,
                   "Default: one per 90 clients, up to half of the cores")

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/serialize.hpp>
 #include <fstream>
 #include <limits>
 
 #include "cli/web_files.h"
 #include "platform/files.h"
-#include "tools/checker/run_report.h"
+#include "tools/bench/capacity_search.h"
 #include "tools/history/history_file.h"
 #include "tools/workload/workload_parser.h"
 
@@ -48,6 +49,32 @@ void PrintProgress(const tools::RunProgress& progress) {
              ToSeconds(progress.time), progress.node_count, progress.participant_count, progress.slots_used);
 }
 
+// The saved report is that of the highest load that has passed.
+Result<int> FindCapacity(WorkloadArguments arguments, const PlanRunner& run_plan) {
+  tools::CapacitySearch search(arguments.overrides.load);
+  std::string outcomes;
+  arguments.on_report = [&](const tools::RunReport& report) {
+    const auto get_figure = [&](std::string_view key) {
+      return boost::json::serialize(report.figures.at(key));
+    };
+    outcomes += fmt::format("  --load {:.4g}: {} calls, {} participants: {}\n", *search.GetNextLoad(),
+                            get_figure("calls"), get_figure("participants"),
+                            report.passes_quality_gate ? "passed" : get_figure("quality_gate_failures"));
+    search.AddOutcome(report.passes_quality_gate);
+    return report.passes_quality_gate;
+  };
+  while (const std::optional<double> load = search.GetNextLoad()) {
+    arguments.overrides.load = *load;
+    if (const Result<int> exit_code = RunWorkloadFile(arguments, run_plan); !exit_code)
+      return exit_code.GetError();
+  }
+  fmt::print("\nQuality gate by load:\n{}", outcomes);
+  if (!search.GetPassingLoad()) return Error{ErrorCode::kUnavailable, "no load has passed the quality gate"};
+  fmt::print("Capacity: {}--load {:.4g}\n", search.GetFailingLoad() ? "" : "at least ",
+             *search.GetPassingLoad());
+  return 0;
+}
+
 }  // namespace
 
 Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
@@ -78,6 +105,7 @@ Result<int> RunWorkload(std::string_view text, const WorkloadArguments& argument
   }
   const tools::RunReport report = tools::CreateRunReport(*history);
   fmt::print("{}", report.summary);
+  if (arguments.on_report && !arguments.on_report(report)) return 1;
   const auto write_report = [&](const std::optional<std::string>& path, const auto& format_report) -> Status {
     if (!path) return kOk;
     return WriteOutput(*path, [&](std::ostream& output) {
@@ -117,8 +145,12 @@ std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand) {
 void SetWorkloadHandler(CLI::App& subcommand, PlanRunner run_plan) {
   const auto arguments = AddWorkloadArguments(subcommand);
   subcommand.get_option("workload")->required();
-  SetCommandHandler(subcommand, [arguments, run_plan = std::move(run_plan)] {
-    return RunWorkloadFile(*arguments, run_plan);
+  const CLI::Option* find_capacity =
+      subcommand.add_flag("--find-capacity")
+          ->description("Search for the highest --load that passes the quality gate")
+          ->excludes("--history");
+  SetCommandHandler(subcommand, [arguments, find_capacity, run_plan = std::move(run_plan)] {
+    return *find_capacity ? FindCapacity(*arguments, run_plan) : RunWorkloadFile(*arguments, run_plan);
   });
 }
 

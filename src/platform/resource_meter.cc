@@ -62,8 +62,10 @@ ResourceUsage ResourceMeter::MeasureUsage() {
     usage.queue_delay = std::max(usage.queue_delay, FromSeconds(loop.queue_delay_seconds /
                                                                 std::max(loop.received_message_count, 1.0)));
     if (index == 0) continue;
-    const double load =
-        RemoveIterationCost(loop.busy_seconds / seconds, loop_message_count, loop.iteration_count);
+    // A loop that the main loop drives may run several times, for a few timers each, in one of its
+    // iterations.
+    const double load = RemoveIterationCost(loop.busy_seconds / seconds, loop_message_count,
+                                            std::min(loop.iteration_count, main_loop.iteration_count));
     usage.packet_path_load = std::max(usage.packet_path_load, load);
     total_load += load;
   }

@@ -16,6 +16,11 @@ constexpr double kStreamReceiveCostPerByte = 50e-9;  // A `join` is by far the l
 
 constexpr TimeDelta kMaxBackgroundDuration = 5ms;
 
+// A real node does not notice a shorter queue.
+constexpr TimeDelta kMinObservedLinkQueueDelay = 2ms;
+// Of the cost of a peer's datagram, what remains if it is dropped unread.
+constexpr double kStaleDatagramCostShare = 0.15;
+
 constexpr double kUdpHeaderSize = 28;
 constexpr double kTcpHeaderSize = 52;
 
@@ -55,10 +60,23 @@ Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t datagram
   return AddWork(work);
 }
 
-void HostResources::ReceiveDatagram(uint16_t port, size_t size) {
+bool HostResources::IsLinkQueueFull() const {
+  return network_interface_.GetBacklog(event_queue_.GetNow()) > capacity_.max_link_queue_delay;
+}
+
+bool HostResources::ReceiveDatagram(uint16_t port, size_t size, Timestamp arrival_time) {
+  const Timestamp now = event_queue_.GetNow();
+  const bool is_media_port = port != capacity_.peer_port;
+  if (is_media_port) arrival_time -= media_threads_.GetBacklog(now);
+  total_queue_delay_ += now - arrival_time;
+  ++received_count_;
+  const bool is_stale =
+      (is_media_port ? stale_media_filter_ : stale_peer_filter_).ShouldDrop(arrival_time, now);
+  if (is_stale && is_media_port) return false;
   HostUsage work;
-  work.AddReceivedDatagrams(port != capacity_.peer_port, 1, size);
+  work.AddReceivedDatagrams(is_media_port, is_stale ? kStaleDatagramCostShare : 1, size);
   AddWork(work);
+  return true;
 }
 
 void HostResources::SendStreamMessage(size_t size) {
@@ -95,14 +113,15 @@ Timestamp HostResources::AddWork(const HostUsage& work) {
   usage_.AddUsage(work);
   const Timestamp now = event_queue_.GetNow();
   Timestamp time;
-  if (work.media_thread_seconds > 0) {
+  if (work.media_thread_seconds > 0 && capacity_.media_thread_count > 0) {
     time = media_threads_.AddJob(now, ToCost(work.media_thread_seconds / capacity_.media_thread_count));
   } else {
-    time = main_thread_.AddJob(now, ToCost(work.main_thread_seconds));
+    time = main_thread_.AddJob(now, ToCost(work.main_thread_seconds + work.media_thread_seconds));
     event_queue_.SetBusyUntil(time);
   }
   // The interface has a queue of its own, so that a backlog of one kind of thread does not delay the other.
   const double transmission_seconds = work.sent_bytes * 8 / capacity_.network_rate.GetBitsPerSecond();
+  if (network_interface_.GetBacklog(now) >= kMinObservedLinkQueueDelay) backlogged_bytes_ += work.sent_bytes;
   return time + (network_interface_.AddJob(now, ToCost(transmission_seconds)) - now);
 }
 
@@ -110,9 +129,40 @@ void HostResources::SetBackgroundRate(const HostUsage& rate) {
   usage_ = GetUsage();
   background_start_time_ = event_queue_.GetNow();
   background_rate_ = rate;
-  main_thread_.SetBackgroundShare(rate.main_thread_seconds);
-  media_threads_.SetBackgroundShare(rate.media_thread_seconds / capacity_.media_thread_count);
+  const int thread_count = capacity_.media_thread_count;
+  main_thread_.SetBackgroundShare(
+      slowdown_factor_ * (rate.main_thread_seconds + (thread_count == 0 ? rate.media_thread_seconds : 0)));
+  media_threads_.SetBackgroundShare(slowdown_factor_ * rate.media_thread_seconds / std::max(thread_count, 1));
   network_interface_.SetBackgroundShare(rate.sent_bytes * 8 / capacity_.network_rate.GetBitsPerSecond());
+}
+
+void HostResources::SetSlowdown(double factor) {
+  slowdown_factor_ = factor;
+  main_thread_.SetSlowdown(factor);
+  media_threads_.SetSlowdown(factor);
+  SetBackgroundRate(background_rate_);
+}
+
+ResourceUsage HostResources::MeasureResources() {
+  const Timestamp now = event_queue_.GetNow();
+  const double seconds = std::max(ToSeconds(now - std::exchange(measurement_time_, now)), 1e-3);
+  HostUsage usage = GetUsage();
+  usage.AddUsage(std::exchange(measured_usage_, usage), -1);
+  const int thread_count = capacity_.media_thread_count;
+  const double busy_seconds =
+      thread_count == 0 ? usage.main_thread_seconds + usage.media_thread_seconds
+                        : std::max(usage.main_thread_seconds, usage.media_thread_seconds / thread_count);
+  // Background traffic passes through no queue, so only its rate shows that it fills the link.
+  const double link_bytes_per_second = static_cast<double>(capacity_.network_rate.GetBitsPerSecond()) / 8;
+  const bool is_link_full = usage.sent_bytes >= link_bytes_per_second * seconds;
+  const double backlogged_bytes = std::exchange(backlogged_bytes_, 0);
+  return {.packet_path_load = std::min(busy_seconds * slowdown_factor_ / seconds, 1.0),
+          .queue_delay =
+              std::exchange(total_queue_delay_, {}) / std::max<int64_t>(std::exchange(received_count_, 0), 1),
+          .packet_path_core_count = thread_count + 1.0,
+          .link = {static_cast<uint64_t>(usage.sent_bytes),
+                   FromSeconds(is_link_full ? seconds : backlogged_bytes / link_bytes_per_second),
+                   static_cast<uint64_t>(is_link_full ? link_bytes_per_second * seconds : backlogged_bytes)}};
 }
 
 void HostResources::DropBacklog() {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
+#include "base/io/resource_usage.h"
 #include "base/io/scheduler.h"
+#include "base/io/stale_input_filter.h"
 #include "testing/simulated_io/event_queue.h"
 #include "testing/simulated_io/service_queue.h"
 
@@ -10,9 +13,12 @@ namespace ronde::simulation {
 
 struct HostCapacity {
   DataRate network_rate = DataRate::FromKbps(10'000'000);
-  // The main thread handles this port and TCP, and the media threads all other ports.
+  // The main thread handles this port and TCP, and the media threads all other ports. Without
+  // media threads, the main thread handles all.
   uint16_t peer_port = 0;
   int media_thread_count = 8;
+  // The network interface drops what would wait for longer.
+  TimeDelta max_link_queue_delay = TimeDelta::max();
 };
 
 // Traffic and CPU time: either cumulative, or per second.
@@ -38,7 +44,11 @@ class HostResources {
 
   // Returns when the message has left the network interface.
   Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);
-  void ReceiveDatagram(uint16_t port, size_t size);
+  bool IsLinkQueueFull() const;
+  // Counts a message that the interface drops.
+  void DropMessage(size_t size) { usage_.sent_bytes += static_cast<double>(size); }
+  // Returns false for a media datagram that has waited too long, as a real socket does.
+  bool ReceiveDatagram(uint16_t port, size_t size, Timestamp arrival_time);
   void SendStreamMessage(size_t size);
   // As in `EventLoop`, such messages are background tasks: they run in order, and yield to all other due
   // tasks every 5 ms.
@@ -46,7 +56,12 @@ class HostResources {
 
   // Sets the usage per second of traffic that is not simulated packet by packet.
   void SetBackgroundRate(const HostUsage& rate);
+  // Each thread takes `factor` times as long.
+  void SetSlowdown(double factor);
   void DropBacklog();
+
+  // Returns the usage since the previous call, as a node measures it.
+  ResourceUsage MeasureResources();
 
   // Cumulative, with the background.
   HostUsage GetUsage() const;
@@ -66,6 +81,15 @@ class HostResources {
   HostUsage usage_;
   HostUsage background_rate_;
   Timestamp background_start_time_;
+  double slowdown_factor_ = 1;
+  StaleInputFilter stale_media_filter_;
+  StaleInputFilter stale_peer_filter_;
+  // Since the previous `MeasureResources`.
+  Timestamp measurement_time_;
+  HostUsage measured_usage_;
+  TimeDelta total_queue_delay_{};
+  int64_t received_count_ = 0;
+  double backlogged_bytes_ = 0;
   uint64_t stream_message_count_ = 0;
   std::deque<std::pair<size_t, std::function<void()>>> stream_messages_;
   bool is_stream_task_scheduled_ = false;

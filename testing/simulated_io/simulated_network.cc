@@ -49,6 +49,8 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     const Timestamp departure_time = ChargeLatestMessage();
     message_ = std::make_shared<Bytes>(size);
     segment_size_ = segment_size;
+    is_message_dropped_ = host_.GetResources() != nullptr && host_.GetResources()->IsLinkQueueFull();
+    if (is_message_dropped_) return *message_;
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
     if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
     const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
@@ -79,6 +81,10 @@ class SimulatedNetwork::Socket : public DatagramSocket {
   Timestamp ChargeLatestMessage() {
     HostResources* resources = host_.GetResources();
     if (resources == nullptr || message_ == nullptr || message_->empty()) return host_.GetNow();
+    if (is_message_dropped_) {
+      resources->DropMessage(GetNominalSize(*message_));
+      return host_.GetNow();
+    }
     const bool is_segmented = message_->size() > segment_size_;
     return resources->SendMessage(address_.port, is_segmented ? message_->size() : GetNominalSize(*message_),
                                   (message_->size() + segment_size_ - 1) / segment_size_);
@@ -109,8 +115,10 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     if (filter && !filter(burst.source, burst.destination, datagram)) return;
     const Socket* socket = network.FindSocket(host, burst.destination.port);
     if (socket == nullptr || host.GetNow() - burst.arrival_time > kMaxReceiveQueueDelay) return;
-    if (HostResources* resources = host.GetResources())
-      resources->ReceiveDatagram(burst.destination.port, GetNominalSize(datagram));
+    HostResources* resources = host.GetResources();
+    if (resources != nullptr &&
+        !resources->ReceiveDatagram(burst.destination.port, GetNominalSize(datagram), burst.arrival_time))
+      return;
     // The receiver may destroy its socket, and may modify the datagram, which a duplicate shares.
     const std::shared_ptr<Receiver> receiver = socket->receiver_;
     Bytes& buffer = host.GetShard().GetReceiveBuffer();
@@ -124,6 +132,7 @@ class SimulatedNetwork::Socket : public DatagramSocket {
   std::shared_ptr<Receiver> receiver_;
   std::shared_ptr<Bytes> message_;  // The latest message, which the caller is filling.
   size_t segment_size_ = 0;
+  bool is_message_dropped_ = false;
   Registration binding_;
 };
 

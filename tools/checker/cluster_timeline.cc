@@ -204,10 +204,12 @@ bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
 }
 
 bool ClusterTimeline::IsOutage(RunTime time) const {
+  const auto takes_nodes_away = [](const WorkloadEvent& event) {
+    return RemovesHostsFromMetadata(event) || event.action == EventAction::kSlowNode;
+  };
   return !FindEvents(RemovesMetadataQuorum, time, time).empty() ||
          IsControlMajority(FindEvents(RemovesHostsFromMetadata, time, time)) ||
-         2 * std::ssize(FindNodes(RemovesHostsFromMetadata, time, time)) >
-             history_.plan.workload.cluster.node_count;
+         2 * std::ssize(FindNodes(takes_nodes_away, time, time)) > history_.plan.workload.cluster.node_count;
 }
 
 std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {

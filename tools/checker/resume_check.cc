@@ -138,6 +138,11 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   const auto is_excused = [&] {
     // A subscription that ended may have been replaced by one that needs a new rendition.
     const bool is_failover = gap.previous_frame->stream->rendition && (gap.next_frame || gap.end > deadline);
+    // Only a slowdown of the nodes can leave them without the capacity for any video.
+    if (cluster.FindLatestTransition(fault_time)->action == EventAction::kSlowNode &&
+        std::ranges::any_of(viewer.FindSlots(subscription.source, fault_time, deadline), IsShedForLoad)) {
+      return true;
+    }
     return WasDeniedForBudget(viewer, subscription.source, gap, fault_time, deadline) &&
            cluster.IsBudgetExhausted(
                is_failover ? SlotRequestClass::kFailover : GetSlotRequestClass(subscription.source),

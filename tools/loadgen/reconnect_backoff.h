@@ -35,8 +35,6 @@ class ReconnectBackoff {
   TimeDelta RecordLostSession();
 
   TimeDelta GetJoinTimeout() const { return kJoinTimeouts.GetMaxDelay(unanswered_join_count_); }
-  // Since the last successful one. Such a join may have replaced the client's previous session.
-  bool HasUnansweredJoin() const { return unanswered_join_count_ > 0; }
 
  private:
   Scheduler& scheduler_;

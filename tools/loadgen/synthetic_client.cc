@@ -52,9 +52,7 @@ void SyntheticClient::Retry() {
   was_turned_away ? StartFirstConnection() : StartConnecting(kParallelReconnectCount);
 }
 
-bool SyntheticClient::TryStay() {
-  return session_ && !backoff_.HasUnansweredJoin() && session_->TryRecover();
-}
+bool SyntheticClient::TryStay() { return session_ && session_->TryRecover(); }
 
 void SyntheticClient::Leave() {
   event_timer_.Stop();

@@ -21,6 +21,22 @@ ClusterKeys CreateSimulationKeys() {
   return {.token_key = std::string(32, 't'), .api_key = std::string(32, 'a'), .cluster_key = {1}};
 }
 
+simulation::HostCapacity GetNodeCapacity(const WorkloadCluster& config) {
+  simulation::HostCapacity capacity{.peer_port = kPeerPort};
+  if (config.node_link_rate) {
+    capacity.network_rate = *config.node_link_rate;
+    capacity.max_link_queue_delay = 50ms;
+  }
+  if (config.node_core_count)
+    capacity.media_thread_count = GetDefaultMediaThreadCount(*config.node_core_count);
+  return capacity;
+}
+
+std::function<ResourceUsage()> CreateResourceMeter(simulation::SimulatedHost& host) {
+  if (host.GetResources() == nullptr) return nullptr;
+  return std::bind_front(&simulation::HostResources::MeasureResources, host.GetResources());
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const WorkloadCluster& config,
@@ -40,7 +56,7 @@ SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const Work
   }
   for (int node_index = 0; node_index < config.node_count; ++node_index) {
     nodes_.push_back({world.AddHost(), ClusterKeyRings(endpoints_.keys)});
-    if (world.IsSharded()) nodes_.back().host.LimitResources({.peer_port = kPeerPort});
+    if (world.IsSharded()) nodes_.back().host.LimitResources(GetNodeCapacity(config));
     endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
     endpoints_.sip_addresses.push_back(nodes_.back().host.GetAddress(kSipPort));
   }
@@ -137,7 +153,8 @@ void SimulatedCluster::StartNode(int node_index) {
                                        create_webhook_transport_ ? create_webhook_transport_(host) : nullptr,
                                        {},
                                        std::bind_front(&simulation::SimulatedMetadataService::ApplyHostFaults,
-                                                       &world_.GetMetadataService(), std::ref(host))});
+                                                       &world_.GetMetadataService(), std::ref(host)),
+                                       CreateResourceMeter(host)});
   process.node->SetLeaveCallback([this, node_index, &host](bool) {
     host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
   });
@@ -210,6 +227,13 @@ Status SimulatedCluster::SetNodeDiskFull(int node_index, bool is_full) {
 Status SimulatedCluster::SetNodeClockOffset(int node_index, TimeDelta offset) {
   NodeHost& node = nodes_.at(node_index);
   node.host.StepWallClock(offset - std::exchange(node.clock_offset, offset));
+  return kOk;
+}
+
+Status SimulatedCluster::SetNodeSlowdown(int node_index, double factor) {
+  simulation::HostResources* resources = GetNodeHost(node_index).GetResources();
+  if (resources == nullptr) return Error{ErrorCode::kInvalidArgument, "slow_node needs a sharded world"};
+  resources->SetSlowdown(factor);
   return kOk;
 }
 

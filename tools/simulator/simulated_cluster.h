@@ -55,6 +55,7 @@ class SimulatedCluster : public ClusterDriver {
   Status SetNodeSyncFailing(int node_index, bool is_failing) override;
   Status SetNodeDiskFull(int node_index, bool is_full) override;
   Status SetNodeClockOffset(int node_index, TimeDelta offset) override;
+  Status SetNodeSlowdown(int node_index, double factor) override;
   Status SnapshotNodeDisk(int node_index) override;
   Status CorruptNodeDisk(int node_index, uint64_t seed) override;
   std::optional<int> FindMetadataLeader() override { return leader_index_; }

@@ -56,7 +56,10 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   const Workload& workload = history.plan.workload;
   MediaSample sample =
       SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)), history);
+  // Only the hosts of a sharded world have limits.
   const bool is_sharded =
+      workload.cluster.node_core_count || workload.cluster.node_link_rate ||
+      std::ranges::count(workload.events, EventAction::kSlowNode, &WorkloadEvent::action) > 0 ||
       history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
   simulation::SimulatedWorld world(workload.seed,
                                    is_sharded ? std::optional(options.thread_count) : std::nullopt);
@@ -96,6 +99,11 @@ Result<RunHistory> RunConfiguredSimulation(const SimulationOptions& options, Run
                                            const ProgressCallback& on_progress) {
   if (plan.workload.cluster.encoder == WorkloadEncoder::kSoftware)
     return Error{ErrorCode::kInvalidArgument, "cluster.encoder=\"software\" needs `ronde bench`"};
+  WorkloadCluster& cluster = plan.workload.cluster;
+  if (cluster.node_core_count && !cluster.has_explicit_encoder_slots) {
+    cluster.encoder_slots =
+        GetDefaultEncoderSlots(*cluster.node_core_count, EncoderKind::kSynthetic, cluster.burn_ns_per_pixel);
+  }
   RunHistory history(std::move(plan), RunMode::kSimulate);
   if (const Status status = RunPlanInWorld(history, options, on_progress); !status) return status.GetError();
   return history;

@@ -31,7 +31,7 @@ Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParamete
 double EstimateClientWeight(const JoinRequest& join) {
   const bool shows_one_video =
       join.view.layout == ViewLayout::kMain || join.view.layout == ViewLayout::kComposite;
-  double weight = shows_one_video ? 0.3 : 0.7;
+  double weight = shows_one_video ? 0.2 : 0.7;
   for (const SourceDeclaration& source : join.sources) {
     if (source.is_enabled) weight += 0.15 * static_cast<double>(source.formats.size());
   }
@@ -134,8 +134,8 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
                      });
     return kOk;
   }
-  if (Status status = overload.AdmitClient(priority); !status) return status;
-  load_registration_ = overload.AddClient(EstimateClientWeight(join));
+  if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
+  load_registration_ = overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
   join_time_ = host_.context.scheduler.GetNow();
   return StartSession(join);
 }

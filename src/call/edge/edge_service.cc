@@ -84,8 +84,11 @@ void EdgeService::ShedVideo() {
                        connection.FindSession());
     }
   }
+  const bool is_shedding = host_.overload.GetSheddingDepth() > 0;
+  const bool has_overload_begun = !std::exchange(is_shedding_, is_shedding);
   double index = 0;
   for (const auto& [connection_id, session] : sessions) {
+    if (has_overload_begun) session->GetEgress().HoldEstimate();
     session->GetEgress().SetSheddingLevel(SelectSheddingLevel(
         host_.overload.GetSheddingDepth(), index++ / static_cast<double>(sessions.size())));
   }

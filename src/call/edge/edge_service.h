@@ -38,6 +38,7 @@ class EdgeService {
   std::map<uint64_t, ClientConnection> connections_;
   uint64_t next_connection_id_ = 0;
   bool has_membership_changed_ = false;
+  bool is_shedding_ = false;
   CallMover call_mover_;
   Timer maintenance_timer_;
   Timer isolation_timer_;

@@ -35,6 +35,10 @@ constexpr DataRate kMinScreenRate = DataRate::FromKbps(30);
 // Probing must not stop at an estimate that rounds to just below the desired budget.
 constexpr double kProbingMargin = 1.01;
 
+constexpr TimeDelta kOverloadDetectionTime = 1500ms;
+// A client whose link really slows down meanwhile is sent too much until then.
+constexpr TimeDelta kEstimateHoldTime = 12s;
+
 bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
 }
@@ -45,8 +49,9 @@ int GetCompositeHeight(const DeliveryDecision& decision) {
 }
 
 bool IsDegraded(const DeliveryDecision& decision) {
-  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kLayerFits &&
-         decision.reason != DeliveryReason::kComposite;
+  // The node logs its overload once. An event for each subscription would add to it.
+  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kNodeOverloaded &&
+         decision.reason != DeliveryReason::kLayerFits && decision.reason != DeliveryReason::kComposite;
 }
 
 }  // namespace
@@ -119,7 +124,16 @@ void VideoEgress::HandleConnected() {
 }
 
 void VideoEgress::SetSheddingLevel(SheddingLevel level) {
-  if (std::exchange(shedding_level_, level) != level) UpdateSlots();
+  if (std::exchange(shedding_level_, level) != level)
+    update_timer_.StartNoLaterThan(context_.scheduler.GetNow());
+}
+
+void VideoEgress::HoldEstimate() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!has_estimate_ || now < hold_end_time_) return;
+  if (decrease_time_ < now - kOverloadDetectionTime) held_estimate_ = last_estimate_;
+  hold_end_time_ = now + kEstimateHoldTime;
+  update_timer_.StartNoLaterThan(now);
 }
 
 bool VideoEgress::IsLinkTooSlowForHandover() const {
@@ -138,6 +152,13 @@ void VideoEgress::SuspendVideoOnSlowLink() {
 
 void VideoEgress::HandleEstimateChange() {
   has_estimate_ = true;
+  const Timestamp now = context_.scheduler.GetNow();
+  const DataRate estimate = client_.connection.GetBandwidthEstimate();
+  if (estimate < last_estimate_ && now >= hold_end_time_ && decrease_time_ < now - kOverloadDetectionTime) {
+    held_estimate_ = last_estimate_;
+    decrease_time_ = now;
+  }
+  last_estimate_ = estimate;
   if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_ || has_screen_) UpdateSlots();
 }
 
@@ -154,7 +175,8 @@ void VideoEgress::HandleKeyframeRequest(int track_index) {
 }
 
 DataRate VideoEgress::GetAvailableRate() const {
-  return client_.connection.GetBandwidthEstimate() - kNonVideoRate;
+  const DataRate min_estimate = context_.scheduler.GetNow() < hold_end_time_ ? held_estimate_ : DataRate();
+  return std::max(client_.connection.GetBandwidthEstimate(), min_estimate) - kNonVideoRate;
 }
 
 bool VideoEgress::IsAwaitingEstimate() const {
@@ -230,6 +252,7 @@ void VideoEgress::UpdateSlots() {
   const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
   if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
   const bool is_suspended = now < suspension_end_time_;
+  if (now < hold_end_time_) update_timer_.StartNoLaterThan(hold_end_time_);
   if (is_suspended) update_timer_.StartNoLaterThan(suspension_end_time_);
 
   if (client_.positions.size() > kMaxRememberedPositions) {
@@ -292,9 +315,7 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
   context_.counters.Increment(
       fmt::format("edge_decisions_{}_{}", GetName(next->mode), GetName(next->reason)));
   const bool is_denied = next->mode == DeliveryMode::kRefuse || next->mode == DeliveryMode::kDowngrade;
-  // The node logs its overload once.
-  spdlog::log(is_denied && next->reason != DeliveryReason::kNodeOverloaded ? spdlog::level::info
-                                                                           : spdlog::level::debug,
+  spdlog::log(is_denied && IsDegraded(*next) ? spdlog::level::info : spdlog::level::debug,
               "delivery decision call_id={} participant_id={} source={} mode={} reason={} budget_kbps={}",
               call_.GetCallId(), ToInteger(viewer_), next->request.source.ToString(), GetName(next->mode),
               GetName(next->reason), link_.budget.GetKbps());

@@ -34,7 +34,11 @@ class VideoEgress {
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   void HandleConnected();
   void HandleEstimateChange();
+  // Takes effect in a task of its own, so that a node with many clients still sends its heartbeats.
   void SetSheddingLevel(SheddingLevel level);
+  // Call when the node becomes overloaded. Its own queues then look like congestion of the client's link, so
+  // the estimate from before holds until probes have had the time to confirm it.
+  void HoldEstimate();
   bool IsLinkTooSlowForHandover() const;
   // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
   void SuspendVideoOnSlowLink();
@@ -76,6 +80,11 @@ class VideoEgress {
   std::optional<Timestamp> connect_time_;
   bool has_estimate_ = false;
   bool has_screen_ = false;
+  DataRate last_estimate_;
+  // The estimate before the latest series of decreases, and when that began.
+  DataRate held_estimate_;
+  Timestamp decrease_time_ = Timestamp::min();
+  Timestamp hold_end_time_ = Timestamp::min();
   std::vector<SourceId> late_tiles_;
   std::function<void(CaptureTime)> composite_time_observer_;
   Timestamp suspension_end_time_ = Timestamp::min();

@@ -7,8 +7,8 @@ namespace ronde {
 namespace {
 
 constexpr size_t kSampleCount = 11;
-// The initial cost counts as much as a measurement of clients with this weight.
-constexpr double kInitialCostWeight = 20;
+// The usage of a node with fewer clients says little about their cost.
+constexpr double kMinMeasuredWeight = 20;
 // Per sample. Refused clients retry all the time, so without an average each dip would admit some.
 constexpr double kAverageGain = 0.04;
 
@@ -28,8 +28,8 @@ void DemandForecast::AddSample(double usage, double client_weight) {
   average_.client_weight += kAverageGain * (settled_weight_ - average_.client_weight);
 }
 
-double DemandForecast::PredictUsage(double client_weight, double initial_cost) const {
-  const double cost = (usage_ + initial_cost * kInitialCostWeight) / (settled_weight_ + kInitialCostWeight);
+double DemandForecast::PredictUsage(double client_weight, double min_cost) const {
+  const double cost = std::max(usage_ / std::max(settled_weight_, kMinMeasuredWeight), min_cost);
   const double prediction = usage_ + cost * std::max(client_weight - settled_weight_, 0.0);
   const double remaining_share =
       client_weight < average_.client_weight ? client_weight / average_.client_weight : 1;

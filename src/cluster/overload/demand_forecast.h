@@ -16,8 +16,8 @@ class DemandForecast {
 
   // The median of the last second, which a stall does not move.
   double GetUsage() const { return usage_; }
-  // `initial_cost` is the usage per weight that is assumed while there are few clients.
-  double PredictUsage(double client_weight, double initial_cost) const;
+  // `min_cost` is the least usage per weight that is assumed for the clients that are not measured yet.
+  double PredictUsage(double client_weight, double min_cost) const;
 
  private:
   struct Sample {

@@ -4,33 +4,41 @@
 
 #include <cmath>
 
+#include "base/hash.h"
 #include "base/io/backoff.h"
 
 namespace ronde {
 namespace {
 
 // The loss of one zone of three adds half to the load of the others.
-constexpr double kNewCallLimitWithReserve = 0.65;
+constexpr double kNewCallLimitWithReserve = 0.68;
 constexpr double kNewCallLimitWithoutReserve = 0.85;
 // Lets the calls that were admitted fill up.
-constexpr double kJoinAllowance = 0.05;
+constexpr double kJoinAllowance = 0.04;
 // The reserve is the cluster's, so one node may exceed the limit by this much while the mean does not.
 constexpr double kImbalanceAllowance = 0.05;
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
 // Shedding cannot make room for a resume any more, and another node may be faster.
-constexpr TimeDelta kMaxResumeQueueDelay = 100ms;
+constexpr TimeDelta kMaxResumeQueueDelay = 80ms;
+// The joins that have waited in that queue were abandoned, and would replace sessions that are still in use.
+constexpr TimeDelta kQueueDrainTime = 400ms;
 
 // Assumed per weight until it is measured. A higher cost admits a burst on an idle node in smaller steps.
-constexpr double kInitialCoreCost = 1.0 / 650;
-constexpr double kInitialBitRateCost = 1.5e6;
+constexpr double kMinCoreCost = 1.0 / 620;
+constexpr double kMinBitRateCost = 1.2e6;
 // Beyond this, the main thread limits the packet path.
-constexpr double kMaxInitialCoreCount = 6;
+constexpr double kMaxAssumedCoreCount = 6;
 
-// Each is the upper end of a jittered delay.
+// The first participant of a call reserves room for this many, and the reservation fades after half of this
+// time. Otherwise a burst would fill the node with parts of calls.
+constexpr double kMeanCallSize = 6;
+constexpr TimeDelta kCallGrowthDuration = 8s;
+
 constexpr TimeDelta kResumeRetryDelay = 400ms;
-constexpr TimeDelta kPredictedRetryDelay = 2s;
-constexpr TimeDelta kMeasuredRetryDelay = 10s;
+constexpr TimeDelta kMinRetryDelay = 1s;
+constexpr TimeDelta kPredictedRetryPeriod = 2s;
+constexpr TimeDelta kMeasuredRetryPeriod = 8s;
 constexpr TimeDelta kMeanLoadLifetime = 200ms;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
@@ -69,11 +77,18 @@ double OverloadControl::GetLinkShare(double bits_per_second) const {
   return rate ? bits_per_second / static_cast<double>(std::max<int64_t>(rate->GetBitsPerSecond(), 1)) : 0;
 }
 
-OverloadControl::Loads OverloadControl::GetLoads() const {
+// A call's cost grows with the square of its size.
+double OverloadControl::NewCall::GetGrowthWeight(Timestamp now) const {
+  const double missing_count = std::max(kMeanCallSize - client_count * client_count / kMeanCallSize, 0.0);
+  const double remaining_share = 1 - ToSeconds(now - start_time) / ToSeconds(kCallGrowthDuration);
+  return client_weight * missing_count * std::clamp(2 * remaining_share, 0.0, 1.0);
+}
+
+OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const {
   if (!config_.measure_usage) return {};
-  return {packet_path_.PredictUsage(
-              client_weight_, kInitialCoreCost / std::min(packet_path_core_count_, kMaxInitialCoreCount)),
-          GetLinkShare(link_.PredictUsage(client_weight_, kInitialBitRateCost)), encoder_.GetUsage()};
+  return {packet_path_.PredictUsage(client_weight,
+                                    kMinCoreCost / std::min(packet_path_core_count_, kMaxAssumedCoreCount)),
+          GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage()};
 }
 
 double OverloadControl::GetNodeLoad() const {
@@ -93,19 +108,23 @@ double OverloadControl::GetMeanNodeLoad() const {
 std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPriority priority) const {
   if (!config_.is_enabled) return std::nullopt;
   if (priority == ClientPriority::kResume) {
-    if (shedder_.GetStandingQueueDelay() <= kMaxResumeQueueDelay) return std::nullopt;
+    if (time_without_queue_ >= kQueueDrainTime) return std::nullopt;
     return Shortage{"packet path", 1, 1};
   }
   const double cluster_limit = GetAdmissionLimit(priority, membership_.GetLiveNodes());
   const double limit = cluster_limit + kImbalanceAllowance;
-  const Loads loads = GetLoads();
+  // A join takes what its call has reserved.
+  const Loads full_loads = GetLoads();
+  const Loads loads = priority == ClientPriority::kJoin ? PredictLoads(client_weight_) : full_loads;
+  const double reserved_load =
+      std::max(full_loads.packet_path, full_loads.link) - std::max(loads.packet_path, loads.link);
   if (loads.packet_path > limit)
     return Shortage{"packet path", loads.packet_path, limit, packet_path_.GetUsage() <= cluster_limit};
   if (loads.link > limit)
     return Shortage{"link", loads.link, limit, GetLinkShare(link_.GetUsage()) <= cluster_limit};
   if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
   if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
-  if (const double mean_load = GetMeanNodeLoad(); mean_load > cluster_limit) {
+  if (const double mean_load = GetMeanNodeLoad() - reserved_load; mean_load > cluster_limit) {
     return Shortage{"cluster", mean_load, cluster_limit,
                     std::max(packet_path_.GetUsage(), GetLinkShare(link_.GetUsage())) <
                         cluster_limit - kImbalanceAllowance};
@@ -113,21 +132,35 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   return std::nullopt;
 }
 
-Status OverloadControl::AdmitClient(ClientPriority priority) {
+Status OverloadControl::AdmitClient(ClientPriority priority, const CallId& call_id) {
   const std::optional<Shortage> shortage = FindShortage(priority);
   if (!shortage) return kOk;
   counters_.Increment(fmt::format("overload_refused_{}", kClassNames.at(ToInteger(priority))));
-  const TimeDelta max_delay = priority == ClientPriority::kResume ? kResumeRetryDelay
-                              : shortage->is_predicted            ? kPredictedRetryDelay
-                                                                  : kMeasuredRetryDelay;
+  const TimeDelta period = shortage->is_predicted ? kPredictedRetryPeriod : kMeasuredRetryPeriod;
+  const TimeDelta phase(ComputeHash(AsBytes(call_id)) % kMeasuredRetryPeriod.count());
+  const TimeDelta retry_after =
+      priority == ClientPriority::kResume
+          ? AddJitter(kResumeRetryDelay, scheduler_)
+          : kMinRetryDelay + period -
+                (scheduler_.GetWallTime().time_since_epoch() + kMinRetryDelay + phase) % period;
   return Error{ErrorCode::kUnavailable,
                fmt::format("no capacity: the load of the {} is {:.0f}%, and the limit for {} is {:.0f}%",
                            shortage->resource, 100 * shortage->load, kClassNames.at(ToInteger(priority)),
                            100 * shortage->limit),
-               AddJitter(max_delay, scheduler_)};
+               retry_after};
 }
 
-Registration OverloadControl::AddClient(double weight) {
+Registration OverloadControl::AddClient(ClientPriority priority, const CallId& call_id, double weight) {
+  const Timestamp now = scheduler_.GetNow();
+  if (priority == ClientPriority::kNewCall && config_.measure_usage &&
+      new_calls_.try_emplace(call_id, NewCall{now, weight}).second) {
+    growth_weight_ += weight * kMeanCallSize;
+  }
+  if (const auto call = new_calls_.find(call_id); call != new_calls_.end()) {
+    growth_weight_ -= call->second.GetGrowthWeight(now);
+    ++call->second.client_count;
+    growth_weight_ += call->second.GetGrowthWeight(now);
+  }
   client_weight_ += weight;
   return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
 }
@@ -149,10 +182,17 @@ void OverloadControl::TakeSample() {
   packet_path_.AddSample(usage.packet_path_load, client_weight_);
   link_.AddSample(bit_rate, client_weight_);
   encoder_.AddSample(usage.encoder_load, 0);
+  const Timestamp now = scheduler_.GetNow();
+  std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
+  growth_weight_ = 0;
+  for (const auto& [call_id, call] : new_calls_) growth_weight_ += call.GetGrowthWeight(now);
   if (!config_.is_enabled) return;
 
   const bool was_shedding = shedder_.GetDepth() > 0;
   shedder_.AddSample(std::max(usage.packet_path_load, GetLinkShare(bit_rate)), usage.queue_delay);
+  time_without_queue_ = shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > 0
+                            ? 0us
+                            : time_without_queue_ + kSampleInterval;
   const bool is_shedding = shedder_.GetDepth() > 0;
   if (is_shedding && !was_shedding) {
     counters_.Increment("overload_shedding_episodes");

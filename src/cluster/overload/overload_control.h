@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/counters.h"
 #include "base/io/timer.h"
@@ -34,7 +35,7 @@ class OverloadControl {
     bool is_enabled = true;
   };
 
-  // Each includes the clients whose media has not started yet.
+  // Each includes the clients whose media has not started yet, and those that new calls will bring.
   struct Loads {
     double packet_path = 0;
     double link = 0;
@@ -45,11 +46,12 @@ class OverloadControl {
 
   // Whether a client of `priority` would be admitted now.
   bool HasRoomFor(ClientPriority priority) const { return !FindShortage(priority); }
-  // Counts a refusal, which is kUnavailable with a retry time.
-  Status AdmitClient(ClientPriority priority);
+  // Counts a refusal, which is kUnavailable with a retry time. The clients of one call are told to retry at
+  // the same time, so that it is admitted as a whole.
+  Status AdmitClient(ClientPriority priority, const CallId& call_id);
   // Counts an admitted client until the registration, which must not outlive this object, is destroyed. A
   // browser in a small meeting has a `weight` of about 1.
-  Registration AddClient(double weight);
+  Registration AddClient(ClientPriority priority, const CallId& call_id, double weight);
   // Whether the cores have time for one more rendition besides `rendition_count`.
   bool HasRoomForRendition(size_t rendition_count) const;
 
@@ -57,7 +59,7 @@ class OverloadControl {
   double GetSheddingDepth() const { return shedder_.GetDepth(); }
   void SetSheddingObserver(std::function<void()> observer) { shedding_observer_ = std::move(observer); }
 
-  Loads GetLoads() const;
+  Loads GetLoads() const { return PredictLoads(client_weight_ + growth_weight_); }
   // The highest load that a lost zone would raise, and at least 1 while video is shed.
   double GetNodeLoad() const;
   // Of the schedulable nodes, as they have published it.
@@ -73,6 +75,15 @@ class OverloadControl {
     bool is_predicted = false;
   };
 
+  struct NewCall {
+    Timestamp start_time;
+    double client_weight = 0;  // Of its first client.
+    int client_count = 0;
+
+    double GetGrowthWeight(Timestamp now) const;
+  };
+
+  Loads PredictLoads(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
   double GetLinkShare(double bits_per_second) const;
   void TakeSample();
@@ -82,6 +93,9 @@ class OverloadControl {
   Membership& membership_;
   Counters& counters_;
   double client_weight_ = 0;
+  std::map<CallId, NewCall> new_calls_;
+  double growth_weight_ = 0;  // The sum for `new_calls_`.
+  TimeDelta time_without_queue_ = 1h;
   double packet_path_core_count_ = 1;
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.

@@ -90,7 +90,9 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   if (!invite.contact) return CreateRefusal(invite, 400, "an INVITE needs a Contact", refusal_tag);
   if (std::optional<SipMessage> refusal = CheckSessionRequest(invite, refusal_tag)) return refusal;
   // A room usually dials a call that runs on another node.
-  if (const Status status = context_.edge.GetOverloadControl().AdmitClient(ClientPriority::kJoin); !status)
+  if (const Status status =
+          context_.edge.GetOverloadControl().AdmitClient(ClientPriority::kJoin, claims->call_id);
+      !status)
     return CreateRefusal(invite, status.GetError(), refusal_tag);
 
   claims->name = invite.display_name;

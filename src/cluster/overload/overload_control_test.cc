@@ -1,0 +1,186 @@
+#include "cluster/overload/overload_control.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+// A node whose usage follows its clients with the delay of their handshakes, and falls with shedding.
+class OverloadControlTest : public testing::Test {
+ protected:
+  ResourceUsage MeasureUsage() {
+    weights_.push_back(static_cast<double>(clients_.size()));
+    const double weight = weights_[weights_.size() - std::min<size_t>(weights_.size(), 5)];
+    const double demand = weight * (control_ ? std::pow(0.6, control_->GetSheddingDepth()) : 1);
+    const auto bytes = static_cast<uint64_t>(demand * bytes_per_client_);
+    const auto link_bytes = static_cast<uint64_t>(link_rate_.GetBytesIn(OverloadControl::kSampleInterval));
+    ResourceUsage usage{.packet_path_load = std::min(demand * client_cost_, 1.0),
+                        .queue_delay = demand * client_cost_ > 1 ? 150ms : 1ms,
+                        .encoder_load = encoder_load_,
+                        .link = {.sent_bytes = bytes}};
+    if (bytes >= link_bytes) usage.link = {bytes, OverloadControl::kSampleInterval, bytes};
+    if (bytes < link_bytes && 2 * bytes > link_bytes) usage.link = {bytes, 10ms, link_bytes / 10};
+    if (stalled_sample_count_ == 0) return usage;
+    --stalled_sample_count_;
+    return {.packet_path_load = 1, .queue_delay = 400ms};
+  }
+
+  void Start(size_t zone_count = 3) {
+    cluster_.emplace(world_, zone_count);
+    simulation::FakeNode& node = cluster_->GetNode(0);
+    control_.emplace(OverloadControl::Config{[this] { return MeasureUsage(); }}, node.host, *node.membership,
+                     node.counters);
+  }
+
+  // Offers `count` clients every 100 ms. The other nodes are as full as this one.
+  void OfferClients(ClientPriority priority, int count, TimeDelta duration) {
+    simulation::FakeMembership& membership = *cluster_->GetNode(0).membership;
+    for (TimeDelta time{}; time < duration; time += 100ms) {
+      for (int index = 0; index < count; ++index) {
+        // Each call has six clients, which arrive together.
+        const CallId call_id = std::to_string(clients_.size() / 6);
+        const ClientPriority client_priority =
+            clients_.size() % 6 == 0 ? priority : std::max(priority, ClientPriority::kJoin);
+        if (control_->AdmitClient(client_priority, call_id))
+          clients_.push_back(control_->AddClient(client_priority, call_id, 1));
+      }
+      world_.RunFor(100ms);
+      for (uint32_t index = 1; index < cluster_->GetNodeCount(); ++index)
+        membership.SetLoad(NodeId{index}, membership.GetLoad(NodeId{0}));
+    }
+  }
+
+  simulation::SimulatedWorld world_;
+  std::optional<simulation::FakeCluster> cluster_;
+  double client_cost_ = 1.0 / 600;
+  double bytes_per_client_ = 20'000;
+  double encoder_load_ = 0;
+  DataRate link_rate_ = DataRate::FromKbps(10'000'000);
+  int stalled_sample_count_ = 0;
+  std::vector<double> weights_;
+  std::optional<OverloadControl> control_;
+  std::vector<Registration> clients_;
+};
+
+TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
+  Start();
+  OfferClients(ClientPriority::kNewCall, 200, 10s);
+  EXPECT_THAT(clients_.size(), testing::AllOf(testing::Ge(370), testing::Le(460)));
+  const Status refusal = control_->AdmitClient(ClientPriority::kNewCall, "call");
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.GetError().code, ErrorCode::kUnavailable);
+  EXPECT_GE(refusal.GetError().retry_after, 1s);
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kResume, "call"));
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+
+  clients_.resize(300);
+  world_.RunFor(5s);
+  OfferClients(ClientPriority::kNewCall, 1, 20s);
+  const size_t new_call_count = clients_.size();
+  OfferClients(ClientPriority::kJoin, 1, 10s);
+  EXPECT_NEAR(new_call_count, 408, 15);
+  EXPECT_NEAR(clients_.size(), 432, 15);
+}
+
+TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCall) {
+  Start();
+  int call_count = 0;
+  for (; call_count < 1000 && control_->AdmitClient(ClientPriority::kNewCall, "new"); ++call_count)
+    clients_.push_back(control_->AddClient(ClientPriority::kNewCall, std::to_string(call_count), 1));
+  EXPECT_NEAR(call_count, 72, 10);
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kJoin, "0"));
+
+  const auto get_retry_time = [this](const CallId& call_id) {
+    return world_.GetNow() + control_->AdmitClient(ClientPriority::kNewCall, call_id).GetError().retry_after;
+  };
+  const Timestamp retry_time = get_retry_time("refused");
+  world_.RunFor(10ms);
+  EXPECT_EQ(get_retry_time("refused"), retry_time);
+  EXPECT_NE(get_retry_time("other"), retry_time);
+  world_.RunFor(10s);
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kNewCall, "refused"));
+}
+
+TEST_F(OverloadControlTest, KeepsNoReserveInSingleZone) {
+  Start(1);
+  OfferClients(ClientPriority::kNewCall, 5, 20s);
+  EXPECT_NEAR(clients_.size(), 510, 20);
+}
+
+TEST_F(OverloadControlTest, EmptyNodeRefusesNewCallsWhileOthersCarryItsShare) {
+  Start();
+  for (const uint32_t index : {1, 2})
+    cluster_->GetNode(0).membership->SetLoad(NodeId{index}, {.load_percent = 105});
+  world_.RunFor(1s);
+  EXPECT_FALSE(control_->AdmitClient(ClientPriority::kNewCall, "call"));
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kResume, "call"));
+}
+
+TEST_F(OverloadControlTest, StallCausesNoRefusalAndNoShedding) {
+  Start();
+  OfferClients(ClientPriority::kNewCall, 3, 10s);
+  stalled_sample_count_ = 3;
+  OfferClients(ClientPriority::kNewCall, 1, 3s);
+  EXPECT_EQ(clients_.size(), 330);
+  EXPECT_EQ(cluster_->GetNode(0).counters.GetCounter("overload_shedding_episodes"), 0);
+}
+
+TEST_F(OverloadControlTest, ShedsWhileSlowAndRestoresAfterwards) {
+  Start();
+  OfferClients(ClientPriority::kNewCall, 3, 10s);
+  client_cost_ *= 20;
+  world_.RunFor(3s);
+  EXPECT_EQ(control_->GetSheddingDepth(), LoadShedder::kMaxDepth);
+  EXPECT_FALSE(control_->AdmitClient(ClientPriority::kResume, "call"));
+  client_cost_ /= 20;
+  world_.RunFor(1500ms);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+}
+
+TEST_F(OverloadControlTest, LearnsLinkRateAndShedsOnlyWhatExceedsIt) {
+  link_rate_ = DataRate::FromKbps(160'000);  // For 100 clients.
+  Start();
+  OfferClients(ClientPriority::kNewCall, 1, 20s);
+  EXPECT_NEAR(clients_.size(), 70, 6);
+  EXPECT_NEAR(control_->GetLinkRate()->GetKbps(), 160'000, 8'000);
+
+  OfferClients(ClientPriority::kResume, 10, 900ms);
+  world_.RunFor(5s);
+  EXPECT_NEAR(control_->GetSheddingDepth(), 1.2, 0.4);
+  EXPECT_NEAR(control_->GetLinkRate()->GetKbps(), 160'000, 8'000);
+}
+
+TEST_F(OverloadControlTest, ProtectsRunningRenditions) {
+  Start();
+  encoder_load_ = 0.7;
+  world_.RunFor(2s);
+  EXPECT_TRUE(control_->HasRoomForRendition(4));
+  EXPECT_FALSE(control_->HasRoomForRendition(2));
+  encoder_load_ = 0.95;
+  world_.RunFor(2s);
+  EXPECT_FALSE(control_->AdmitClient(ClientPriority::kJoin, "call"));
+}
+
+TEST(LinkCapacityTest, ForgetsLimitThatWasLifted) {
+  LinkCapacity capacity(std::nullopt);
+  EXPECT_FALSE(capacity.GetRate());
+  capacity.AddSample({100'000, 40ms, 50'000}, 100ms);
+  EXPECT_EQ(capacity.GetRate(), DataRate::FromKbps(10'000));
+  for (int index = 0; index < 20; ++index) capacity.AddSample({.sent_bytes = 1'000'000}, 100ms);
+  EXPECT_GT(capacity.GetRate(), DataRate::FromKbps(80'000));
+  for (int index = 0; index < 10'000; ++index) capacity.AddSample({}, 100ms);
+  EXPECT_FALSE(capacity.GetRate());
+}
+
+TEST(LinkCapacityTest, NeverExceedsConfiguredRate) {
+  LinkCapacity capacity(DataRate::FromKbps(5'000));
+  capacity.AddSample({100'000, 40ms, 50'000}, 100ms);
+  EXPECT_EQ(capacity.GetRate(), DataRate::FromKbps(5'000));
+}
+
+}  // namespace
+}  // namespace ronde
