@@ -11,6 +11,10 @@ namespace {
 // An iteration costs as much as this many messages, whatever the speed of the core: the wake-up, the system
 // calls and the cold caches. That cost vanishes as the batches grow, so it uses no capacity.
 constexpr double kIterationCostInMessages = 25;
+// Other processes take part of the cores. The floor keeps a stall from refusing a burst of joins.
+constexpr double kMinCoreShare = 0.3;
+constexpr double kCoreShareGain = 0.4;
+constexpr double kMinMeasuredBusyCores = 0.05;
 // The packet path yields time to the encoders by batching more.
 constexpr double kMinEncoderCoreShare = 0.1;
 
@@ -55,6 +59,7 @@ ResourceUsage ResourceMeter::MeasureUsage() {
   const LoopTotals main_loop = MeasureLoop(0);
   double message_count = 0;
   double total_load = 0;
+  double busy_cores = main_loop.busy_seconds / seconds;
   for (size_t index = 0; index < loops_.size(); ++index) {
     const LoopTotals loop = index == 0 ? main_loop : MeasureLoop(index);
     const double loop_message_count = loop.received_message_count + loop.sent_message_count;
@@ -68,6 +73,7 @@ ResourceUsage ResourceMeter::MeasureUsage() {
                                             std::min(loop.iteration_count, main_loop.iteration_count));
     usage.packet_path_load = std::max(usage.packet_path_load, load);
     total_load += load;
+    busy_cores += loop.busy_seconds / seconds;
   }
   // The main loop routes the frames of all loops.
   const double main_load =
@@ -81,6 +87,11 @@ ResourceUsage ResourceMeter::MeasureUsage() {
       ToSeconds(process_cpu_time - std::exchange(process_cpu_time_, process_cpu_time)) / seconds;
   const double encoder_cores =
       ToSeconds(encoder_cpu_time - std::exchange(encoder_cpu_time_, encoder_cpu_time)) / seconds;
+  if (busy_cores >= kMinMeasuredBusyCores) {
+    const double core_share = std::clamp((process_cores - encoder_cores) / busy_cores, kMinCoreShare, 1.0);
+    core_share_ += kCoreShareGain * (core_share - core_share_);
+  }
+  usage.packet_path_core_count *= core_share_;
   usage.encoder_load = encoder_cores / std::max(core_count - (process_cores - encoder_cores),
                                                 kMinEncoderCoreShare * core_count);
 

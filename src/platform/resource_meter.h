@@ -36,6 +36,8 @@ class ResourceMeter {
   TimeDelta process_cpu_time_{};
   TimeDelta encoder_cpu_time_{};
   LinkUsage link_;
+  // A moving average of the CPU time that the loops get per unit of the time in which they have work.
+  double core_share_ = 1;
 };
 
 }  // namespace ronde

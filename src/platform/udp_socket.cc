@@ -25,6 +25,11 @@ constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
 constexpr size_t kMaxSendBufferSize = 256 << 10;
 
+// Everything but RTP and RTCP is a handshake (RFC 7983, section 7).
+bool IsEssential(ByteView datagram) {
+  return datagram.size() <= kMaxEssentialDatagramSize || datagram[0] < 128;
+}
+
 template <size_t kSize>
 struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, kSize> bytes;
@@ -233,14 +238,14 @@ class UdpSocket final : public DatagramSocket {
     }
     // The kernel stamps with the wall clock. The bounds keep arrival times ordered when that clock steps.
     last_arrival_time_ = std::max(last_arrival_time_, loop_.GetNow() - std::max(queueing_time, 0us));
+    const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
     const TimeDelta age = loop_.GetNow() - last_arrival_time_;
     loop_.GetMeter().queue_delay_us.Add(age.count());
     if (drops_stale_datagrams_ && stale_input_filter_.ShouldDrop(last_arrival_time_, loop_.GetNow()) &&
-        (message.msg_len > kMaxEssentialDatagramSize || age > kMaxEssentialDatagramAge)) {
+        (!IsEssential(payload) || age > kMaxEssentialDatagramAge)) {
       return counters_.Increment("udp_stale_datagrams");
     }
     const SocketAddress source = FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name));
-    const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
     for (size_t offset = 0; offset < payload.size() && is_alive && receiver_; offset += segment_size) {
       const std::shared_ptr<Receiver> receiver = receiver_;  // The call may replace it or destroy the socket.
       (*receiver)(source, payload.subspan(offset, std::min(segment_size, payload.size() - offset)),

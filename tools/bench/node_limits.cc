@@ -19,7 +19,8 @@ constexpr int kRtpPortsPerNode = 256;
 constexpr int kFirstRtpPort = 2048;
 constexpr int kMaxLimitedNodeCount = 64;
 constexpr TimeDelta kLinkQueueDuration = 50ms;
-constexpr TimeDelta kMinRunSlice = 500us;
+// Stopping and continuing each thread of a node would take much of a shorter slice.
+constexpr TimeDelta kMinRunSlice = 2ms;
 
 Status RunBatch(const std::string& program, std::string_view commands) {
   const TemporaryDirectory directory;

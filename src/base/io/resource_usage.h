@@ -24,7 +24,7 @@ struct ResourceUsage {
   TimeDelta queue_delay{};
   // Of the cores that the packet path has left, the share that the encoders have used.
   double encoder_load = 0;
-  // How many cores can serve the packet path.
+  // How many cores can serve the packet path, less what other processes take.
   double packet_path_core_count = 1;
   LinkUsage link;
 };

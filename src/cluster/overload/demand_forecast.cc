@@ -28,9 +28,12 @@ void DemandForecast::AddSample(double usage, double client_weight) {
   average_.client_weight += kAverageGain * (settled_weight_ - average_.client_weight);
 }
 
+double DemandForecast::GetCost(double min_cost) const {
+  return std::max(usage_ / std::max(settled_weight_, kMinMeasuredWeight), min_cost);
+}
+
 double DemandForecast::PredictUsage(double client_weight, double min_cost) const {
-  const double cost = std::max(usage_ / std::max(settled_weight_, kMinMeasuredWeight), min_cost);
-  const double prediction = usage_ + cost * std::max(client_weight - settled_weight_, 0.0);
+  const double prediction = usage_ + GetCost(min_cost) * std::max(client_weight - settled_weight_, 0.0);
   const double remaining_share =
       client_weight < average_.client_weight ? client_weight / average_.client_weight : 1;
   return std::max(prediction, average_.usage * remaining_share);

@@ -16,6 +16,8 @@ class DemandForecast {
 
   // The median of the last second, which a stall does not move.
   double GetUsage() const { return usage_; }
+  // The usage per weight, or `min_cost` if that is higher.
+  double GetCost(double min_cost) const;
   // `min_cost` is the least usage per weight that is assumed for the clients that are not measured yet.
   double PredictUsage(double client_weight, double min_cost) const;
 

@@ -13,7 +13,8 @@ class LoadShedder {
   static constexpr double kMaxDepth = 4;
 
   // `load` is the highest share of a capacity that was used in the last interval.
-  void AddSample(double load, TimeDelta queue_delay);
+  // `surge` is the load that clients which have just resumed are about to add.
+  void AddSample(double load, double surge, TimeDelta queue_delay);
 
   // From 0 to kMaxDepth. At 1.25, a quarter of the viewers is at the second level and the rest at the first.
   double GetDepth() const { return depth_; }

@@ -21,6 +21,7 @@ constexpr double kImbalanceAllowance = 0.05;
 constexpr double kEncoderLimit = 0.9;
 // Shedding cannot make room for a resume any more, and another node may be faster.
 constexpr TimeDelta kMaxResumeQueueDelay = 80ms;
+constexpr double kMaxResumeDepth = 3;
 // The joins that have waited in that queue were abandoned, and would replace sessions that are still in use.
 constexpr TimeDelta kQueueDrainTime = 400ms;
 
@@ -39,6 +40,9 @@ constexpr TimeDelta kResumeRetryDelay = 400ms;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kPredictedRetryPeriod = 2s;
 constexpr TimeDelta kMeasuredRetryPeriod = 8s;
+// A client that resumes costs more at first: handshakes, keyframes, and every layer until some are paused.
+constexpr double kSurgeFactor = 1.6;
+constexpr double kSurgeDecay = 0.88;  // Per sample, as the measurements take over.
 constexpr TimeDelta kMeanLoadLifetime = 200ms;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
@@ -162,6 +166,7 @@ Registration OverloadControl::AddClient(ClientPriority priority, const CallId& c
     growth_weight_ += call->second.GetGrowthWeight(now);
   }
   client_weight_ += weight;
+  if (priority == ClientPriority::kResume) surge_weight_ += kSurgeFactor * weight;
   return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
 }
 
@@ -189,16 +194,26 @@ void OverloadControl::TakeSample() {
   if (!config_.is_enabled) return;
 
   const bool was_shedding = shedder_.GetDepth() > 0;
-  shedder_.AddSample(std::max(usage.packet_path_load, GetLinkShare(bit_rate)), usage.queue_delay);
-  time_without_queue_ = shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > 0
-                            ? 0us
-                            : time_without_queue_ + kSampleInterval;
+  const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
+  surge_weight_ *= kSurgeDecay;
+  shedder_.AddSample(std::max(usage.packet_path_load, GetLinkShare(bit_rate)), surge, usage.queue_delay);
+  time_without_queue_ =
+      shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
+          ? 0us
+          : time_without_queue_ + kSampleInterval;
   const bool is_shedding = shedder_.GetDepth() > 0;
   if (is_shedding && !was_shedding) {
     counters_.Increment("overload_shedding_episodes");
     spdlog::warn(
         "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} queue_delay_ms={}",
         usage.packet_path_load, GetLinkShare(bit_rate), usage.queue_delay / 1ms);
+  }
+  if (is_shedding) {
+    spdlog::debug(
+        "shedding depth={:.2f} packet_path_load={:.2f} link_load={:.2f} surge={:.2f} queue_delay_ms={} "
+        "sent_mbps={:.0f}",
+        shedder_.GetDepth(), usage.packet_path_load, GetLinkShare(bit_rate), surge, usage.queue_delay / 1ms,
+        bit_rate / 1e6);
   }
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();

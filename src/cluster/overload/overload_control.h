@@ -94,6 +94,7 @@ class OverloadControl {
   Counters& counters_;
   double client_weight_ = 0;
   std::map<CallId, NewCall> new_calls_;
+  double surge_weight_ = 0;   // Of recent resumes. It decays.
   double growth_weight_ = 0;  // The sum for `new_calls_`.
   TimeDelta time_without_queue_ = 1h;
   double packet_path_core_count_ = 1;
