@@ -54,6 +54,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} active recordings are not being saved."
+      - alert: RondeClientsRefused
+        expr: sum(rate(ronde_overload_refused_new_calls_total[5m])) + sum(rate(ronde_overload_refused_joins_total[5m])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster is at its admission limit, and refuses calls. Add nodes.
+      - alert: RondeVideoShed
+        expr: ronde_shedding_depth > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks the capacity for its clients, and sends them less video."
       - alert: RondeRecordingsDegraded
         expr: sum(ronde_degraded_recordings) > 0
         for: 5m

@@ -100,5 +100,23 @@ TEST(ThreadWorkerPoolTest, BurnsCpuTimeOnWorkerAndCompletesOnLoopThread) {
   EXPECT_GE(std::clock() - start_cpu_time, CLOCKS_PER_SEC / 50);
 }
 
+TEST(EventLoopTest, UrgentTaskOvertakesBacklogOfTimersAndPostedTasks) {
+  EventLoop loop;
+  int completed_count = 0;
+  const auto work = [&] {
+    std::this_thread::sleep_for(EventLoop::kMaxPhaseDuration);
+    ++completed_count;
+  };
+  for (int index = 0; index < 20; ++index) {
+    loop.ScheduleTask(loop.GetNow(), work);
+    loop.PostTask(work);
+  }
+  std::optional<int> overtaking_count;
+  loop.CancelTask(loop.ScheduleUrgentTask(loop.GetNow(), [] { FAIL(); }));
+  loop.ScheduleUrgentTask(loop.GetNow(), [&] { overtaking_count = completed_count; });
+  ASSERT_TRUE(loop.RunUntil([&] { return completed_count == 40; }, 20s));
+  EXPECT_LE(overtaking_count.value(), 1);
+}
+
 }  // namespace
 }  // namespace ronde

@@ -19,7 +19,10 @@ constexpr size_t kDatagramOverhead = 28;  // IPv4 and UDP.
 // Audio, feedback and consent checks fit this size. They are dropped only at this age, which is below a
 // client's timeout.
 constexpr size_t kMaxEssentialDatagramSize = 300;
-constexpr TimeDelta kMaxEssentialDatagramAge = 250ms;
+constexpr TimeDelta kMaxEssentialDatagramAge = 450ms;
+// A client's packet that is dropped costs a retransmission or a keyframe. So it may wait this much longer
+// than a peer's, which gives shedding the time to shorten the queue.
+constexpr TimeDelta kExtraQueueDelay = 200ms;
 constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
@@ -241,7 +244,8 @@ class UdpSocket final : public DatagramSocket {
     const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
     const TimeDelta age = loop_.GetNow() - last_arrival_time_;
     loop_.GetMeter().queue_delay_us.Add(age.count());
-    if (drops_stale_datagrams_ && stale_input_filter_.ShouldDrop(last_arrival_time_, loop_.GetNow()) &&
+    if (drops_stale_datagrams_ &&
+        stale_input_filter_.ShouldDrop(last_arrival_time_ + kExtraQueueDelay, loop_.GetNow()) &&
         (!IsEssential(payload) || age > kMaxEssentialDatagramAge)) {
       return counters_.Increment("udp_stale_datagrams");
     }

@@ -53,7 +53,7 @@ test("retries back off, and each delay is drawn from half its value to the whole
     assert.ok(recordedDelays.length >= 13);
     return recordedDelays;
   });
-  const shares = delays.map((delayMs, index) => delayMs / Math.min(100 * 1.25 ** index, 1000));
+  const shares = delays.map((delayMs, index) => delayMs / Math.min(100 * 2 ** index, 400));
   assert.ok(Math.min(...shares) >= 0.5 && Math.max(...shares) <= 1, `shares=${shares}`);
   assert.ok(Math.max(...shares) - Math.min(...shares) > 0.1, `shares=${shares}`);
 });

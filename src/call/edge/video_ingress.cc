@@ -9,6 +9,10 @@ namespace {
 
 // A shorter delay saves uplink and CPU; a longer one saves the signalling round trip when a view returns.
 constexpr TimeDelta kPauseDelay = 1500ms;
+// A sender starts with all layers, which is several times what its viewers need. A busy node cannot afford
+// that for long when many clients join or resume.
+constexpr TimeDelta kBusyPauseDelay = 200ms;
+constexpr double kBusyLoad = 0.55;
 // Longer than the wait for a rate-limited keyframe after a loss.
 constexpr TimeDelta kLayerTimeout = 1300ms;
 // For a layer's first packet, from the first frame of any layer. A new viewer has no picture until then.
@@ -201,6 +205,9 @@ void VideoIngress::UpdateLayerStates() {
   if (screen_meter_) UpdateScreenBitrate();
   bool has_changed = false;
   bool is_needed_by_upper_layer = false;
+  const bool is_node_busy =
+      context_.membership.GetLoad(context_.membership.GetSelf().identity.id).GetShare() >= kBusyLoad;
+  const TimeDelta pause_delay = is_node_busy ? kBusyPauseDelay : kPauseDelay;
   for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
     Layer& layer = layers_[index];
     const bool has_missed_start = (started_layers_ >> index & 1) == 0 && first_frame_time_ &&
@@ -211,7 +218,7 @@ void VideoIngress::UpdateLayerStates() {
       SetLayerAvailable(index, false);
     }
     // An unavailable layer has no subscribers. It stays active so that its return is noticed.
-    const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < kPauseDelay ||
+    const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < pause_delay ||
                            !source_.layers[index].is_available || is_needed_by_upper_layer;
     is_needed_by_upper_layer = is_active && has_spatial_layers_;
     if (is_active == layer.is_active) continue;

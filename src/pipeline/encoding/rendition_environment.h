@@ -21,6 +21,8 @@ struct RenditionEnvironment {
   Counters& counters;
   EncoderBackend backend;
   RecordingSinkFactory create_recording_sink;
+  // Whether the cores have time for one rendition more than the given number.
+  std::function<bool(size_t rendition_count)> has_room_for_rendition = [](size_t) { return true; };
 };
 
 }  // namespace ronde

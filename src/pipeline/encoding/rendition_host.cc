@@ -180,6 +180,7 @@ std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id)
     return StartOutcome::kControlPlaneUnavailable;
   }
   if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
+      !environment_.has_room_for_rendition(GetUsedSlotCount()) ||
       membership.IsUnschedulable(membership.GetSelf().identity.id)) {
     environment_.counters.Increment("encoding_starts_without_slot");
     // A write that timed out may have made this node the owner, which would keep other nodes from starting.

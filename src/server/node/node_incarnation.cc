@@ -12,6 +12,9 @@
 namespace ronde {
 namespace {
 
+constexpr DataRate kDefaultLinkRate = DataRate::FromKbps(10'000'000);
+constexpr double kRepairLinkShare = 0.1;
+
 // The synthetic encoder's burn, or else all work of the workers.
 TimeDelta GetEncoderCpuTime(const NodeEnvironment& environment) {
   const TimeDelta burned_time = environment.cpu_burner.GetBurnedCpuTime();
@@ -65,10 +68,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
                           membership, environment.counters, config.recording_retention,
-                          &environment.worker_pool, environment.object_store, config.upload}),
+                          &environment.worker_pool, environment.object_store, config.upload,
+                          config.link_rate.value_or(kDefaultLinkRate) * kRepairLinkShare}),
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
-                       std::bind_front(&RecordingService::CreateWriter, &recording_service_)},
+                       std::bind_front(&RecordingService::CreateWriter, &recording_service_),
+                       std::bind_front(&OverloadControl::HasRoomForRendition, &overload_)},
                       messenger, membership.GetMetadataStore()),
       webhooks_(environment.webhook_transport == nullptr
                     ? nullptr
@@ -189,7 +194,9 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"zone", self.zone},
           {"unix_time_us", environment_.scheduler.GetWallTime().time_since_epoch().count()},
           {"has_lease", membership_.HasLease()},
-          {"slots_total", self.encoder_slots},
+          {"slots_total", overload_.HasRoomForRendition(rendition_host_.GetUsedSlotCount())
+                              ? self.encoder_slots
+                              : rendition_host_.GetUsedSlotCount()},
           {"slots_used", rendition_host_.GetUsedSlotCount()},
           {"participant_count", edge_.CountParticipants()},
           {"load", DescribeLoad(overload_)},

@@ -12,19 +12,18 @@ import {
   type Slot,
   type View,
 } from "./protocol.js";
+import { ReconnectBackoff, waitForRetry } from "./reconnect_policy.js";
 import { RequestQueue } from "./request_queue.js";
-import { Redirect, SignallingConnection } from "./signalling_connection.js";
+import { Redirect, SignallingConnection, UnansweredJoin } from "./signalling_connection.js";
 import { SilenceDetector } from "./silence_detector.js";
 import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 const REDIRECT_TIMEOUT_MS = 2000;
-// The timeout of an attempt grows from the first value to the second, so that a slow link succeeds too.
-const MIN_RESUME_TIMEOUT_MS = 1000;
-const MAX_RESUME_TIMEOUT_MS = 4000;
-const MIN_RETRY_DELAY_MS = 100;
-const MAX_RETRY_DELAY_MS = 1000;
-const BACKOFF_FACTOR = 1.25;
+const HANDOVER_TIMEOUT_MS = 1000;
+const STANDBY_PROBE_TIMEOUT_MS = 1000;
+// A slow node may carry out a join this long after the client has given it up.
+const ABANDONED_JOIN_LIFETIME_MS = 10_000;
 
 /** A join token, or a function that fetches a fresh one whenever the SDK needs it. */
 export type TokenSource = string | (() => string | Promise<string>);
@@ -44,6 +43,8 @@ export interface CallListener {
   /** Called after the first join and after each failover or handover, which replaces all remote tracks. */
   onConnected(joined: Joined, media: MediaConnection): void;
   onReconnecting(): void;
+  /** The node was only slow, and the connection from before `onReconnecting` continues. */
+  onRecovered(): void;
   onMessage(message: CallMessage): void;
   onSlots(slots: Slot[], media: MediaConnection): void;
   /** The client has left the call because of `error`. */
@@ -75,6 +76,10 @@ export class CallClient {
   private generation = 1;
   private view: View = { layout: "manual", subscriptions: [] };
   private isReconnecting = false;
+  private readonly backoff = new ReconnectBackoff();
+  /** Set while the node's silence is the only cause of a reconnect. */
+  private silenceTime: number | undefined;
+  private abandonedJoinTime = -Infinity;
   private hasLeft = false;
   private handover: Promise<void> | undefined;
 
@@ -150,11 +155,9 @@ export class CallClient {
       if (!this.isReconnecting) this.transportFallback.selectNextTransport();
       this.reconnect();
     });
+    const connecting = SignallingConnection.connect(urls, timeoutMs);
     try {
-      const [signalling, sdp] = await Promise.all([
-        SignallingConnection.connect(urls, timeoutMs),
-        media.createOffer(),
-      ]);
+      const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
       const joined = await signalling.sendRequest(
         {
@@ -172,6 +175,7 @@ export class CallClient {
       return [signalling, media, joined] as const;
     } catch (error) {
       media.close();
+      connecting.then((signalling) => signalling.close()).catch(() => {});
       throw error;
     }
   }
@@ -189,11 +193,16 @@ export class CallClient {
       () => media.getReceiveProgress(),
       () => signalling.send({ type: "ping" }),
       () => this.probeStandby(),
-      () => this.reconnect(),
+      () => {
+        if (this.isReconnecting) return;
+        this.reconnect();
+        this.silenceTime = performance.now();
+      },
     );
     const session = (this.session = { signalling, media, silenceDetector });
     if (this.hasLeft) return this.leave();
     this.isReconnecting = false;
+    this.backoff.recordJoin();
     this.resumeInfo = joined;
     signalling.setHandlers(
       (message) => this.handleMessage(session, message),
@@ -234,7 +243,7 @@ export class CallClient {
         handover: true,
       },
     });
-    const [signalling, media, joined] = await this.connect([url], createCredentials, MIN_RESUME_TIMEOUT_MS);
+    const [signalling, media, joined] = await this.connect([url], createCredentials, HANDOVER_TIMEOUT_MS);
     const handover = new Handover(signalling, media);
     try {
       await this.startMedia(media, joined);
@@ -279,18 +288,34 @@ export class CallClient {
         if (message.code !== "conflict")
           return console.warn(`the node reported ${message.code}: ${message.message}`);
         // A newer connection has replaced this one. During a failover, that is this client's own.
-        if (!this.isReconnecting) this.fail(new RondeError(message.code, message.message));
+        if (this.isReconnecting || performance.now() - this.abandonedJoinTime < ABANDONED_JOIN_LIFETIME_MS)
+          return this.reconnect();
+        this.fail(new RondeError(message.code, message.message));
     }
   }
 
   private async probeStandby(): Promise<boolean> {
     const urls = this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)).slice(0, 1);
-    const probe = await SignallingConnection.connect(urls, MIN_RESUME_TIMEOUT_MS).catch(() => undefined);
+    const probe = await SignallingConnection.connect(urls, STANDBY_PROBE_TIMEOUT_MS).catch(() => undefined);
     probe?.close();
     return probe !== undefined;
   }
 
+  private hasSilenceEnded(): boolean {
+    return (
+      this.silenceTime !== undefined && !!this.session?.silenceDetector.hasMessageSince(this.silenceTime)
+    );
+  }
+
+  private stayOnNode({ signalling }: Session): void {
+    this.isReconnecting = false;
+    this.silenceTime = undefined;
+    this.requests.unpause((message) => signalling.send(message));
+    this.listener.onRecovered();
+  }
+
   private reconnect(preferredUrl?: string): void {
+    this.silenceTime = undefined;
     if (this.isReconnecting || this.hasLeft) return;
     this.isReconnecting = true;
     this.requests.pause();
@@ -305,6 +330,7 @@ export class CallClient {
     let joinToken: string | undefined;
     let isResumable = true;
     const createCredentials = (): Credentials => {
+      if (this.hasSilenceEnded()) throw new RondeError("unavailable", "the previous node has answered");
       if (joinToken !== undefined) return { token: joinToken };
       const positions = this.session?.media.getPositions() ?? [];
       return { resume: { token: this.resumeInfo.resume_token, generation: ++this.generation, positions } };
@@ -313,23 +339,29 @@ export class CallClient {
       ...new Set([...this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)), this.url]),
     ];
     const deadline = performance.now() + this.options.reconnectTimeoutMs;
-    for (let attemptIndex = 0; !this.hasLeft; ++attemptIndex) {
-      const backoff = BACKOFF_FACTOR ** attemptIndex;
+    let delayMs = preferredUrl ? 0 : this.backoff.recordLostSession();
+    for (let attemptIndex = 0; ; ++attemptIndex) {
+      if (delayMs > 0 && !this.hasSilenceEnded()) await waitForRetry(delayMs);
+      if (this.hasLeft) return;
+      if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
+      const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
       urls.push(...urls.splice(0, attemptUrls.length).reverse());
       try {
         if (!isResumable) joinToken = await this.fetchToken();
-        const timeoutMs = Math.min(MIN_RESUME_TIMEOUT_MS * backoff, MAX_RESUME_TIMEOUT_MS);
+        const timeoutMs = this.backoff.getJoinTimeout();
         return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs)));
       } catch (error) {
         const code = error instanceof RondeError && error.code;
         // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.
         if (code === "unauthenticated" && isResumable) isResumable = false;
         else if (code !== "unavailable" || performance.now() > deadline) throw error;
+        if (error instanceof UnansweredJoin) this.abandonedJoinTime = performance.now();
+        delayMs =
+          error instanceof UnansweredJoin
+            ? this.backoff.recordUnansweredJoin()
+            : this.backoff.recordRefusal(performance.now() - startTime, (error as RondeError).retryAfterMs);
       }
-      // The jitter keeps the clients of one failed node from retrying together.
-      const jitter = 0.5 + Math.random() / 2;
-      await waitForRetry(jitter * Math.min(MIN_RETRY_DELAY_MS * backoff, MAX_RETRY_DELAY_MS));
     }
   }
 
@@ -358,12 +390,4 @@ export class CallClient {
     this.leave();
     this.listener.onFailed(error instanceof RondeError ? error : new RondeError("internal", error.message));
   }
-}
-
-/** Resolves after `delayMs`, or as soon as the device gets a network. */
-function waitForRetry(delayMs: number): Promise<unknown> {
-  return new Promise((resolve) => {
-    addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
-    setTimeout(resolve, delayMs);
-  });
 }

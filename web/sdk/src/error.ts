@@ -7,6 +7,8 @@ export class RondeError extends Error {
     message: string,
     /** Set if the server API has removed this participant or ended the call. */
     readonly reason?: "removed" | "call_ended",
+    /** Set if the cluster is full. Do not connect again any sooner. */
+    readonly retryAfterMs?: number,
   ) {
     super(message);
   }

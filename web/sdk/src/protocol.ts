@@ -48,6 +48,7 @@ export type DeliveryReason =
   | "rendition_starting"
   | "estimating_bandwidth"
   | "encoder_budget_exhausted"
+  | "node_overloaded"
   | "control_plane_unavailable";
 
 export interface Slot {
@@ -160,5 +161,11 @@ export type NodeMessage =
   | { type: "layers"; kind: SourceKind; active: boolean[] }
   | { type: "redirect"; url: string }
   | { type: "reconnect"; reason: string; handover_url?: string }
-  | { type: "error"; code: string; message: string; reason?: "removed" | "call_ended" }
+  | {
+      type: "error";
+      code: string;
+      message: string;
+      reason?: "removed" | "call_ended";
+      retry_after_ms?: number;
+    }
   | { type: "pong" };

@@ -44,6 +44,11 @@ export class RequestQueue {
   /** Continues on a new connection. A request that the old one did not answer is not repeated. */
   resume(send: (message: ClientMessage) => void): void {
     this.rejectRequests((pending) => pending.isSent);
+    this.unpause(send);
+  }
+
+  /** Continues on the connection from before `pause`. */
+  unpause(send: (message: ClientMessage) => void): void {
     this.send = send;
     this.sendRequests();
   }

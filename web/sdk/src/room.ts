@@ -106,6 +106,10 @@ export class Room extends EventEmitter<RoomEvents> {
         this.state = "reconnecting";
         this.emit("reconnecting");
       },
+      onRecovered: () => {
+        this.state = "connected";
+        this.emit("reconnected");
+      },
       onMessage: (message) => this.handleMessage(message),
       onSlots: (slots, media) => this.subscriptions.applySlots(slots, media),
       onFailed: (error) => this.close(error),

@@ -1,5 +1,6 @@
 import { RondeError } from "./error.js";
 import type { ClientMessage, NodeMessage } from "./protocol.js";
+import { FIRST_STANDBY_PREFERENCE_MS } from "./reconnect_policy.js";
 
 /** The node asks the client to join on the node that hosts its call. */
 export class Redirect extends Error {
@@ -8,11 +9,14 @@ export class Redirect extends Error {
   }
 }
 
+/** The node may still carry the join out. */
+export class UnansweredJoin extends RondeError {}
+
 /** One WebSocket to one node. */
 export class SignallingConnection {
   private constructor(private readonly socket: WebSocket) {}
 
-  /** Connects to all `urls` at once and keeps the first that completes its handshake. */
+  /** Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead. */
   static async connect(urls: string[], timeoutMs: number): Promise<SignallingConnection> {
     const sockets = urls.map((url) => new WebSocket(url));
     const handshakes = sockets.map(
@@ -27,7 +31,9 @@ export class SignallingConnection {
     const [first, second] = sockets;
     if (first && second && new URL(first.url).hostname === new URL(second.url).hostname)
       setTimeout(() => first.readyState === WebSocket.CONNECTING && first.close(), timeoutMs / 2);
-    const firstSocket = await Promise.any(handshakes).catch(() => undefined);
+    const fastestSocket = await Promise.any(handshakes).catch(() => undefined);
+    const lead = new Promise<undefined>((resolve) => setTimeout(resolve, FIRST_STANDBY_PREFERENCE_MS));
+    const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
     if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
     return new SignallingConnection(firstSocket);
@@ -46,7 +52,7 @@ export class SignallingConnection {
     type Answer = Extract<NodeMessage, { type: Type }>;
     return new Promise<Answer>((resolve, reject) => {
       const rejectAsUnavailable = (problem: string) =>
-        reject(new RondeError("unavailable", `${this.url} ${problem}`));
+        reject(new UnansweredJoin("unavailable", `${this.url} ${problem}`));
       setTimeout(rejectAsUnavailable, timeoutMs, `did not answer within ${timeoutMs} ms`);
       this.setHandlers(
         (answer) => {
@@ -54,7 +60,12 @@ export class SignallingConnection {
           if (answer.type === "redirect") reject(new Redirect(answer.url));
           if (answer.type === "error")
             reject(
-              new RondeError(answer.code, answer.message, "reason" in answer ? answer.reason : undefined),
+              new RondeError(
+                answer.code,
+                answer.message,
+                "reason" in answer ? answer.reason : undefined,
+                "retry_after_ms" in answer ? answer.retry_after_ms : undefined,
+              ),
             );
         },
         () => rejectAsUnavailable("closed the connection"),

@@ -1,7 +1,6 @@
+import { PING_TIMEOUT_MS, SILENCE_BEFORE_PING_MS, STANDBY_PROBE_DELAY_MS } from "./reconnect_policy.js";
+
 const POLL_INTERVAL_MS = 50;
-const SILENCE_BEFORE_PING_MS = 300;
-const PING_TIMEOUT_MS = 500;
-const STANDBY_PROBE_DELAY_MS = 200;
 // After a stall of the page, timers run before the messages that arrived meanwhile.
 const MIN_POLLS_AFTER_PING = 4;
 // Media can outlive the WebSocket, as when ICE moves to another network.
@@ -26,6 +25,10 @@ export class SilenceDetector {
   recordMessage(): void {
     this.messageTime = performance.now();
     this.ping = undefined;
+  }
+
+  hasMessageSince(time: number): boolean {
+    return this.messageTime > time;
   }
 
   stop(): void {

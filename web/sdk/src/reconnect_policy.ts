@@ -1,0 +1,69 @@
+// When a client leaves a node, and how it backs off. The load generator has the same values, and a test
+// compares the two.
+
+export const SILENCE_BEFORE_PING_MS = 300;
+export const PING_TIMEOUT_MS = 500;
+export const STANDBY_PROBE_DELAY_MS = 200;
+/** How long the first standby is awaited once another has answered, which keeps calls together. */
+export const FIRST_STANDBY_PREFERENCE_MS = 100;
+
+/** The initial delay in ms, the maximum delay in ms, and the number of retries without a delay. */
+type BackoffPolicy = readonly [number, number, number];
+
+// A refusal is cheap for a node, and this delay is part of the time to resume after an outage.
+const REFUSAL_BACKOFF: BackoffPolicy = [100, 400, 4];
+// For lost sessions and unanswered joins, until a session has lasted for STABLE_SESSION_MS.
+const FAILURE_BACKOFF: BackoffPolicy = [250, 8000, 2];
+const STABLE_SESSION_MS = 10000;
+// By the number of timeouts, so that a slow link succeeds too.
+const JOIN_TIMEOUTS: BackoffPolicy = [1000, 4000, 0];
+
+function getMaxDelay([initialMs, maxMs, immediateCount]: BackoffPolicy, retryIndex: number): number {
+  return retryIndex < immediateCount ? 0 : Math.min(initialMs * 2 ** (retryIndex - immediateCount), maxMs);
+}
+
+// The jitter keeps the clients of one failed node from retrying together.
+function drawDelay(policy: BackoffPolicy, retryIndex: number): number {
+  return getMaxDelay(policy, retryIndex) * (0.5 + Math.random() / 2);
+}
+
+/** Each `record` method but the first returns the delay in ms before the next attempt. */
+export class ReconnectBackoff {
+  private joinTime = 0;
+  private refusalCount = 0;
+  private failureCount = 0;
+  private timeoutCount = 0;
+
+  recordJoin(): void {
+    this.joinTime = performance.now();
+    this.refusalCount = this.timeoutCount = 0;
+  }
+
+  recordLostSession(): number {
+    if (performance.now() - this.joinTime >= STABLE_SESSION_MS) this.failureCount = 0;
+    return drawDelay(FAILURE_BACKOFF, this.failureCount++);
+  }
+
+  recordUnansweredJoin(): number {
+    ++this.timeoutCount;
+    return drawDelay(FAILURE_BACKOFF, this.failureCount++);
+  }
+
+  /** For a join that a node has refused, or that has reached none, after `durationMs`. */
+  recordRefusal(durationMs: number, retryAfterMs = 0): number {
+    if (durationMs >= this.getJoinTimeout()) ++this.timeoutCount;
+    return Math.max(drawDelay(REFUSAL_BACKOFF, this.refusalCount++), retryAfterMs);
+  }
+
+  getJoinTimeout(): number {
+    return getMaxDelay(JOIN_TIMEOUTS, this.timeoutCount);
+  }
+}
+
+/** Resolves after `delayMs`, or as soon as the device gets a network. */
+export function waitForRetry(delayMs: number): Promise<unknown> {
+  return new Promise((resolve) => {
+    addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
+    setTimeout(resolve, delayMs);
+  });
+}
