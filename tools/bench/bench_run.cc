@@ -93,7 +93,7 @@ Status PrepareNodeLimits(const BenchOptions& options, WorkloadCluster& cluster,
     }
   }
   for (int index = 0; index < cluster.node_count; ++index) {
-    cluster_options.node_settings.push_back(
+    cluster_options.settings_by_node.push_back(
         (options.enable_overload_control ? "" : "overload_control = false\n") +
         (cluster.node_link_rate ? FormatRtpPortSettings(index) : ""));
   }

@@ -2,13 +2,13 @@
 
 #include <fmt/ranges.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "platform/child_process.h"
+#include "platform/event_loop.h"
 #include "platform/files.h"
 
 namespace ronde::tools {
@@ -20,7 +20,7 @@ constexpr int kFirstRtpPort = 2048;
 constexpr int kMaxLimitedNodeCount = 64;
 constexpr TimeDelta kLinkQueueDuration = 50ms;
 // Stopping and continuing each thread of a node would take much of a shorter slice.
-constexpr TimeDelta kMinRunSlice = 2ms;
+constexpr TimeDelta kRunSlice = 2ms;
 
 Status RunBatch(const std::string& program, std::string_view commands) {
   const TemporaryDirectory directory;
@@ -111,19 +111,16 @@ Status LimitNodeLinks(const ClusterLayout& layout, DataRate rate) {
 ProcessThrottle::ProcessThrottle(pid_t process_id, double factor)
     : process_(static_cast<int>(syscall(SYS_pidfd_open, process_id, 0))),
       thread_([this, factor](const std::stop_token& stop_token) {
-        prctl(PR_SET_TIMERSLACK, 1);
-        const TimeDelta min_stop_duration = FromSeconds(ToSeconds(kMinRunSlice) * (factor - 1));
-        auto time = std::chrono::steady_clock::now();
-        while (!stop_token.stop_requested()) {
+        // Without the privilege, busy clients make the stops longer than requested.
+        const sched_param priority{.sched_priority = 1};
+        sched_setscheduler(0, SCHED_FIFO, &priority);
+        for (TimeDelta run_duration = kRunSlice; !stop_token.stop_requested();) {
           SendSignal(SIGSTOP);
-          std::this_thread::sleep_until(time + min_stop_duration);
+          std::this_thread::sleep_for(std::min(run_duration, 2 * kRunSlice) * (factor - 1));
           SendSignal(SIGCONT);
-          std::this_thread::sleep_for(kMinRunSlice);
-          // The next stop makes up for a slice that took longer.
-          const auto now = std::chrono::steady_clock::now();
-          time = now + std::min<std::chrono::nanoseconds>(now - (time + min_stop_duration + kMinRunSlice),
-                                                          kMinRunSlice) *
-                           static_cast<int>(factor - 1);
+          const Timestamp start_time = ReadMonotonicClock();
+          std::this_thread::sleep_for(kRunSlice);
+          run_duration = ReadMonotonicClock() - start_time;
         }
       }) {}
 

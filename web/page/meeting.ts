@@ -101,6 +101,12 @@ export class Meeting {
       showText("warning", "");
     } catch (error) {
       if (isFinalError(error as RondeError)) return this.close(error as RondeError);
+      const { retryAfterMs } = error as RondeError;
+      if (retryAfterMs !== undefined) {
+        showText("warning", `The service is full. Trying again in ${Math.ceil(retryAfterMs / 1000)} s.`);
+        setTimeout(() => this.lifetime.signal.aborted || void this.join(), retryAfterMs);
+        return;
+      }
       showText("error", `Cannot join: ${(error as Error).message}`);
     }
     this.isJoining = false;

@@ -16,6 +16,8 @@ export class NodeList {
       } catch (error) {
         if (!(error instanceof RondeError && error.code === "unavailable") || remainingCount === 1)
           throw error;
+        // Placement has already chosen a node with room, if there is one.
+        if (error.retryAfterMs !== undefined) throw error;
         this.urls.push(this.urls.shift()!);
       }
     }

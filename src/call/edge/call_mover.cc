@@ -45,6 +45,9 @@ std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
     call.connection_ids.push_back(connection_id);
     call.has_resumed_client |= admission->participant.generation > 1;
     call.is_movable &= connection.CanMoveWithoutPause(kMinConnectionAge);
+    const auto edge_call = calls_.find(admission->call_id);
+    call.has_speaker |=
+        edge_call != calls_.end() && edge_call->second.GetState().active_speaker == admission->participant.id;
   }
   // A room system cannot be handed over.
   std::erase_if(calls, [this](const auto& entry) {
@@ -79,7 +82,10 @@ void CallMover::MoveCalls() {
   if (is_relieving_) RelieveNode(calls);
   int gathered_count = 0;
   for (const auto& [call_id, call] : calls) {
-    if (!call.has_resumed_client || !is_split(*calls_.find(call_id)) || !StartAttempt(call_id)) continue;
+    // A handover loses a few packets of the client's speech, so gathering waits for another speaker.
+    if (!call.has_resumed_client || call.has_speaker || !is_split(*calls_.find(call_id)) ||
+        !StartAttempt(call_id))
+      continue;
     GatherCall(call_id, call);
     if (++gathered_count == kMaxGatheredCallsPerInterval) break;
   }

@@ -21,6 +21,7 @@ class CallMover {
   struct LocalCall {
     std::vector<uint64_t> connection_ids;
     bool has_resumed_client = false;
+    bool has_speaker = false;
     bool is_movable = true;
   };
   struct Attempts {

@@ -13,6 +13,12 @@ constexpr TimeDelta kPauseDelay = 1500ms;
 // that for long when many clients join or resume.
 constexpr TimeDelta kBusyPauseDelay = 200ms;
 constexpr double kBusyLoad = 0.55;
+// Only a failover loads a node this much. A sender then starts with the layers that have subscribers.
+constexpr double kFailoverLoad = 0.85;
+
+double GetNodeLoad(const Membership& membership) {
+  return membership.GetLoad(membership.GetSelf().identity.id).GetShare();
+}
 // Longer than the wait for a rate-limited keyframe after a loss.
 constexpr TimeDelta kLayerTimeout = 1300ms;
 // For a layer's first packet, from the first frame of any layer. A new viewer has no picture until then.
@@ -100,6 +106,9 @@ void VideoIngress::HandleConnected() {
   }
   keyframe_timer_.StartAt(*first_request_time_);
   layer_timer_.StartPeriodic(kLayerCheckInterval);
+  if (GetNodeLoad(context_.membership) < kFailoverLoad) return;
+  for (Layer& layer : layers_) layer.demand_end_time = now - kPauseDelay;
+  UpdateLayerStates();
 }
 
 void VideoIngress::HandleUnpublishedFrame(int layer_index, const Frame& frame) {
@@ -162,13 +171,18 @@ void VideoIngress::UpdateScreenBitrate() {
 }
 
 void VideoIngress::RequestKeyframe(int layer_index) {
-  if (layer_index >= std::ssize(layers_) || !HasSubscribers(GetEncodingIndex(layer_index))) return;
+  if (layer_index >= std::ssize(layers_) || !NeedsKeyframes(GetEncodingIndex(layer_index))) return;
   layers_[GetEncodingIndex(layer_index)].limiter.AddRequest();
   if (first_request_time_)
     keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
 }
 
-bool VideoIngress::HasSubscribers(int encoding_index) const {
+// A layer that has become unavailable by losing packets returns only with a keyframe.
+bool VideoIngress::NeedsKeyframes(int encoding_index) const {
+  if (layers_[encoding_index].is_active && !source_.layers[encoding_index].is_available &&
+      (started_layers_ >> encoding_index & 1) != 0) {
+    return true;
+  }
   const auto has_subscribers = [](const Layer& layer) { return layer.publication->HasSubscribers(); };
   return has_spatial_layers_ ? std::ranges::any_of(layers_, has_subscribers)
                              : has_subscribers(layers_[encoding_index]);
@@ -189,7 +203,7 @@ void VideoIngress::SetLayerSize(int layer_index, uint16_t width, uint16_t height
 void VideoIngress::SendDueKeyframeRequests() {
   for (int index = 0; index < std::ssize(layers_); ++index) {
     KeyframeRequestLimiter& limiter = layers_[index].limiter;
-    if (!HasSubscribers(index)) limiter.ClearRequest();
+    if (!NeedsKeyframes(index)) limiter.ClearRequest();
     if (limiter.PollDueRequest(context_.scheduler.GetNow()) &&
         connection_.RequestKeyframe(track_index_, index)) {
       if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
@@ -205,11 +219,17 @@ void VideoIngress::UpdateLayerStates() {
   if (screen_meter_) UpdateScreenBitrate();
   bool has_changed = false;
   bool is_needed_by_upper_layer = false;
-  const bool is_node_busy =
-      context_.membership.GetLoad(context_.membership.GetSelf().identity.id).GetShare() >= kBusyLoad;
-  const TimeDelta pause_delay = is_node_busy ? kBusyPauseDelay : kPauseDelay;
+  const double node_load = GetNodeLoad(context_.membership);
+  // An overloaded node loses packets itself. If it took that for a failed layer, it would keep that layer
+  // active and move the viewers to a larger one.
+  const bool is_node_overloaded = node_load >= 1;
+  const TimeDelta pause_delay = node_load >= kBusyLoad ? kBusyPauseDelay : kPauseDelay;
   for (int index = static_cast<int>(layers_.size()) - 1; index >= 0; --index) {
     Layer& layer = layers_[index];
+    if (is_node_overloaded) {
+      layer.activity_time = now;
+      started_layers_ |= 1 << index;
+    }
     const bool has_missed_start = (started_layers_ >> index & 1) == 0 && first_frame_time_ &&
                                   now - *first_frame_time_ > kLayerStartTimeout;
     // The smallest layer is the fallback, and a static screen sends nothing for seconds.
@@ -219,10 +239,13 @@ void VideoIngress::UpdateLayerStates() {
     }
     // An unavailable layer has no subscribers. It stays active so that its return is noticed.
     const bool is_active = layer.publication->HasSubscribers() || now - layer.demand_end_time < pause_delay ||
-                           !source_.layers[index].is_available || is_needed_by_upper_layer;
+                           (!source_.layers[index].is_available && !is_node_overloaded) ||
+                           is_needed_by_upper_layer;
     is_needed_by_upper_layer = is_active && has_spatial_layers_;
     if (is_active == layer.is_active) continue;
     layer.is_active = is_active;
+    // A layer that was paused before its first frame has not missed its start.
+    if (!is_active) started_layers_ |= 1 << index;
     layer.activity_time = now;
     layer.lag_start_time.reset();
     has_changed = true;

@@ -56,7 +56,7 @@ class VideoIngress {
   // Returns the index of the RTP stream that carries a layer. The layer with that index has the stream's
   // limiter.
   int GetEncodingIndex(int layer_index) const { return has_spatial_layers_ ? 0 : layer_index; }
-  bool HasSubscribers(int encoding_index) const;
+  bool NeedsKeyframes(int encoding_index) const;
   void UpdateCodec(const Frame& keyframe);
   void ApplyTemporalLayerCounts();
   void SendDueKeyframeRequests();

@@ -1,6 +1,7 @@
 #include "cluster/overload/load_shedder.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace ronde {
 namespace {
@@ -10,14 +11,17 @@ constexpr double kMaxLoad = 0.96;
 constexpr TimeDelta kMaxQueueDelay = 20ms;
 // A queue on a node with less load is caused by other processes, and shedding would not shorten it.
 constexpr double kMinQueuedLoad = 0.6;
-// The depth rises by kMinIncrease per sample, and by up to kMaxIncrease for an excess or a long queue.
-constexpr double kMinIncrease = 0.05;
-constexpr double kMaxIncrease = 1;
+// The increases of the depth per sample. Keyframes and retransmissions inflate a link's excess.
+constexpr double kMinLoadIncrease = 0.05;
+constexpr double kMaxLoadIncrease = 0.15;
+constexpr double kMaxQueueIncrease = 1;
 constexpr TimeDelta kQueueDelayPerLevel = 250ms;
 // The depth falls in proportion to the distance from this load. A higher gain restores video sooner, and
 // overshoots more, since a paused layer takes half a second to return.
 constexpr double kTargetLoad = 0.88;
-constexpr double kRestoreGain = 0.8;
+constexpr double kRestoreGain = 1.2;
+// Per sample, for the second level. Each viewer that leaves it needs keyframes of its larger layers.
+constexpr double kMaxLayerDecrease = 0.2;
 // Room for a surge is made before it arrives, on the assumption that a level saves this much load.
 constexpr double kLoadPerLevel = 0.25;
 constexpr double kMinSurge = 0.05;
@@ -33,14 +37,19 @@ void LoadShedder::AddSample(double load, double surge, TimeDelta queue_delay) {
   if (surge >= kMinSurge && standing_load + surge > kMaxLoad)
     depth_ =
         std::max(depth_, std::min((standing_load + surge - kTargetLoad) / kLoadPerLevel, kMaxSurgeDepth));
-  if (standing_load > kMaxLoad || (standing_delay > kMaxQueueDelay && standing_load > kMinQueuedLoad)) {
-    const double excess =
-        std::max(standing_load - kMaxLoad, ToSeconds(standing_delay) / ToSeconds(kQueueDelayPerLevel));
-    depth_ = std::min(depth_ + std::clamp(excess, kMinIncrease, kMaxIncrease), kMaxDepth);
-    return;
+  const double mean_load = std::reduce(loads_.begin(), loads_.end()) / kSampleCount;
+  if (standing_delay > kMaxQueueDelay && mean_load > kMinQueuedLoad) {
+    const double increase = ToSeconds(standing_delay) / ToSeconds(kQueueDelayPerLevel);
+    depth_ = std::min(depth_ + std::min(increase, kMaxQueueIncrease), kMaxDepth);
+  } else if (standing_load > kMaxLoad) {
+    depth_ = std::min(depth_ + std::clamp(standing_load - kMaxLoad, kMinLoadIncrease, kMaxLoadIncrease),
+                      kMaxDepth);
+  } else {
+    const double recent_load = std::max(load, loads_[(sample_count_ + kSampleCount - 2) % kSampleCount]);
+    const double decrease = kRestoreGain * std::max(kTargetLoad - recent_load - surge, 0.0);
+    const double min_depth = depth_ > 1 ? std::min(depth_, 2.0) - kMaxLayerDecrease : 0;
+    depth_ = std::max(depth_ - decrease, min_depth);
   }
-  const double recent_load = std::max(load, loads_[(sample_count_ + kSampleCount - 2) % kSampleCount]);
-  depth_ = std::max(depth_ - kRestoreGain * std::max(kTargetLoad - recent_load - surge, 0.0), 0.0);
 }
 
 TimeDelta LoadShedder::GetStandingQueueDelay() const { return std::ranges::min(queue_delays_); }

@@ -20,7 +20,7 @@ constexpr double kImbalanceAllowance = 0.05;
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
 // Shedding cannot make room for a resume any more, and another node may be faster.
-constexpr TimeDelta kMaxResumeQueueDelay = 80ms;
+constexpr TimeDelta kMaxResumeQueueDelay = 200ms;
 constexpr double kMaxResumeDepth = 3;
 // The joins that have waited in that queue were abandoned, and would replace sessions that are still in use.
 constexpr TimeDelta kQueueDrainTime = 400ms;
@@ -41,8 +41,8 @@ constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kPredictedRetryPeriod = 2s;
 constexpr TimeDelta kMeasuredRetryPeriod = 8s;
 // A client that resumes costs more at first: handshakes, keyframes, and every layer until some are paused.
-constexpr double kSurgeFactor = 1.6;
-constexpr double kSurgeDecay = 0.88;  // Per sample, as the measurements take over.
+constexpr double kSurgeFactor = 2.2;
+constexpr double kSurgeDecay = 0.85;  // Per sample, as the measurements take over.
 constexpr TimeDelta kMeanLoadLifetime = 200ms;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};

@@ -63,7 +63,14 @@ struct UnreliableRecord {
 // Always travels on a direct path, alone in its packet.
 struct RoutingRecord {
   // kUnheardProbeReply answers a probe from a process whose packets do not arrive directly.
-  enum class Operation : uint8_t { kProbe, kProbeReply, kUnheardProbeReply, kPacket, kSizeProbe, kSizeProbeReply };
+  enum class Operation : uint8_t {
+    kProbe,
+    kProbeReply,
+    kUnheardProbeReply,
+    kPacket,
+    kSizeProbe,
+    kSizeProbeReply
+  };
   enum class Hop : uint8_t { kDirect, kToDetour, kFromDetour };
 
   Operation operation{};

@@ -46,7 +46,7 @@ struct LocalClusterOptions {
   // Both are empty, or indexed by node: its cores as a list for taskset(1), and further lines of its
   // configuration.
   std::vector<std::string> node_core_lists;
-  std::vector<std::string> node_settings;
+  std::vector<std::string> settings_by_node;
   // A killed node then falls silent, as if its machine had failed.
   bool should_kill_watchdogs = false;
   // Required by the `SetNode...` methods.

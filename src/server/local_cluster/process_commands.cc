@@ -83,7 +83,7 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += fmt::format("placement = \"{}\"\n", kPlacementStrategyNames.at(ToInteger(options.placement)));
   text += fmt::format("media_threads = {}\n",
                       options.media_threads.value_or(GetDefaultMediaThreadCount(core_count)));
-  if (!options.node_settings.empty()) text += options.node_settings.at(node_index);
+  if (!options.settings_by_node.empty()) text += options.settings_by_node.at(node_index);
   if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
   if (!options.webhook_url.empty()) {
     text += fmt::format("webhook_url = {}\nwebhook_secret_file = {}\n", QuoteText(options.webhook_url),
