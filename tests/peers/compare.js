@@ -22,6 +22,8 @@ const { values: options } = parseArgs({
     viewers: { type: "string", default: "300" },
     cpus: { type: "string" },
     scaling: { type: "boolean", default: false },
+    capacity: { type: "string" },
+    "max-delay-ms": { type: "string", default: "10" },
   },
 });
 const sizes = { meetings: Number(options.meetings), broadcast: Number(options.viewers) };
@@ -73,7 +75,7 @@ const starters = {
 };
 
 // Only the process that handles packets runs on the server's cores, and only its CPU time counts.
-async function measureRun(name, scenario, threadCount) {
+async function measureRun(name, scenario, threadCount, size = sizes[scenario] * threadCount) {
   const clientCpus = listCpus();
   const serverCpus = clientCpus.splice(0, threadCount);
   if (clientCpus.length < threadCount)
@@ -87,7 +89,7 @@ async function measureRun(name, scenario, threadCount) {
       `--port=${server.port}`,
       `--process-id=${server.processId}`,
       `--scenario=${scenario}`,
-      `--size=${sizes[scenario] * threadCount}`,
+      `--size=${size}`,
       `--duration-s=${options["duration-s"]}`,
       `--threads=${Math.min(clientCpus.length, 4 * threadCount)}`,
       ...(server.keyFile ? [`--key-file=${server.keyFile}`] : []),
@@ -96,7 +98,7 @@ async function measureRun(name, scenario, threadCount) {
       execFileSync("taskset", ["-c", clientCpus.join(), ...command], { timeout: 600_000 }),
     );
     console.log(
-      `${scenario.padEnd(9)} ${name.padEnd(9)} threads=${threadCount}`,
+      `${scenario.padEnd(9)} ${name.padEnd(9)} threads=${threadCount} size=${size}`,
       `${(1e6 / run.packets_per_core_s).toFixed(2)} us/packet, ${Math.round(run.packets_per_s)} packets/s,`,
       `${run.cores.toFixed(2)} cores, delivered ${run.delivered_share.toFixed(4)},`,
       `delay p50/p99 ${(run.delay_p50_us / 1000).toFixed(1)}/${(run.delay_p99_us / 1000).toFixed(1)} ms`,
@@ -135,6 +137,34 @@ async function measureVariants(scenario, variants) {
   return Object.fromEntries(Object.entries(runs).map(([key, list]) => [key, summarizeRuns(list)]));
 }
 
+// Returns the largest size, to within 8%, at which the server delivers everything in time.
+async function findCapacity(name, scenario, threadCount) {
+  let passedSize = 0;
+  let failedSize = Infinity;
+  let size = sizes[scenario] * threadCount;
+  while (size > passedSize && failedSize > 1.08 * passedSize) {
+    const run = await measureRun(name, scenario, threadCount, size);
+    const isInTime = run.delay_p99_us <= 1000 * Number(options["max-delay-ms"]);
+    if (isInTime && run.delivered_share >= MIN_DELIVERED_SHARE) passedSize = size;
+    else failedSize = size;
+    size = failedSize === Infinity ? Math.ceil(1.5 * size) : Math.floor((passedSize + failedSize) / 2);
+  }
+  return passedSize;
+}
+
+async function compareCapacities(scenario) {
+  if (!(scenario in sizes)) throw new Error(`--capacity=${scenario} must be meetings or broadcast`);
+  const variants = { ronde: ["ronde", 1], ...(options.scaling ? { ronde_8: ["ronde", 8] } : { mediasoup: ["mediasoup", 1] }) };
+  const capacities = {};
+  for (let round = 0; round < Number(options.runs); round++) {
+    for (const [key, [name, threadCount]] of Object.entries(variants)) {
+      (capacities[key] ??= []).push(await findCapacity(name, scenario, threadCount));
+    }
+  }
+  return capacities;
+}
+
+async function comparePacketCosts() {
 const result = { is_valid: true };
 for (const scenario of Object.keys(sizes)) {
   const variants = { ronde: ["ronde", 1], mediasoup: ["mediasoup", 1], bare: ["bare", 1] };
@@ -156,4 +186,7 @@ for (const scenario of Object.keys(sizes)) {
   );
 }
 if (!result.is_valid) console.error(`A run delivered less than ${MIN_DELIVERED_SHARE} of its packets.`);
-console.log(JSON.stringify(result));
+return result;
+}
+
+console.log(JSON.stringify(await (options.capacity ? compareCapacities(options.capacity) : comparePacketCosts())));

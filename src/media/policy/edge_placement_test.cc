@@ -31,6 +31,13 @@ TEST(EdgePlacementTest, SpillsOverFromOverloadedNode) {
   EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 470, 200}, {NodeId{1}, 400}}, NodeId{0}), 1);
 }
 
+TEST(EdgePlacementTest, SpreadsLargeCallOverFurtherNodesAndThenEvenly) {
+  constexpr int kLimit = kMaxCallParticipantsPerEdge;
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 100, kLimit - 1}, {NodeId{1}, 0}}), 0);
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 100, kLimit}, {NodeId{1}, 450}}, NodeId{0}), 1);
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 100, kLimit + 1}, {NodeId{1}, 300, kLimit}, {NodeId{2}, 470}}), 1);
+}
+
 TEST(EdgePlacementTest, SelectsLeastLoadedNodeIfAllAreAboveMean) {
   EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 600, 3}, {NodeId{1}, 480}, {NodeId{2}, 460}}), 2);
 }
