@@ -138,6 +138,8 @@ void AddUpCommand(CLI::App& app) {
       ->check(CLI::IsMember(kPlacementStrategyNames));
   up.add_option("--media-threads", options->media_threads, "Threads per node for the clients' packets")
       ->check(CLI::Range(0, 64));
+  up.add_flag("!--no-overload-control", options->enable_overload_control,
+              "Admit every client and shed nothing, to measure the capacity");
   up.add_option("--first-port", options->first_port, "Lowest port of a new cluster")
       ->check(CLI::Range(1024, 65535));
   CLI::Option* webhook_url = up.add_option("--webhook-url", options->webhook_url,

@@ -239,8 +239,10 @@ void EventLoop::RunDueTasks() {
 }
 
 void EventLoop::RunFlushCallbacks() {
-  for (const std::function<void()>& callback : flush_callbacks_) callback();
-  flush_callbacks_.clear();
+  for (auto* callbacks : {&flush_callbacks_, &late_flush_callbacks_}) {
+    for (const std::function<void()>& callback : *callbacks) callback();
+    callbacks->clear();
+  }
 }
 
 }  // namespace ronde

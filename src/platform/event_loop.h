@@ -80,6 +80,10 @@ class EventLoop final : public Scheduler {
   // Calls `callback` once, at the latest before the thread sleeps. It only
   // writes queued output, and does not call this method.
   void ScheduleFlush(std::function<void()> callback) { flush_callbacks_.push_back(std::move(callback)); }
+  // The same, after the callbacks of `ScheduleFlush`. For one that may take long.
+  void ScheduleLateFlush(std::function<void()> callback) {
+    late_flush_callbacks_.push_back(std::move(callback));
+  }
   // Starts the next iteration without a delay. For a reader that left input unread.
   void SkipNextSleep() { has_backlog_ = true; }
   // The time at which a busy loop starts its next iteration, unless the current one takes longer.
@@ -135,6 +139,7 @@ class EventLoop final : public Scheduler {
   TaskQueue urgent_tasks_;
   LoopMeter meter_;
   std::vector<std::function<void()>> flush_callbacks_;
+  std::vector<std::function<void()>> late_flush_callbacks_;
 
   // Those that were posted, and that an earlier iteration had no time for.
   std::deque<std::function<void()>> foreground_tasks_;

@@ -50,6 +50,7 @@ async function startRonde(cpus, threadCount, directory) {
   // One thread is the main thread alone. With more, the main thread keeps the calls and shares their cores.
   const mediaThreads = threadCount > 1 ? threadCount : 0;
   const command = ["up", "--nodes=1", `--media-threads=${mediaThreads}`, `--data-directory=${directory}`];
+  if (options.capacity) command.push("--no-overload-control");
   const { child, line } = await startProcess(cpus, [`${binaryDirectory}/ronde`, ...command], /http:/);
   const processId = execFileSync("pgrep", ["--parent", child.pid, "--full", "node-0.toml"], {
     encoding: "utf8",
@@ -154,7 +155,10 @@ async function findCapacity(name, scenario, threadCount) {
 
 async function compareCapacities(scenario) {
   if (!(scenario in sizes)) throw new Error(`--capacity=${scenario} must be meetings or broadcast`);
-  const variants = { ronde: ["ronde", 1], ...(options.scaling ? { ronde_8: ["ronde", 8] } : { mediasoup: ["mediasoup", 1] }) };
+  const variants = {
+    ronde: ["ronde", 1],
+    ...(options.scaling ? { ronde_8: ["ronde", 8] } : { mediasoup: ["mediasoup", 1] }),
+  };
   const capacities = {};
   for (let round = 0; round < Number(options.runs); round++) {
     for (const [key, [name, threadCount]] of Object.entries(variants)) {
@@ -165,28 +169,30 @@ async function compareCapacities(scenario) {
 }
 
 async function comparePacketCosts() {
-const result = { is_valid: true };
-for (const scenario of Object.keys(sizes)) {
-  const variants = { ronde: ["ronde", 1], mediasoup: ["mediasoup", 1], bare: ["bare", 1] };
-  for (const count of options.scaling ? THREAD_COUNTS.slice(1) : [])
-    variants[`ronde_${count}`] = ["ronde", count];
-  const summaries = await measureVariants(scenario, variants);
-  const getRatio = (first, second) =>
-    roundFigure(summaries[first].packets_per_core_s / summaries[second].packets_per_core_s);
-  result[`${scenario}_ratio`] = getRatio("ronde", "mediasoup");
-  result[`${scenario}_cost_over_bare`] = getRatio("bare", "ronde");
-  if (options.scaling) {
-    result[`${scenario}_scaling`] = Object.fromEntries(
-      THREAD_COUNTS.slice(1).map((count) => [count, getRatio(`ronde_${count}`, "ronde")]),
+  const result = { is_valid: true };
+  for (const scenario of Object.keys(sizes)) {
+    const variants = { ronde: ["ronde", 1], mediasoup: ["mediasoup", 1], bare: ["bare", 1] };
+    for (const count of options.scaling ? THREAD_COUNTS.slice(1) : [])
+      variants[`ronde_${count}`] = ["ronde", count];
+    const summaries = await measureVariants(scenario, variants);
+    const getRatio = (first, second) =>
+      roundFigure(summaries[first].packets_per_core_s / summaries[second].packets_per_core_s);
+    result[`${scenario}_ratio`] = getRatio("ronde", "mediasoup");
+    result[`${scenario}_cost_over_bare`] = getRatio("bare", "ronde");
+    if (options.scaling) {
+      result[`${scenario}_scaling`] = Object.fromEntries(
+        THREAD_COUNTS.slice(1).map((count) => [count, getRatio(`ronde_${count}`, "ronde")]),
+      );
+    }
+    result[scenario] = summaries;
+    result.is_valid &&= Object.values(summaries).every(
+      (entry) => entry.min_delivered_share >= MIN_DELIVERED_SHARE,
     );
   }
-  result[scenario] = summaries;
-  result.is_valid &&= Object.values(summaries).every(
-    (entry) => entry.min_delivered_share >= MIN_DELIVERED_SHARE,
-  );
-}
-if (!result.is_valid) console.error(`A run delivered less than ${MIN_DELIVERED_SHARE} of its packets.`);
-return result;
+  if (!result.is_valid) console.error(`A run delivered less than ${MIN_DELIVERED_SHARE} of its packets.`);
+  return result;
 }
 
-console.log(JSON.stringify(await (options.capacity ? compareCapacities(options.capacity) : comparePacketCosts())));
+console.log(
+  JSON.stringify(await (options.capacity ? compareCapacities(options.capacity) : comparePacketCosts())),
+);

@@ -92,11 +92,9 @@ Status PrepareNodeLimits(const BenchOptions& options, WorkloadCluster& cluster,
           GetDefaultEncoderSlots(*core_count, cluster_options.encoder_kind, cluster.burn_ns_per_pixel);
     }
   }
-  for (int index = 0; index < cluster.node_count; ++index) {
-    cluster_options.settings_by_node.push_back(
-        (options.enable_overload_control ? "" : "overload_control = false\n") +
-        (cluster.node_link_rate ? FormatRtpPortSettings(index) : ""));
-  }
+  cluster_options.enable_overload_control = options.enable_overload_control;
+  for (int index = 0; cluster.node_link_rate && index < cluster.node_count; ++index)
+    cluster_options.settings_by_node.push_back(FormatRtpPortSettings(index));
   return cluster.node_link_rate ? EnterPrivateNetwork() : kOk;
 }
 

@@ -32,7 +32,8 @@ NodeId SelectEdgeNode(std::span<const EdgeCandidate> candidates, double mean_cou
   for (const EdgeCandidate& node : candidates) {
     if (node.call_participant_count == 0 || IsEdgeOverloaded(node.participant_count, mean_count)) continue;
     if (node.call_participant_count >= kMaxCallParticipantsPerEdge) {
-      if (full_host == nullptr || node.call_participant_count < full_host->call_participant_count) full_host = &node;
+      if (full_host == nullptr || node.call_participant_count < full_host->call_participant_count)
+        full_host = &node;
       continue;
     }
     if (node.id == connected_node) return node.id;
@@ -41,7 +42,8 @@ NodeId SelectEdgeNode(std::span<const EdgeCandidate> candidates, double mean_cou
   if (host != nullptr) return host->id;
   const LoadLimit& limit = full_host != nullptr ? kHostedCallLimit : kNewCallLimit;
   for (const EdgeCandidate& node : candidates) {
-    if (node.call_participant_count == 0 && !limit.IsExceeded(node.participant_count, mean_count)) return node.id;
+    if (node.call_participant_count == 0 && !limit.IsExceeded(node.participant_count, mean_count))
+      return node.id;
   }
   if (full_host != nullptr) return full_host->id;
   return std::ranges::min_element(candidates, {}, &EdgeCandidate::participant_count)->id;

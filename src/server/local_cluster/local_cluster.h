@@ -43,6 +43,7 @@ struct LocalClusterOptions {
   double burn_ns_per_pixel = 9.5;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
+  bool enable_overload_control = true;
   // Both are empty, or indexed by node: its cores as a list for taskset(1), and further lines of its
   // configuration.
   std::vector<std::string> node_core_lists;

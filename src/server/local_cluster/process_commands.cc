@@ -81,8 +81,10 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
   text += fmt::format("encoder_slots = {}\nencoder = \"{}\"\nburn_ns_per_pixel = {}\n", encoder_slots,
                       kEncoderKindNames.at(ToInteger(options.encoder_kind)), options.burn_ns_per_pixel);
   text += fmt::format("placement = \"{}\"\n", kPlacementStrategyNames.at(ToInteger(options.placement)));
+  // The nodes share the cores with each other, the control hosts and the clients.
   text += fmt::format("media_threads = {}\n",
-                      options.media_threads.value_or(GetDefaultMediaThreadCount(core_count)));
+                      options.media_threads.value_or(GetDefaultMediaThreadCount(core_count / 2)));
+  if (!options.enable_overload_control) text += "overload_control = false\n";
   if (!options.settings_by_node.empty()) text += options.settings_by_node.at(node_index);
   if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
   if (!options.webhook_url.empty()) {

@@ -23,7 +23,10 @@ int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double b
       std::clamp(core_count * kEncoderCoreShare / cores_per_slot, 1.0, kMaxDefaultEncoderSlots));
 }
 
-// Idle media threads cost little, and a node that takes over the clients of others needs them.
-int GetDefaultMediaThreadCount(double core_count) { return std::min(static_cast<int>(core_count / 2), 8); }
+// Idle media threads cost little. The main thread routes only, so each core needs a loop to be used in full.
+int GetDefaultMediaThreadCount(double core_count) {
+  constexpr int kMaxThreadCount = 12;  // The main thread is saturated by then.
+  return core_count < 2 ? 0 : std::min(static_cast<int>(core_count), kMaxThreadCount);
+}
 
 }  // namespace ronde

@@ -26,7 +26,9 @@ class BatchChannel {
     batch_.emplace_back(std::forward<Task>(task));
     if (batch_.size() == kMaxBatchSize) return Flush();
     if (std::exchange(is_flush_scheduled_, true)) return;
-    source_.ScheduleFlush([this] {
+    // `on_posted_` may send the frames to local clients, and the copies for other nodes must not wait for
+    // that.
+    source_.ScheduleLateFlush([this] {
       is_flush_scheduled_ = false;
       Flush();
     });

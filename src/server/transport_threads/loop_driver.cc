@@ -13,12 +13,18 @@ constexpr TimeDelta kMaxOverrun = 1ms;
 // Inline work does not cause such an iteration: the main thread has more work of its own than it can do, as
 // in a burst of joins.
 constexpr TimeDelta kOverloadedIterationDuration = 3ms;
+// With more than this queued for all loops, as for a frame of a large call, they run in parallel. A higher
+// value saves wake-ups, and delays the last copy of such a frame. See journal/fan_out_delay.md.
+constexpr TimeDelta kMaxSerialCost = 500us;
+// A timer that is already due would fire again within the main loop's current iteration, and so in a loop.
+constexpr TimeDelta kMinInputDelay = 100us;
 
 }  // namespace
 
-LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop)
+LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop, TimeDelta& total_queued_cost)
     : main_loop_(main_loop),
       loop_(loop),
+      total_queued_cost_(total_queued_cost),
       timer_(main_loop, [this] { HandleInput(); }),
       watch_(main_loop.WatchReadable(loop.GetDescriptor(), [this] { HandleInput(); })) {
   sem_init(&wake_count_, 0, 0);
@@ -38,18 +44,29 @@ bool LoopDriver::FitsIteration(TimeDelta cost) const {
           ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun);
 }
 
-void LoopDriver::RequestRun(uint8_t request, TimeDelta cost) {
-  if (state_ == 0 && FitsIteration(cost)) {
+void LoopDriver::RunPostedTasks() {
+  const TimeDelta cost = std::exchange(queued_cost_, {});
+  const bool is_burst = cost >= kMinOffloadedCost && total_queued_cost_ > kMaxSerialCost;
+  total_queued_cost_ -= cost;
+  RequestRun(kNeedsTasks, !is_burst && FitsIteration(cost));
+}
+
+void LoopDriver::RequestRun(uint8_t request, bool may_run_inline) {
+  if (state_ == 0 && may_run_inline) {
     RunLoop(request);
     main_loop_.UpdateNow();
     if (request == kNeedsInput) timer_.Stop();
-    if (next_run_time_ != Timestamp::max()) timer_.StartNoLaterThan(next_run_time_);
+    if (next_run_time_ != Timestamp::max()) ScheduleInput(next_run_time_);
     return;
   }
   if (state_.fetch_or(kIsOffloaded | request) == 0) sem_post(&wake_count_);
   // The loop's next deadline is unknown until the thread has returned the loop.
   if (request == kNeedsInput) timer_.Stop();
-  timer_.StartNoLaterThan(main_loop_.GetNextPollTime());
+  ScheduleInput(main_loop_.GetNextPollTime());
+}
+
+void LoopDriver::ScheduleInput(Timestamp deadline) {
+  timer_.StartNoLaterThan(std::max(deadline, main_loop_.GetNow() + kMinInputDelay));
 }
 
 void LoopDriver::RunLoop(uint8_t requests) {

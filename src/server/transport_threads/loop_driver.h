@@ -17,24 +17,33 @@ namespace ronde {
 // It is used on the main thread. Both loops outlive it, and nothing else runs `loop`.
 class LoopDriver {
  public:
-  LoopDriver(EventLoop& main_loop, EventLoop& loop);
+  // The drivers of one main loop share `total_queued_cost`, which is the sum of their `queued_cost_`.
+  LoopDriver(EventLoop& main_loop, EventLoop& loop, TimeDelta& total_queued_cost);
   ~LoopDriver();
 
-  // Call after posting tasks to the loop, which need about `cost` of CPU time.
-  void RunPostedTasks(TimeDelta cost) { RequestRun(kNeedsTasks, cost); }
+  // Announces a task that will be posted to the loop, and needs about `cost` of CPU time.
+  void AddQueuedCost(TimeDelta cost) {
+    queued_cost_ += cost;
+    total_queued_cost_ += cost;
+  }
+  // Call after posting tasks to the loop.
+  void RunPostedTasks();
 
  private:
   // The bits of `state_`. While it is not zero, the loop belongs to `thread_`.
   enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4 };
 
-  void HandleInput() { RequestRun(kNeedsInput, input_cost_.load(std::memory_order_relaxed)); }
+  void HandleInput() { RequestRun(kNeedsInput, FitsIteration(input_cost_.load(std::memory_order_relaxed))); }
   bool FitsIteration(TimeDelta cost) const;
-  void RequestRun(uint8_t request, TimeDelta cost);
+  void RequestRun(uint8_t request, bool may_run_inline);
+  void ScheduleInput(Timestamp deadline);
   void RunLoop(uint8_t requests);
   void RunThread();
 
   EventLoop& main_loop_;
   EventLoop& loop_;
+  TimeDelta queued_cost_{};
+  TimeDelta& total_queued_cost_;
   std::atomic<uint8_t> state_ = 0;
   std::atomic<TimeDelta> input_cost_{};  // A moving average of the runs with kNeedsInput.
   Timestamp next_run_time_;              // Belongs to the thread that has the loop.

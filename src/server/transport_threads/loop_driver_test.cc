@@ -16,14 +16,16 @@ class LoopDriverTest : public testing::Test {
   std::thread::id RunTask(TimeDelta cost) {
     std::atomic<std::thread::id> thread_id;
     loop_.PostTask([&] { thread_id = std::this_thread::get_id(); });
-    driver_.RunPostedTasks(cost);
+    driver_.AddQueuedCost(cost);
+    driver_.RunPostedTasks();
     EXPECT_TRUE(main_loop_.RunUntil([&] { return thread_id.load() != std::thread::id(); }, kTimeout));
     return thread_id;
   }
 
   EventLoop main_loop_;
   EventLoop loop_;
-  LoopDriver driver_{main_loop_, loop_};
+  TimeDelta total_queued_cost_{};
+  LoopDriver driver_{main_loop_, loop_, total_queued_cost_};
 };
 
 TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
@@ -31,11 +33,21 @@ TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
   EXPECT_NE(RunTask(kHighCost), std::this_thread::get_id());
 }
 
+TEST_F(LoopDriverTest, OffloadsItsPartOfLargeFanOutUnlessThatIsTiny) {
+  EventLoop other_loop;
+  LoopDriver other_driver(main_loop_, other_loop, total_queued_cost_);
+  other_driver.AddQueuedCost(450us);
+  EXPECT_EQ(RunTask(55us), std::this_thread::get_id());
+  EXPECT_NE(RunTask(100us), std::this_thread::get_id());
+  EXPECT_EQ(total_queued_cost_, 450us);
+}
+
 TEST_F(LoopDriverTest, RunsTimersThatEitherThreadStarted) {
   for (const TimeDelta cost : {0us, kHighCost}) {
     std::atomic<bool> has_fired = false;
     loop_.PostTask([&] { loop_.ScheduleTask(loop_.GetNow() + 20ms, [&] { has_fired = true; }); });
-    driver_.RunPostedTasks(cost);
+    driver_.AddQueuedCost(cost);
+    driver_.RunPostedTasks();
     EXPECT_TRUE(main_loop_.RunUntil([&] { return has_fired.load(); }, kTimeout))
         << "cost_us=" << cost.count();
   }
@@ -47,7 +59,8 @@ TEST_F(LoopDriverTest, RunsEveryTaskInOrderWhileTheLoopChangesThreads) {
   std::vector<int> actual_indexes;
   for (const int index : expected_indexes) {
     loop_.PostTask([&actual_indexes, index] { actual_indexes.push_back(index); });
-    driver_.RunPostedTasks(index % 50 == 0 ? kHighCost : 0us);
+    driver_.AddQueuedCost(index % 50 == 0 ? kHighCost : 0us);
+    driver_.RunPostedTasks();
   }
   RunTask(0us);
   EXPECT_EQ(actual_indexes, expected_indexes);

@@ -23,7 +23,7 @@ MediaThread::MediaThread(const Environment& environment)
       to_main_(loop_, environment.main_loop),
       to_thread_(environment.main_loop, loop_,
                  [this] {
-                   if (driver_) driver_->RunPostedTasks(std::exchange(queued_send_cost_, {}));
+                   if (driver_) driver_->RunPostedTasks();
                  }),
       progress_timer_(environment.main_loop, [this] { CheckProgress(); }) {}
 
@@ -41,7 +41,7 @@ Status MediaThread::Start(const MediaAddresses& addresses) {
                  std::bind_front(&MediaThread::UpdateDirectory, this));
   if (environment_.burst_rate) table_->GetSendQueue().LimitBursts(*environment_.burst_rate);
   progress_timer_.StartPeriodic(kProgressCheckInterval);
-  driver_.emplace(environment_.main_loop, loop_);
+  driver_.emplace(environment_.main_loop, loop_, environment_.total_queued_cost);
   return kOk;
 }
 
@@ -82,7 +82,7 @@ bool MediaThread::AdmitFrame(size_t payload_size) {
     environment_.main_counters.Increment("media_thread_dropped_frames");
     return false;
   }
-  queued_send_cost_ += kFrameSendCost + TimeDelta(payload_size / kSentBytesPerMicrosecond);
+  if (driver_) driver_->AddQueuedCost(kFrameSendCost + TimeDelta(payload_size / kSentBytesPerMicrosecond));
   return true;
 }
 

@@ -22,6 +22,7 @@ class MediaThread final : public RtpLoop {
     const DtlsContext& dtls_context;
     ConnectionDirectory& directory;
     std::optional<DataRate> burst_rate;  // See SendQueue::LimitBursts.
+    TimeDelta& total_queued_cost;        // See LoopDriver.
   };
 
   explicit MediaThread(const Environment& environment);
@@ -72,7 +73,6 @@ class MediaThread final : public RtpLoop {
   int stalled_check_count_ = 0;
   Timer progress_timer_;
   CallbackGuard guard_;
-  TimeDelta queued_send_cost_{};  // Of the tasks that `to_thread_` has not posted yet.
   std::optional<LoopDriver> driver_;
 };
 

@@ -30,6 +30,7 @@ class ThreadedTransport final : public WebRtcTransport {
 
   EventLoop& main_loop_;
   ConnectionDirectory directory_;
+  TimeDelta total_queued_cost_{};
   std::deque<MediaThread> threads_;
 };
 
