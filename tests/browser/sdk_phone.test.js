@@ -8,7 +8,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { PRIVATE_IP } from "../network/test_network.js";
 import { Cluster } from "./cluster.js";
-import { limitLink } from "./link_limit.js";
+import { limitLink, setDownlinkLoss } from "./link_limit.js";
 import { reportMeasurement, SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -67,7 +67,7 @@ for (const browserName of ["chromium", "firefox"]) {
     const cluster = await startCluster(context, "--encoder-slots=0");
     context.after(limitLink(300, 0));
     const [presenter, desktop, phone] = await Promise.all([
-      SdkClient.join(cluster, 0, "presenter", { browserName, cameraHeight: 180, hasCameraNoise: true }),
+      SdkClient.join(cluster, 0, "presenter", { browserName, cameraHeight: 360, hasCameraNoise: true }),
       SdkClient.join(cluster, 0, "desktop", {
         cameraHeight: 180,
         hasCameraNoise: true,
@@ -146,8 +146,7 @@ test("a phone shows the speaker when its link carries only one camera", async (c
 
 test("a phone hears through 10% downlink loss, and a clean link carries no redundancy", async (context) => {
   const cluster = await startCluster(context);
-  let removeLimit = limitLink(300, 0);
-  context.after(() => removeLimit());
+  context.after(limitLink(300, 0));
   const [, phone] = await Promise.all([
     SdkClient.join(cluster, 0, "speaker", { cameraHeight: 180, hasCameraNoise: true }),
     SdkClient.join(cluster, 1, "phone", PHONE),
@@ -157,8 +156,7 @@ test("a phone hears through 10% downlink loss, and a clean link carries no redun
   context.diagnostic(`clean: ${JSON.stringify(clean)}`);
   assert.ok(clean.packetSize < 100, `packetSize=${clean.packetSize}`);
 
-  removeLimit();
-  removeLimit = limitLink(300, 10, { hasUplinkLoss: false });
+  setDownlinkLoss(10);
   context.diagnostic(`first 3 s: ${JSON.stringify(await measureAudio(phone, 3000))}`);
   const pictureIndex = (await phone.listPictures("speaker")).length;
   const lossy = await measureAudio(phone, LOSS_DURATION_MS);
@@ -169,6 +167,6 @@ test("a phone hears through 10% downlink loss, and a clean link carries no redun
   assert.ok(lossy.concealedPercent < lossy.lossPercent / 3, `concealedPercent=${lossy.concealedPercent}`);
   assert.ok(frameRate >= 3, `frameRate=${frameRate}`);
 
-  removeLimit();
+  setDownlinkLoss(0);
   await waitUntilPasses(async () => assert.ok((await measureAudio(phone, 1000)).packetSize < 100));
 });

@@ -26,6 +26,8 @@ constexpr TimeDelta kLayerStartTimeout = 300ms;
 // From a frame of a screen's smallest layer to the next one of a larger layer, whose slides take longer to
 // send.
 constexpr TimeDelta kScreenLayerTimeout = 2500ms;
+// A sender that is short of bitrate drops upper temporal layers too, but not this many times in a row.
+constexpr uint8_t kMaxBaseFrameCount = 30;
 constexpr TimeDelta kLayerCheckInterval = 250ms;
 // A sender starts with a keyframe, so an earlier request would only use up the rate limit.
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
@@ -79,7 +81,7 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
 void VideoIngress::ApplyTemporalLayerCounts() {
   for (size_t index = 0; index < layers_.size(); ++index) {
     source_.layers[index].format.temporal_layer_count =
-        source_.codec == Codec::kH264 ? 1 : layers_[index].declared_temporal_layer_count;
+        source_.codec == Codec::kH264 || layers_[index].base_frame_count >= kMaxBaseFrameCount ? 1 : layers_[index].declared_temporal_layer_count;
   }
 }
 
@@ -134,6 +136,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     layer.activity_time = context_.scheduler.GetNow();
     SetLayerAvailable(layer_index, true);
   }
+  if (layer.declared_temporal_layer_count > 1 && !frame->is_keyframe)
+    VerifyTemporalLayers(layer_index, *frame);
   if (screen_meter_) HandleScreenFrame(layer_index, *frame);
   if (layer.meter && layer.meter->UpdateFormat(*frame, source_.layers[layer_index].format))
     on_source_changed_();
@@ -147,6 +151,19 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);
+}
+
+// Firefox sends no temporal layers without simulcast, whatever it is asked for. Its viewers would be budgeted
+// for 40% of what they get.
+void VideoIngress::VerifyTemporalLayers(int layer_index, const Frame& frame) {
+  Layer& layer = layers_[layer_index];
+  const bool had_temporal_layers = layer.base_frame_count < kMaxBaseFrameCount;
+  layer.base_frame_count =
+      frame.temporal_layer > 0 ? 0 : layer.base_frame_count + (had_temporal_layers ? 1 : 0);
+  const bool has_temporal_layers = layer.base_frame_count < kMaxBaseFrameCount;
+  if (has_temporal_layers == had_temporal_layers) return;
+  ApplyTemporalLayerCounts();
+  on_source_changed_();
 }
 
 // A still screen sends nothing on any layer, so a layer is missing only if the smallest one keeps arriving.

@@ -46,6 +46,8 @@ class VideoIngress {
     TransitWindow transit_window;
     std::optional<FormatMeter> meter;
     bool is_active = true;
+    // Consecutive delta frames of the base temporal layer, up to a limit.
+    uint8_t base_frame_count = 0;
     // When the layer last delivered a frame or was resumed.
     Timestamp activity_time;
     Timestamp demand_end_time;
@@ -63,6 +65,7 @@ class VideoIngress {
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();
+  void VerifyTemporalLayers(int layer_index, const Frame& frame);
   void SetLayerAvailable(int layer_index, bool is_available);
 
   const EdgeContext& context_;

@@ -8,6 +8,9 @@
 namespace ronde {
 namespace {
 
+// With what is left of the budget, it carries a low-rate layer's slide in about a second.
+constexpr DataRate kMinSlideRate = DataRate::FromKbps(85);
+
 // A decision with the options that it may use, cheapest first.
 struct Candidate {
   DeliveryDecision decision;
@@ -46,6 +49,19 @@ class DeliveryPlanner {
           {request, DeliveryMode::kPending, DeliveryReason::kEstimatingBandwidth}, {}, forward.desired_rate};
     }
     return SelectRendition(std::move(transcode), budget, may_start || !is_supported);
+  }
+
+  // The speaker's camera may take the encoder slot that a forwarded screen saves. One without temporal layers
+  // cannot make room for a slide, so a smaller rendition is preferred if there is one.
+  Candidate SelectCameraBesideScreen(const SubscriptionRequest& request, DataRate budget,
+                                     DataRate burst_rate) const {
+    Candidate camera = SelectMode(request, budget, true);
+    if (camera.options.empty() || camera.options.front().max_temporal_layer == 0 || !link_.is_budget_measured)
+      return camera;
+    Candidate smaller = SelectMode(request, budget - std::min(burst_rate, kMinSlideRate), true);
+    if (!smaller.options.empty()) return smaller;
+    camera.decision.demanded_rendition = smaller.decision.demanded_rendition;
+    return camera;
   }
 
  private:
@@ -165,14 +181,14 @@ DeliveryPlan PlanDelivery(std::span<const SubscriptionRequest> requests, const C
   std::vector<Candidate> candidates;
   DataRate budget = link.budget;
   for (const SubscriptionRequest& request : requests) {
-    // The speaker's camera follows a screen share, and takes the encoder slot that a forwarded screen saves.
     const bool follows_forwarded_screen = candidates.size() == 1 &&
                                           requests[0].source.kind == SourceKind::kScreen &&
                                           candidates[0].decision.mode == DeliveryMode::kForward;
     // Further cameras leave room for a screen's new slides, which its mean rate does not cover.
     const DataRate reserve = candidates.size() > 1 ? candidates[0].burst_rate : DataRate();
     const Candidate& candidate = candidates.emplace_back(
-        planner.SelectMode(request, budget - reserve, candidates.empty() || follows_forwarded_screen));
+        follows_forwarded_screen ? planner.SelectCameraBesideScreen(request, budget, candidates[0].burst_rate)
+                                 : planner.SelectMode(request, budget - reserve, candidates.empty()));
     if (!candidate.options.empty()) budget -= candidate.options.front().rate;
   }
 

@@ -52,6 +52,12 @@ TEST_F(DeliveryPolicyTest, PhoneGetsMeasuredSlidesBesideSpeakerAndNoFurtherCamer
 
   sources[0] = CreateRoomCamera(1);
   EXPECT_EQ(Plan(ViewLayout::kSpeaker, 200).decisions.at(1).demanded_rendition, GetKey(Rung::k180p));
+
+  sources[0].layers = {{{320, 180, 30, 1, DataRate::FromKbps(150)}}};
+  const DeliveryDecision waiting = Plan(ViewLayout::kSpeaker, 200).decisions.at(1);
+  EXPECT_EQ(waiting.mode, DeliveryMode::kForward);
+  renditions = {{waiting.demanded_rendition.value(), location}};
+  EXPECT_EQ(Plan(ViewLayout::kSpeaker, 200).decisions.at(1).mode, DeliveryMode::kTranscode);
 }
 
 TEST_F(DeliveryPolicyTest, LowRateScreenLayerServesOnlySlowLinksAndSmallViews) {

@@ -8,6 +8,9 @@ namespace {
 
 constexpr TimeDelta kIntervalDuration = 1s;
 constexpr size_t kMinIntervalCount = 2;
+// After an increase. A viewer that returns to the layer causes a keyframe and its refinement, and so the next
+// one.
+constexpr TimeDelta kHoldTime = 30s;
 constexpr DataRate kMinBitrate = DataRate::FromKbps(16);
 constexpr double kStepFactor = std::numbers::sqrt2;
 
@@ -35,7 +38,11 @@ bool ScreenRateMeter::UpdateBitrate(DataRate declared_bitrate, Timestamp now) {
     total = {total.byte_count + interval.byte_count, total.duration + interval.duration};
   const DataRate mean_bitrate = DataRate::FromBytes(total.byte_count, total.duration);
   const DataRate previous_bitrate = bitrate_.value_or(declared_bitrate);
-  if (mean_bitrate <= previous_bitrate && mean_bitrate * 2 > previous_bitrate) return false;
+  if (mean_bitrate > previous_bitrate) {
+    min_decrease_time_ = bitrate_ ? now + kHoldTime : min_decrease_time_;
+  } else if (mean_bitrate * 2 > previous_bitrate || now < min_decrease_time_) {
+    return false;
+  }
   DataRate step = kMinBitrate;
   while (step < mean_bitrate) step = step * kStepFactor;
   const std::optional<DataRate> bitrate = step < declared_bitrate ? std::optional(step) : std::nullopt;

@@ -35,6 +35,7 @@ class ScreenRateMeter {
   // Keyframes alone show only how often they were requested.
   bool has_delta_frame_ = false;
   std::optional<DataRate> bitrate_;
+  Timestamp min_decrease_time_;
 };
 
 }  // namespace ronde

@@ -37,6 +37,8 @@ TEST_F(ScreenRateMeterTest, FollowsSlidesAndVideo) {
   EXPECT_EQ(meter_.GetBitrate()->GetKbps() / 10, 12);
   SendFrames(9s, 800);
   EXPECT_FALSE(meter_.GetBitrate());
+  EXPECT_EQ(SendFrames(20s, 10), 0);
+  EXPECT_EQ(SendFrames(15s, 10), 1);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ namespace {
 
 // A longer queue absorbs larger keyframes on a slow link, and delays the frames behind them more.
 constexpr TimeDelta kMaxQueueDuration = 2s;
-// The caller of `SetLargeFramePacing` keeps its backlog shorter, unless the link's rate collapses.
-constexpr TimeDelta kMaxLargeFrameQueueDuration = 20s;
+// The caller of `SetLargeFramePacing` keeps its backlog shorter, unless other tracks leave it too little.
+constexpr TimeDelta kMaxLargeFrameQueueDuration = 4s;
 constexpr size_t kMaxQueuedPackets = 8192;
 constexpr size_t kSentReportCount = 8;
 // A track that has sent nothing for this long gets no sender report.
@@ -109,7 +109,7 @@ bool RtpSender::SendFrames(std::span<OutgoingFrame> frames, Timestamp now) {
 // Audio, and the video that is not paced, overtake the queue, but count against the pacing rate.
 bool RtpSender::NeedsPacing(const Track& track, const Frame& frame) const {
   if (track.kind != MediaKind::kVideo) return false;
-  return options_.pacing_rate || track.queued_packet_count > 0 ||
+  return options_.pacing_rate || track.queued_packet_count > 0 || track.awaits_keyframe ||
          (track.paces_large_frames && link_rate_ &&
           std::ssize(frame.payload) > link_rate_->GetBytesIn(RtpSession::kMaxUnpacedDuration));
 }
@@ -120,6 +120,12 @@ bool RtpSender::QueueFrame(Track& track, SendStream& stream, const FramePointer&
   if (frame->is_keyframe && !options_.pacing_rate) DiscardQueuedPackets(track, stream, *frame);
   if (IsQueueFull()) {
     ++counters_.pacer_overflows;
+    track.awaits_keyframe = !options_.pacing_rate;
+    return false;
+  }
+  track.awaits_keyframe &= !frame->is_keyframe;
+  if (track.awaits_keyframe) {
+    if (track.queued_packet_count == 0) HandleKeyframeRequest({stream.GetSsrc()});
     return false;
   }
   const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);

@@ -47,6 +47,8 @@ class RtpSender {
   struct Track {
     MediaKind kind = MediaKind::kVideo;
     bool paces_large_frames = false;
+    // A paced frame was dropped, so the later ones are not decodable.
+    bool awaits_keyframe = false;
     int queued_packet_count = 0;
     std::vector<SendStream> streams;  // Empty for a received track.
     CaptureTime last_capture_time;

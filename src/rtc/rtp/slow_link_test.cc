@@ -75,6 +75,20 @@ TEST_F(SlowLinkTest, SmallerPictureReplacesQueuedFrame) {
   EXPECT_EQ(pair_.received_frames[0].frame->height, 540);
 }
 
+TEST_F(SlowLinkTest, SendsNoDeltaFrameAfterOverflowAndAsksForKeyframe) {
+  SendKeyframe(1080, 200'000);
+  for (const TimeDelta delay : {0s, 8s}) {
+    pair_.RunFor(delay);
+    SendFrame(kVideoTrack, {.payload = Bytes(100, 1)});
+  }
+  pair_.RunFor(1s);
+  EXPECT_EQ(pair_.received_frames.size(), 1);
+  EXPECT_EQ(pair_.keyframe_request_count, 1);
+  SendKeyframe(1080, 2000);
+  pair_.RunFor(1s);
+  EXPECT_EQ(pair_.received_frames.size(), 2);
+}
+
 TEST_F(SlowLinkTest, RepeatsAudioOnlyWhileRedundancyIsSet) {
   SendAudio(1);
   EXPECT_EQ(GetLastPacket().header.payload_type, kOpusType);
