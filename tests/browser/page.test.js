@@ -213,6 +213,53 @@ test("Rejoin works without the link's node, and is not offered after a removal",
   await guest.saveScreenshots("removed");
 });
 
+test("the page says when the recording is not being saved", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=3"]);
+  const host = await Participant.join(cluster, cluster.joinUrls[0], "red");
+  const notice = host.page.getByText("The recording is not being saved");
+  await host.clickButton("Record");
+  await host.page.getByText("Recording", { exact: true }).waitFor();
+  await notice.waitFor({ state: "hidden" });
+  // A segment needs three nodes.
+  cluster.signalNode(2, "SIGSTOP");
+  await notice.waitFor();
+  await host.saveScreenshots("recording_fault");
+  cluster.signalNode(2, "SIGCONT");
+  await notice.waitFor({ state: "hidden" });
+});
+
+test("the page says that the service is full, and joins once it is not", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const guest = await Participant.open(cluster, cluster.joinUrls[0], "red");
+  // Answers each join as a full node does.
+  await guest.page.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    const data = JSON.stringify({
+      type: "error",
+      code: "unavailable",
+      message: "full",
+      retry_after_ms: 2000,
+    });
+    window.admitJoins = () => (WebSocket.prototype.send = send);
+    WebSocket.prototype.send = function (text) {
+      if (text.includes('"type":"join"')) this.dispatchEvent(new MessageEvent("message", { data }));
+      else send.call(this, text);
+    };
+  });
+  await guest.clickButton("Join the call");
+  const notice = guest.page.getByText("The service is full");
+  await notice.waitFor();
+  await guest.saveScreenshots("full");
+  // The lobby's next check of the link must not remove the notice.
+  for (let count = 0; count < 30; ++count) {
+    assert.ok(await notice.isVisible());
+    await guest.page.waitForTimeout(200);
+  }
+  await guest.page.evaluate(() => window.admitJoins());
+  await guest.waitForNodeId();
+  assert.equal(await notice.count(), 0);
+});
+
 test("Firefox sees and hears Chromium on the page, and is seen and heard", async (context) => {
   const cluster = await Cluster.start(context, [`--ip=${PRIVATE_IP}`]);
   const chromium = await Participant.join(cluster, cluster.joinUrls[0], "red", { args: [] });

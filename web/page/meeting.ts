@@ -37,13 +37,14 @@ function explainMissingMedia(): string {
 
 /** The page during one participation, from the lobby to the end screen. */
 export class Meeting {
+  /** From the click on the button until the node has answered, also while it is full. */
+  isJoining = false;
   private readonly room = new Room();
   private readonly lifetime = new AbortController();
   private readonly microphoneMeter = new MicrophoneMeter();
   private readonly tileView: TileView;
   private readonly sidePanel: SidePanel;
   private isUpdateScheduled = false;
-  private isJoining = false;
   private mediaWarningTimer: number | undefined;
 
   constructor(

@@ -27,7 +27,8 @@ async function runLobby(): Promise<void> {
     } else if (isFinalError(result)) {
       return meeting ? meeting.close(result) : showEndScreen(result);
     }
-    showText("warning", result instanceof RondeError ? "The service cannot be reached. Trying again." : "");
+    if (!meeting?.isJoining)
+      showText("warning", result instanceof RondeError ? "The service cannot be reached. Trying again." : "");
     await new Promise((resolve) => setTimeout(resolve, PREVIEW_INTERVAL_MS));
   } while (!meeting || meeting.isInLobby);
 }
