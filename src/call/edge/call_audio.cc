@@ -14,11 +14,10 @@ uint32_t GetCsrc(const Frame& packet) { return static_cast<uint32_t>(ToInteger(p
 
 }  // namespace
 
-CallAudio::CallAudio(const EdgeContext& context, CallId call_id,
-                     std::function<void(ParticipantId)> claim_speaker)
+CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks)
     : context_(context),
       call_id_(std::move(call_id)),
-      claim_speaker_(std::move(claim_speaker)),
+      callbacks_(std::move(callbacks)),
       location_(GetAudioLocation(call_id_, context.membership.GetSelf().identity)),
       publication_(context.router.Publish(location_.stream_id, location_.epoch, {})),
       subscriptions_(context.router, std::bind_front(&CallAudio::DistributePacket, this)),
@@ -30,6 +29,7 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id,
 
 void CallAudio::ApplyState(const CallState& state) {
   active_speaker_ = state.active_speaker.value_or(ParticipantId{});
+  onset_limiter_.SetActiveSpeaker(active_speaker_);
   std::vector<StreamLocation> locations = state.ListAudioLocations(call_id_);
   locations.push_back(location_);
   subscriptions_.SetLocations(locations);
@@ -43,7 +43,7 @@ void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
   if (packet->participant_id != active_speaker_ && now >= next_claim_time_ &&
       speaker_detector_.IsDominant(packet->participant_id, active_speaker_, now)) {
     next_claim_time_ = now + kClaimInterval;
-    claim_speaker_(packet->participant_id);
+    callbacks_.claim_speaker(packet->participant_id);
   }
 }
 
@@ -77,6 +77,10 @@ Registration CallAudio::AddMixListener(const Listener& listener) {
 void CallAudio::DistributePacket(const FramePointer& packet) {
   const Timestamp now = context_.scheduler.GetNow();
   speaker_detector_.AddPacket(packet->participant_id, packet->audio_level, now);
+  if (packet->participant_id != active_speaker_ &&
+      speaker_detector_.IsSpeaking(packet->participant_id, now) &&
+      onset_limiter_.AdmitOnset(packet->participant_id, now))
+    callbacks_.on_speech_onset(packet->participant_id);
   std::array<std::optional<AudioAssignment>, kMaxAudioSlots> assignments;
   for (size_t index = 0; index < listener_selectors_.size(); ++index)
     assignments[index] = listener_selectors_[index].AssignPacket(*packet, now);

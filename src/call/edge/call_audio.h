@@ -7,6 +7,7 @@
 #include "pipeline/audio/audio_mixer.h"
 #include "pipeline/audio/audio_subscriptions.h"
 #include "pipeline/forwarding/audio_selector.h"
+#include "pipeline/forwarding/onset_limiter.h"
 #include "pipeline/forwarding/speaker_detector.h"
 #include "rtc/rtp/media_connection.h"
 
@@ -17,8 +18,14 @@ namespace ronde {
 // listeners. No packet passes through the controller.
 class CallAudio {
  public:
-  // `claim_speaker` runs, repeatedly, while a local participant dominates the active speaker.
-  CallAudio(const EdgeContext& context, CallId call_id, std::function<void(ParticipantId)> claim_speaker);
+  struct Callbacks {
+    // Runs, repeatedly, while a local participant dominates the active speaker.
+    std::function<void(ParticipantId)> claim_speaker;
+    // A participant on any node has begun to speak, and may be the active speaker in about 250 ms.
+    std::function<void(ParticipantId)> on_speech_onset;
+  };
+
+  CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks);
 
   void ApplyState(const CallState& state);
   // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
@@ -39,7 +46,7 @@ class CallAudio {
 
   const EdgeContext& context_;
   const CallId call_id_;
-  std::function<void(ParticipantId)> claim_speaker_;
+  const Callbacks callbacks_;
   const StreamLocation location_;
   std::unique_ptr<Publication> publication_;
   AudioSubscriptions subscriptions_;
@@ -51,6 +58,7 @@ class CallAudio {
   std::map<uint64_t, Listener> listeners_;
   uint64_t next_listener_id_ = 0;
   SpeakerDetector speaker_detector_;
+  OnsetLimiter onset_limiter_;
   ParticipantId active_speaker_{};
   Timestamp next_claim_time_;
 };

@@ -13,6 +13,11 @@ constexpr TimeDelta kCountDelayPerParticipant = 10ms;
 constexpr TimeDelta kMaxCountDelay = 2s;
 // Spans a few RTCP reports.
 constexpr TimeDelta kQualitySampleInterval = 2s;
+// Of a base temporal layer. A faster one has too many frames to replay by the time that the speaker changes.
+constexpr double kMaxPrefetchedFrameRate = 15;
+// Under 1% of the frames that a participant receives in a minute. A join uses about three on average.
+constexpr size_t kReplayAllowancePerParticipant = 40;
+constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
 
 }  // namespace
@@ -26,10 +31,11 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
            std::bind_front(&EdgeCall::ApplySettings, this)}),
       audio_(context, call_id,
-             [this](ParticipantId participant_id) {
-               context_.messenger.Send(controller_link_.GetControllerId(),
-                                       SpeakerClaim{call_id_, participant_id});
-             }),
+             {[this](ParticipantId participant_id) {
+                context_.messenger.Send(controller_link_.GetControllerId(),
+                                        SpeakerClaim{call_id_, participant_id});
+              },
+              std::bind_front(&EdgeCall::PrefetchSpeaker, this)}),
       overview_timer_(context.scheduler, [this] { BroadcastOverview(); }),
       settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
@@ -38,6 +44,10 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (local.participant.generation >= participant.generation) return false;
   if (local.member != nullptr) local.member->HandleSuperseded();
   local = {.participant = participant, .member = &member, .is_handover_pending = is_handover};
+  if (participants_.size() > max_participant_count_) {
+    replay_allowance_ = std::min(replay_allowance_ + kReplayAllowancePerParticipant, kMaxReplayAllowance);
+    ++max_participant_count_;
+  }
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
@@ -97,6 +107,20 @@ void EdgeCall::ApplySettings() {
   }
   const TimeDelta lifetime = controller_link_.GetSettings().expiry_time - context_.scheduler.GetWallTime();
   if (lifetime > TimeDelta()) settings_timer_.StartAfter(lifetime);
+}
+
+// A keyframe that arrives before the speaker has changed waits in the cache.
+void EdgeCall::PrefetchSpeaker(ParticipantId participant_id) {
+  const auto camera =
+      std::ranges::find(sources_, SourceId{participant_id, SourceKind::kCamera}, &VideoSource::id);
+  if (camera == sources_.end() || camera->layers.front().format.GetFrameRate(0) > kMaxPrefetchedFrameRate)
+    return;
+  speaker_prefetcher_.emplace(context_.scheduler, context_.router);
+  for (const auto& [viewer_id, local] : participants_) {
+    if (local.member == nullptr || viewer_id == participant_id) continue;
+    if (const std::optional<StreamLocation> location = local.member->PredictSpeakerStream(*camera))
+      speaker_prefetcher_->AddStream(*location, {});
+  }
 }
 
 void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participant_id,

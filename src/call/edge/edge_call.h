@@ -6,6 +6,7 @@
 #include "call/edge/edge_context.h"
 #include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
+#include "call/edge/stream_prefetcher.h"
 #include "call/protocol/call_timeline.h"
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
@@ -29,6 +30,8 @@ class EdgeCall {
     virtual void HandleEviction(DepartureReason reason) = 0;
     // The result of `GetMutedKinds` may have changed.
     virtual void HandleSettingsChange() = 0;
+    // Returns the stream of `camera` that the member would start to receive if its owner became the speaker.
+    virtual std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const = 0;
     virtual ParticipantObserver& GetObserver() = 0;
     virtual SubscriberDescription DescribeDelivery() const = 0;
     virtual void SampleQuality() = 0;
@@ -78,6 +81,9 @@ class EdgeCall {
   const std::optional<Broadcast<CallOverview>>& GetOverview() const { return overview_; }
   // Also empty while no participant of the call needs the list.
   const std::optional<Broadcast<ParticipantList>>& GetParticipantList() const { return participant_list_; }
+  // See `StreamSwitcher::SetTarget`. Only the growth of the call adds to it, so a high turnover cannot make
+  // late frames frequent.
+  size_t& GetReplayAllowance() { return replay_allowance_; }
   CallAudio& GetAudio() { return audio_; }
   ControllerLink& GetControllerLink() { return controller_link_; }
   // Parses each frame's stamp once for all local viewers.
@@ -102,6 +108,7 @@ class EdgeCall {
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
+  void PrefetchSpeaker(ParticipantId participant_id);
   void BroadcastOverview();
   void BroadcastParticipantList();
 
@@ -113,6 +120,9 @@ class EdgeCall {
   ControllerLink controller_link_;
   CallAudio audio_;
   std::vector<VideoSource> sources_;
+  std::optional<StreamPrefetcher> speaker_prefetcher_;
+  size_t replay_allowance_ = 0;
+  size_t max_participant_count_ = 0;
   std::optional<Broadcast<CallOverview>> overview_;
   std::optional<Broadcast<ParticipantList>> participant_list_;
   Timer overview_timer_;

@@ -75,6 +75,9 @@ class ParticipantSession final : private EdgeCall::Member {
   void HandleSuperseded() override;
   void HandleEviction(DepartureReason reason) override { callbacks_.on_evicted(reason); }
   void HandleSettingsChange() override;
+  std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const override {
+    return egress_->PredictSpeakerStream(camera);
+  }
   ParticipantObserver& GetObserver() override { return observer_; }
   SubscriberDescription DescribeDelivery() const override { return egress_->DescribeDelivery(); }
   void SampleQuality() override { egress_->SampleQuality(std::exchange(received_bytes_, 0), false); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "pipeline/relay/keyframe_cache.h"
+
 namespace ronde {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr TimeDelta kFirstEstimateTimeout = 150ms;
 // link may be too slow for a long replay.
 constexpr TimeDelta kMaxPrefetchedKeyframeAge = 900ms;
 constexpr TimeDelta kMaxSmallViewKeyframeAge = 100ms;
+// The same without a replay allowance.
+constexpr TimeDelta kMaxShortReplayKeyframeAge = 250ms;
 constexpr DataRate kUnlimitedBudget = DataRate::FromKbps(1'000'000);
 // While a view is not served in full, the budget can rise without a new estimate.
 constexpr TimeDelta kUpgradeCheckInterval = 250ms;
@@ -80,6 +84,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
                        })},
       prefetcher_(context.scheduler, context.router),
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
+  client_.replay_allowance = &call.GetReplayAllowance();
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
     if (tracks[index].kind != MediaKind::kVideo || tracks[index].direction != TrackDirection::kSend) continue;
@@ -193,9 +198,35 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
     const std::optional<DeliveryOption>& option = (is_transcoded ? plan : full_plan).decisions[index].option;
     if (!option || option->source == kCompositeSource) continue;
     const bool is_small_view = is_transcoded || full_plan.allocated_rate <= link_.budget;
-    prefetcher_.AddStream(option->location,
-                          is_small_view ? kMaxSmallViewKeyframeAge : kMaxPrefetchedKeyframeAge);
+    const bool allows_long_replay = call_.GetReplayAllowance() >= KeyframeCache::kMaxFrameCount;
+    const TimeDelta max_age = allows_long_replay ? kMaxPrefetchedKeyframeAge : kMaxShortReplayKeyframeAge;
+    prefetcher_.AddStream(option->location, is_small_view ? kMaxSmallViewKeyframeAge : max_age);
   }
+}
+
+// The next speaker takes over the request of the current one, in each layout and in a manual view that
+// follows the speaker.
+std::optional<StreamLocation> VideoEgress::PredictSpeakerStream(const VideoSource& camera) const {
+  const auto find_decision = [&](SourceId source) -> const DeliveryDecision* {
+    for (const VideoSlot& slot : slots_) {
+      if (slot.GetDecision() && slot.GetDecision()->request.source == source) return &*slot.GetDecision();
+    }
+    return nullptr;
+  };
+  const VideoSource* speaker_camera = FindSpeakerCamera(call_.GetMedia().sources, viewer_);
+  const DeliveryDecision* speaker = speaker_camera != nullptr ? find_decision(speaker_camera->id) : nullptr;
+  if (speaker == nullptr || !speaker->option) return std::nullopt;
+  // A larger layer of a camera that already plays needs a keyframe that is captured after the change.
+  const DeliveryDecision* current = find_decision(camera.id);
+  if (current != nullptr && current->option) return std::nullopt;
+
+  SubscriberLink link = link_;
+  link.budget = link_.budget - allocated_rate_ + speaker->option->rate;
+  const std::array requests = {
+      SubscriptionRequest{camera.id, speaker->request.height, speaker->request.frame_rate}};
+  const std::optional<DeliveryOption> option =
+      PlanDelivery(requests, {{&camera, 1}}, link, viewer_).decisions[0].option;
+  return option ? std::optional(option->location) : std::nullopt;
 }
 
 ScreenBacklog::Level VideoEgress::UpdateScreenBacklog(const DeliveryPlan& plan) {

@@ -45,6 +45,8 @@ class VideoEgress {
   void HandleKeyframeRequest(int track_index);
   // Call when the call's sources or renditions have changed.
   void UpdateSlots();
+  // See EdgeCall::Member.
+  std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const;
   SubscriberDescription DescribeDelivery() const;
   QualityMeter& GetMeter() { return client_.meter; }
   // Ends a sampling interval of the meter. With `is_final`, a freeze in progress counts too.

@@ -74,7 +74,7 @@ struct Viewer {
 class VideoPathTest : public testing::Test {
  protected:
   // The sender is on node 0, and its layers have 180, 360 and 720 lines.
-  void StartSender(SourceKind kind, size_t node_count = 2) {
+  void StartSender(SourceKind kind, size_t node_count = 2, uint8_t temporal_layer_count = 1) {
     cluster_.emplace(world_, node_count);
     for (size_t index = 0; index < node_count; ++index) {
       simulation::FakeNode& node = cluster_->GetNode(index);
@@ -85,7 +85,7 @@ class VideoPathTest : public testing::Test {
     VideoSource source{
         {ParticipantId{1}, kind}, Codec::kVp8, routers_[0].Publish({}, {}, {})->GetLocation().origin, 1};
     for (const uint16_t height : {180, 360, 720})
-      source.layers.push_back({{height, height, 30, 1, DataRate::FromKbps(height)}});
+      source.layers.push_back({{height, height, 30, temporal_layer_count, DataRate::FromKbps(height)}});
     ingress_.emplace(contexts_[0], source, sender_, 0, sender_observer_, [this] {
       ++source_change_count_;
       for (Viewer& viewer : viewers_) ApplyPolicy(viewer);
@@ -220,6 +220,14 @@ TEST_F(VideoPathTest, FallsBackToSmallestScreenLayerWhileLargerOnesAreMissing) {
   EXPECT_EQ(viewer.GetHeight(), 720);
 }
 
+TEST_F(VideoPathTest, WithdrawsDeclaredTemporalLayersThatSenderLacks) {
+  StartSender(SourceKind::kCamera, 2, 3);
+  SendPictures(20);
+  EXPECT_EQ(ingress_->GetSource().layers[0].format.temporal_layer_count, 3);
+  SendPictures(20);
+  EXPECT_EQ(ingress_->GetSource().layers[0].format.temporal_layer_count, 1);
+}
+
 class KeyframeRateTest : public VideoPathTest, public testing::WithParamInterface<size_t> {};
 INSTANTIATE_TEST_SUITE_P(ViewerNodeCounts, KeyframeRateTest, testing::Values(1, 20));
 
@@ -274,6 +282,21 @@ TEST_F(VideoPathTest, RequestsKeyframeIfReplayWouldOverloadLinkOrHaveTooManyFram
   SendPictures(35);
   EXPECT_EQ(slow_viewer.GetHeight(), 360);
   EXPECT_EQ(late_viewer.GetHeight(), 360);
+}
+
+TEST_F(VideoPathTest, ReplaysManyFramesOnlyWithinAllowance) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(14);
+  size_t allowance = 15;
+  for (const int expected_height : {360, 0}) {
+    Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+    viewer.connection.estimate = DataRate::FromKbps(20'000);
+    viewer.client.replay_allowance = &allowance;
+    ApplyPolicy(viewer);
+    EXPECT_EQ(viewer.GetHeight(), expected_height);
+    EXPECT_EQ(allowance, 5);
+  }
 }
 
 TEST_F(VideoPathTest, DoesNotReplayFramesThatResumedViewerHasSeen) {

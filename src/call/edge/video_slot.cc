@@ -12,6 +12,9 @@ constexpr TimeDelta kMaxKeyframeRequestSpacing = 2s;
 // The queueing delay that replayed frames may cause on the client's link. A longer one serves more viewers
 // from the cache, and overflows more queues.
 constexpr TimeDelta kMaxReplayDuration = 200ms;
+// The same before any video was sent, on a link so slow that this still fits a queue of eight packets.
+constexpr TimeDelta kMaxFirstReplayDuration = 300ms;
+constexpr int64_t kMinQueueSize = 12'000;
 
 }  // namespace
 
@@ -72,10 +75,13 @@ void VideoSlot::ApplyTarget() {
   const int max_temporal_layer = source_.kind == SourceKind::kCamera
                                      ? std::min(option.max_temporal_layer, client_.max_camera_temporal_layer)
                                      : option.max_temporal_layer;
+  const bool is_link_idle =
+      client_.positions.empty() && estimate.GetBytesIn(kMaxFirstReplayDuration) < kMinQueueSize;
+  const TimeDelta max_replay_duration = is_link_idle ? kMaxFirstReplayDuration : kMaxReplayDuration;
   const size_t replay_size = switcher_->SetTarget(
       {option.location, option.layer_index, max_temporal_layer},
-      std::max<int64_t>(estimate.GetBytesIn(now + kMaxReplayDuration - replay_start_time), 0),
-      client_.GetMaxReplayAge(now));
+      std::max<int64_t>(estimate.GetBytesIn(now + max_replay_duration - replay_start_time), 0),
+      client_.GetMaxReplayAge(now), client_.replay_allowance);
   if (replay_size == 0) return;
   client_.replay_end_time =
       replay_start_time + estimate.GetTransmissionTime(static_cast<int64_t>(replay_size));

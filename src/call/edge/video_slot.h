@@ -33,6 +33,8 @@ class VideoSlot {
     // `slot_timing` was lost with the previous connection, so that connection must have ended first.
     std::optional<Timestamp> min_replay_time;
 
+    // See `StreamSwitcher::SetTarget`.
+    size_t* replay_allowance = nullptr;
     // Takes effect with the next `ApplyDecision`.
     int max_camera_temporal_layer = kMaxTemporalLayers - 1;
 

@@ -11,6 +11,14 @@ constexpr uint8_t kFullFrameRate = 30;
 
 bool IsScreenShare(const VideoSource& source) { return source.id.kind == SourceKind::kScreen; }
 
+const VideoSource* FindOtherSource(std::span<const VideoSource> sources, SourceKind kind,
+                                   ParticipantId viewer) {
+  for (const VideoSource& source : sources) {
+    if (source.id.kind == kind && source.id.participant_id != viewer) return &source;
+  }
+  return nullptr;
+}
+
 // Returns the first `max_count` cameras other than `excluded` and the viewer's own.
 std::vector<const VideoSource*> ListCameras(std::span<const VideoSource> sources, ParticipantId viewer,
                                             const VideoSource* excluded, size_t max_count) {
@@ -66,13 +74,13 @@ std::optional<ViewLayout> ParseViewLayout(std::string_view name) {
   return static_cast<ViewLayout>(entry - kViewLayoutNames.begin());
 }
 
+const VideoSource* FindSpeakerCamera(std::span<const VideoSource> sources, ParticipantId viewer) {
+  return FindOtherSource(sources, SourceKind::kCamera, viewer);
+}
+
 const VideoSource* FindMainSource(std::span<const VideoSource> sources, ParticipantId viewer) {
-  for (const SourceKind kind : {SourceKind::kScreen, SourceKind::kCamera}) {
-    for (const VideoSource& source : sources) {
-      if (source.id.kind == kind && source.id.participant_id != viewer) return &source;
-    }
-  }
-  return nullptr;
+  const VideoSource* screen = FindOtherSource(sources, SourceKind::kScreen, viewer);
+  return screen != nullptr ? screen : FindSpeakerCamera(sources, viewer);
 }
 
 std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span<const VideoSource> sources,

@@ -33,6 +33,8 @@ struct View {
 
 // In all functions, `sources` lists the call's video sources with the most recent speaker's first.
 
+// Returns the first camera of another participant, else null.
+const VideoSource* FindSpeakerCamera(std::span<const VideoSource> sources, ParticipantId viewer);
 // Returns another participant's screen share, else the first other camera, else null.
 const VideoSource* FindMainSource(std::span<const VideoSource> sources, ParticipantId viewer);
 

@@ -11,6 +11,8 @@ constexpr int kSpeechLevel = 60;
 constexpr TimeDelta kDecayTime = 300ms;
 constexpr double kMinSpeechPackets = 6;
 constexpr double kDominanceFactor = 1.3;
+// In dB above kSpeechLevel. A lower value takes more noise for the start of a turn.
+constexpr double kMinSpeakingLoudness = 20;
 constexpr TimeDelta kActivityRetention = 10 * kDecayTime;
 
 }  // namespace
@@ -32,6 +34,11 @@ void SpeakerDetector::AddPacket(ParticipantId participant_id, uint8_t audio_leve
     std::erase_if(activities_,
                   [now](const auto& entry) { return now - entry.second.update_time > kActivityRetention; });
   }
+}
+
+bool SpeakerDetector::IsSpeaking(ParticipantId participant_id, Timestamp now) const {
+  const Activity activity = GetActivity(participant_id, now);
+  return activity.packet_count >= 1 && activity.loudness > kMinSpeakingLoudness * activity.packet_count;
 }
 
 bool SpeakerDetector::IsDominant(ParticipantId challenger, ParticipantId active_speaker,

@@ -14,6 +14,8 @@ class SpeakerDetector {
 
   // Returns true if `challenger` has spoken for about 150 ms and clearly more than `active_speaker`.
   bool IsDominant(ParticipantId challenger, ParticipantId active_speaker, Timestamp now) const;
+  // Returns true if its recent packets are as loud as normal speech, however few they are.
+  bool IsSpeaking(ParticipantId participant_id, Timestamp now) const;
 
  private:
   // Sums over the recent packets, decaying exponentially.

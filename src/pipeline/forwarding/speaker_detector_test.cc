@@ -22,6 +22,14 @@ class SpeakerDetectorTest : public testing::Test {
   Timestamp now_{1h};
 };
 
+TEST_F(SpeakerDetectorTest, NoticesFirstPacketOfSpeechButNotQuietNoise) {
+  AddAudio(2s, 30, 50);
+  EXPECT_FALSE(detector_.IsSpeaking(kChallenger, now_));
+  AddAudio(4s, 30, 127);
+  detector_.AddPacket(kChallenger, 30, now_);
+  EXPECT_TRUE(detector_.IsSpeaking(kChallenger, now_));
+}
+
 TEST_F(SpeakerDetectorTest, ChangesSpeakerSoonAfterTurnEnds) {
   AddAudio(2s, 30, 127);
   AddAudio(100ms, 127, 30);

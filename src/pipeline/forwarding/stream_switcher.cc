@@ -40,8 +40,8 @@ StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
       last_position_(last_position),
       hold_timer_(scheduler, [this] { ReleaseHeldFrames(); }) {}
 
-size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size,
-                                 TimeDelta max_replay_age) {
+size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size, TimeDelta max_replay_age,
+                                 size_t* replay_allowance) {
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
     return input && input->target.location.stream_id == stream_id;
@@ -65,20 +65,26 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
                                                               prefetched_state_})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
-  if (const size_t replay_size = current_ ? 0 : ReplayCachedFrames(max_replay_size, max_replay_age))
+  if (const size_t replay_size =
+          current_ ? 0 : ReplayCachedFrames(max_replay_size, max_replay_age, replay_allowance))
     return replay_size;
   input->subscription->RequestKeyframe();
   keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
   return 0;
 }
 
-size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age) {
+size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age, size_t* allowance) {
   const std::span<const FramePointer> frames =
       pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
   size_t size = 0;
   for (const FramePointer& frame : frames) size += frame->payload.size();
   if (size == 0 || size > max_size || keyframe_filter_ || !CanStartAt(*frames.front())) {
     return 0;
+  }
+  if (frames.size() > kShortReplayFrameCount) {
+    const size_t excess_count = frames.size() - kShortReplayFrameCount;
+    if (allowance == nullptr || *allowance < excess_count) return 0;
+    *allowance -= excess_count;
   }
   current_ = std::exchange(pending_, std::nullopt);
   newest_position_ = frames.back()->position;

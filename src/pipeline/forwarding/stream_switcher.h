@@ -36,9 +36,11 @@ class StreamSwitcher {
   // The memory to prefetch for each frame of later targets, instead of this object alone.
   void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
   // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes and
-  // `max_replay_age`. Returns the number of bytes that it has replayed.
+  // `max_replay_age`. Each replayed frame is late, so those beyond `kShortReplayFrameCount` are subtracted
+  // from `replay_allowance`, which must cover them (journal/keyframe_cache.md). Returns the replayed bytes.
+  static constexpr size_t kShortReplayFrameCount = 3;
   size_t SetTarget(const StreamTarget& target, size_t max_replay_size = 0,
-                   TimeDelta max_replay_age = TimeDelta::max());
+                   TimeDelta max_replay_age = TimeDelta::max(), size_t* replay_allowance = nullptr);
   // During `on_frame`: the time to add to a replayed frame's capture time, so that a receiver does not take
   // the replay for the pace of the stream and delay its playback.
   TimeDelta GetReplayShift() const { return replay_shift_; }
@@ -58,7 +60,7 @@ class StreamSwitcher {
     std::unique_ptr<Subscription> subscription;
   };
 
-  size_t ReplayCachedFrames(size_t max_size, TimeDelta max_age);
+  size_t ReplayCachedFrames(size_t max_size, TimeDelta max_age, size_t* allowance);
   void HandleFrame(StreamId stream_id, const FramePointer& frame);
   void HandleCurrentFrame(const FramePointer& frame);
   void HandlePendingFrame(const FramePointer& frame);

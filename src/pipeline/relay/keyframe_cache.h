@@ -13,9 +13,8 @@ namespace ronde {
 class KeyframeCache {
  public:
   static constexpr TimeDelta kMaxAge = 1300ms;
-  // More frames start more viewers without a request, but each replayed one is late, and busy calls then
-  // exceed the bound on the forwarding delay (journal/keyframe_cache.md).
-  static constexpr size_t kMaxFrameCount = 3;
+  // Covers `kMaxAge` at 15 frames/s.
+  static constexpr size_t kMaxFrameCount = 20;
   static constexpr size_t kMaxByteCount = 1 << 20;
 
   void AddFrame(const FramePointer& frame, Timestamp now);

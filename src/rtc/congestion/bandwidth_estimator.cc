@@ -24,6 +24,8 @@ constexpr double kSlightDecreaseRatio = 0.75;
 // The base delay follows a longer route, and clock drift, after one to two periods.
 constexpr TimeDelta kBaseDelayPeriod = 5s;
 
+// By then, a slow link has carried the keyframe of a small view.
+constexpr TimeDelta kFirstKeyframeTime = 400ms;
 // Probing pauses for this long after a decrease, while the queue drains.
 constexpr TimeDelta kQueueDrainTime = 1500ms;
 // A decrease within this time of an increase shows that the increase was wrong.
@@ -36,6 +38,10 @@ TimeDelta GetRelativeDelay(const PacketResult& result) {
 }
 
 }  // namespace
+
+void BandwidthEstimator::Start(Timestamp now) {
+  if (desired_rate_ <= estimate_) probe_controller_.DeferFirstProbe(now + kFirstKeyframeTime);
+}
 
 void BandwidthEstimator::HandlePacketResults(std::span<const PacketResult> results, Timestamp now) {
   UpdateBaseDelay(results, now);

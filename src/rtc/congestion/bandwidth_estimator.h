@@ -30,6 +30,10 @@ class BandwidthEstimator {
   // estimate. Until the first call, it is 10 Mbps.
   void SetDesiredRate(DataRate rate) { desired_rate_ = std::min(rate, kMaxEstimate); }
 
+  // Call when the connection is up. A view that fits the initial estimate gets its first keyframe before the
+  // first probe, which would delay it by 140 ms on a 300 kbps link.
+  void Start(Timestamp now);
+
   // Takes the results of one feedback message, in sending order.
   void HandlePacketResults(std::span<const PacketResult> results, Timestamp now);
 

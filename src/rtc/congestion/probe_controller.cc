@@ -47,7 +47,9 @@ constexpr int kMaxIgnoredDetectionCount = 7;
 
 std::optional<Timestamp> ProbeController::GetNextDeadline(bool needs_more) const {
   const bool is_unconditional = !has_result_ && last_probe_id_ < kMaxUnconditionalProbeCount;
-  return needs_more || is_unconditional ? std::optional(next_probe_time_) : std::nullopt;
+  if (needs_more) return next_probe_time_;
+  return is_unconditional ? std::optional(std::max(next_probe_time_, unconditional_probe_time_))
+                          : std::nullopt;
 }
 
 std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate, bool needs_more) {

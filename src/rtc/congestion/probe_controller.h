@@ -41,6 +41,8 @@ class ProbeController {
   // `result` is absent if too little of the probe arrived. `estimate` includes the probe's result.
   void CompleteProbe(const std::optional<ProbeResult>& result, DataRate estimate, Timestamp now);
 
+  // Until `time`, the first probe is sent only if the desired rate exceeds the estimate.
+  void DeferFirstProbe(Timestamp time) { unconditional_probe_time_ = time; }
   void PostponeProbes(Timestamp earliest_time);
 
  private:
@@ -61,6 +63,7 @@ class ProbeController {
   std::optional<OutstandingProbe> outstanding_;
   Kind next_kind_ = Kind::kMeasurement;
   Timestamp next_probe_time_;
+  Timestamp unconditional_probe_time_;
   TimeDelta noise_{};  // A decaying maximum of the initial delays.
   bool has_result_ = false;
   // A token bucket that passes a whole detection probe makes the link seem fast, so each refutation of such a

@@ -207,6 +207,7 @@ class PeerConnection::Implementation : private PacketSink {
     state_ = State::kConnected;
     last_receive_time_ = GetNow();
     expiry_time_ = GetNow() + kConsentTimeout;
+    if (estimator_) estimator_->Start(GetNow());
     ScheduleTimer();
     ApplyLossLimit();
     // The callback may destroy this object.

@@ -23,6 +23,7 @@ struct ConnectionLink {
   // Guarded by `ConnectionDirectory::mutex`. The thread that receives the first STUN check takes the offer.
   std::optional<AnsweredOffer> offer;
   MediaThread* owner = nullptr;
+  std::optional<DataRate> initial_desired_rate;
 };
 
 // Finds the thread of a connection for a datagram that the kernel has delivered to another one. It is not

@@ -61,7 +61,12 @@ void ConnectionProxy::SetLargeFramePacing(int track_index, bool is_enabled) {
 }
 
 void ConnectionProxy::SetDesiredRate(DataRate rate) {
-  if (std::exchange(desired_rate_, rate) == rate || !IsConnected()) return;
+  if (std::exchange(desired_rate_, rate) == rate) return;
+  if (!IsConnected()) {
+    const std::lock_guard lock(directory_.mutex);
+    link_->initial_desired_rate = rate;
+    return;
+  }
   thread_->PostTask([connection = connection_, rate] { connection->SetDesiredRate(rate); });
 }
 

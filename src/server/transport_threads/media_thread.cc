@@ -123,8 +123,10 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
     if (link.owner == nullptr) {
       // From here on, only a task on this thread can end the link's life.
       link.owner = this;
+      const std::optional<DataRate> desired_rate = link.initial_desired_rate;
       lock.unlock();
       link.connection = table_->CreateConnection(*std::exchange(link.offer, {}), CreateCallbacks(link));
+      if (desired_rate) link.connection->SetDesiredRate(*desired_rate);
       return link.connection->ReceiveDatagram(source, datagram, arrival_time);
     }
     owner = link.owner;
