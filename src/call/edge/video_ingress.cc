@@ -81,7 +81,9 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
 void VideoIngress::ApplyTemporalLayerCounts() {
   for (size_t index = 0; index < layers_.size(); ++index) {
     source_.layers[index].format.temporal_layer_count =
-        source_.codec == Codec::kH264 || layers_[index].base_frame_count >= kMaxBaseFrameCount ? 1 : layers_[index].declared_temporal_layer_count;
+        source_.codec == Codec::kH264 || layers_[index].base_frame_count >= kMaxBaseFrameCount
+            ? 1
+            : layers_[index].declared_temporal_layer_count;
   }
 }
 
