@@ -104,11 +104,14 @@ test("the dashboard pages through 40,000 calls on 600 nodes, and keeps names as 
   await dashboard.waitForText("#calls tbody", /^call-00050 .* call-00099 /);
   assert.equal(await dashboard.page.evaluate(() => document.activeElement.textContent), "Next");
   await dashboard.page.click("#recordings-pager >> text=Next");
-  await dashboard.page.click("#recordings a >> text=call-00396.1");
+  const link = dashboard.page.locator("#recordings a >> text=call-00396.1");
+  await link.scrollIntoViewIfNeeded();
+  const linkPosition = await link.boundingBox();
+  await link.click();
   await dashboard.waitForText("#call-recording", /^Recording call-00396.1.* empty Nothing is saved/);
   await dashboard.page.click("#call-panel >> text=Close");
   await dashboard.waitForText("#recordings tbody", /^call-00200.1 /);
-  await waitUntilPasses(async () => assert.ok(await dashboard.page.evaluate(() => scrollY > 500)));
+  await waitUntilPasses(async () => assert.deepEqual(await link.boundingBox(), linkPosition));
   await dashboard.page.click("#calls-pager >> text=Previous");
   await dashboard.waitForText("#calls tbody", /^call-00000 /);
 

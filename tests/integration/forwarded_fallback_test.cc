@@ -45,7 +45,8 @@ TEST(ForwardedFallbackTest, RoomSeesSpeakerWithoutSlotAndThenComposite) {
   EXPECT_GE(count_frames(16s, 18s, true), 55);
 }
 
-// A zone's renditions outnumber the free slots, and its recordings alone do not.
+// A zone's renditions outnumber the free slots, and its recordings alone do not. The senders of a paused
+// node resume after its revocation.
 TEST(ForwardedFallbackTest, RecordingsTakeFreeSlotsFirstAfterZoneLoss) {
   const Result<Workload> workload = ParseWorkload(R"(
 name = "test"
@@ -54,22 +55,22 @@ warmup_s = 2
 expect = [{ figure = "recording.max_gap_ms", max = 3000 }, { figure = "encoder.downgraded", min = 1 }]
 [cluster]
 nodes = 6
-encoder_slots = 3
+encoder_slots = 4
 [[calls]]
 name = "recorded"
-count = 4
+count = 6
 members = { phone = 1 }
 recorded_share = 1.0
 join_spread_s = 0
 [[calls]]
 name = "rooms"
-count = 10
+count = 14
 members = { phone = 1, room = 1 }
 senders = { phone = 1 }
 join_spread_s = 0.5
 [[events]]
 at_s = 4
-action = "kill_node"
+action = "pause_node"
 target = "zone"
 )",
                                                   "test.toml", {});

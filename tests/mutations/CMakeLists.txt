@@ -159,6 +159,10 @@ add_mutation_test(
   server/node/maintenance_routes.cc "transaction.writes.push_back({std::string(kSequenceKey), \"\"})"
   "static_cast<void>(0)")
 
+add_mutation_test(
+  slot_reservation integration_test ForwardedFallbackTest.RecordingsTakeFreeSlotsFirstAfterZoneLoss
+  call/controller/rendition_supervisor.cc "now < reservation_end_time" "false")
+
 # Stale writes in a whole cluster. Each workload expects that edges and stores rejected some, and no violation.
 add_mutated_source(recorder_lease_check recording/writer/recording_writer.cc "context_.membership.HasLease()"
                    "true")

@@ -49,6 +49,8 @@ test("without encoder slots, a room is forwarded the speaker as H.264 until a sl
   assert.match(explanation, /downgrade +encoder_budget_exhausted/);
   assert.doesNotMatch(explanation, /uplink loss [1-9]\d/);
 
+  // A tone that is no louder than the speaker's does not make a new speaker.
+  await room.runCommand("mute");
   await blue.page.click("#microphone");
   await yellow.page.click("#microphone");
   await waitForColors(room, ["yellow"]);

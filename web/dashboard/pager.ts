@@ -10,7 +10,7 @@ export class Pager {
   readonly #label = createElement("span", { class: "note" });
 
   constructor(
-    id: string,
+    private readonly id: string,
     private readonly pageSize: number,
     private readonly onChange: () => void,
   ) {
@@ -40,6 +40,7 @@ export class Pager {
   #moveTo(cursors: string[]): void {
     this.#cursors = cursors;
     this.setNextCursor(null);
+    getElement(this.id).closest("section")?.querySelector(".table")?.scrollTo(0, 0);
     this.onChange();
   }
 }
