@@ -77,6 +77,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not save frames, so a recording has a gap."
+      - alert: RondeUploadsDelayed
+        expr: sum(ronde_pending_uploads) > 0 and sum(rate(ronde_recording_upload_failures_total[10m])) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Uploads to object storage fail. The recordings stay on the nodes' disks meanwhile.
       - alert: RondeDiskErrors
         expr: increase(ronde_recording_disk_write_errors_total[10m]) > 0 or increase(ronde_recording_corrupt_reads_total[10m]) > 0
         labels: { severity: warning }

@@ -94,7 +94,7 @@ test("commands mute, remove and end, and the page, the SDK and webhooks report i
       cluster.signalNode(controllerNode, "SIGKILL");
       const result = spawnSync(RONDE, ["node", "list", server], { cwd: cluster.directory, encoding: "utf8" });
       // On a slow machine, the node is revoked before the command starts.
-      if (result.status === 0) assert.doesNotMatch(result.stdout, new RegExp(`^${controllerNode} `, "m"));
+      if (result.status === 0) assert.match(result.stdout, new RegExp(`^${controllerNode} .* failed `, "m"));
       else
         assert.deepEqual(
           [result.status, result.stderr],
@@ -114,7 +114,7 @@ test("commands mute, remove and end, and the page, the SDK and webhooks report i
   await waitUntilPasses(async () => assert.equal(await bob.evaluate(() => app.room.state), "disconnected"));
   await waitUntilPasses(() => assert.equal(eventsById.size, 5));
   assert.equal(run("call", "end", "demo"), "demo ended");
-  await guest.page.getByText("The call has ended").waitFor();
+  await guest.page.getByRole("heading", { name: "The call has ended" }).waitFor();
   await waitUntilPasses(() =>
     assert.deepEqual(listEvents(), [
       "call.started",

@@ -93,7 +93,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
   admission_ = *std::move(admission);
   if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
     if (context.membership.IsUnschedulable(context.membership.GetSelf().identity.id))
-      return Error{ErrorCode::kUnavailable, "this node is draining: try another node"};
+      return Error{ErrorCode::kUnavailable, "this node is draining or cannot reach etcd: try another node"};
     return AdmitLoad(join);
   }
   is_placing_ = true;

@@ -21,6 +21,7 @@ struct NodeStatus {
   uint32_t refused_rendition_count = 0;
   uint32_t recording_writer_count = 0;
   uint32_t pending_webhook_count = 0;
+  uint32_t pending_upload_count = 0;
   uint32_t degraded_recording_count = 0;
   uint32_t unsaved_recording_count = 0;
   // A few of each.
@@ -29,8 +30,8 @@ struct NodeStatus {
 
   RONDE_SERIALIZE(node_id, has_lease, slots_used, participant_count, call_count, recorded_call_count,
                   refused_rendition_count, recording_writer_count, pending_webhook_count,
-                  degraded_recording_count, unsaved_recording_count, degraded_recording_ids,
-                  unsaved_recording_ids)
+                  pending_upload_count, degraded_recording_count, unsaved_recording_count,
+                  degraded_recording_ids, unsaved_recording_ids)
 };
 
 struct Survey {

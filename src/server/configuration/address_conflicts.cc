@@ -37,6 +37,7 @@ void CheckAddressConflicts(TomlReader& reader, const NodeProcessConfig& config) 
   const NetworkConfig& network = config.network;
   std::vector<NamedAddress> tcp_addresses = {{"http_address", network.http_address}};
   std::vector<NamedAddress> udp_addresses;
+  udp_addresses.reserve(config.cluster.monitor_addresses.size());
   for (const SocketAddress& address : config.cluster.monitor_addresses)
     udp_addresses.push_back({"monitor_addresses", address});
   if (network.https) tcp_addresses.push_back({"https_address", network.https->address});

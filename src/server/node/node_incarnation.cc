@@ -159,6 +159,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
   status.degraded_recording_ids = limit_ids(degraded.first_ids);
   status.unsaved_recording_count = static_cast<uint32_t>(unsaved_ids.size());
   status.unsaved_recording_ids = limit_ids(unsaved_ids);
+  status.pending_upload_count = static_cast<uint32_t>(recording_service_.CountPendingUploads());
   if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;

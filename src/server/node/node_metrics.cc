@@ -8,10 +8,11 @@ namespace {
 
 // A counter exists from its first event, which Prometheus's `increase` would miss. These start at zero,
 // because packaging/alerts.yml fires on one event.
-constexpr std::array kAlertCounterNames = {
-    "encoding_pictures_skipped", "webhook_failed_requests",     "membership_self_revocations",
-    "recording_corrupt_reads",   "recording_disk_write_errors", "recording_frames_dropped",
-    "udp_receive_overflows",     "webhook_events_lost",         "metadata_out_of_space_errors"};
+constexpr std::array kAlertCounterNames = {"encoding_pictures_skipped",    "webhook_failed_requests",
+                                           "membership_self_revocations",  "recording_corrupt_reads",
+                                           "recording_disk_write_errors",  "recording_frames_dropped",
+                                           "udp_receive_overflows",        "webhook_events_lost",
+                                           "metadata_out_of_space_errors", "recording_upload_failures"};
 
 void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
   std::map<std::pair<DeliveryMode, DeliveryReason>, int> counts;
@@ -45,6 +46,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
   page.AddGauge("degraded_recordings", status.degraded_recording_count);
   page.AddGauge("unsaved_recordings", status.unsaved_recording_count);
   page.AddGauge("pending_webhook_events", status.pending_webhook_count);
+  page.AddGauge("pending_uploads", status.pending_upload_count);
   const OverloadControl::Loads loads = overload.GetLoads();
   page.AddGauge("load", loads.packet_path, {{"resource", "packet_path"}});
   page.AddGauge("load", loads.link, {{"resource", "link"}});
