@@ -132,5 +132,5 @@ test("commands mute, remove and end, and the page, the SDK and webhooks report i
   run("call", "create", "demo");
   await guest.page.goto(`${cluster.getNodeUrl(2)}/#token=${cluster.createToken(identity)}`);
   await guest.page.locator("#join").click();
-  await guest.page.getByText(/removed/).waitFor();
+  await guest.page.getByRole("heading", { name: /removed/ }).waitFor();
 });
