@@ -49,7 +49,7 @@ Each replica keeps the record beside the segments, and gets each change as a mes
 after a restore, because repair writes the old record again before the copies are merged. So the merge takes only facts that are never
 withdrawn (a stop, a deletion, ledgers, sealed segments, an upload), and runs at every check: normally it changes nothing.
 
-That claim was false at first, and 2 of 8,000 random schedules lost segments by it. A check tried the merge on its own, slightly old, copy
+That claim was false at first, and 3 of 8,000 random schedules lost segments by it. A check tried the merge on its own, slightly old, copy
 of the record, found a local ledger that it lacked, added it as closed, and stored that copy; the next merge closed the real ledger under
 its writer. The trial now uses a scratch record, a ledger derived from files never changes a real one, and the random schedules assert that
 no merge happens at all without a restore.

@@ -11,7 +11,7 @@ template <typename T, typename Operation>
 void SimulatedObjectStore::RunOperation(Callback<T> callback, Operation operation) {
   ++bucket_.request_count;
   scheduler_.ScheduleTask(scheduler_.GetNow() + bucket_.latency,
-                          [this, callback = std::move(callback), operation] {
+                          [this, callback = std::move(callback), operation = std::move(operation)] {
                             if (is_reachable_ && bucket_.is_available) return callback(operation());
                             callback(Error{ErrorCode::kUnavailable, "the object store does not answer"});
                           });

@@ -219,6 +219,33 @@ TEST_F(RecordingLifecycleTest, RestoreOfMetadataKeepsLaterStopsStartsAndDeletion
   RequestJson("DELETE", later_path);
 }
 
+TEST_F(RecordingLifecycleTest, LostParticipantKeepsRecordingOpenAfterOthersHaveLeft) {
+  const int edge = controller_ == 3 ? 4 : 3;
+  ScriptedParticipant& bob = Join("bob", edge);
+  world_.RunFor(2s);
+  LoseConnection(bob);
+  Leave(alice_);
+  world_.RunFor(60s);
+  EXPECT_EQ(GetField("state"), "recording");
+  world_.RunFor(70s);
+  EXPECT_EQ(GetField("stop_reason"), "participants_lost");
+}
+
+TEST_F(RecordingLifecycleTest, RecordingOfCallThatNobodyJoinsEndsAfterADay) {
+  path_ = StartRecording("unused");
+  world_.RunFor(140s);
+  EXPECT_EQ(GetField("state"), "recording");
+  // The controller learns of the older start time from the active key.
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  StoredRecording stored = *DecodeEntry(metadata.ReadRange({"recordings/unused/", true}).at(0));
+  *stored.record.armed_time -= 24h;
+  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)},
+                                                    {"active-recordings/unused", stored.id}}}));
+  world_.RunFor(1s);
+  EXPECT_EQ(GetField("stop_reason"), "never_started");
+  EXPECT_EQ(GetField("health"), "empty");
+}
+
 class RecordingWithoutSlotTest : public ApiTest {
  protected:
   RecordingWithoutSlotTest() : ApiTest(1, 0) {}

@@ -90,7 +90,7 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
 void RecordingRecord::MarkDeleted(WallTime time) {
   deletion_time = time;
   ledgers.clear();
-  if (upload) upload = UploadState{upload->attempt_count, upload->key_prefix};
+  if (upload) upload = UploadState{upload->attempt_count, upload->key_prefix, upload->uploader};
 }
 
 bool RecordingRecord::MarkMissingEncoder(WallTime time) {

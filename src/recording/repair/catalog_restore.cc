@@ -55,7 +55,10 @@ Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, Recording
   }
   spdlog::warn("event=recording_restored_from_disk recording_id={}", recording_id);
   context.counters.Increment("recording_records_restored");
-  co_return co_await InsertLostRecord(context, recording);
+  Result<StoredRecording> stored = co_await InsertLostRecord(context, recording);
+  // Never kNotFound, which would have the files removed.
+  if (!stored) co_return Error{ErrorCode::kUnavailable, stored.GetError().message};
+  co_return stored;
 }
 
 // Returns the ends of the local ledgers for which `record` may lack segments.

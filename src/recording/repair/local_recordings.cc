@@ -92,7 +92,7 @@ Task<RepairResult> LocalRecordings::CheckRecording(RecordingId recording_id, Res
   RepairResult result;
   if (stored) ObserveRecord(*stored);
   if (stored ? stored->record.deletion_time.has_value() : stored.GetError().code == ErrorCode::kNotFound) {
-    const Status status = co_await RemoveLedgers(recording_id);
+    const Status status = co_await RemoveLedgers(files.ledger_ids);
     result.is_healthy = status.IsOk();
     co_return result;
   }
@@ -140,8 +140,7 @@ void LocalRecordings::ForgetLedger(const LedgerId& ledger_id) {
   if (entry->second.ledgers.empty()) entries_.erase(entry);
 }
 
-Task<Status> LocalRecordings::RemoveLedgers(RecordingId recording_id) {
-  const std::set<LedgerId> ledger_ids = ListLedgers(recording_id);
+Task<Status> LocalRecordings::RemoveLedgers(std::set<LedgerId> ledger_ids) {
   for (const LedgerId& ledger_id : ledger_ids) {
     const Status status = co_await ledger_files_.RemoveLedger(ledger_id);
     if (!status) co_return status;

@@ -44,7 +44,7 @@ class LocalRecordings {
   std::set<LedgerId> ListLedgers(const RecordingId& recording_id) const;
   void ObserveRecord(const StoredRecording& recording);
   void ForgetLedger(const LedgerId& ledger_id);
-  Task<Status> RemoveLedgers(RecordingId recording_id);
+  Task<Status> RemoveLedgers(std::set<LedgerId> ledger_ids);
 
   RepairContext& repair_context_;
   RecordingContext& context_;

@@ -95,7 +95,7 @@ struct RecordingService::Components {
   TaskSet tasks;
 };
 
-RecordingService::RecordingService(RecordingEnvironment environment)
+RecordingService::RecordingService(const RecordingEnvironment& environment)
     : components_(std::make_unique<Components>(environment)) {}
 
 RecordingService::~RecordingService() = default;

@@ -64,7 +64,7 @@ class RecordingService {
   template <typename T>
   using Callback = std::function<void(Result<T>)>;
 
-  explicit RecordingService(RecordingEnvironment environment);
+  explicit RecordingService(const RecordingEnvironment& environment);
   ~RecordingService();
 
   // There is one observer at a time. The registration must not outlive the service.

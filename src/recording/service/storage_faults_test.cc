@@ -96,10 +96,9 @@ TEST_F(StorageFaultTest, TailThatOnlyTwoNodesStoredIsNotListed) {
   for (const size_t index : {replicas[0], writer, reader, spare}) cluster.GetDisk(index).SetFull(true);
   world.RunFor(1100ms);
   ASSERT_EQ(CountStoredCopies(2), 2);
-  cluster.KillNode(writer);
-  cluster.KillNode(replicas[0]);
+  for (const size_t index : {replicas[0], writer, reader, spare}) cluster.KillNode(index);
   world.RunFor(5s);
-  EXPECT_EQ(GetTimeline().segments.size(), 2);
+  EXPECT_EQ(cluster.GetTimeline(replicas[1], id).segments.size(), 2);
 }
 
 TEST_F(StorageFaultTest, RestartedReplicaKnowsWhetherItsTailWasListed) {
@@ -185,6 +184,7 @@ TEST_F(StorageFaultTest, StopsWithoutReplicaThatNeverReturns) {
 
 TEST_F(StorageFaultTest, ReplicaThatReturnsLateExtendsClosedLedger) {
   std::vector<simulation::SimulatedDisk::Snapshot> old_disks;
+  old_disks.reserve(replicas.size());
   for (const size_t replica : replicas) old_disks.push_back(cluster.GetDisk(replica).TakeSnapshot());
   world.RunFor(6s);
   saved_segments = GetTimeline().segments;

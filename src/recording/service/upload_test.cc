@@ -129,6 +129,7 @@ TEST_F(UploadTest, RevokedUploaderThatContinuesLeavesNothingBehind) {
 TEST_F(UploadTest, RepeatsAnnouncementUntilItSucceedsAndOnlyThenDropsReplicas) {
   int announcement_count = 0;
   std::vector<Registration> observers;
+  observers.reserve(kNodeCount);
   for (size_t index = 0; index < kNodeCount; ++index) {
     observers.push_back(cluster.GetService(index).SetObserver(
         {.on_uploaded = [&](const auto&, const auto&, const auto& callback) {
@@ -220,6 +221,21 @@ TEST_P(InterruptedUploadTest, DeletionLeavesNoObject) {
   EXPECT_THAT(bucket.objects, IsEmpty());
   EXPECT_THAT(bucket.uploads, IsEmpty());
   EXPECT_FALSE(HasReplicas());
+}
+
+TEST_P(InterruptedUploadTest, DeletionLeavesNoObjectOfUploaderThatThenCrashes) {
+  // The uploader's next request takes effect after those of the deletion.
+  bucket.latency = 5s;
+  world.RunFor(250ms);
+  bucket.latency = 10ms;
+  DeleteRecording();
+  world.RunFor(1s);
+  const uint64_t request_count = bucket.request_count;
+  world.RunUntil([&] { return bucket.request_count > request_count; }, 5s);
+  cluster.RestartNode(uploader);
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+  EXPECT_THAT(bucket.uploads, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(EachRequest, InterruptedUploadTest, testing::Range<uint64_t>(1, 9));

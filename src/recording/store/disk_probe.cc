@@ -30,7 +30,7 @@ DiskProbe::DiskProbe(RecordingContext& context, Disk& disk)
           })),
       tasks_(context.scheduler) {}
 
-void DiskProbe::ReportWrite(Status status) {
+void DiskProbe::ReportWrite(const Status& status) {
   status_ = status ? kOk : Status(Error{ErrorCode::kResourceExhausted, status.GetError().message});
   expiry_time_ = context_.scheduler.GetNow() + kResultLifetime;
 }

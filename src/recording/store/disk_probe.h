@@ -11,7 +11,7 @@ class DiskProbe {
   DiskProbe(RecordingContext& context, Disk& disk);
 
   // The outcome of a segment's write, which saves a probe.
-  void ReportWrite(Status status);
+  void ReportWrite(const Status& status);
 
  private:
   Task<Status> WriteProbeFile();

@@ -203,8 +203,11 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
     if (record.upload && record.upload->copy && record.upload->copy->attempt == attempt) return Change::kNone;
     if (!has_claim(record)) return conflict;
     record.upload->uploader.reset();
-    if (copy) record.upload->copy = *copy;
-    if (copy) record.upload->is_announced = false;
+    // Writing a tombstone has its objects deleted again.
+    if (copy && !record.deletion_time) {
+      record.upload->copy = *copy;
+      record.upload->is_announced = false;
+    }
     return Change::kWrite;
   };
   Result<StoredRecording> released = co_await catalog.UpdateRecording(recording.id, release);
@@ -248,10 +251,13 @@ Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
 }
 
 Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {
+  // An uploader that is running can write more objects, so the tombstone keeps asking for their deletion.
+  const std::optional<NodeIdentity> uploader = tombstone.record.upload->uploader;
+  const bool is_upload_running = uploader && recording_context_.membership.IsLive(*uploader);
   // An upload that never got its claim has the next number.
   const Status status =
       co_await DeleteObjects(context_, tombstone, 1, tombstone.record.upload->attempt_count + 1);
-  if (!status) co_return status;
+  if (!status || is_upload_running) co_return status;
   const RecordingCatalog::Mutation clear_upload = [](RecordingRecord& record) -> Result<Change> {
     return std::exchange(record.upload, std::nullopt) ? Change::kWrite : Change::kNone;
   };

@@ -1,5 +1,6 @@
 #include "server/configuration/process_config.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "platform/files.h"
@@ -46,6 +47,28 @@ TEST_F(ProcessConfigTest, KeepsRecordingsUnlessARetentionOfWholeDaysIsSet) {
   EXPECT_EQ(LoadNodeProcessConfig(WriteConfig(text))->node.recording_retention, 720h);
   EXPECT_THAT(GetErrorAfterReplacing("zone", "recording_retention_days = 0\nzone"),
               HasSubstr("recording_retention_days"));
+}
+
+TEST_F(ProcessConfigTest, ReadsObjectStorageAndKeepsReplicasByDefault) {
+  ASSERT_TRUE(
+      WriteWholeFile(directory.GetPath() / "s3.toml", "access_key_id = 'a'\r\nsecret_access_key = 'b'\r\n"));
+  const auto load_config = [&](std::string_view url, std::string_view settings = "") {
+    return LoadNodeProcessConfig(WriteConfig(
+        fmt::format("{}object_storage_credentials_file = 's3.toml'\nobject_storage_url = '{}'\n{}",
+                    kNodeConfig, url, settings)));
+  };
+  const NodeProcessConfig config =
+      *load_config("https://s3.example.com/bucket/", "object_storage_prefix = 'a/b'");
+  EXPECT_EQ(config.object_storage.value().url, "https://s3.example.com/bucket");
+  EXPECT_EQ(config.object_storage->secret_access_key, "b");
+  EXPECT_EQ(config.node.upload.key_prefix, "a/b/");
+  EXPECT_FALSE(config.node.upload.should_drop_replicas);
+  for (const char* url :
+       {"http://s3.example.com/bucket", "s3://bucket", "https://s3.example.com/bucket/prefix", "bucket"})
+    EXPECT_THAT(load_config(url).GetError().message, HasSubstr("object_storage_url")) << url;
+  EXPECT_THAT(
+      load_config("https://s3.example.com/bucket", "object_storage_prefix = '../a'").GetError().message,
+      HasSubstr("object_storage_prefix"));
 }
 
 TEST_F(ProcessConfigTest, ResolvesPathsAndDisablesFaultInjectionByDefault) {
