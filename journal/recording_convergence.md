@@ -62,3 +62,10 @@ that it removed, and only older recordings count as purged. An empty etcd has no
 
 A marker needs a segment boundary, and so a keyframe. The encoder now sends one after 150 ms without a picture. 100 ms would mark an
 encoder that has fallen to 10 frames a second, and add a keyframe for each of its frames.
+
+## Rewriting a copy
+
+The unsynced confirmation entry left the index dirty, so a failed sync during a listing marked all of the file's entries as unsynced.
+Repair rewrote them in place, and the next failed sync destroyed them: 1 seed in 400 with a failing sync on every node. Now only a file
+that this process has never synced is marked. Skipping the rewrite of intact data was considered, and gains nothing: the index entry
+must be written again anyway, because a failed sync leaves its page clean.
