@@ -1,5 +1,5 @@
-ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_demo ronde_local_cluster
-                             ronde_transport_threads ronde_node)
+ronde_add_module(cli DEPENDS ronde_bench ronde_simulator ronde_checker ronde_planner ronde_demo
+                             ronde_local_cluster ronde_transport_threads ronde_node)
 
 add_executable(ronde main.cc)
 target_link_libraries(ronde PRIVATE ronde_cli)

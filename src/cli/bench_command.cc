@@ -134,6 +134,10 @@ void AddBenchCommand(CLI::App& app) {
   bench.add_option("--camera-clips", options->footage.camera_clip_paths,
                    "With encoder = \"software\": Y4M files at 30 frames/s, instead of generated scenes");
   bench.add_option("--screen-clip", options->footage.screen_clip_path, "The same for screens, at 5 frames/s");
+  bench
+      .add_option("--max-media-size", options->max_media_client_count,
+                  "Thin every call with more clients than this")
+      ->needs("--media-share");
   AddExternalClusterOptions(bench, *arguments, *options);
 }
 

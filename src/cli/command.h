@@ -24,6 +24,7 @@ void AddRecordingCommand(CLI::App& app);
 void AddConfigCommand(CLI::App& app);
 void AddCompletionCommand(CLI::App& app);
 void AddBenchCommand(CLI::App& app);
+void AddPlanCommand(CLI::App& app);
 void AddCheckCommand(CLI::App& app);
 void AddSimulateCommand(CLI::App& app);
 

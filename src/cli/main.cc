@@ -40,6 +40,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddCheckCommand(app);
   AddBenchCommand(app);
   AddSimulateCommand(app);
+  AddPlanCommand(app);
   AddRecordingCommand(app);
   AddConfigCommand(app);
   AddCompletionCommand(app);

@@ -157,9 +157,9 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   ThreadCpuBurner cpu_burner(worker_pool);
   ResourceMeter resource_meter(packet_loops, [&] { return worker_pool.GetCpuTime(); });
 
-  const auto has_media = [&](const CallId& call_id) {
-    return !config->enable_thinned_calls || !call_id.starts_with(kThinnedCallPrefix);
-  };
+  std::function<bool(const CallId&)> has_media;
+  if (config->enable_thinned_calls)
+    has_media = [](const CallId& call_id) { return !call_id.starts_with(kThinnedCallPrefix); };
   std::optional<CurlWebhookTransport> webhook_transport;
   if (!config->webhook_url.empty()) webhook_transport.emplace(loop, config->webhook_url);
   std::optional<S3Client> object_store;

@@ -77,6 +77,11 @@ Result<int> FindCapacity(WorkloadArguments arguments, const PlanRunner& run_plan
 
 }  // namespace
 
+Result<tools::RunPlan> LoadRunPlan(const WorkloadArguments& arguments) {
+  const Result<std::string> text = ReadWholeFile(arguments.workload_path);
+  return text ? LoadPlan(*text, arguments) : text.GetError();
+}
+
 Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
                         const PlanRunner& run_plan) {
   Result<tools::RunPlan> plan = LoadPlan(text, arguments);

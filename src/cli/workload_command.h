@@ -23,6 +23,8 @@ struct WorkloadArguments {
 // Adds the arguments that `bench` and `simulate` share. The workload is optional.
 std::shared_ptr<WorkloadArguments> AddWorkloadArguments(CLI::App& subcommand);
 
+Result<tools::RunPlan> LoadRunPlan(const WorkloadArguments& arguments);
+
 // Pass the workload to `run_plan`, check the history, write the outputs and return the exit code.
 Result<int> RunWorkload(std::string_view text, const WorkloadArguments& arguments,
                         const PlanRunner& run_plan);

@@ -7,12 +7,14 @@ void FakeMembership::AddNode(const NodeRecord& node) {
   if (const NodeRecord* previous = FindNode(node.identity.id)) RevokeNode(previous->identity);
   live_nodes_.insert(std::ranges::lower_bound(live_nodes_, node.identity.id, {}, GetNodeId), node);
   NotifyNodeAdded(node);
+  NotifyViewChanged();
 }
 
 void FakeMembership::RevokeNode(NodeIdentity node) {
   revoked_nodes_.insert(node);
   if (std::erase_if(live_nodes_, [&](const NodeRecord& live) { return live.identity == node; }) > 0) {
     NotifyNodeRevoked(node);
+    NotifyViewChanged();
   }
 }
 
@@ -20,6 +22,7 @@ void FakeMembership::SetDrainState(NodeId node_id, DrainState state) {
   NodeRecord& node = *std::ranges::find(live_nodes_, node_id, GetNodeId);
   node.drain_state = state;
   NotifySchedulabilityChanged(node);
+  NotifyViewChanged();
 }
 
 void FakeMembership::SetLease(bool has_lease) {

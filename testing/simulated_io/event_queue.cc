@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/work_estimate.h"
 
 namespace ronde::simulation {
 namespace {
@@ -47,7 +48,9 @@ bool EventQueue::RunNextTask(Timestamp limit) {
     }
     now_ = std::max({now_, entry.deadline, busy_end_time_});
     const std::function<void()> task = ReleaseSlot(*slot);
+    TakeEstimatedWork();
     task();
+    if (const auto work = TakeEstimatedWork(); on_work_ && work.count() > 0) on_work_(work);
     return true;
   }
   now_ = std::max(now_, limit);

@@ -47,6 +47,11 @@ class EventQueue {
   // No task starts before `time`, because the thread that this queue stands for is busy until then.
   void SetBusyUntil(Timestamp time) { busy_end_time_ = time; }
 
+  // `callback` gets each task's estimated work (base/work_estimate.h), after a task that has any.
+  void SetWorkCallback(std::function<void(std::chrono::nanoseconds)> callback) {
+    on_work_ = std::move(callback);
+  }
+
   // The tasks of a paused group that become due run, in order, when it resumes.
   void SetGroupPaused(TaskGroup& group, bool is_paused);
   void CancelGroup(const TaskGroup& group);
@@ -68,6 +73,7 @@ class EventQueue {
   // Starts well above zero, so that a default-constructed Timestamp is in the distant past.
   Timestamp now_{1000s};
   Timestamp busy_end_time_;
+  std::function<void(std::chrono::nanoseconds)> on_work_;
   uint64_t next_sequence_ = 0;
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indices_;

@@ -54,6 +54,12 @@ void HostUsage::AddUsage(const HostUsage& other, double factor) {
   received_bytes += other.received_bytes * factor;
 }
 
+HostResources::HostResources(Scheduler& host, EventQueue& event_queue, const HostCapacity& capacity)
+    : host_(host), event_queue_(event_queue), capacity_(capacity) {
+  event_queue.SetWorkCallback(
+      [this](std::chrono::duration<double> work) { AddWork({.main_thread_seconds = work.count()}); });
+}
+
 Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t datagram_count) {
   HostUsage work;
   work.AddSentMessages(port != capacity_.peer_port, 1, datagram_count, size);

@@ -39,8 +39,7 @@ struct HostUsage {
 class HostResources {
  public:
   // `event_queue` stands for the main thread of `host`.
-  HostResources(Scheduler& host, EventQueue& event_queue, const HostCapacity& capacity)
-      : host_(host), event_queue_(event_queue), capacity_(capacity) {}
+  HostResources(Scheduler& host, EventQueue& event_queue, const HostCapacity& capacity);
 
   // Returns when the message has left the network interface.
   Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);

@@ -24,6 +24,9 @@ constexpr auto kReturnedKeyCost = 6us;
 constexpr auto kScannedKeyCost = 68ns;
 constexpr auto kWatchMessageCost = 40us;
 constexpr auto kWatchEventCost = 4us;
+// A client reads a snapshot in pages, and receives and parses each for twice as long as etcd works on it.
+constexpr size_t kSnapshotPageSize = 2000;
+constexpr int kSnapshotDurationFactor = 3;
 
 Status ValidateBatch(const std::vector<MetadataTransaction>& transactions) {
   const size_t max_count =
@@ -260,6 +263,17 @@ Timestamp SimulatedMetadataService::AddWork(ServiceQueue::Cost cost) {
   return log_queue_.AddJob(world_.GetNow(), cost);
 }
 
+Timestamp SimulatedMetadataService::AddSnapshotWork(size_t key_count) {
+  Timestamp time = world_.GetNow();
+  for (; is_throughput_limited_ && key_count > kSnapshotPageSize; key_count -= kSnapshotPageSize) {
+    const ServiceQueue::Cost cost =
+        kRequestCost + kReturnedKeyCost * kSnapshotPageSize + kScannedKeyCost * key_count;
+    world_.GetEventQueue().ScheduleTask(time, [this, cost] { AddWork(cost); });
+    time += kSnapshotDurationFactor * std::chrono::ceil<TimeDelta>(cost);
+  }
+  return std::max(time, AddWork(kRequestCost + kReturnedKeyCost * key_count));
+}
+
 Timestamp SimulatedMetadataService::GenerateArrivalTime() {
   return world_.GetNow() + GenerateLatency(world_.GetRandomSource());
 }
@@ -297,9 +311,12 @@ void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& wri
 
 void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes) {
   const size_t event_count = changes.updated.size() + changes.deleted_keys.size();
-  load_.watch_event_count += event_count;
-  const TimeDelta queue_delay = AddWork(kWatchMessageCost + kWatchEventCost * event_count) - world_.GetNow();
-  watch.last_delivery_time = std::max(watch.last_delivery_time, GenerateArrivalTime() + queue_delay);
+  if (!changes.is_snapshot) load_.watch_event_count += event_count;
+  const Timestamp send_time = changes.is_snapshot
+                                  ? AddSnapshotWork(event_count)
+                                  : AddWork(kWatchMessageCost + kWatchEventCost * event_count);
+  watch.last_delivery_time =
+      std::max(watch.last_delivery_time, GenerateArrivalTime() + (send_time - world_.GetNow()));
   watch.host->ScheduleTask(watch.last_delivery_time,
                            [weak_callback = watch.callback, changes = std::move(changes)] {
                              if (const auto callback = weak_callback.lock()) (*callback)(changes);

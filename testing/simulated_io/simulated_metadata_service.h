@@ -77,6 +77,7 @@ class SimulatedMetadataService {
   Timestamp QueueBatch(const std::vector<MetadataTransaction>& transactions);
   // Returns when etcd has done this work, which starts now.
   Timestamp AddWork(ServiceQueue::Cost cost);
+  Timestamp AddSnapshotWork(size_t key_count);
   Result<std::vector<MetadataResponse>> ApplyBatch(const std::vector<MetadataTransaction>& transactions);
   bool CheckConditions(const std::vector<MetadataCondition>& conditions) const;
   size_t CountKeys(const MetadataRange& range) const;

@@ -226,8 +226,11 @@ Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions&
 
 Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const ProgressCallback& on_progress) {
   if (const Status status = AddFootage(options.footage, plan); !status) return status.GetError();
+  if (plan.workload.cluster.stored_recording_count > 0)
+    return Error{ErrorCode::kInvalidArgument, "cluster.stored_recordings needs `ronde simulate`"};
   RunHistory history(std::move(plan), RunMode::kBench);
-  RemoveMediaOutsideSample(options.media_share, history);
+  RemoveMediaOutsideSample(options.media_share, history, ListCallsNamedByEvents(history.plan),
+                           options.max_media_client_count);
   return options.external_cluster ? RunOnExternalCluster(std::move(history), options, on_progress)
                                   : RunOnLocalCluster(std::move(history), options, on_progress);
 }

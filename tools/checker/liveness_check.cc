@@ -63,11 +63,11 @@ void CheckLiveness(const RunHistory& history, PromiseFindings& findings) {
   for (const NodeSampleRecord& sample : history.node_samples) {
     last_sample_times.at(ToInteger(sample.node.id)) = sample.time;
     if (sample.time < *workload.recovery_deadline) continue;
-    findings.CheckFact(
-        sample.has_lease && std::ssize(sample.live_nodes) == workload.cluster.node_count, sample.time, [&] {
-          return fmt::format("node {} has has_lease={} and lists {} of {} nodes", ToInteger(sample.node.id),
-                             sample.has_lease, sample.live_nodes.size(), workload.cluster.node_count);
-        });
+    const int64_t live_count = std::ssize(sample.live_nodes) + sample.unlisted_live_node_count;
+    findings.CheckFact(sample.has_lease && live_count == workload.cluster.node_count, sample.time, [&] {
+      return fmt::format("node {} has has_lease={} and lists {} of {} nodes", ToInteger(sample.node.id),
+                         sample.has_lease, live_count, workload.cluster.node_count);
+    });
   }
   for (size_t node_index = 0; node_index < last_sample_times.size(); ++node_index) {
     findings.CheckFact(last_sample_times[node_index] + kFinalSampleWindow >= workload.duration,

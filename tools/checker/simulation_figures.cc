@@ -64,8 +64,10 @@ void AddTimelineLoads(const RunHistory& history, json::array& timeline) {
   };
   for (const NodeLoadRecord& load : history.simulation.node_loads)
     add_count("control_messages", load.time - 1s, load.control_message_count);
-  for (const MetadataLoadRecord& load : history.simulation.metadata_loads)
+  for (const MetadataLoadRecord& load : history.simulation.metadata_loads) {
     add_count("etcd_transactions", load.time - 1s, load.read_count + load.write_count);
+    add_count("etcd_busy_ms", load.time - 1s, ToMilliseconds(load.busy_time));
+  }
   for (RunTime time{}; time < history.plan.workload.duration; time += 1s) {
     for (const char* key : {"connection_attempts", "recorded_composites", "other_composites", "transcodes"})
       add_count(key, time, 0);

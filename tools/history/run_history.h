@@ -58,9 +58,12 @@ struct NodeSampleRecord {
   std::vector<HostedRenditionRecord> renditions;
   uint64_t stale_frame_count = 0;   // Frames that the relay rejected for their epoch.
   uint64_t stale_append_count = 0;  // Segments that the store rejected for their epoch.
+  // In a large cluster most nodes only count the live nodes, and `live_nodes` is empty.
+  uint32_t unlisted_live_node_count = 0;
 
   RONDE_SERIALIZE(time, node, has_lease, live_nodes, slots_total, slots_used, encoder_cpu_time,
-                  backbone_bytes_sent, renditions, stale_frame_count, stale_append_count)
+                  backbone_bytes_sent, renditions, stale_frame_count, stale_append_count,
+                  unlisted_live_node_count)
 };
 
 // The operating system's view of the cluster's processes.

@@ -22,6 +22,8 @@ class ClientGroup {
 
   // Runs the client from its planned join, or from now if that has passed.
   void AddClient(ClientIndex client_index, std::optional<ClientHandover> handover = std::nullopt);
+  // Makes a thinned room hang up, and dial the same node again with media and a new history.
+  void RedialWithMedia(ClientIndex client_index);
 
  private:
   struct Member {
@@ -29,6 +31,7 @@ class ClientGroup {
     std::optional<ClientHandover> handover;
     std::unique_ptr<SyntheticClient> client;
     bool has_left = false;
+    bool is_redialling = false;
     std::optional<Timer> timer;
   };
 

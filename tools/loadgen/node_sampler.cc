@@ -9,7 +9,9 @@ namespace {
 
 constexpr TimeDelta kRequestTimeout = 1s;
 
-// Each answer lists the live nodes, so the samples of one round grow with the square of the node count.
+// Only these list the live nodes, or the samples of one round would grow with the square of the node count.
+constexpr size_t kMaxListingNodeCount = 32;
+
 TimeDelta GetSampleInterval(size_t node_count) { return node_count <= 32 ? 500ms : 1000ms; }
 
 NodeIdentity ReadNodeIdentity(const boost::json::value& object) {
@@ -33,6 +35,8 @@ NodeSampleRecord ReadSample(const boost::json::value& object) {
                           .stale_frame_count = ReadCounter(object, "relay_stale_frames"),
                           .stale_append_count = ReadCounter(object, "recording_stale_appends")};
   for (const auto& node : GetArray(object, "live_nodes")) sample.live_nodes.push_back(ReadNodeIdentity(node));
+  if (sample.live_nodes.empty() && object.as_object().contains("live_node_count"))
+    sample.unlisted_live_node_count = GetInteger<uint32_t>(object, "live_node_count");
   for (const auto& rendition : GetArray(object, "renditions")) {
     sample.renditions.push_back({GetString(rendition, "call_id"), GetString(rendition, "key"),
                                  Epoch{GetInteger<uint64_t>(rendition, "epoch")}});
@@ -86,11 +90,13 @@ void NodeSampler::SendRequests() {
   for (size_t node_index = 0; node_index < statuses_.size(); ++node_index) {
     if (has_pending_request_[node_index] || !history_.share.HasNode(node_index)) continue;
     has_pending_request_[node_index] = true;
-    network_.SendHttpRequest(endpoints_.http_addresses[node_index],
-                             {"GET", "/v1/node", "Bearer " + endpoints_.keys.api_key, ""}, kRequestTimeout,
-                             guard_.Bind([this, node_index](const Result<HttpResponse>& response) {
-                               HandleResponse(node_index, response);
-                             }));
+    network_.SendHttpRequest(
+        endpoints_.http_addresses[node_index],
+        {"GET", node_index < kMaxListingNodeCount ? "/v1/node" : "/v1/node?omit_live_nodes=true",
+         "Bearer " + endpoints_.keys.api_key, ""},
+        kRequestTimeout, guard_.Bind([this, node_index](const Result<HttpResponse>& response) {
+          HandleResponse(node_index, response);
+        }));
   }
 }
 

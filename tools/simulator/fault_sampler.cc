@@ -3,12 +3,11 @@
 #include "recording/catalog/catalog_format.h"
 #include "server/node/node_incarnation.h"
 #include "tools/loadgen/random_draw.h"
+#include "tools/simulator/stored_recordings.h"
 
 namespace ronde::tools {
 namespace {
 
-// Leaves time for the connections, the bandwidth estimates and the first saved segments.
-constexpr TimeDelta kLeadTime = 10s;
 constexpr TimeDelta kInspectionInterval = 250ms;
 // Calls start over this part of the remaining time, so that the target is not busy with all handshakes at
 // once.
@@ -18,26 +17,27 @@ constexpr int kStartSpreadDivisor = 4;
 
 FaultSampler::FaultSampler(simulation::SimulatedHost& host, SimulatedCluster& cluster,
                            RunCoordinator& coordinator, MediaSample& sample, RunHistory& history,
-                           size_t max_added_client_count, std::function<void(ClientIndex)> start_client_media)
+                           std::function<void(ClientIndex)> start_client_media)
     : host_(host),
       clock_(host, sample.start_time),
       cluster_(cluster),
       coordinator_(coordinator),
       sample_(sample),
       history_(history),
-      max_added_client_count_(max_added_client_count),
       start_client_media_(std::move(start_client_media)) {
   if (sample.calls_without_media.empty()) return;
   const RunPlan& plan = history.plan;
   for (uint32_t index = 0; index < plan.calls.size(); ++index)
     call_indexes_[plan.calls[index].call_id] = index;
+  for (const auto& [index, time] : sample.late_start_times)
+    ScheduleMediaStart(index, time, std::min(kMediaLeadTime, time));
   for (uint32_t index = 0; index < plan.events.size(); ++index) {
     const WorkloadEvent& event = plan.events[index].definition;
     if (IsClientAction(event.action)) continue;
     UpcomingFault& fault = faults_.emplace_back(index);
     // Targets are ranked by their load, which means little while the calls are starting.
     fault.timer.emplace(host, [this, &fault] { InspectTargets(fault); })
-        .StartAt(clock_.ToTimestamp(event.time - std::min(kLeadTime, event.time / 2)));
+        .StartAt(clock_.ToTimestamp(event.time - std::min(kMediaLeadTime, event.time / 2)));
   }
 }
 
@@ -46,19 +46,16 @@ void FaultSampler::InspectTargets(UpcomingFault& fault) {
       history_.plan.events[fault.event_index].definition.time - 1us - clock_.GetNow();
   const std::set<uint32_t> touched_calls = ListTouchedCalls(coordinator_.PreviewTargets(fault.event_index));
   std::vector<uint32_t> new_calls;
-  size_t client_count = added_client_count_;
+  double bytes = 0;
   for (const uint32_t index : touched_calls) {
     const PlannedCall& call = history_.plan.calls[index];
     if (!sample_.calls_without_media.contains(call.call_id) || start_timers_.contains(index)) continue;
     new_calls.push_back(index);
-    client_count += call.client_indexes.size();
+    bytes += EstimateMediaBytes(history_.plan, index, clock_.GetNow());
   }
-  if (client_count <= max_added_client_count_) {
-    added_client_count_ = client_count;
-    for (const uint32_t index : new_calls) {
-      start_timers_.try_emplace(index, host_, [this, index] { StartMedia(index); })
-          .first->second.StartAfter(DrawDuration(host_, std::max(remaining_time / kStartSpreadDivisor, 1us)));
-    }
+  if (bytes <= sample_.remaining_bytes) {
+    sample_.remaining_bytes -= bytes;
+    for (const uint32_t index : new_calls) ScheduleMediaStart(index, clock_.GetNow(), remaining_time);
   }
   if (remaining_time > 0us) return fault.timer->StartAfter(std::min(remaining_time, kInspectionInterval));
 
@@ -83,6 +80,7 @@ std::set<uint32_t> FaultSampler::ListTouchedCalls(const std::vector<NodeId>& nod
   }
   for (const MetadataEntry& entry : host_.GetWorld().GetMetadataService().ReadRange(
            {.key = std::string(kRecordingPrefix), .is_prefix = true})) {
+    if (entry.key.starts_with(std::string(kRecordingPrefix).append(kStoredCallPrefix))) continue;
     const StoredRecording recording = *DecodeEntry(entry);
     for (const Ledger& ledger : recording.record.ledgers) {
       if (std::ranges::any_of(ledger.write_set,
@@ -91,6 +89,12 @@ std::set<uint32_t> FaultSampler::ListTouchedCalls(const std::vector<NodeId>& nod
     }
   }
   return call_indexes;
+}
+
+void FaultSampler::ScheduleMediaStart(uint32_t call_index, RunTime earliest_time, TimeDelta lead_time) {
+  start_timers_.try_emplace(call_index, host_, [this, call_index] { StartMedia(call_index); })
+      .first->second.StartAt(clock_.ToTimestamp(
+          earliest_time + DrawDuration(host_, std::max(lead_time / kStartSpreadDivisor, 1us))));
 }
 
 void FaultSampler::StartMedia(uint32_t call_index) {

@@ -9,7 +9,7 @@ HostedClients::HostedClients(simulation::SimulatedHost& host, const ClusterEndpo
       environment_{host, host, clock_, dtls_context_, counters_, endpoints, history.plan},
       media_clients_(host, host, counters_, sample.start_time, endpoints, history, host_index, host_count) {
   for (ClientIndex index = host_index; index < history.clients.size(); index += host_count) {
-    if (history.clients[index].has_media) continue;
+    if (history.clients[index].has_media || history.plan.clients[index].kind == ClientKind::kRoom) continue;
     sample.clients[index].host = &host;
     signalling_clients_.try_emplace(index, environment_, index, sample.clients[index],
                                     history.clients[index]);
@@ -18,6 +18,8 @@ HostedClients::HostedClients(simulation::SimulatedHost& host, const ClusterEndpo
 
 void HostedClients::StartMedia(ClientIndex client_index) {
   if (history_.plan.clients[client_index].leave_time <= clock_.GetNow()) return;
+  if (history_.plan.clients[client_index].kind == ClientKind::kRoom)
+    return media_clients_.RedialWithMedia(client_index);
   std::optional<ClientHandover> handover = signalling_clients_.at(client_index).HandOver();
   ClientHistory& client = history_.clients[client_index];
   client.has_media = true;

@@ -5,22 +5,103 @@
 namespace ronde::tools {
 namespace {
 
-// All media of this many participant-seconds takes about an hour of CPU time and 10 GiB of history.
+// Measured. A history takes 48 bytes per received frame and 16 per tile, in vectors that grow by doubling.
+constexpr double kBytesPerClient = 300e3;
+constexpr double kBytesPerClientSecond = 3e3;
+constexpr double kBytesPerStreamSecond = 2.2e3;
+constexpr size_t kMaxStreamCount = 9;
+constexpr size_t kStreamsPerComposite = 2;
+constexpr double kBytesPerRecordedSecond = 800e3;  // On three simulated disks.
+
+// All media of this many participant-seconds takes about an hour of CPU time.
 constexpr TimeDelta kMaxFullMediaTime = 1'000'000s;
 constexpr double kLargeRunMediaShare = 0.01;
+// Each group's share is rounded up, and one larger call would take the whole uniform part of the budget.
+constexpr size_t kMaxUniformCallSize = 2500;
+// Of the budget. The rest is for the calls that events name and that faults touch.
+constexpr double kMaxUniformBudgetShare = 0.3;
+constexpr double kMaxNamedBudgetShare = 0.85;
+
+// Returns the calls that events name, with the time from which each needs media.
+std::map<uint32_t, RunTime> ListRequiredStartTimes(const RunPlan& plan) {
+  std::map<uint32_t, RunTime> start_times;
+  for (const PlannedEvent& event : plan.events) {
+    const RunTime time = event.definition.time - std::min(kMediaLeadTime, event.definition.time / 2);
+    if (event.call_index) start_times.try_emplace(*event.call_index, time);
+    for (const ClientIndex index : event.client_indexes)
+      start_times.try_emplace(plan.clients[index].call_index, time);
+  }
+  return start_times;
+}
+
+void SelectLateCalls(const std::map<uint32_t, RunTime>& start_times, MediaSample& sample) {
+  double total_bytes = 0;
+  for (const auto& [index, time] : start_times) total_bytes += EstimateMediaBytes(sample.plan, index, time);
+  const double share = std::min(kMaxNamedBudgetShare * sample.remaining_bytes / total_bytes, 1.0);
+  double credit = 1;
+  for (const auto& [index, time] : start_times) {
+    if (!sample.calls_without_media.contains(sample.plan.calls[index].call_id)) continue;
+    const double bytes = EstimateMediaBytes(sample.plan, index, time);
+    if (credit >= 1 && bytes <= sample.remaining_bytes) {
+      credit -= 1;
+      sample.remaining_bytes -= bytes;
+      sample.late_start_times[index] = time;
+    }
+    credit += share;
+  }
+}
 
 }  // namespace
+
+double EstimateMediaBytes(const RunPlan& plan, uint32_t call_index, RunTime start_time) {
+  const PlannedCall& call = plan.calls[call_index];
+  const std::vector<ClientIndex>& client_indexes = call.client_indexes;
+  const size_t camera_count = std::ranges::count_if(
+      client_indexes, [&](ClientIndex index) { return plan.clients[index].has_camera; });
+  const TimeDelta duration = std::max(call.end_time - std::max(call.start_time, start_time), 0us);
+  double bytes = call.is_recorded ? kBytesPerRecordedSecond * ToSeconds(duration) : 0;
+  for (const ClientIndex index : client_indexes) {
+    const PlannedClient& client = plan.clients[index];
+    if (client.leave_time <= start_time) continue;
+    const size_t stream_count = client.kind == ClientKind::kBrowser ? std::min(camera_count, kMaxStreamCount)
+                                : client.kind == ClientKind::kRoom  ? kStreamsPerComposite
+                                                                    : 1;
+    bytes += kBytesPerClient + ToSeconds(client.leave_time - std::max(client.join_time, start_time)) *
+                                   (kBytesPerClientSecond + kBytesPerStreamSecond * stream_count);
+  }
+  return bytes;
+}
 
 double GetDefaultMediaShare(const RunPlan& plan) {
   TimeDelta participant_time{};
   for (const PlannedClient& client : plan.clients) participant_time += client.leave_time - client.join_time;
-  return participant_time <= kMaxFullMediaTime ? 1 : kLargeRunMediaShare;
+  if (participant_time <= kMaxFullMediaTime) return 1;
+  double total_bytes = 0;
+  for (uint32_t index = 0; index < plan.calls.size(); ++index) total_bytes += EstimateMediaBytes(plan, index);
+  return std::min(kLargeRunMediaShare, kMaxUniformBudgetShare * kDefaultMediaBudget / total_bytes);
 }
 
-MediaSample SelectMediaSample(double media_share, RunHistory& history) {
-  MediaSample sample{.plan = history.plan, .clients = std::vector<PacketlessClient>(history.clients.size())};
-  for (const size_t call_index : RemoveMediaOutsideSample(media_share, history))
-    sample.calls_without_media.insert(history.plan.calls[call_index].call_id);
+MediaSample SelectMediaSample(double media_share, RunHistory& history, double budget_bytes) {
+  const RunPlan& plan = history.plan;
+  MediaSample sample{.plan = plan, .clients = std::vector<PacketlessClient>(history.clients.size())};
+  std::set<uint32_t> named_calls = ListCallsNamedByEvents(plan);
+  double named_bytes = 0;
+  for (const uint32_t index : named_calls) named_bytes += EstimateMediaBytes(plan, index);
+  const bool starts_late = named_bytes > budget_bytes / 2;
+  if (starts_late) named_calls.clear();
+  for (const size_t call_index : RemoveMediaOutsideSample(media_share, history, named_calls,
+                                                          media_share < 1 ? kMaxUniformCallSize : SIZE_MAX))
+    sample.calls_without_media.insert(plan.calls[call_index].call_id);
+
+  // An explicit `media_share` may exceed its part of the budget, and then takes nothing from the other parts.
+  double used_bytes = 0;
+  for (uint32_t index = 0; index < plan.calls.size(); ++index) {
+    if (history.HasMedia(plan.calls[index]) && !named_calls.contains(index))
+      used_bytes += EstimateMediaBytes(plan, index);
+  }
+  sample.remaining_bytes = budget_bytes - std::min(used_bytes, kMaxUniformBudgetShare * budget_bytes) -
+                           (starts_late ? 0 : named_bytes);
+  if (starts_late) SelectLateCalls(ListRequiredStartTimes(plan), sample);
   return sample;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <unordered_set>
 
 #include "testing/simulated_io/simulated_host.h"
@@ -21,12 +22,26 @@ struct MediaSample {
   Timestamp start_time;  // Of the run.
   std::unordered_set<CallId> calls_without_media;
   std::vector<PacketlessClient> clients;  // Indexed by ClientIndex.
+  // When each call gets media that an event names, but that is too large to have it from its start.
+  std::map<uint32_t, RunTime> late_start_times;
+  double remaining_bytes = 0;  // Of the memory budget.
 };
+
+// The time that a call with late media has for its connections, bandwidth estimates and first saved segments.
+inline constexpr TimeDelta kMediaLeadTime = 10s;
+// With the 13 GiB of a peak's control plane and the checker's tables, a run then fits 32 GiB.
+inline constexpr double kDefaultMediaBudget = 12.0 * (1 << 30);
+
+// Estimates the memory for the media and history of a call from `start_time` on.
+double EstimateMediaBytes(const RunPlan& plan, uint32_t call_index, RunTime start_time = {});
 
 // Returns 1, unless the plan is too large to simulate all its media.
 double GetDefaultMediaShare(const RunPlan& plan);
 
-// See `RemoveMediaOutsideSample`.
-MediaSample SelectMediaSample(double media_share, RunHistory& history);
+// Selects `media_share` of each group's calls, and the calls that events name. If those exceed
+// `budget_bytes`, their media starts shortly before the event. If they still do, an evenly spaced part of
+// them gets media.
+MediaSample SelectMediaSample(double media_share, RunHistory& history,
+                              double budget_bytes = kDefaultMediaBudget);
 
 }  // namespace ronde::tools

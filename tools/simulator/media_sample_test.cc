@@ -35,9 +35,9 @@ RunPlan CreatePlan(std::string_view events) {
   return *CreateRunPlan(*workload);
 }
 
-boost::json::value SimulateSample(std::string_view events, size_t max_added_client_count = 100) {
+boost::json::value SimulateSample(std::string_view events, double media_budget_bytes = kDefaultMediaBudget) {
   const RunReport report = CreateRunReport(*RunConfiguredSimulation(
-      {.media_share = 0.125, .max_added_client_count = max_added_client_count}, CreatePlan(events)));
+      {.media_share = 0.125, .media_budget_bytes = media_budget_bytes}, CreatePlan(events)));
   EXPECT_TRUE(report.is_successful) << report.summary;
   return boost::json::parse(FormatReportJson(report));
 }
@@ -91,6 +91,28 @@ TEST(MediaSampleTest, CallsThatFaultTouchesGetMediaBeforeIt) {
   EXPECT_GT(GetFigure(figures, "/resume_ms/count"), 5);
   EXPECT_EQ(GetFigure(figures, "/participants"), 24);
   EXPECT_EQ(GetFigure(figures, "/join_ms/count"), 3) << "only the first call has joined as users do";
+}
+
+TEST(MediaSampleTest, EventOnEveryCallStaysWithinMemoryBudget) {
+  constexpr std::string_view kEvent = "[[events]]\nat_s = 8\naction = \"skew_clock\"\noffset_ms = 100";
+  const double call_bytes = EstimateMediaBytes(CreatePlan(kEvent), 0);
+  const boost::json::value figures = SimulateSample(kEvent, 5 * call_bytes);
+  EXPECT_THAT(GetFigure(figures, "/media_sample/late_calls"), testing::AllOf(testing::Ge(3), testing::Le(4)));
+  EXPECT_EQ(GetFigure(figures, "/participants"), 24);
+}
+
+TEST(MediaSampleTest, StoredRecordingsGetTheirThirdCopyBackAfterNodeLoss) {
+  std::string workload =
+      boost::replace_first_copy(std::string(kWorkload), "nodes = 5", "nodes = 20\nstored_recordings = 400");
+  workload += "[[events]]\nat_s = 2\naction = \"kill_node\"";
+  const RunHistory history =
+      *RunConfiguredSimulation({.media_share = 0}, *CreateRunPlan(*ParseWorkload(workload, "test.toml")));
+  uint64_t repair_write_count = 0;
+  for (const MetadataLoadRecord& load : history.simulation.metadata_loads) {
+    EXPECT_GT(load.key_count, 400);
+    if (load.time > 4s) repair_write_count += load.write_count;
+  }
+  EXPECT_GT(repair_write_count, 10);
 }
 
 // 20 nodes make the world sharded.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "testing/simulated_io/simulated_world.h"
+#include "tools/loadgen/client_conditions.h"
 #include "tools/loadgen/speech_payload.h"
 
 namespace ronde::tools {
@@ -35,8 +36,26 @@ PacketlessConnection::PacketlessConnection(simulation::SimulatedHost& host, cons
       on_frame_(std::move(callbacks.on_frame)),
       list_entry_(
           [&connections, entry = connections.insert(connections.end(), this)] { connections.erase(entry); }),
-      speech_timer_(host, [this] { DeliverSpeechPacket(); }) {
+      speech_timer_(host, [this] { DeliverSpeechPacket(); }),
+      link_timer_(host, [this, on_estimate_changed = std::move(callbacks.on_estimate_changed)] {
+        if (UpdateLinkRate()) on_estimate_changed(link_rate_);
+      }) {
   ScheduleNextTurn();
+  UpdateLinkRate();
+}
+
+bool PacketlessConnection::UpdateLinkRate() {
+  const RunTime now = host_.GetNow() - sample_.start_time;
+  std::vector<const WorkloadEvent*> events;
+  for (const auto& [event, client_indexes, call_index] : sample_.plan.events) {
+    if (!std::ranges::binary_search(client_indexes, identity_.client_index)) continue;
+    events.push_back(&event);
+    for (const RunTime time : {event.time, event.time + event.duration.value_or(0s)}) {
+      if (time > now) link_timer_.StartNoLaterThan(sample_.start_time + time);
+    }
+  }
+  const DataRate rate = ComputeClientConditions(GetClientProfile(GetPlan().kind), events, now).downlink.rate;
+  return std::exchange(link_rate_, rate) != rate;
 }
 
 void PacketlessConnection::ReportSilence() {

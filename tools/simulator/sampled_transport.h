@@ -38,12 +38,14 @@ class PacketlessConnection final : public MediaConnection {
   bool IsConnected() const override { return true; }
   bool SendFrame(int, int, const FramePointer&, uint32_t, std::optional<uint32_t>) override { return false; }
   bool RequestKeyframe(int, int) override { return false; }
-  DataRate GetBandwidthEstimate() const override { return GetClientProfile(GetPlan().kind).downlink_rate; }
+  DataRate GetBandwidthEstimate() const override { return link_rate_; }
   bool IsBandwidthSignalled() const override { return true; }
   void SetDesiredRate(DataRate) override {}
 
  private:
   const PlannedClient& GetPlan() const { return sample_.plan.clients[identity_.client_index]; }
+  // Returns whether the rate has changed.
+  bool UpdateLinkRate();
   void ScheduleNextTurn();
   void DeliverSpeechPacket();
 
@@ -54,7 +56,9 @@ class PacketlessConnection final : public MediaConnection {
   const std::function<void(ReceivedFrame)> on_frame_;
   Registration list_entry_;
   int remaining_packet_count_ = 0;
+  DataRate link_rate_;
   Timer speech_timer_;
+  Timer link_timer_;
 };
 
 // A WebRtcServer that gives the clients outside the media sample a PacketlessConnection.

@@ -84,7 +84,7 @@ SimulatedCluster::~SimulatedCluster() {
   world_.RunFor(1us);
 }
 
-const NodeIncarnation* SimulatedCluster::FindIncarnation(int node_index) const {
+NodeIncarnation* SimulatedCluster::FindIncarnation(int node_index) const {
   const NodeHost& node = nodes_.at(node_index);
   return node.process ? node.process->node->FindIncarnation() : nullptr;
 }

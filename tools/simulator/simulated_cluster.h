@@ -39,7 +39,7 @@ class SimulatedCluster : public ClusterDriver {
   const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
   const Node& GetNode(int node_index) const { return *nodes_.at(node_index).process->node; }
   // Null while the node is down or not registered.
-  const NodeIncarnation* FindIncarnation(int node_index) const;
+  NodeIncarnation* FindIncarnation(int node_index) const;
 
   // Changes the key file of all nodes and monitors, and of the clients.
   void ReplaceKeys(const ClusterKeys& keys);

@@ -9,6 +9,7 @@
 #include "tools/simulator/fault_sampler.h"
 #include "tools/simulator/hosted_clients.h"
 #include "tools/simulator/load_model.h"
+#include "tools/simulator/stored_recordings.h"
 
 namespace ronde::tools {
 namespace {
@@ -54,8 +55,9 @@ Registration LogWithRunTime(const RunClock& clock) {
 Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                       const ProgressCallback& on_progress) {
   const Workload& workload = history.plan.workload;
-  MediaSample sample =
-      SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)), history);
+  MediaSample sample = SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)),
+                                         history, options.media_budget_bytes);
+  if (options.media_share == 0) sample.remaining_bytes = 0;
   // Only the hosts of a sharded world have limits.
   const bool is_sharded =
       workload.cluster.node_core_count || workload.cluster.node_link_rate ||
@@ -65,6 +67,8 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                                    is_sharded ? std::optional(options.thread_count) : std::nullopt);
   SimulatedCluster cluster(world, workload.cluster, &sample);
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
+
+  if (const Status status = StoreRecordings(world, cluster, workload.cluster); !status) return status;
 
   sample.start_time = world.GetNow();
   const size_t host_count =
@@ -81,7 +85,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   const Registration logging = LogWithRunTime(clock);
   RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
   FaultSampler fault_sampler(host, cluster, coordinator, sample, history,
-                             options.media_share == 0 ? 0 : options.max_added_client_count,
+
                              [&](ClientIndex index) { clients[index % host_count].StartMedia(index); });
   std::optional<LoadModel> load_model;
   if (is_sharded) load_model.emplace(world, cluster, sample, history);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/loadgen/run_coordinator.h"
+#include "tools/simulator/media_sample.h"
 
 namespace ronde::tools {
 
@@ -9,8 +10,8 @@ struct SimulationOptions {
   // With 0, a fault adds no call either.
   std::optional<double> media_share;
   size_t thread_count = 1;  // Has no effect on the history.
-  // Bounds the clients that get media because a fault touches their call. Each takes about 1 MiB.
-  size_t max_added_client_count = 20'000;
+  // Bounds the memory of the media sample; see `SelectMediaSample`.
+  double media_budget_bytes = kDefaultMediaBudget;
 };
 
 // Runs `plan` on a SimulatedCluster in virtual time. The plan and its workload's seed determine the history.

@@ -41,13 +41,14 @@ struct WorkloadCluster {
   std::optional<DataRate> node_link_rate;  // Limits each node's output.
   WorkloadEncoder encoder = WorkloadEncoder::kSynthetic;
   bool has_explicit_encoder_slots = false;  // The file sets `encoder_slots`.
+  int stored_recording_count = 0;           // Closed before a simulation starts.
 
   PlacementStrategy GetNodePlacement() const {
     return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
   }
 
   RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel, node_core_count, node_link_rate,
-                  encoder, has_explicit_encoder_slots)
+                  encoder, has_explicit_encoder_slots, stored_recording_count)
 };
 
 struct TimeDeltaRange {

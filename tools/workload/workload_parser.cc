@@ -74,6 +74,8 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
   cluster.burn_ns_per_pixel = table.ReadNumber("burn_ns_per_pixel", 0, 1000, cluster.burn_ns_per_pixel);
   cluster.placement =
       ReadEnum<WorkloadPlacement>(table, "placement", kWorkloadPlacementNames, ToInteger(cluster.placement));
+  cluster.stored_recording_count =
+      table.ReadInteger("stored_recordings", 0, 1'000'000, cluster.stored_recording_count);
   cluster.has_explicit_encoder_slots |= table.HasKey("encoder_slots");
   if (table.HasKey("node_cores")) cluster.node_core_count = table.ReadInteger("node_cores", 1, 1024);
   if (table.HasKey("node_link_mbps")) {
@@ -379,6 +381,8 @@ Status ApplyOverrides(const WorkloadOverrides& overrides, Workload& workload) {
     }
     workload.cluster.placement = static_cast<WorkloadPlacement>(name - kWorkloadPlacementNames.begin());
   }
+  int& stored_count = workload.cluster.stored_recording_count;
+  stored_count = static_cast<int>(std::lround(stored_count * overrides.scale));
   int& node_count = workload.cluster.node_count;
   if (overrides.scale != 1) {
     node_count = std::max<int>(kMinScaledNodeCount, std::lround(node_count * overrides.scale));

@@ -68,12 +68,11 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                                         ? controller->CountParticipantsByEdge()
                                                         : CallPlacer::ParticipantCounts{}));
       }));
-  const auto remove_moved_calls = [this](const NodeRecord&) {
+  const auto remove_moved_calls = [this] {
     std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
   };
   registrations_.push_back(
-      context_.membership.AddObserver({.on_node_added = remove_moved_calls,
-                                       .on_node_revoked =
+      context_.membership.AddObserver({.on_node_revoked =
                                            [this](const NodeIdentity& node) {
                                              for (auto& [call_id, controller] : controllers_)
                                                controller.HandleNodeRevoked(node);
@@ -83,7 +82,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                              for (auto& [call_id, controller] : controllers_)
                                                controller.HandleLeaseChange();
                                            },
-                                       .on_schedulability_changed = remove_moved_calls}));
+                                       .on_view_changed = remove_moved_calls}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 

@@ -7,9 +7,7 @@ namespace {
 constexpr size_t kCacheCapacity = 20'000;
 // Outlasts the election of an etcd leader. After it, the call starts with what this node knows.
 constexpr TimeDelta kReadyTimeout = 800ms;
-// Shorter than the timeout of a read, so that one lost request does not delay a failover.
-constexpr TimeDelta kFirstRetryInterval = 200ms;
-constexpr TimeDelta kRetryInterval = 1s;
+constexpr BackoffPolicy kRetryBackoff{.initial_delay = 100ms, .max_delay = 1s};
 // Longer than the views of the membership differ.
 constexpr TimeDelta kSecondReadDelay = 5s;
 
@@ -31,9 +29,11 @@ const CallSettings* SettingsCache::FindSettings(const CallId& call_id) const {
 
 SettingsLoader::SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallId call_id,
                                std::function<void(const CallSettings&)> on_loaded)
-    : store_(store),
+    : scheduler_(scheduler),
+      store_(store),
       call_id_(std::move(call_id)),
       on_loaded_(std::move(on_loaded)),
+      retry_backoff_(kRetryBackoff),
       ready_timer_(scheduler, [this] { MarkReady(); }),
       retry_timer_(scheduler, [this] { ReadSettings(); }),
       second_read_timer_(scheduler, [this] { ReadSettings(); }) {
@@ -57,9 +57,9 @@ void SettingsLoader::ScheduleSecondRead() {
 }
 
 void SettingsLoader::ReadSettings() {
-  retry_timer_.StartAfter(is_ready_ ? kRetryInterval : kFirstRetryInterval);
   store_.ReadSettings(call_id_, guard_.Bind([this](const Result<CallSettings>& settings) {
-    if (!settings) return;
+    if (!settings) return retry_timer_.StartAfter(retry_backoff_.TakeDelay(scheduler_));
+    retry_backoff_.Reset();
     retry_timer_.Stop();
     on_loaded_(*settings);
     MarkReady();

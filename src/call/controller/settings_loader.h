@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/io/backoff.h"
 #include "call/controller/settings_store.h"
 #include "call/protocol/call_messages.h"
 
@@ -39,12 +40,14 @@ class SettingsLoader {
  private:
   void ReadSettings();
 
+  Scheduler& scheduler_;
   SettingsStore& store_;
   const CallId call_id_;
   const std::function<void(const CallSettings&)> on_loaded_;
   bool is_ready_ = false;
   bool has_second_read_ = false;
   std::map<NodeId, std::function<void()>> waiting_tasks_;
+  Backoff retry_backoff_;
   Timer ready_timer_;
   Timer retry_timer_;
   Timer second_read_timer_;

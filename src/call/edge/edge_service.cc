@@ -37,10 +37,9 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             responder(call != calls_.end() ? call->second.DescribeSubscribers(request.participant_ids)
                                            : DescribeSubscribersRequest::Response());
           })),
-      membership_observer_(context.membership.AddObserver(
-          {[this](const NodeRecord&) { HandleMembershipChange(); },
-           [this](const NodeIdentity&) { HandleMembershipChange(); }, [this](bool) { CheckIsolation(); },
-           [this](const NodeRecord&) { HandleMembershipChange(); }})) {
+      membership_observer_(
+          context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },
+                                          .on_view_changed = [this] { HandleMembershipChange(); }})) {
   overload.SetSheddingObserver([this] { ShedVideo(); });
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }

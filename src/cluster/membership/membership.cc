@@ -36,6 +36,7 @@ bool Membership::IsResponsibleFor(std::string_view key) const {
 }
 
 void Membership::UpdateSchedulableNodes() {
+  has_view_changed_ = true;
   schedulable_nodes_.clear();
   if (!std::ranges::all_of(GetLiveNodes(), &NodeRecord::IsSchedulable))
     std::ranges::copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_), &NodeRecord::IsSchedulable);
@@ -58,13 +59,13 @@ Registration Membership::AddObserver(MembershipObserver observer) {
   });
 }
 
-template <typename Callback, typename Argument>
-void Membership::NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument) {
+template <typename Callback, typename... Arguments>
+void Membership::NotifyObservers(Callback MembershipObserver::* callback, const Arguments&... arguments) {
   // An observer that a callback adds has seen the change already.
   const uint64_t end_id = next_observer_id_;
   for (auto entry = observers_->begin(); entry != observers_->end() && entry->first < end_id;) {
     const uint64_t observer_id = entry->first;
-    if (const Callback function = entry->second.*callback) function(argument);
+    if (const Callback function = entry->second.*callback) function(arguments...);
     entry = observers_->upper_bound(observer_id);
   }
 }
@@ -77,6 +78,10 @@ void Membership::NotifyNodeAdded(const NodeRecord& node) {
 void Membership::NotifyNodeRevoked(const NodeIdentity& node) {
   UpdateSchedulableNodes();
   NotifyObservers(&MembershipObserver::on_node_revoked, node);
+}
+
+void Membership::NotifyViewChanged() {
+  if (std::exchange(has_view_changed_, false)) NotifyObservers(&MembershipObserver::on_view_changed);
 }
 
 void Membership::NotifyLeaseChanged(bool has_lease) {

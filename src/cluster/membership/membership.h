@@ -20,6 +20,9 @@ struct MembershipObserver {
   std::function<void(bool has_lease)> on_lease_changed;
   // The node's `drain_state` or `is_detached` has changed.
   std::function<void(const NodeRecord&)> on_schedulability_changed;
+  // Once after a set of the changes above, for work that grows with the cluster. A zone loss is one or two
+  // sets.
+  std::function<void()> on_view_changed;
 };
 
 // One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
@@ -82,16 +85,19 @@ class Membership {
   void NotifyNodeRevoked(const NodeIdentity& node);
   void NotifyLeaseChanged(bool has_lease);
   void NotifySchedulabilityChanged(const NodeRecord& node);
+  // Ends a set of changes.
+  void NotifyViewChanged();
 
  private:
   using ObserverMap = std::map<uint64_t, MembershipObserver>;
 
   void UpdateSchedulableNodes();
-  template <typename Callback, typename Argument>
-  void NotifyObservers(Callback MembershipObserver::* callback, const Argument& argument);
+  template <typename Callback, typename... Arguments>
+  void NotifyObservers(Callback MembershipObserver::* callback, const Arguments&... arguments);
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
   uint64_t next_observer_id_ = 0;
+  bool has_view_changed_ = false;
   // Empty if every node is schedulable, or none is.
   std::vector<NodeRecord> schedulable_nodes_;
 };

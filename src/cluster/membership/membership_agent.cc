@@ -46,6 +46,7 @@ void MembershipAgent::HandleRegistration(Incarnation incarnation) {
 }
 
 void MembershipAgent::HandleDirectoryUpdate() {
+  NotifyViewChanged();
   if (state_ == State::kRegistering) return;
   if (directory_.IsRevoked(config_.self.identity)) return HandleRevocation();
   if (state_ == State::kAwaitingView && directory_.IsLive(config_.self.identity)) StartLease();

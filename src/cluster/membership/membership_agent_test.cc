@@ -26,6 +26,22 @@ TEST(MembershipAgentTest, ReportsRestartAsRevocationAndAddition) {
   EXPECT_GT(cluster.GetIdentity(1), old_identity);
 }
 
+TEST(MembershipAgentTest, ReportsLossOfZoneAsOneChangeOfView) {
+  MembershipTestCluster cluster(12);
+  std::vector<size_t> view_sizes;
+  MembershipAgent& agent = *cluster.nodes[1].agent;
+  const Registration observer =
+      agent.AddObserver({.on_view_changed = [&] { view_sizes.push_back(agent.GetLiveNodes().size()); }});
+  MetadataTransaction revocations;
+  for (size_t index = 0; index < cluster.nodes.size(); index += 3) {
+    revocations.writes.push_back(CreateRevocation(cluster.GetIdentity(index)).writes.at(0));
+    cluster.CrashProcess(cluster.nodes[index]);
+  }
+  ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(revocations));
+  cluster.RunFor(2s);
+  EXPECT_EQ(view_sizes, std::vector<size_t>{8});
+}
+
 TEST(MembershipAgentTest, TreatsIncarnationAheadOfViewAsNeitherLiveNorRevoked) {
   MembershipTestCluster cluster(3);
   cluster.world.GetMetadataService().SetReachable(cluster.nodes[0].host, false);

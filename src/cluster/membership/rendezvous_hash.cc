@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/work_estimate.h"
 
 namespace ronde {
 namespace {
+
+constexpr std::chrono::nanoseconds kSelectionCostPerNode{9};
+constexpr std::chrono::nanoseconds kRankingCostPerNode{42};
 
 uint64_t ComputeWeight(const NodeRecord& node, uint64_t key_hash) {
   std::array<uint8_t, 12> input{};
@@ -18,6 +22,7 @@ uint64_t ComputeWeight(const NodeRecord& node, uint64_t key_hash) {
 
 const NodeRecord* SelectNodeByHash(std::span<const NodeRecord> nodes, std::string_view key) {
   const uint64_t key_hash = ComputeHash(AsBytes(key));
+  AddEstimatedWork(kSelectionCostPerNode * nodes.size());
   const NodeRecord* selected = nullptr;
   uint64_t highest_weight = 0;
   for (const NodeRecord& node : nodes) {
@@ -32,6 +37,7 @@ const NodeRecord* SelectNodeByHash(std::span<const NodeRecord> nodes, std::strin
 
 std::vector<const NodeRecord*> RankNodesByHash(std::span<const NodeRecord> nodes, std::string_view key) {
   const uint64_t key_hash = ComputeHash(AsBytes(key));
+  AddEstimatedWork(kRankingCostPerNode * nodes.size());
   std::vector<std::pair<uint64_t, const NodeRecord*>> weighted_nodes;
   weighted_nodes.reserve(nodes.size());
   for (const NodeRecord& node : nodes) weighted_nodes.emplace_back(ComputeWeight(node, key_hash), &node);

@@ -39,8 +39,8 @@ RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomReco
           [this](const MessageSender& sender, RoomEnded message) {
             if (!context_.membership.IsRevoked(sender)) replicas_.erase(message.participant_id);
           })),
-      membership_observer_(context.membership.AddObserver(
-          {.on_node_revoked = [this](const NodeIdentity&) { ClaimOrphanedRooms(); }})) {
+      membership_observer_(
+          context.membership.AddObserver({.on_view_changed = [this] { ClaimOrphanedRooms(); }})) {
   expiry_timer_.StartPeriodic(kRecordLifetime / 4);
 }
 

@@ -12,6 +12,7 @@ constexpr int kMaxAttemptCount = 4;
 constexpr TimeDelta kReleaseRetryInterval = 500ms;
 // A key beyond this limit stays until the rendition is requested again or this node is revoked.
 constexpr size_t kMaxFailedReleases = 256;
+constexpr size_t kMaxUncertainCount = 1024;
 
 }  // namespace
 
@@ -64,6 +65,7 @@ void OwnershipRegistry::WriteOwner(const AcquisitionPointer& acquisition, Revisi
 
 void OwnershipRegistry::HandleWriteResponse(const AcquisitionPointer& acquisition, Revision expected_revision,
                                             const Result<MetadataResponse>& response) {
+  if (!response) MarkUncertain(acquisition->id);
   if (!acquisition->callback) return ReleaseOwnership(acquisition->id);
   const auto finish = [&](const Result<Ownership>& outcome) {
     std::exchange(acquisition->callback, nullptr)(outcome);
@@ -93,6 +95,14 @@ void OwnershipRegistry::HandleWriteResponse(const AcquisitionPointer& acquisitio
   WriteOwner(acquisition, revision, owner);
 }
 
+void OwnershipRegistry::MarkUncertain(const RenditionId& id) {
+  if (uncertain_ids_.size() < kMaxUncertainCount) uncertain_ids_.insert(id);
+}
+
+void OwnershipRegistry::ReleaseUncertainOwnership(const RenditionId& id) {
+  if (uncertain_ids_.contains(id) || uncertain_ids_.size() == kMaxUncertainCount) ReleaseOwnership(id);
+}
+
 void OwnershipRegistry::ReleaseOwnership(const RenditionId& id) {
   metadata_store_.ExecuteTransaction({.reads = {{.key = id.GetOwnershipKey()}}},
                                      guard_.Bind([this, id](const Result<MetadataResponse>& response) {
@@ -115,7 +125,11 @@ void OwnershipRegistry::DeleteOwnKey(const RenditionId& id, const MetadataEntry&
 }
 
 void OwnershipRegistry::ScheduleReleaseRetry(const RenditionId& id) {
-  if (failed_releases_.size() < kMaxFailedReleases) failed_releases_.insert(id);
+  if (failed_releases_.size() < kMaxFailedReleases) {
+    failed_releases_.insert(id);
+  } else {
+    MarkUncertain(id);
+  }
   if (!retry_timer_.IsRunning()) retry_timer_.StartAfter(kReleaseRetryInterval);
 }
 

@@ -27,6 +27,8 @@ class OwnershipRegistry {
   void ProbeStore(const RenditionId& id, std::function<void(Status)> callback);
   // Deletes the key in the background if it names this node and is not in use. Retries after errors.
   void ReleaseOwnership(const RenditionId& id);
+  // The same, but only if an unanswered write or a dropped release may have left the key naming this node.
+  void ReleaseUncertainOwnership(const RenditionId& id);
 
  private:
   struct Acquisition {
@@ -42,12 +44,16 @@ class OwnershipRegistry {
   void HandleWriteResponse(const AcquisitionPointer& acquisition, Revision expected_revision,
                            const Result<MetadataResponse>& response);
   void DeleteOwnKey(const RenditionId& id, const MetadataEntry& entry);
+  void MarkUncertain(const RenditionId& id);
   void ScheduleReleaseRetry(const RenditionId& id);
 
   MetadataStore& metadata_store_;
   const NodeIdentity self_;
   const std::function<bool(const RenditionId&)> is_in_use_;
   std::set<RenditionId> failed_releases_;
+  // An unanswered write can be applied at any later time, so these stay. Once it is full, every key is
+  // uncertain.
+  std::set<RenditionId> uncertain_ids_;
   Timer retry_timer_;
   CallbackGuard guard_;
 };

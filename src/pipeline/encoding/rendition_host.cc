@@ -184,7 +184,7 @@ std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id)
       membership.IsUnschedulable(membership.GetSelf().identity.id)) {
     environment_.counters.Increment("encoding_starts_without_slot");
     // A write that timed out may have made this node the owner, which would keep other nodes from starting.
-    ownership_registry_.ReleaseOwnership(id);
+    ownership_registry_.ReleaseUncertainOwnership(id);
     return StartOutcome::kNoSlot;
   }
   renditions_.emplace(id, std::make_unique<Rendition>());

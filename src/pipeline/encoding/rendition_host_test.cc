@@ -150,6 +150,11 @@ TEST(RenditionHostTest, ReleasesOwnershipWhenStoppedWhileStarting) {
 
 TEST(RenditionHostTest, ReleasesLeftoverKeyWhenItHasNoSlot) {
   EncodingCluster cluster(2, 1);
+  cluster.world.GetMetadataService().SetAvailable(false);
+  SendRequest(cluster, 1, kStartRequest);
+  cluster.world.RunFor(1500ms);
+  cluster.world.GetMetadataService().SetAvailable(true);
+  cluster.world.RunFor(2s);
   cluster.StartRendition(1, CreateRequest("other"));
   const MetadataWrite late_write{RenditionId{kTestCallId, kMainComposite}.GetOwnershipKey(),
                                  EncodeOwner(cluster.nodes.GetNode(1).record.identity)};
@@ -158,6 +163,15 @@ TEST(RenditionHostTest, ReleasesLeftoverKeyWhenItHasNoSlot) {
   EXPECT_EQ(cluster.CallNode(1, kStartRequest)->outcome, StartOutcome::kNoSlot);
   cluster.world.RunFor(10ms);
   EXPECT_EQ(cluster.CallNode(0, kStartRequest)->outcome, StartOutcome::kStarted);
+}
+
+TEST(RenditionHostTest, RefusalCostsNoTransactionWithoutUnansweredWrite) {
+  EncodingCluster cluster(2, 1);
+  cluster.StartRendition(1, CreateRequest("other"));
+  const uint64_t expected_count = cluster.world.GetMetadataService().GetTransactionCount();
+  EXPECT_EQ(cluster.CallNode(1, kStartRequest)->outcome, StartOutcome::kNoSlot);
+  cluster.world.RunFor(10ms);
+  EXPECT_EQ(cluster.world.GetMetadataService().GetTransactionCount(), expected_count);
 }
 
 TEST(RenditionHostTest, IgnoresContentOfOutdatedRequest) {

@@ -28,7 +28,7 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
     : environment_(environment),
       call_id_(call_id),
       key_(key),
-      encoder_(environment.backend.create_encoder(key)),
+      encoder_(environment.backend.create_encoder(call_id, key)),
       keyframe_limiter_(SelectKeyframeRate(key)) {}
 
 void RenditionOutput::StartWriting(Epoch epoch) {

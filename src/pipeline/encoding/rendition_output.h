@@ -30,7 +30,7 @@ class RenditionOutput {
   // A change finishes the previous recording.
   void SetRecording(const std::optional<std::string>& recording_id);
 
-  bool IsReady() const { return IsWriting() && !is_encoding_ && HasMedia(); }
+  bool IsReady() const { return IsWriting() && !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
@@ -47,9 +47,6 @@ class RenditionOutput {
   bool CheckLease();
 
  private:
-  bool HasMedia() const {
-    return !environment_.backend.has_media || environment_.backend.has_media(call_id_);
-  }
   void WriteFrame(const FramePointer& frame);
 
   const RenditionEnvironment& environment_;

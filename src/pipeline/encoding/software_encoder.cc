@@ -54,7 +54,7 @@ EncoderBackend CreateSoftwareBackend(const CodecEnvironment& environment) {
   WorkerPool& worker_pool = environment.worker_pool;
   // Loads the fonts now, and not during the first picture of a failover.
   worker_pool.SubmitWork({.work = [] { RenderLabel("A", 24, 24, kBlack); }});
-  return {CreateDecodingReaderFactory(environment), [&worker_pool](const RenditionKey& key) {
+  return {CreateDecodingReaderFactory(environment), [&worker_pool](const CallId&, const RenditionKey& key) {
             return std::make_unique<SoftwareEncoder>(worker_pool, key);
           }};
 }

@@ -55,7 +55,7 @@ EncoderBackend CreateSyntheticBackend(Scheduler& scheduler, StreamRouter& router
   return {[&scheduler, &router](SourceId, SourceReader::FrameCallback on_frame) {
             return std::make_unique<SyntheticReader>(scheduler, router, std::move(on_frame));
           },
-          [&scheduler, &cpu_burner, burn_ns_per_pixel](const RenditionKey& key) {
+          [&scheduler, &cpu_burner, burn_ns_per_pixel](const CallId&, const RenditionKey& key) {
             return std::make_unique<SyntheticEncoder>(cpu_burner, key, burn_ns_per_pixel,
                                                       scheduler.GenerateRandom());
           }};

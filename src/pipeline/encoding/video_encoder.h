@@ -30,14 +30,13 @@ class VideoEncoder {
   virtual void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) = 0;
 };
 
-using VideoEncoderFactory = std::function<std::unique_ptr<VideoEncoder>(const RenditionKey& key)>;
+using VideoEncoderFactory =
+    std::function<std::unique_ptr<VideoEncoder>(const CallId& call_id, const RenditionKey& key)>;
 
 // The two ends of a node's renditions: both synthetic, or both with real pixels.
 struct EncoderBackend {
   SourceReaderFactory create_reader;
   VideoEncoderFactory create_encoder;
-  // See `NodeEnvironment::has_media`.
-  std::function<bool(const CallId&)> has_media;
 };
 
 }  // namespace ronde

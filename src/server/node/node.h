@@ -39,7 +39,7 @@ struct NodeEnvironment {
   std::map<std::string, HttpResponse> static_files;
   const RoomNetwork* room_network = nullptr;  // Null disables SIP.
   // For a load test with a media sample. The renditions of other calls hold a slot, and encode nothing until
-  // it returns true.
+  // it returns true. Null in production.
   std::function<bool(const CallId&)> has_media;
   std::function<ProcessUsage()> measure_process;           // Null in a simulation.
   WebhookTransport* webhook_transport = nullptr;           // Null disables webhooks.
@@ -78,7 +78,7 @@ class Node : public HttpService {
   std::vector<std::string> ListRoutes() const;
 
   // Null while the node is not registered.
-  const NodeIncarnation* FindIncarnation() const { return incarnation_.get(); }
+  NodeIncarnation* FindIncarnation() const { return incarnation_.get(); }
 
  private:
   void StartRegistration();

@@ -5,6 +5,7 @@
 #include "gateway/api/recording_routes.h"
 #include "pipeline/encoding/software_encoder.h"
 #include "pipeline/encoding/synthetic_encoder.h"
+#include "pipeline/encoding/thinned_encoder.h"
 #include "server/node/maintenance_routes.h"
 #include "server/node/node_metrics.h"
 #include "server/node/placement_route.h"
@@ -29,7 +30,9 @@ EncoderBackend CreateEncoderBackend(const NodeConfig& config, const NodeEnvironm
   }
   EncoderBackend backend =
       CreateSyntheticBackend(environment.scheduler, router, environment.cpu_burner, config.burn_ns_per_pixel);
-  backend.has_media = environment.has_media;
+  if (environment.has_media)
+    backend.create_encoder =
+        ThinEncoders(environment.scheduler, std::move(backend.create_encoder), environment.has_media);
   return backend;
 }
 
@@ -113,8 +116,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddMaintenanceRoutes(http_router_, edge_.GetContext(), membership.GetMetadataStore());
   AddPlaybackRoutes(http_router_, {cluster_clock, recording_service_, environment.worker_pool, keys.token_key,
                                    config.public_url});
-  http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest&, const HttpResponder& responder) {
-    responder(MakeJsonResponse(DescribeNode()));
+  http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest& request, const HttpResponder& responder) {
+    responder(MakeJsonResponse(DescribeNode(!request.query_parameters.contains("omit_live_nodes"))));
   });
   http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(CollectMetrics(GetNodeStatus(), membership_, edge_, overload_, environment_));
@@ -169,9 +172,10 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
   return status;
 }
 
-boost::json::value NodeIncarnation::DescribeNode() const {
+boost::json::value NodeIncarnation::DescribeNode(bool lists_live_nodes) const {
   boost::json::array live_nodes;
   for (const NodeRecord& node : membership_.GetLiveNodes()) {
+    if (!lists_live_nodes) break;
     live_nodes.push_back(
         {{"node_id", ToInteger(node.identity.id)}, {"incarnation", ToInteger(node.identity.incarnation)}});
   }
@@ -206,6 +210,7 @@ boost::json::value NodeIncarnation::DescribeNode() const {
           {"encoder_cpu_us", GetEncoderCpuTime(environment_).count()},
           {"backbone_bytes_sent", environment_.counters.GetCounter("peer_bytes_sent")},
           {"process", DescribeProcess(environment_)},
+          {"live_node_count", membership_.GetLiveNodes().size()},
           {"live_nodes", std::move(live_nodes)},
           {"renditions", std::move(renditions)},
           {"controlled_calls", boost::json::array(controlled_calls.begin(), controlled_calls.end())},

@@ -29,6 +29,7 @@ class NodeIncarnation {
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
+  RecordingService& GetRecordingService() { return recording_service_; }
   EdgeService& GetEdge() { return edge_; }
   const EdgeService& GetEdge() const { return edge_; }
   const OverloadControl& GetOverloadControl() const { return overload_; }
@@ -37,7 +38,7 @@ class NodeIncarnation {
   const ControllerService& GetControllerService() const { return controller_service_; }
 
  private:
-  boost::json::value DescribeNode() const;
+  boost::json::value DescribeNode(bool lists_live_nodes) const;
   std::vector<CallId> ListServedCalls() const;
   bool ApplyNotice(const CallSettingsNotice& notice);
   NodeStatus GetNodeStatus() const;

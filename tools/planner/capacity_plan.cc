@@ -1,0 +1,71 @@
+#include "tools/planner/capacity_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace ronde::tools {
+namespace {
+
+// Of the output: streams that cross between nodes, and feedback. From the simulated peak.
+constexpr double kRelayFactor = 1.2;
+// Of the output, with the input that goes with it. Measured on separate machines.
+constexpr double kForwardingCoresPerBit = 2.2e-9;
+// Of a composite with real pixels, with its decoding and scaling.
+constexpr double kSoftwareNanosecondsPerPixel = 16.3;
+// Of each resource after the loss. The rest covers the spread between nodes, and keyframes.
+constexpr double kMaxUtilization = 0.75;
+// A segment needs three nodes, also with a zone or any two nodes down.
+constexpr int kMinSurvivorCount = 3;
+constexpr int kMinNodeCount = 5;
+
+int CountSurvivors(int node_count, int zone_count) {
+  return node_count - (node_count + zone_count - 1) / zone_count;
+}
+
+}  // namespace
+
+Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const PeakDemand& demand,
+                                        TimeDelta recording_duration) {
+  if (cluster.zone_count < 3) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("cluster.zones={}: the control hosts survive the loss of a zone only with 3 or more",
+                    cluster.zone_count)};
+  }
+  if (cluster.encoder_slots == 0 && demand.slot_count > 0) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("cluster.encoder_slots=0, but the calls need slot_count={}", demand.slot_count)};
+  }
+  const double nanoseconds_per_pixel = cluster.encoder == WorkloadEncoder::kSoftware
+                                           ? kSoftwareNanosecondsPerPixel
+                                           : cluster.burn_ns_per_pixel;
+  const double sent_rate = kRelayFactor * demand.sent_bits_per_second;
+  const double core_count =
+      (demand.encoded_pixels_per_second * nanoseconds_per_pixel * 1e-9 + sent_rate * kForwardingCoresPerBit) /
+      kMaxUtilization;
+  const double link_rate = sent_rate / kMaxUtilization;
+
+  // The survivors that each resource needs.
+  std::vector<std::pair<double, std::string_view>> requirements = {
+      {kMinSurvivorCount, "recording copies"},
+      {demand.slot_count / std::max(cluster.encoder_slots, 1), "encoder slots"}};
+  if (cluster.node_core_count) requirements.emplace_back(core_count / *cluster.node_core_count, "cores");
+  if (cluster.node_link_rate)
+    requirements.emplace_back(link_rate / cluster.node_link_rate->GetBitsPerSecond(), "link");
+  if (!cluster.node_core_count)
+    requirements.emplace_back(CountSurvivors(cluster.node_count, cluster.zone_count), "cluster.nodes");
+  const auto [required_count, resource] = std::ranges::max(requirements);
+
+  CapacityPlan plan{.node_count = kMinNodeCount, .limiting_resource = resource};
+  while (CountSurvivors(plan.node_count, cluster.zone_count) < required_count) ++plan.node_count;
+  plan.surviving_node_count = CountSurvivors(plan.node_count, cluster.zone_count);
+  plan.core_count = std::max(1, static_cast<int>(std::ceil(core_count / plan.surviving_node_count)));
+  plan.link_bits_per_second = link_rate / plan.surviving_node_count;
+  plan.disk_bytes = demand.recorded_bits_per_second / 8 * ToSeconds(recording_duration) / kMaxUtilization /
+                    plan.surviving_node_count;
+  return plan;
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "tools/planner/peak_demand.h"
+
+namespace ronde::tools {
+
+// A cluster that still carries the whole demand without its largest zone. See docs/operate/sizing.md.
+struct CapacityPlan {
+  int node_count = 0;
+  int surviving_node_count = 0;
+  std::string_view limiting_resource;
+  // Per node.
+  int core_count = 0;
+  double link_bits_per_second = 0;
+  double disk_bytes = 0;
+};
+
+// The cluster's slots, and its `node_cores` and `node_link_mbps` if it has them, determine the node count.
+// The disks hold `recording_duration` of the peak's recordings.
+Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const PeakDemand& demand,
+                                        TimeDelta recording_duration);
+
+}  // namespace ronde::tools

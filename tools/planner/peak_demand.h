@@ -1,0 +1,19 @@
+#pragma once
+
+#include "tools/workload/run_plan.h"
+
+namespace ronde::tools {
+
+// What a workload asks of the whole cluster. Events are ignored.
+struct PeakDemand {
+  double participant_count = 0;
+  double slot_count = 0;
+  double encoded_pixels_per_second = 0;
+  double sent_bits_per_second = 0;      // To clients and to recording replicas.
+  double recorded_bits_per_second = 0;  // Of all copies.
+};
+
+// Returns each figure's maximum over the seconds of the run.
+PeakDemand ComputePeakDemand(const RunPlan& plan);
+
+}  // namespace ronde::tools

@@ -1,0 +1,73 @@
+#include "tools/simulator/stored_recordings.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "base/io/task.h"
+#include "server/node/node_incarnation.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr TimeDelta kPollInterval = 20ms;
+constexpr TimeDelta kTimeout = 3600s;
+constexpr TimeDelta kFrameInterval = 33ms;
+
+Task<Status> StoreRecording(Scheduler& scheduler, RecordingService& service, CallId call_id) {
+  Channel<Result<RecordingSummary>> responses;
+  service.StartRecording(call_id, responses.CreateCallback());
+  const Result<RecordingSummary> started = co_await responses.Receive();
+  if (!started) co_return started.GetError();
+  std::unique_ptr<RecordingSink> sink = service.CreateWriter(started->id, Epoch{1}, [] {});
+  for (uint32_t sequence = 0; sequence < 2; ++sequence) {
+    const CaptureTime time(scheduler.GetWallTime().time_since_epoch() + sequence * kFrameInterval);
+    sink->WriteFrame(std::make_shared<Frame>(Frame{.codec = Codec::kH264,
+                                                   .epoch = Epoch{1},
+                                                   .position = {0, time},
+                                                   .sequence = sequence,
+                                                   .is_keyframe = sequence == 0,
+                                                   .payload = Bytes(16)}));
+  }
+  sink.reset();
+  while (service.GetWriterCount() > 0) co_await SleepFor(scheduler, kPollInterval);
+  service.StopRecording(started->id, responses.CreateCallback());
+  const Result<RecordingSummary> stopped = co_await responses.Receive();
+  co_return stopped ? Status(kOk) : stopped.GetError();
+}
+
+Task<Status> StoreNodeRecordings(Scheduler& scheduler, RecordingService& service, WorkloadCluster config,
+                                 int node_index) {
+  for (int index = node_index; index < config.stored_recording_count; index += config.node_count) {
+    const CallId call_id = fmt::format("{}{}", kStoredCallPrefix, index);
+    const Status status = co_await StoreRecording(scheduler, service, call_id);
+    if (!status) co_return status;
+  }
+  co_return kOk;
+}
+
+}  // namespace
+
+Status StoreRecordings(simulation::SimulatedWorld& world, SimulatedCluster& cluster,
+                       const WorkloadCluster& config) {
+  if (config.stored_recording_count == 0) return kOk;
+  std::deque<TaskSet> tasks;
+  std::vector<std::optional<Status>> results(config.node_count);
+  for (int index = 0; index < config.node_count; ++index) {
+    Scheduler& host = cluster.GetNodeHost(index);
+    tasks.emplace_back(host).AddTask(
+        StoreNodeRecordings(host, cluster.FindIncarnation(index)->GetRecordingService(), config, index),
+        [&result = results[index]](const Status& status) { result = status; });
+  }
+  const Timestamp deadline = world.GetNow() + kTimeout;
+  for (const std::optional<Status>& result : results) {
+    while (!result && world.GetNow() < deadline) world.RunFor(kPollInterval);
+    if (result && *result) continue;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("stored_recordings={} failed: {}", config.stored_recording_count,
+                             result ? result->GetError().message : "timeout")};
+  }
+  return kOk;
+}
+
+}  // namespace ronde::tools
