@@ -19,7 +19,7 @@ class OverloadControlTest : public testing::Test {
     const auto bytes = static_cast<uint64_t>(demand * bytes_per_client_);
     const auto link_bytes = static_cast<uint64_t>(link_rate_.GetBytesIn(OverloadControl::kSampleInterval));
     ResourceUsage usage{.packet_path_load = std::min(demand * client_cost_, 1.0),
-                        .queue_delay = demand * client_cost_ > 1 ? 150ms : 1ms,
+                        .queue_delay = demand * client_cost_ > 1 ? 400ms : 1ms,
                         .encoder_load = encoder_load_,
                         .link = {.sent_bytes = bytes}};
     if (bytes >= link_bytes) usage.link = {bytes, OverloadControl::kSampleInterval, bytes};
