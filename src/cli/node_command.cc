@@ -18,6 +18,7 @@
 #include "platform/fault_injector.h"
 #include "platform/http_server.h"
 #include "platform/json_log_formatter.h"
+#include "platform/network_thread.h"
 #include "platform/process_meter.h"
 #include "platform/resource_meter.h"
 #include "platform/signals.h"
@@ -117,6 +118,7 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
   EventLoop loop;
   Counters counters;
   const AsyncLog async_log(loop, counters);
+  loop.GetNetworkThread().LowerPriority();
   const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
   const auto fault_injector = StartFaultInjector(loop, *config);
   if (!fault_injector) return fault_injector.GetError();

@@ -1,7 +1,10 @@
 #include "platform/network_thread.h"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/beast/core/error.hpp>
 
 #include "platform/native_address.h"
@@ -11,6 +14,12 @@ namespace ronde {
 NetworkThread::NetworkThread()
     : context_(1), work_guard_(context_.get_executor()), thread_([this] { context_.run(); }) {
   pthread_setname_np(thread_.native_handle(), "ronde-network");
+}
+
+void NetworkThread::LowerPriority() {
+  // A third of the weight of the main thread, like the encoders.
+  constexpr int kNiceness = 5;
+  boost::asio::post(context_, [] { setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kNiceness); });
 }
 
 void NetworkThread::Stop() {

@@ -18,6 +18,8 @@ class NetworkThread {
   boost::asio::io_context& GetContext() { return context_; }
   // Ends the thread. Pending handlers do not run, and are destroyed with this object.
   void Stop();
+  // Makes the thread yield a shared core to the packet path and the heartbeats.
+  void LowerPriority();
 
  private:
   boost::asio::io_context context_;

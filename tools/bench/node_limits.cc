@@ -19,8 +19,9 @@ constexpr int kRtpPortsPerNode = 256;
 constexpr int kFirstRtpPort = 2048;
 constexpr int kMaxLimitedNodeCount = 64;
 constexpr TimeDelta kLinkQueueDuration = 50ms;
-// Stopping and continuing each thread of a node would take much of a shorter slice.
-constexpr TimeDelta kRunSlice = 2ms;
+// Stopping and continuing each thread of a node would take much of a shorter slice, and the kernel would
+// give all the rest to one of them.
+constexpr TimeDelta kRunSlice = 5ms;
 
 Status RunBatch(const std::string& program, std::string_view commands) {
   const TemporaryDirectory directory;

@@ -23,7 +23,7 @@ std::string FormatRtpPortSettings(int node_index);
 // In a private network, gives each node a link of `rate` with a queue of 50 ms. It needs tc(8).
 Status LimitNodeLinks(const ClusterLayout& layout, DataRate rate);
 
-// While it exists, the process runs for 1/`factor` of the time, in slices of about 2 ms.
+// While it exists, the process runs for 1/`factor` of the time, in slices of about 5 ms.
 class ProcessThrottle {
  public:
   ProcessThrottle(pid_t process_id, double factor);

@@ -13,6 +13,9 @@ constexpr TimeDelta kLastAssignmentLifetime = 30s;
 constexpr size_t kMaxLastAssignmentCount = 10'000;
 // Only a few nodes are compared, so that the placers of a large cluster do not all choose one idle node.
 constexpr size_t kNewNodeCandidateCount = 4;
+// A split call costs more, and its node's load includes the room that it has reserved. So it leaves a full node
+// only if another is this far below the limit.
+constexpr double kSplitMargin = 0.1;
 
 }  // namespace
 
@@ -36,18 +39,19 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
   std::vector<EdgeCandidate> candidates;
   size_t new_node_count = 0;
   double total_load = 0;
-  const auto is_full = [&, limit = GetNodeAdmissionLimit(
-                               call_counts.empty() ? ClientPriority::kNewCall : ClientPriority::kJoin,
-                               nodes)](const NodeRecord& node) {
-    return context_.membership.GetLoad(node.identity.id).GetShare() >= limit;
+  const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
+  const auto get_share = [&](const NodeRecord& node) { return context_.membership.GetLoad(node.identity.id).GetShare(); };
+  const double min_share = get_share(*std::ranges::min_element(nodes, {}, get_share));
+  const auto is_avoided = [&](const NodeRecord& node) {
+    const double margin = call_counts.contains(node.identity.id) ? kSplitMargin : 0;
+    return get_share(node) >= limit + margin / 2 && min_share < limit - margin;
   };
-  const bool are_all_full = std::ranges::all_of(nodes, is_full);
   // The first node in this order is the call's controller, and the second is its successor.
   for (const NodeRecord* node : RankNodesByHash(nodes, request.call_id)) {
     const NodeId node_id = node->identity.id;
     const int load = EstimateLoad(node_id);
     total_load += load;
-    if (!are_all_full && is_full(*node)) continue;
+    if (is_avoided(*node)) continue;
     if (const auto count = call_counts.find(node_id); count != call_counts.end()) {
       candidates.push_back({node_id, load, count->second});
     } else if (new_node_count++ < kNewNodeCandidateCount) {
