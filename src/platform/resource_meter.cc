@@ -14,7 +14,8 @@ constexpr double kIterationCostInMessages = 25;
 // Other processes take part of the cores. The floor keeps a stall from refusing a burst of joins.
 constexpr double kMinCoreShare = 0.3;
 constexpr double kCoreShareGain = 0.4;
-constexpr double kMinMeasuredBusyCores = 0.05;
+// On threads that sleep more, the latency of their wake-ups would pass for contention.
+constexpr double kMinMeasuredBusyShare = 0.45;
 // The packet path yields time to the encoders by batching more.
 constexpr double kMinEncoderCoreShare = 0.1;
 
@@ -87,10 +88,10 @@ ResourceUsage ResourceMeter::MeasureUsage() {
       ToSeconds(process_cpu_time - std::exchange(process_cpu_time_, process_cpu_time)) / seconds;
   const double encoder_cores =
       ToSeconds(encoder_cpu_time - std::exchange(encoder_cpu_time_, encoder_cpu_time)) / seconds;
-  if (busy_cores >= kMinMeasuredBusyCores) {
-    const double core_share = std::clamp((process_cores - encoder_cores) / busy_cores, kMinCoreShare, 1.0);
-    core_share_ += kCoreShareGain * (core_share - core_share_);
-  }
+  const bool is_contended = busy_cores >= kMinMeasuredBusyShare * usage.packet_path_core_count;
+  const double core_share =
+      is_contended ? std::clamp((process_cores - encoder_cores) / busy_cores, kMinCoreShare, 1.0) : 1;
+  core_share_ += kCoreShareGain * (core_share - core_share_);
   usage.packet_path_core_count *= core_share_;
   usage.encoder_load = encoder_cores / std::max(core_count - (process_cores - encoder_cores),
                                                 kMinEncoderCoreShare * core_count);

@@ -7,8 +7,8 @@ namespace ronde {
 namespace {
 
 constexpr size_t kSampleCount = 11;
-// The usage of a node with fewer clients says little about their cost.
-constexpr double kMinMeasuredWeight = 20;
+// The usage of a node with fewer clients is mostly their handshakes and its fixed work.
+constexpr double kMinMeasuredWeight = 60;
 // Per sample. Refused clients retry all the time, so without an average each dip would admit some.
 constexpr double kAverageGain = 0.04;
 
@@ -29,7 +29,9 @@ void DemandForecast::AddSample(double usage, double client_weight) {
 }
 
 double DemandForecast::GetCost(double min_cost) const {
-  return std::max(usage_ / std::max(settled_weight_, kMinMeasuredWeight), min_cost);
+  // The clients that have not settled cause part of the usage already.
+  const double weight = samples_.empty() ? 0 : std::max(settled_weight_, samples_.back().client_weight);
+  return std::max(usage_ / std::max(weight, kMinMeasuredWeight), min_cost);
 }
 
 double DemandForecast::PredictUsage(double client_weight, double min_cost) const {

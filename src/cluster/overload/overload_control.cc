@@ -28,6 +28,8 @@ constexpr TimeDelta kQueueDrainTime = 400ms;
 // Assumed per weight until it is measured. A higher cost admits a burst on an idle node in smaller steps.
 constexpr double kMinCoreCost = 1.0 / 620;
 constexpr double kMinBitRateCost = 1.2e6;
+// A lower load is mostly handshakes and small batches, so it overstates what further clients cost.
+constexpr double kMinExtrapolatedLoad = 0.35;
 // Beyond this, the main thread limits the packet path.
 constexpr double kMaxAssumedCoreCount = 6;
 
@@ -90,8 +92,10 @@ double OverloadControl::NewCall::GetGrowthWeight(Timestamp now) const {
 
 OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const {
   if (!config_.measure_usage) return {};
-  return {packet_path_.PredictUsage(client_weight,
-                                    kMinCoreCost / std::min(packet_path_core_count_, kMaxAssumedCoreCount)),
+  const double min_cost = kMinCoreCost / std::min(packet_path_core_count_, kMaxAssumedCoreCount);
+  const double usage = packet_path_.GetUsage();
+  const double max_load = usage < kMinExtrapolatedLoad ? usage + min_cost * client_weight : HUGE_VAL;
+  return {std::min(packet_path_.PredictUsage(client_weight, min_cost), max_load),
           GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage()};
 }
 
