@@ -19,7 +19,8 @@ NetworkThread::NetworkThread()
 void NetworkThread::LowerPriority() {
   // A third of the weight of the main thread, like the encoders.
   constexpr int kNiceness = 5;
-  boost::asio::post(context_, [] { setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kNiceness); });
+  boost::asio::post(context_,
+                    [] { setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kNiceness); });
 }
 
 void NetworkThread::Stop() {

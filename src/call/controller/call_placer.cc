@@ -13,8 +13,8 @@ constexpr TimeDelta kLastAssignmentLifetime = 30s;
 constexpr size_t kMaxLastAssignmentCount = 10'000;
 // Only a few nodes are compared, so that the placers of a large cluster do not all choose one idle node.
 constexpr size_t kNewNodeCandidateCount = 4;
-// A split call costs more, and its node's load includes the room that it has reserved. So it leaves a full node
-// only if another is this far below the limit.
+// A split call costs more, and its node's load includes the room that it has reserved. So it leaves a full
+// node only if another is this far below the limit.
 constexpr double kSplitMargin = 0.1;
 
 }  // namespace
@@ -40,7 +40,9 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
   size_t new_node_count = 0;
   double total_load = 0;
   const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
-  const auto get_share = [&](const NodeRecord& node) { return context_.membership.GetLoad(node.identity.id).GetShare(); };
+  const auto get_share = [&](const NodeRecord& node) {
+    return context_.membership.GetLoad(node.identity.id).GetShare();
+  };
   const double min_share = get_share(*std::ranges::min_element(nodes, {}, get_share));
   const auto is_avoided = [&](const NodeRecord& node) {
     const double margin = call_counts.contains(node.identity.id) ? kSplitMargin : 0;

@@ -30,11 +30,12 @@ CallMover::CallMover(const EdgeContext& context, const OverloadControl& overload
       calls_(calls),
       connections_(connections),
       timer_(context.scheduler, [this] { MoveCalls(); }),
-      membership_observer_(context.membership.AddObserver({.on_node_added = [this, start_time = context.scheduler.GetNow()](const NodeRecord& node) {
-        const Timestamp now = context_.scheduler.GetNow();
-        // The nodes of a new cluster start together.
-        if (now - start_time >= kMinConnectionAge) return_times_[node.identity.id] = now;
-      }})) {
+      membership_observer_(context.membership.AddObserver(
+          {.on_node_added = [this, start_time = context.scheduler.GetNow()](const NodeRecord& node) {
+            const Timestamp now = context_.scheduler.GetNow();
+            // The nodes of a new cluster start together.
+            if (now - start_time >= kMinConnectionAge) return_times_[node.identity.id] = now;
+          }})) {
   if (context.placement == PlacementStrategy::kTogether) timer_.StartPeriodic(kMoveInterval);
 }
 

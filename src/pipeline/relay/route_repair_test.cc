@@ -39,6 +39,19 @@ TEST(RouteRepairTest, RequestsOneKeyframeIfLastFrameOfSilentStreamWasLost) {
   }
 }
 
+TEST(RouteRepairTest, RepeatsNoRequestThatTheLaneStillHolds) {
+  RelayCluster cluster(2);
+  BuildChain(cluster);
+  cluster.nodes.GetNode(0).host.Pause();
+  const uint64_t message_count = cluster.GetCounter(1, "messenger_control_messages_sent");
+  cluster.world.RunFor(5s);
+  EXPECT_LE(cluster.GetCounter(1, "messenger_control_messages_sent") - message_count, 3);
+  const Timestamp resume_time = cluster.world.GetNow();
+  cluster.nodes.GetNode(0).host.Resume();
+  cluster.world.RunFor(1s);
+  EXPECT_LT(cluster.subscribers[0].FindKeyframeTime(resume_time), resume_time + 500ms);
+}
+
 TEST(RouteRepairTest, ReplacesRevokedParentAtOnce) {
   RelayCluster cluster(4, {.max_child_count = 1});
   BuildChain(cluster);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/failover_budget.h"
 #include "media/stamp/synthetic_video_stream.h"
 #include "platform/tcp_test_client.h"
 #include "platform/udp_socket.h"
@@ -62,6 +63,25 @@ class RemappedSocket : public DatagramSocket {
   std::function<void()> send_message_;
   Timer flush_timer_{loop_, [this] { FlushMessage(); }};
 };
+
+void BlockMediaThread(TimeDelta duration) {
+  EventLoop loop;
+  Counters counters;
+  const auto transport =
+      *ThreadedTransport::Start(loop, counters, {{*SocketAddress::FromIp("127.0.0.1", 0)}}, 1);
+  RtpLoop& media_loop = *transport->ListRtpLoops().front();
+  std::atomic<bool> has_returned = false;
+  // A payload of this size does not fit an iteration of the main loop.
+  media_loop.PostSendTask(10 << 20, [&] {
+    std::this_thread::sleep_for(duration);
+    has_returned = true;
+  });
+  loop.RunUntil([&] { return has_returned.load(); }, kTimeout);
+}
+
+TEST(ThreadedTransportDeathTest, AbortsWithinFailoverDeadlineIfMediaThreadHangs) {
+  EXPECT_DEATH(BlockMediaThread(kFailoverDeadline), "is_media_thread_hung");
+}
 
 class ThreadedTransportTest : public testing::Test {
  protected:
