@@ -44,8 +44,8 @@ class RecordingInspector {
       }
     }
     if (const std::optional<RunTime> time = call.FindFirstCameraTime()) {
-      // During an outage the API refuses the start explicitly, so the recording begins with the accepted
-      // request.
+      // During an outage, or without three writable disks, the API refuses the start explicitly, so the
+      // recording begins with the accepted request.
       expected_start_ = std::max(
           *time, WasStartDuringOutage() ? recording.start_response_time : recording.start_request_time);
     }
@@ -80,7 +80,13 @@ class RecordingInspector {
   bool WasStartDuringOutage() const {
     const std::optional<RunTime> outage_end = call_.cluster.FindOutageEnd(
         recording_.start_request_time - kResumeDeadline, recording_.start_request_time + kStartDeadline);
-    return outage_end && recording_.start_response_time <= *outage_end + kResumeDeadline;
+    const auto lacks_disks = [this](RunTime time) {
+      return call_.cluster.CountWritableNodes(time) < kRequiredCopyCount;
+    };
+    return (outage_end && recording_.start_response_time <= *outage_end + kResumeDeadline) ||
+           (lacks_disks(recording_.start_request_time) &&
+            lacks_disks(
+                std::max(recording_.start_request_time, recording_.start_response_time - kResumeDeadline)));
   }
 
   // Relates the composite's timeline to the run's clock through the senders' capture times in its tiles.

@@ -246,6 +246,14 @@ void CallController::UpdateState() {
   if (!settings_loader_.IsReady()) return;
   CallState state = state_;
   roster_.FillState(state);
+  // An edge that has failed or lags cannot withdraw a muted source, of which other nodes may have cached
+  // frames.
+  for (Participant& publisher : state.publishers) {
+    const std::set<SourceKind> muted_kinds =
+        settings_.GetMutedKinds(publisher.identity, context_.scheduler.GetWallTime());
+    std::erase_if(publisher.sources,
+                  [&](const VideoSource& source) { return muted_kinds.contains(source.id.kind); });
+  }
   is_adoption_pending_ = false;
   for (const auto& [node, edge] : edges_) {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)

@@ -227,6 +227,7 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
 }
 
 void ClientConnection::ReportPositions(const SourcePositions& positions) {
+  session_->GetEgress().HandlePreviousConnectionEnd();
   AdvancePositions(positions);
   session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
 }

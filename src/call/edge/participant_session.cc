@@ -193,6 +193,8 @@ void ParticipantSession::StartIngress() {
 void ParticipantSession::HandleConnected() {
   if (!is_handover_pending_) StartIngress();
   audio_listener_ = call_.GetAudio().AddListener(participant_.id, *connection_);
+  // A client closes its previous connection before it opens this one. `positions` usually says so earlier.
+  if (participant_.generation > 1 && !is_handover_pending_) egress_->HandlePreviousConnectionEnd();
   egress_->HandleConnected();
 }
 

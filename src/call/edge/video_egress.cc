@@ -122,6 +122,11 @@ void VideoEgress::AdvancePositions(const SourcePositions& positions) {
   for (VideoSlot& slot : slots_) slot.RefreshPosition();
 }
 
+void VideoEgress::HandlePreviousConnectionEnd() {
+  if (client_.min_publish_time == Timestamp::min()) client_.min_publish_time = context_.scheduler.GetNow();
+  for (VideoSlot& slot : slots_) slot.RefreshPosition();
+}
+
 void VideoEgress::HandleConnected() {
   connect_time_ = context_.scheduler.GetNow();
   prefetcher_.HandleConnected();

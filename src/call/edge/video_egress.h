@@ -32,6 +32,8 @@ class VideoEgress {
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
+  // For a client that has resumed: its previous connection ended now, unless an earlier call said so.
+  void HandlePreviousConnectionEnd();
   void HandleConnected();
   void HandleEstimateChange();
   // Takes effect in a task of its own, so that a node with many clients still sends its heartbeats.

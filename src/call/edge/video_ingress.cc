@@ -149,6 +149,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     UpdateCodec(*frame);
   }
   frame->requested_keyframe_layers = requested_keyframe_layers_;
+  frame->publish_time = context_.scheduler.GetWallTime();
   if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);

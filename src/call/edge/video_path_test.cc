@@ -326,6 +326,23 @@ TEST_F(VideoPathTest, DoesNotReplayFramesThatPreviousConnectionMayHaveDelivered)
   EXPECT_EQ(viewer.GetHeight(), 360);
 }
 
+TEST_F(VideoPathTest, SkipsLateKeyframeThatPreviousConnectionMayHaveDelivered) {
+  StartSender(SourceKind::kCamera);
+  AddViewer(360);
+  SendPictures(60);
+  // The frames of the next 150 ms are on their way to node 1 when the viewer resumes there.
+  world_.GetNetwork().SetConditions(cluster_->GetNode(0).host, cluster_->GetNode(1).host,
+                                    simulation::LinkConditions{.delay = 150ms});
+  sender_.requested_layers = kAllLayers;
+  SendPictures(3);
+  const CaptureTime resume_time(world_.GetNow().time_since_epoch());
+  Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
+  viewer.client.min_publish_time = world_.GetNow();
+  ApplyPolicy(viewer);
+  SendPictures(60);
+  EXPECT_GT(viewer.connection.sent_frames.at(0).frame->position.capture_time, resume_time);
+}
+
 TEST_F(VideoPathTest, PrefetchesKeyframeToViewersNodeAndThenUnsubscribes) {
   StartSender(SourceKind::kCamera);
   SendPictures(90);

@@ -89,6 +89,7 @@ void VideoSlot::ApplyTarget() {
 }
 
 void VideoSlot::RefreshPosition() {
+  if (switcher_) switcher_->SetMinPublishTime(client_.min_publish_time);
   const auto position = client_.positions.find(source_);
   if (switcher_ && position != client_.positions.end()) switcher_->AdvancePosition(position->second);
 }

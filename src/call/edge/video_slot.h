@@ -29,8 +29,11 @@ class VideoSlot {
     ShownTiles shown_tiles;
     // When the link will have carried the replayed frames.
     Timestamp replay_end_time;
-    // Keyframes that arrived before this are not replayed. A client's positions miss the frames whose
-    // `slot_timing` was lost with the previous connection, so that connection must have ended first.
+    // A client's positions miss the frames whose `slot_timing` was lost with its previous connection. So no
+    // stream starts with a keyframe that was published before that connection ended, however late it reaches
+    // this node.
+    Timestamp min_publish_time = Timestamp::min();
+    // Keyframes that arrived before this are not replayed. During a handover it lies in the future.
     std::optional<Timestamp> min_replay_time;
 
     // See `StreamSwitcher::SetTarget`.
