@@ -146,24 +146,41 @@ are void. So after a renewal at most 275 ms before the restart, no revocation wi
 
 My first version read the renewal from the attestation, and 6989 still failed: nodes stop attesting once they answer each other's outage probes.
 
-## Not fixed
+## With the default placement
 
-At `9925d1a`, none of the seeds 1 to 10,000 fails. With `--placement together` (at `42587f2`), the seeds 1 to 1,500 passed, which was misleading:
-6 of 10,000 fail. They were found too late to fix, and also fail at `9925d1a`.
+At `9925d1a`, none of the seeds 1 to 10,000 failed, but their clients joined random nodes. With the placement of a real cluster 6 failed, and an
+independent run of other seeds found 8 more. The seeds had become a training set. Since then the default placement comes first, each run takes
+seeds that were never used, and a failure is kept as a file in `tests/faults/regressions/`, because a seed's workload changes with the generator.
 
-| Seeds | What the logs show | Open question |
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 731204, 1086042 | Video stayed off after a link had recovered | The loss detector charged a dip's losses to the rate that was sent after it | It ignores packets that were sent before its last change |
+| 6157 | A room regained 720p 8 s late | Not the estimator's backoff, as I had guessed: transport feedback was ignored after the takeover | Feedback survives a takeover |
+| 1082185 | The main view showed the wrong camera | A room that dials again is a new participant, and lost its rank as a speaker | The rank follows the identity |
+| 1085102 | A composite stopped between two outages of the control hosts | Some nodes renewed in between, so no majority had lost the monitors at the same time | A node also keeps its lease if its whole sample has lost the monitors |
+| 5573, 7337, 1089040 | Resume after 3.0 to 3.3 s | Checker: the interrupted camera had resumed, but only frames of the next speaker counted | Both count |
+| 1084023 | A recording started late | Checker: the first segment had no tile, and so no time | The first segment with a tile is the start |
+| 1086170 | A frame left late | Checker: a retransmission over the viewer's impaired link counted as the cluster's delay | No exit time behind such a link |
+| 5149, 5907, 7698 | A cached keyframe stood for 0.6 s | They passed before I changed anything | None |
+| 1088340 | A freeze with 10% loss between all nodes | A frame expires before its repair arrives | **None.** It passes since its history shifted. |
+
+### A tile at two handovers
+
+Two drains in a row moved a composite twice, and a tile stepped back: the second successor had an older frame of a slow sender than the first had
+shown. No seed found it. A sweep of the two drains' times did, in at least 10 of 1,200 schedules. A successor now gets its predecessor's tile
+positions, and an edge checks the first keyframe of a new epoch as it does at a switch. None of 500 schedules fails.
+
+### With faults of etcd, moderation and devices
+
+[New actions and stricter excuses](fault_excuses.md) were added while other protocols changed, so each run used new seeds and the newest code.
+
+| Seeds run | Failed | Most failures |
 |---|---|---|
-| 5149, 5907, 7698 | A phone joins 1.9 to 2.3 s after a fault that does not touch its call, gets the cached keyframe, and the next frame about 570 ms later. With `kMaxReplayDuration` at 0, all three pass. | Without the replay the first picture comes later, so removing it would only hide the wait. The checker counts a freeze that begins within 3 s of any fault from that fault; it was not changed. |
-| 5573 | Three zone partitions overlap until 6.13 s. A phone is admitted at 7.74 s, with its ninth attempt. The speaker changes at 8.46 s, before its first frame, and video resumes at 9.15 s. | Why it got no frame in the 720 ms before the change |
-| 7337 | All nodes are down until 10.76 s. The room dials again at 12.8 s, the speaker changes at 13.40 s, and a phone resumes at 14.05 s. | Why no standby or archived record restored the room sooner |
-| 6157 | A room is taken over at 7.7 s behind 250 kbps. The limit ends at 12.5 s, and the room has 180p until after 20.4 s. | Probably the estimator's backoff after a wrong increase; not confirmed |
+| 18,000 | 187 | Recordings that nobody stopped, and my generator's removal of every member |
+| 12,000 | 638 | The first run with real devices' behaviours |
+| 15,000 | about 510 | Tiles of slow clocks that stayed late |
+| 18,000 | 73 | Rooms without transport feedback that stayed at 540p after a dip |
 
-**The lease ends during etcd's election** (1016, 4506, earlier 6989). Most nodes and three or more control hosts are down, and the hosts
-restart shortly before the survivor's lease ends. A restarted monitor must rewrite its key before it grants, which waits for the election, so
-the composite stops for 0.3 to 0.8 s. The checker allows a stop only while the hosts are down. Retrying the monitor's first write every 50 ms
-instead of 200 ms only shortens the stop. Granting earlier is the model's variant `NO_RESTART_WRITE`, which fails, unless the node
-[renewed just before the restart](#a-restarted-monitor-without-etcd). The checker now allows the stop [for 1 s after the restart](check_review.md#open).
-
-**Rooms over SIP.** With the load generator's rooms on SIP, which is not merged, 12 of the seeds 1 to 1,500 failed. Their logs point to a
-room that dials again, after losing its owner and both standbys or after an outage longer than its 3 s media timeout. Eleven resumed
-late or never, and in one the composite stepped back across the new call, on skewed clocks. Records in etcd would let any node take over.
+Static screens found two faults that moving video hides, since the next frame repairs both: a relay never noticed the loss of a stream's last frame,
+and a transcoder deferred a keyframe until its next input. One failed sync, drain or kill in the wrong order needs about 20,000 seeds to appear,
+so 200 seeds in CI guard against regressions and find little.

@@ -24,3 +24,17 @@ event loop iteration, so a crash between the two leaves it with the previous run
 I took all failing seeds for reconnects. Seed 9 still failed after that fix, and had none: the small composite failed over, its successor
 had no frame of the phone yet, and the edge read only the last frame before a switch. It now keeps a tile that a later frame omits.
 With both fixes, none of the 150 seeds fails.
+
+## A camera across a reconnect
+
+A review saw a forwarded camera step back across a reconnect, with real processes under load. I could not reproduce it, so the cause is inferred. A
+client's positions miss the frames whose `slot_timing` was lost with its connection. The new edge therefore replayed only keyframes that **arrived**
+after the client's `positions`. But a keyframe that the old edge had delivered can reach the new edge later, if a relay is slow.
+
+| Option | Objection |
+|---|---|
+| A longer wait after `positions` | No wait bounds a relay's delay, and every resume pays it |
+| Always request a new keyframe | The next keyframe to arrive can still be the late one |
+| Compare the time at which the ingress published the keyframe (chosen) | It relies on the cluster's clock, and costs a timestamp per frame |
+
+`VideoPathTest.SkipsLateKeyframeThatPreviousConnectionMayHaveDelivered` delays the relay by 150 ms.
