@@ -1,5 +1,6 @@
 #include "pipeline/forwarding/screen_rate_meter.h"
 
+#include <algorithm>
 #include <numbers>
 #include <utility>
 
@@ -13,12 +14,16 @@ constexpr size_t kMinIntervalCount = 2;
 constexpr TimeDelta kHoldTime = 30s;
 constexpr DataRate kMinBitrate = DataRate::FromKbps(16);
 constexpr double kStepFactor = std::numbers::sqrt2;
+// A viewer starts and resumes with a keyframe. The slowest link carries one of this size within kMaxKeyframeDuration, and a larger one raises the layer's rate.
+constexpr int64_t kMaxSmallKeyframeSize = 60'000;
+constexpr TimeDelta kMaxKeyframeDuration = 2s;
 
 }  // namespace
 
 void ScreenRateMeter::AddFrame(const Frame& frame) {
   byte_count_ += std::ssize(frame.payload);
   has_delta_frame_ |= !frame.is_keyframe;
+  if (frame.is_keyframe) keyframe_size_ = std::ssize(frame.payload);
 }
 
 void ScreenRateMeter::DiscardInterval() {
@@ -36,7 +41,9 @@ bool ScreenRateMeter::UpdateBitrate(DataRate declared_bitrate, Timestamp now) {
   Interval total;
   for (const Interval& interval : intervals_)
     total = {total.byte_count + interval.byte_count, total.duration + interval.duration};
-  const DataRate mean_bitrate = DataRate::FromBytes(total.byte_count, total.duration);
+  DataRate mean_bitrate = DataRate::FromBytes(total.byte_count, total.duration);
+  if (keyframe_size_ > kMaxSmallKeyframeSize)
+    mean_bitrate = std::max(mean_bitrate, DataRate::FromBytes(keyframe_size_, kMaxKeyframeDuration));
   const DataRate previous_bitrate = bitrate_.value_or(declared_bitrate);
   if (mean_bitrate > previous_bitrate) {
     min_decrease_time_ = bitrate_ ? now + kHoldTime : min_decrease_time_;

@@ -34,6 +34,7 @@ class ScreenRateMeter {
   int64_t byte_count_ = 0;
   // Keyframes alone show only how often they were requested.
   bool has_delta_frame_ = false;
+  int64_t keyframe_size_ = 0;
   std::optional<DataRate> bitrate_;
   Timestamp min_decrease_time_;
 };

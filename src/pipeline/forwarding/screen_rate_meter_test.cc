@@ -28,6 +28,12 @@ TEST_F(ScreenRateMeterTest, ReportsNothingNearDeclaredRateOrForKeyframesAlone) {
   EXPECT_FALSE(meter_.GetBitrate());
 }
 
+TEST_F(ScreenRateMeterTest, ReportsRateThatCarriesLargeKeyframeInTwoSeconds) {
+  meter_.AddFrame({.is_keyframe = true, .payload = Bytes(120'000)});
+  SendFrames(60s, 10);
+  EXPECT_GE(meter_.GetBitrate(), DataRate::FromKbps(480));
+}
+
 TEST_F(ScreenRateMeterTest, FollowsSlidesAndVideo) {
   EXPECT_EQ(SendFrames(20s, 10), 1);
   EXPECT_EQ(meter_.GetBitrate(), DataRate::FromKbps(16));
