@@ -72,6 +72,8 @@ class CompositeInspector {
         !call_.cluster.CanDelayPackets(writer_node_, start, record.exit_time);
     const TimeDelta interval =
         is_exit_time_usable ? record.exit_time - start : GetElapsedTime(*previous.record, record);
+    // A frame that was stamped before its node stopped leaves at the end of that stop.
+    if (!is_exit_time_usable && call_.cluster.CanStopNode(writer_node_, start - interval, start)) return;
     CheckFact(interval <= kTileDeadline, [&] {
       return fmt::format("output {:.0f} ms after the previous frame", ToMilliseconds(interval));
     });

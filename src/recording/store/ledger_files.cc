@@ -89,6 +89,7 @@ Task<Status> LedgerFiles::WriteSegment(LedgerId ledger_id, Segment segment) {
   const Bytes entry = EncodeEntry(segment.info, index_file_name);
   if (status) status = co_await WriteDurably(index_file_name, segment.info.index * kEntrySize, entry);
   if (status) {
+    synced_ledgers_.insert(ledger_id);
     corrupt_segments_.erase({ledger_id, segment.info.index});
     unsynced_segments_.erase({ledger_id, segment.info.index});
   } else {
@@ -127,10 +128,11 @@ Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ListSegments(LedgerId ledger
   if (!entries || entries->empty()) co_return entries;
   // An entry can be in the page cache only, if its writer was killed or is still syncing.
   const Status status = co_await SyncFile(file_name, failure_count);
-  if (!status) {
+  // Repair overwrites an unsynced copy, which a failing disk can destroy. So durable ones must not be marked.
+  if (!status && !synced_ledgers_.contains(ledger_id)) {
     for (const SegmentInfo& info : *entries) unsynced_segments_.emplace(ledger_id, info.index);
-    co_return status.GetError();
   }
+  if (!status) co_return status.GetError();
   std::erase_if(*entries, [&](const SegmentInfo& info) {
     return IsKnownCorrupt(ledger_id, info.index) || unsynced_segments_.contains({ledger_id, info.index});
   });
@@ -183,6 +185,7 @@ Task<Status> LedgerFiles::RemoveLedger(LedgerId ledger_id) {
     const Status status = co_await removals.Receive();
     if (!status && status.GetError().code != ErrorCode::kNotFound) co_return status;
   }
+  synced_ledgers_.erase(ledger_id);
   for (auto* segments : {&corrupt_segments_, &unsynced_segments_})
     segments->erase(segments->lower_bound({ledger_id, 0}),
                     segments->lower_bound({ledger_id, kMaxLedgerSegments}));

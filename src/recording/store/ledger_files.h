@@ -56,6 +56,8 @@ class LedgerFiles {
   std::set<std::pair<LedgerId, uint32_t>> corrupt_segments_;
   // Segments that a failed write or sync may have left in the page cache only, until they are written again.
   std::set<std::pair<LedgerId, uint32_t>> unsynced_segments_;
+  // This process has synced their index, so no entry of an earlier process is in the page cache only.
+  std::set<LedgerId> synced_ledgers_;
   // By file name. The kernel reports a failure to one sync only, which need not be that of the failed write.
   std::map<std::string, uint64_t> sync_failure_counts_;
 };
