@@ -1,7 +1,5 @@
 #include "tools/loadgen/client_media.h"
 
-#include <boost/json/value.hpp>
-
 #include "rtc/sip/sip_media_connection.h"
 
 namespace ronde::tools {
@@ -12,14 +10,6 @@ constexpr size_t kBrowserVideoSlotCount = 9;
 constexpr std::array<const char*, kMaxSimulcastLayers> kRids = {"q", "h", "f"};
 
 }  // namespace
-
-boost::json::object DescribeLayer(const VideoFormat& format) {
-  return {{"width", format.width},
-          {"height", format.height},
-          {"frame_rate", format.frame_rate},
-          {"temporal_layers", format.temporal_layer_count},
-          {"bitrate_kbps", format.bitrate.GetKbps()}};
-}
 
 ClientMedia::ClientMedia(const ClientEnvironment& environment, ClientIndex client_index,
                          ClientHistory& history, bool uses_sip) {
@@ -56,8 +46,7 @@ void ClientMedia::AddMicrophone(const ClientEnvironment& environment, ClientInde
   }
   audio_sender_.emplace(environment.scheduler, environment.clock, history, std::ssize(tracks_),
                         std::move(turns));
-  source_declarations_.push_back(
-      {{"kind", "microphone"}, {"mid", std::to_string(tracks_.size())}, {"enabled", true}});
+  source_declarations_.push_back({SourceKind::kMicrophone, static_cast<int>(tracks_.size())});
   tracks_.push_back({MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}});
 }
 
@@ -66,18 +55,12 @@ void ClientMedia::AddVideoSource(const ClientEnvironment& environment, ClientInd
   config.track_index = static_cast<int>(tracks_.size());
   OfferedTrack track{MediaKind::kVideo, TrackDirection::kSend, {config.codec}};
   if (config.kind == SourceKind::kCamera && config.codec == Codec::kVp8) track.codecs.push_back(Codec::kH264);
-  boost::json::array layers;
-  for (const VideoFormat& format : config.formats) {
-    boost::json::object layer = DescribeLayer(format);
-    if (config.formats.size() > 1) layer["rid"] = track.rids.emplace_back(kRids.at(layers.size()));
-    layers.emplace_back(std::move(layer));
-    if (const auto& footage = environment.plan.footage)
+  if (const auto& footage = environment.plan.footage) {
+    for (const VideoFormat& format : config.formats)
       config.clips.push_back(&footage->GetClip(client_index, config.kind, config.codec, format));
   }
-  source_declarations_.push_back({{"kind", GetName(config.kind)},
-                                  {"mid", std::to_string(config.track_index)},
-                                  {"enabled", true},
-                                  {"layers", std::move(layers)}});
+  if (config.formats.size() > 1) track.rids.assign(kRids.begin(), kRids.begin() + config.formats.size());
+  source_declarations_.push_back({config.kind, config.track_index, config.formats, track.rids});
   tracks_.push_back(std::move(track));
   const RunPlan& plan = environment.plan;
   if (config.kind == SourceKind::kScreen)

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/json/array.hpp>
-#include <boost/json/object.hpp>
 #include <list>
 #include <optional>
 
@@ -9,11 +7,9 @@
 #include "tools/loadgen/audio_sender.h"
 #include "tools/loadgen/client_environment.h"
 #include "tools/loadgen/video_sender.h"
+#include "tools/signalling_client/join_message.h"
 
 namespace ronde::tools {
-
-// Returns an entry of a source's `layers` in a `join` message, without its `rid`.
-boost::json::object DescribeLayer(const VideoFormat& format);
 
 // The tracks of one client and the senders behind them. They are the same on each of its connections.
 class ClientMedia {
@@ -23,7 +19,7 @@ class ClientMedia {
 
   const std::vector<OfferedTrack>& GetTracks() const { return tracks_; }
   // The `sources` of a `join` message.
-  const boost::json::array& GetSourceDeclarations() const { return source_declarations_; }
+  const std::vector<DeclaredSource>& GetSourceDeclarations() const { return source_declarations_; }
 
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
   void StopSending();
@@ -39,7 +35,7 @@ class ClientMedia {
                       VideoSender::Config config);
 
   std::vector<OfferedTrack> tracks_;
-  boost::json::array source_declarations_;
+  std::vector<DeclaredSource> source_declarations_;
   std::optional<AudioSender> audio_sender_;
   std::list<VideoSender> video_senders_;
 };

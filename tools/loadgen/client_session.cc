@@ -2,17 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
-#include <boost/json/value_to.hpp>
-
 #include "tools/loadgen/client_protocol.h"
 #include "tools/loadgen/frame_recorder.h"
-#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {
-
-namespace json = boost::json;
 
 // Without media, the absence of UDP packets means nothing, and only the WebSocket's own timeouts apply.
 constexpr TimeDelta kThinnedSilenceBeforePing = 2s;
@@ -23,43 +17,21 @@ constexpr TimeDelta kHandoverPollInterval = 20ms;
 
 }  // namespace
 
-json::array FormatPositions(const PositionTracker& positions) {
-  json::array entries;
-  for (const auto& [source, position] : positions.GetPositions()) {
-    entries.push_back({{"source", source.ToString()},
-                       {"generation", position.generation},
-                       {"capture_time_us", position.capture_time.time_since_epoch().count()}});
-  }
-  return entries;
-}
-
-ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket,
-                             json::object credentials, TimeDelta join_timeout, bool is_handover,
-                             Callbacks callbacks)
+ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, JoinMessage join,
+                             TimeDelta join_timeout, Callbacks callbacks)
     : client_(client),
       callbacks_(std::move(callbacks)),
       connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
       offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
-      web_socket_(std::move(web_socket)),
       handover_timer_(client.environment.scheduler, [this] { CheckHandover(); }),
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
       probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
                      [this] { std::function(callbacks_.on_failed)(SessionFailure(*failure_)); }) {
-  web_socket_->SetCallbacks({
-      .on_message =
-          [this](std::string_view text) {
-            const Status status =
-                ReadJson(text, [this](const json::value& message) { HandleMessage(message); });
-            if (!status) Fail(status.GetError().message);
-          },
-      .on_close = [this] { Fail("websocket closed"); },
-  });
-  if (is_handover) {
-    handover_.emplace();
-    credentials.at("resume").as_object()["handover"] = true;
-  }
-  web_socket_->SendMessage(FormatJoin(std::move(credentials), offer_.GetSdp(), client_.media));
+  if (join.is_handover) handover_.emplace();
+  join.sdp = offer_.GetSdp();
+  join.sources = client_.media.GetSourceDeclarations();
+  signalling_.emplace(std::move(web_socket), join, CreateSignallingCallbacks());
   liveness_timer_.StartAfter(join_timeout);
 }
 
@@ -80,14 +52,10 @@ void ClientSession::Leave() {
   failure_timer_.Stop();
   if (GetRecord().end_reason.empty()) GetRecord().end_reason = "left";
   CloseMedia();
-  web_socket_->SetCallbacks({.on_message = [](std::string_view) {}, .on_close = [] {}});
-  web_socket_->SendMessage(R"({"type":"leave"})");
+  signalling_->Leave();
 }
 
-void ClientSession::SendPositions() {
-  web_socket_->SendMessage(json::serialize(
-      json::object{{"type", "positions"}, {"positions", FormatPositions(client_.positions)}}));
-}
+void ClientSession::SendPositions() { signalling_->SendPositions(client_.positions.GetPositions()); }
 
 void ClientSession::HandleConnected() {
   GetRecord().connected_time = client_.environment.clock.GetNow();
@@ -118,7 +86,7 @@ void ClientSession::CommitHandover() {
     handover.slots->time = client_.environment.clock.GetNow();
     client_.history.slots_messages.push_back(*std::move(handover.slots));
   }
-  web_socket_->SendMessage(R"({"type":"commit"})");
+  signalling_->SendCommit();
   client_.media.StartSending(*connection_, GetRecord().participant_id);
 }
 
@@ -136,57 +104,67 @@ void ClientSession::UpdatePacingRate() {
   if (connection_) connection_->SetPacingRate(client_.link.GetPacingRate());
 }
 
-void ClientSession::HandleMessage(const json::value& message) {
-  const std::string type = GetString(message, "type");
-  if (type == "error") {
-    const SessionFailure failure = ReadFailure(message);
-    GetRecord().is_refused_for_load = failure.retry_after > 0us;
-    Fail(fmt::format("error {}: {}", failure.error_code, GetString(message, "message")), failure);
-  } else if (type == "redirect") {
-    callbacks_.on_resume_token({}, ReadRedirect(message));
-    Fail(type, {type});
-  } else if (type == "reconnect" && message.as_object().contains("handover_url")) {
-    if (!failure_ && !handover_) callbacks_.on_handover_offered(ReadRedirect(message, "handover_url"));
-  } else if (type == "reconnect") {
-    Fail("reconnect: " + GetString(message, "reason"));
-  } else if (!connection_) {
-    if (type == "joined" && !failure_) HandleJoined(message);
-  } else if (type == "resume_token") {
-    HandleResumeToken(message);
-  } else if (type == "slots") {
-    HandleSlots(message);
-  } else if (type == "slot_timing") {
-    GetPositions().AddTiming(
-        GetSource(message),
-        RequireValue(connection_->GetParameters().FindTrack(GetString(message, "mid")), "mid"),
-        GetInteger<uint32_t>(message, "rtp_timestamp"),
-        {GetInteger<uint32_t>(message, "generation"),
-         CaptureTime(TimeDelta(GetInteger(message, "capture_time_us")))});
-  } else if (type == "call") {
-    const json::value* codec = message.as_object().if_contains("camera_codec");
-    client_.media.SetH264Requested(codec != nullptr && *codec == "h264");
-  } else if (type == "layers") {
-    client_.media.SetActiveLayers(RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
-                                  json::value_to<std::vector<bool>>(message.at("active")));
-  } else if (type == "pong") {
-    last_pong_time_ = client_.environment.scheduler.GetNow();
-    if (!failure_) CheckLiveness();
-  }
+SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
+  return {.on_resume_token =
+              [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
+                if (failure_ && !connection_) return;
+                first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
+                callbacks_.on_resume_token(token, standbys);
+              },
+          .on_joined = std::bind_front(&ClientSession::HandleJoined, this),
+          .on_redirect =
+              [this](const std::vector<SocketAddress>& targets) {
+                callbacks_.on_resume_token({}, targets);
+                Fail("redirect", {"redirect"});
+              },
+          .on_reconnect =
+              [this](const std::string& reason, const auto& handover_targets) {
+                if (!handover_targets) return Fail("reconnect: " + reason);
+                if (!failure_ && !handover_) callbacks_.on_handover_offered(*handover_targets);
+              },
+          .on_error = std::bind_front(&ClientSession::HandleError, this),
+          .on_slots = std::bind_front(&ClientSession::HandleSlots, this),
+          .on_slot_timing = std::bind_front(&ClientSession::HandleSlotTiming, this),
+          .on_layers =
+              [this](SourceKind kind, const std::vector<bool>& active_layers) {
+                if (connection_) client_.media.SetActiveLayers(kind, active_layers);
+              },
+          .on_camera_codec =
+              [this](const std::string& codec) {
+                if (connection_) client_.media.SetH264Requested(codec == "h264");
+              },
+          .on_pong =
+              [this] {
+                last_pong_time_ = client_.environment.scheduler.GetNow();
+                if (!failure_) CheckLiveness();
+              },
+          .on_failed = [this](const std::string& reason) { Fail(reason); }};
 }
 
-void ClientSession::HandleJoined(const json::value& message) {
+void ClientSession::HandleError(const SignallingConnection::NodeError& error) {
+  GetRecord().is_refused_for_load = error.retry_delay > 0us;
+  Fail(fmt::format("error {}: {}", error.code, error.message), {error.code, error.retry_delay});
+}
+
+void ClientSession::HandleSlotTiming(const SignallingConnection::SlotTiming& timing) {
+  if (!connection_) return;
+  const std::optional<int> track_index = connection_->GetParameters().FindTrack(timing.mid);
+  if (!track_index) return Fail(fmt::format("slot_timing has the unknown mid={:?}", timing.mid));
+  GetPositions().AddTiming(timing.source, *track_index, timing.rtp_timestamp, timing.position);
+}
+
+void ClientSession::HandleJoined(const SignallingConnection::Joined& joined) {
+  if (failure_ || connection_) return;
   const ClientEnvironment& environment = client_.environment;
   Result<std::unique_ptr<DatagramSocket>> socket = environment.network.CreateDatagramSocket();
   if (!socket) return Fail(socket.GetError().message);
   socket_ = std::make_unique<EmulatedSocket>(environment.scheduler, client_.link, std::move(*socket));
   socket_->SetSendObserver([this](ByteView datagram) { client_.media.ObserveSentDatagram(datagram); });
 
-  GetRecord().node_id = NodeId{GetInteger<uint32_t>(message, "node_id")};
-  GetRecord().participant_id = ParticipantId{GetInteger<uint64_t>(message, "participant_id")};
-  HandleResumeToken(message);
+  GetRecord().node_id = joined.node_id;
+  GetRecord().participant_id = joined.participant_id;
   Result<std::unique_ptr<PeerConnection>> connection = offer_.AcceptAnswer(
-      GetString(message, "sdp"), *socket_, environment.counters,
-      {.pacing_rate = client_.link.GetPacingRate()},
+      joined.sdp, *socket_, environment.counters, {.pacing_rate = client_.link.GetPacingRate()},
       {.on_connected = [this] { HandleConnected(); },
        .on_closed = [this](const Error& cause) { Fail(cause.message); },
        .on_frame = [this](const ReceivedFrame& received) { HandleFrame(received); },
@@ -207,18 +185,13 @@ void ClientSession::HandleJoined(const json::value& message) {
   }
 }
 
-void ClientSession::HandleResumeToken(const json::value& message) {
-  const std::vector<SocketAddress> standbys = ReadStandbys(message);
-  first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
-  callbacks_.on_resume_token(GetString(message, "resume_token"), standbys);
-}
-
-void ClientSession::HandleSlots(const json::value& message) {
-  SlotsMessageRecord slots = ReadSlotsMessage(message, client_.environment.clock.GetNow());
+void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& slots) {
+  if (!connection_) return;
+  SlotsMessageRecord record = CreateSlotsRecord(slots, client_.environment.clock.GetNow());
   if (handover_) {
-    handover_->slots = std::move(slots);
+    handover_->slots = std::move(record);
   } else {
-    client_.history.slots_messages.push_back(std::move(slots));
+    client_.history.slots_messages.push_back(std::move(record));
   }
 }
 
@@ -245,12 +218,11 @@ void ClientSession::ProbeStandby() {
   if (failure_ || !first_standby_ || !IsPingUnanswered()) return;
   standby_probe_ = std::make_unique<EmulatedWebSocket>(
       client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
-      EmulatedWebSocket::Callbacks{.on_open =
-                                       [this] {
-                                         if (IsPingUnanswered()) FailForSilence();
-                                       },
-                                   .on_message = [](std::string_view) {},
-                                   .on_close = [] {}});
+      EmulatedWebSocket::ConnectCallbacks{.on_open =
+                                              [this] {
+                                                if (IsPingUnanswered()) FailForSilence();
+                                              },
+                                          .on_close = [] {}});
 }
 
 void ClientSession::CheckLiveness() {
@@ -266,7 +238,7 @@ void ClientSession::CheckLiveness() {
       last_activity_time + (has_media ? kSilenceBeforePing : kThinnedSilenceBeforePing);
   if (now < next_ping_time) return liveness_timer_.StartAt(next_ping_time);
   ping_time_ = now;
-  web_socket_->SendMessage(R"({"type":"ping"})");
+  signalling_->SendPing();
   liveness_timer_.StartAfter(has_media ? kPongTimeout : kThinnedPongTimeout);
   // An idle client pings all the time, and on a slow link would probe as often.
   if (has_media && now - last_frame_time_ < 2 * kSilenceBeforePing)

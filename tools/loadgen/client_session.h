@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/json/object.hpp>
 #include <functional>
 #include <memory>
 
@@ -10,6 +9,7 @@
 #include "tools/loadgen/position_tracker.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/video_handover.h"
+#include "tools/signalling_client/signalling_connection.h"
 
 namespace ronde::tools {
 
@@ -37,10 +37,10 @@ class ClientSession {
     std::function<void(const std::vector<SocketAddress>& targets)> on_handover_offered;
   };
 
-  // `credentials` has the `token` or `resume` field and the `view` of the `join` message. With `is_handover`,
-  // the session only receives video until `CommitHandover`.
-  ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, boost::json::object credentials,
-                TimeDelta join_timeout, bool is_handover, Callbacks callbacks);
+  // The session adds its SDP and sources to `join`. In a handover, it only receives video until
+  // `CommitHandover`.
+  ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, JoinMessage join,
+                TimeDelta join_timeout, Callbacks callbacks);
   ~ClientSession();
 
   // Undoes the failure, and returns true, if its cause was silence and the node has been heard since.
@@ -65,10 +65,11 @@ class ClientSession {
   void HandleConnected();
   void CheckHandover();
   ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
-  void HandleMessage(const boost::json::value& message);
-  void HandleJoined(const boost::json::value& message);
-  void HandleResumeToken(const boost::json::value& message);
-  void HandleSlots(const boost::json::value& message);
+  SignallingConnection::Callbacks CreateSignallingCallbacks();
+  void HandleJoined(const SignallingConnection::Joined& joined);
+  void HandleError(const SignallingConnection::NodeError& error);
+  void HandleSlots(const std::vector<SignallingConnection::Slot>& slots);
+  void HandleSlotTiming(const SignallingConnection::SlotTiming& timing);
   void HandleFrame(const ReceivedFrame& received);
   bool IsPingUnanswered() const;
   void CheckLiveness();
@@ -82,7 +83,7 @@ class ClientSession {
   const Callbacks callbacks_;
   const uint16_t connection_index_;
   const ClientOffer offer_;
-  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  std::optional<SignallingConnection> signalling_;
   std::unique_ptr<EmulatedSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;
   Timestamp last_pong_time_;
@@ -98,8 +99,5 @@ class ClientSession {
   Timer probe_timer_;
   Timer failure_timer_;
 };
-
-// Returns the `positions` field of a resume.
-boost::json::array FormatPositions(const PositionTracker& positions);
 
 }  // namespace ronde::tools

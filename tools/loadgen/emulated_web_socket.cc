@@ -32,8 +32,10 @@ void EmulatedWebSocket::DelayLine::RunNextAction() {
 }
 
 EmulatedWebSocket::EmulatedWebSocket(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
-                                     const SocketAddress& server, std::string target, Callbacks callbacks)
-    : callbacks_(std::move(callbacks)),
+                                     const SocketAddress& server, std::string target,
+                                     ConnectCallbacks callbacks)
+    : on_open_(std::move(callbacks.on_open)),
+      callbacks_{[](std::string_view) {}, std::move(callbacks.on_close)},
       outgoing_(scheduler, link.uplink),
       incoming_(scheduler, link.downlink) {
   const TimeDelta tcp_handshake_time =
@@ -64,7 +66,7 @@ void EmulatedWebSocket::HandleConnectResult(Result<std::unique_ptr<WebSocket>> r
           },
       .on_close = [this] { ReportClose(); },
   });
-  incoming_.AddAction([this] { InvokeCopy(callbacks_.on_open); });
+  incoming_.AddAction([this] { InvokeCopy(on_open_); });
 }
 
 void EmulatedWebSocket::ReportClose() {

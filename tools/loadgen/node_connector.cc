@@ -78,9 +78,8 @@ void NodeConnector::StartAttempt() {
   candidates_.pop_front();
   attempt->web_socket = std::make_unique<EmulatedWebSocket>(
       scheduler_, network_, link_, attempt->node, "/v1/signal",
-      EmulatedWebSocket::Callbacks{.on_open = [this, attempt] { HandleOpen(attempt); },
-                                   .on_message = [](std::string_view) {},
-                                   .on_close = [this, attempt] { HandleRefusal(attempt); }});
+      EmulatedWebSocket::ConnectCallbacks{.on_open = [this, attempt] { HandleOpen(attempt); },
+                                          .on_close = [this, attempt] { HandleRefusal(attempt); }});
 }
 
 void NodeConnector::HandleRefusal(std::list<Attempt>::iterator attempt) {

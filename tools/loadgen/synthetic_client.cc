@@ -118,11 +118,12 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
     history_.connections.back().end_reason = "the previous node has answered";
     return;
   }
-  boost::json::object credentials = CreateJoinCredentials(environment_, client_index_, resume_token_,
-                                                          ++generation_, FormatPositions(positions_));
+  JoinMessage join = CreateJoinMessage(environment_, client_index_, resume_token_, ++generation_);
+  join.positions = positions_.GetPositions();
+  join.is_handover = is_handing_over_;
   joining_session_ = std::make_unique<ClientSession>(
       ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
-      std::move(web_socket), std::move(credentials), backoff_.GetJoinTimeout(), is_handing_over_,
+      std::move(web_socket), std::move(join), backoff_.GetJoinTimeout(),
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =

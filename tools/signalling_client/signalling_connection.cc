@@ -93,6 +93,10 @@ void SignallingConnection::DispatchMessage(const json::value& message) {
     const json::value* url = fields.if_contains("handover_url");
     Notify(callbacks_.on_reconnect, GetString(message, "reason"),
            url ? std::optional(ParseNodeUrls({url, 1})) : std::nullopt);
+  } else if (type == "call") {
+    const boost::json::value* codec = fields.if_contains("camera_codec");
+    Notify(callbacks_.on_camera_codec,
+           codec != nullptr && codec->is_string() ? GetString(message, "camera_codec") : "");
   } else if (type == "error") {
     const TimeDelta retry_delay =
         fields.contains("retry_after_ms") ? GetInteger(message, "retry_after_ms") * 1ms : 0ms;

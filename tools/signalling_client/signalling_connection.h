@@ -52,6 +52,8 @@ class SignallingConnection {
     std::function<void(const std::vector<Slot>&)> on_slots;
     std::function<void(const SlotTiming&)> on_slot_timing;
     std::function<void(SourceKind kind, const std::vector<bool>& active_layers)> on_layers;
+    // For each `call` message. `codec` is empty unless the call asks for one.
+    std::function<void(const std::string& codec)> on_camera_codec;
     std::function<void()> on_pong;
     // The WebSocket closed, or a message was malformed.
     std::function<void(const std::string& reason)> on_failed;

@@ -1,11 +1,8 @@
 #include "tools/simulator/signalling_client.h"
 
-#include <boost/json/serialize.hpp>
-
 #include "tools/loadgen/client_conditions.h"
 #include "tools/loadgen/client_group.h"
 #include "tools/loadgen/client_protocol.h"
-#include "tools/signalling_client/json_fields.h"
 #include "tools/simulator/sampled_transport.h"
 
 namespace ronde::tools {
@@ -19,10 +16,6 @@ void ReplaceUfrags(std::string& sdp, const std::string& ufrag) {
     start += kPrefix.size();
     sdp.replace(start, sdp.find('\r', start) - start, ufrag);
   }
-}
-
-void IgnoreEvents(EmulatedWebSocket& web_socket) {
-  web_socket.SetCallbacks({.on_message = [](std::string_view) {}, .on_close = [] {}});
 }
 
 bool HasDenial(const SlotsMessageRecord& message) {
@@ -72,10 +65,8 @@ void SignallingClient::Leave() {
   ConnectionRecord& record = history_.connections.back();
   if (!record.end_time) record.end_time = environment_.clock.GetNow();
   if (record.end_reason.empty()) record.end_reason = "left";
-  for (EmulatedWebSocket* web_socket : {web_socket_.get(), previous_web_socket_.get()}) {
-    if (web_socket == nullptr) continue;
-    IgnoreEvents(*web_socket);
-    web_socket->SendMessage(R"({"type":"leave"})");
+  for (SignallingConnection* connection : {connection_.get(), previous_connection_.get()}) {
+    if (connection != nullptr) connection->Leave();
   }
   state_timer_.StartAfter(ClientGroup::kLeaveDuration);
 }
@@ -86,8 +77,8 @@ std::optional<ClientHandover> SignallingClient::HandOver() {
   state_ = State::kLeft;
   plan_timer_.Stop();
   connector_.reset();
-  for (EmulatedWebSocket* web_socket : {web_socket_.get(), previous_web_socket_.get()}) {
-    if (web_socket != nullptr) IgnoreEvents(*web_socket);
+  for (SignallingConnection* connection : {connection_.get(), previous_connection_.get()}) {
+    if (connection != nullptr) connection->IgnoreEvents();
   }
   // The successor's join supersedes the session, so the call never loses the participant.
   state_timer_.StartAfter(kHandoverDuration);
@@ -102,59 +93,59 @@ void SignallingClient::StartConnecting(size_t parallel_count) {
 
 void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   const ClientMedia media(environment_, client_index_, history_);
-  std::string sdp =
-      ClientOffer(environment_.scheduler, environment_.dtls_context, media.GetTracks()).GetSdp();
-  ReplaceUfrags(sdp, PacketlessIdentity{client_index_, ++generation_}.FormatUfrag());
-
-  web_socket_ = std::move(web_socket);
-  web_socket_->SetCallbacks({.on_message =
-                                 [this](std::string_view text) {
-                                   const Status status = ReadJson(
-                                       text, std::bind_front(&SignallingClient::HandleMessage, this));
-                                   if (!status) Fail(status.GetError().message);
-                                 },
-                             .on_close = [this] { Fail("websocket closed"); }});
-  web_socket_->SendMessage(FormatJoin(
-      CreateJoinCredentials(environment_, client_index_, resume_token_, generation_, {}), sdp, media));
+  JoinMessage join = CreateJoinMessage(environment_, client_index_, resume_token_, ++generation_);
+  join.sources = media.GetSourceDeclarations();
+  join.sdp = ClientOffer(environment_.scheduler, environment_.dtls_context, media.GetTracks()).GetSdp();
+  ReplaceUfrags(join.sdp, PacketlessIdentity{client_index_, generation_}.FormatUfrag());
+  connection_ = std::make_unique<SignallingConnection>(std::move(web_socket), join, CreateCallbacks());
   state_ = State::kJoining;
   was_silent_while_joining_ = false;
   state_timer_.StartAfter(backoff_.GetJoinTimeout());
 }
 
-void SignallingClient::HandleMessage(const boost::json::value& message) {
-  if (state_ == State::kFailed) return;
-  const std::string type = GetString(message, "type");
-  if (type == "error") {
-    Fail("error " + GetString(message, "code"), ReadFailure(message));
-  } else if (type == "redirect") {
-    connector_->SetStandbys(ReadRedirect(message));
-    Fail(type, {type});
-  } else if (type == "reconnect") {
-    Fail("reconnect: " + GetString(message, "reason"));
-  } else if (type == "slots") {
-    // The checker only counts the denials of a client without media.
-    SlotsMessageRecord record = ReadSlotsMessage(message, environment_.clock.GetNow());
-    if (HasDenial(record) || (!history_.slots_messages.empty() && HasDenial(history_.slots_messages.back())))
-      history_.slots_messages.push_back(std::move(record));
-  } else if (type == "pong" && state_ == State::kPinging) {
-    state_ = State::kJoined;
-    state_timer_.Stop();
-  } else if (type == "joined") {
-    ConnectionRecord& record = history_.connections.back();
-    record.node_id = NodeId{GetInteger<uint32_t>(message, "node_id")};
-    record.participant_id = ParticipantId{GetInteger<uint64_t>(message, "participant_id")};
-    record.joined_time = environment_.clock.GetNow();
-    previous_web_socket_.reset();
-    backoff_.RecordJoin();
-    state_ = State::kJoined;
-    state_timer_.Stop();
-    // The node may have stopped while the message was on the link.
-    if (was_silent_while_joining_) HandleSilence();
-  }
-  if (type == "joined" || type == "resume_token") {
-    resume_token_ = GetString(message, "resume_token");
-    connector_->SetStandbys(ReadStandbys(message));
-  }
+SignallingConnection::Callbacks SignallingClient::CreateCallbacks() {
+  return {
+      .on_resume_token =
+          [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
+            resume_token_ = token;
+            connector_->SetStandbys(standbys);
+          },
+      .on_joined = std::bind_front(&SignallingClient::HandleJoined, this),
+      .on_redirect =
+          [this](const std::vector<SocketAddress>& targets) {
+            connector_->SetStandbys(targets);
+            Fail("redirect", {"redirect"});
+          },
+      .on_reconnect = [this](const std::string& reason, const auto&) { Fail("reconnect: " + reason); },
+      .on_error = [this](const auto& error) { Fail("error " + error.code, {error.code, error.retry_delay}); },
+      .on_slots = std::bind_front(&SignallingClient::HandleSlots, this),
+      .on_pong =
+          [this] {
+            if (state_ != State::kPinging) return;
+            state_ = State::kJoined;
+            state_timer_.Stop();
+          },
+      .on_failed = [this](const std::string& reason) { Fail(reason); }};
+}
+
+void SignallingClient::HandleJoined(const SignallingConnection::Joined& joined) {
+  ConnectionRecord& record = history_.connections.back();
+  record.node_id = joined.node_id;
+  record.participant_id = joined.participant_id;
+  record.joined_time = environment_.clock.GetNow();
+  previous_connection_.reset();
+  backoff_.RecordJoin();
+  state_ = State::kJoined;
+  state_timer_.Stop();
+  // The node may have stopped while the message was on the link.
+  if (was_silent_while_joining_) HandleSilence();
+}
+
+// The checker only counts the denials of a client without media.
+void SignallingClient::HandleSlots(const std::vector<SignallingConnection::Slot>& slots) {
+  SlotsMessageRecord record = CreateSlotsRecord(slots, environment_.clock.GetNow());
+  if (HasDenial(record) || (!history_.slots_messages.empty() && HasDenial(history_.slots_messages.back())))
+    history_.slots_messages.push_back(std::move(record));
 }
 
 void SignallingClient::HandleSilence() {
@@ -169,16 +160,15 @@ void SignallingClient::HandleTimeout() {
   if (state_ == State::kPinging) return Fail("no answer to ping");
   if (state_ == State::kSilent) {
     state_ = State::kPinging;
-    web_socket_->SendMessage(R"({"type":"ping"})");
+    connection_->SendPing();
     return state_timer_.StartAfter(kPongTimeout);
   }
   if (state_ == State::kLeft) {
-    web_socket_.reset();
-    return previous_web_socket_.reset();
+    connection_.reset();
+    return previous_connection_.reset();
   }
-  IgnoreEvents(*web_socket_);
-  if (history_.connections.back().joined_time) previous_web_socket_ = std::move(web_socket_);
-  web_socket_.reset();
+  if (history_.connections.back().joined_time) previous_connection_ = std::move(connection_);
+  connection_.reset();
   if (resume_token_.empty() && history_.connections.back().is_refused_for_load) return StartFirstConnection();
   StartConnecting(history_.connections.back().end_reason == "redirect" ? 1 : kParallelReconnectCount);
 }
@@ -189,6 +179,7 @@ void SignallingClient::Fail(std::string reason, const SessionFailure& failure) {
       state_ == State::kJoining ? backoff_.RecordFailedJoin(failure) : backoff_.RecordLostSession();
   if (failure.error_code == "unauthenticated") resume_token_.clear();
   state_ = State::kFailed;
+  connection_->IgnoreEvents();
   history_.connections.back().is_refused_for_load = failure.retry_after > 0us;
   history_.connections.back().end_time = environment_.clock.GetNow();
   history_.connections.back().end_reason = std::move(reason);

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <boost/json/value.hpp>
-
 #include "tools/loadgen/client_environment.h"
 #include "tools/loadgen/node_connector.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/synthetic_client.h"
+#include "tools/signalling_client/signalling_connection.h"
 #include "tools/simulator/media_sample.h"
 
 namespace ronde::tools {
@@ -29,7 +28,9 @@ class SignallingClient {
   void StartFirstConnection();
   void StartConnecting(size_t parallel_count);
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
-  void HandleMessage(const boost::json::value& message);
+  SignallingConnection::Callbacks CreateCallbacks();
+  void HandleJoined(const SignallingConnection::Joined& joined);
+  void HandleSlots(const std::vector<SignallingConnection::Slot>& slots);
   void HandleSilence();
   void HandleTimeout();
   void Fail(std::string reason, const SessionFailure& failure = {});
@@ -43,9 +44,9 @@ class SignallingClient {
   AccessLink access_link_;
   ReconnectBackoff backoff_;
   std::optional<NodeConnector> connector_;
-  std::unique_ptr<EmulatedWebSocket> web_socket_;
+  std::unique_ptr<SignallingConnection> connection_;
   // Stays open until another node has accepted the resume, so that the participant remains in the call.
-  std::unique_ptr<EmulatedWebSocket> previous_web_socket_;
+  std::unique_ptr<SignallingConnection> previous_connection_;
   std::string resume_token_;
   uint32_t generation_ = 0;
   State state_ = State::kWaiting;

@@ -14,7 +14,8 @@ constexpr size_t kMinIntervalCount = 2;
 constexpr TimeDelta kHoldTime = 30s;
 constexpr DataRate kMinBitrate = DataRate::FromKbps(16);
 constexpr double kStepFactor = std::numbers::sqrt2;
-// A viewer starts and resumes with a keyframe. The slowest link carries one of this size within kMaxKeyframeDuration, and a larger one raises the layer's rate.
+// A viewer starts and resumes with a keyframe. The slowest link carries one of this size within
+// kMaxKeyframeDuration, and a larger one raises the layer's rate.
 constexpr int64_t kMaxSmallKeyframeSize = 60'000;
 constexpr TimeDelta kMaxKeyframeDuration = 2s;
 
