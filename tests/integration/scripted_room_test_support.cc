@@ -92,6 +92,39 @@ void ScriptedRoom::StartCamera() {
       .StartPeriodic(33'333us);
 }
 
+void ScriptedRoom::StartMicrophone() {
+  microphone_timer_.emplace(host, [this] {
+    const Codec codec = connection.GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
+    const Frame packet{.codec = codec, .payload = CreateAudioEncoder(codec, 8000)->EncodePacket(GenerateTone(400, 20, 8000))};
+    connection.SendFrame(SipMediaConnection::kAudioSendTrack, 0, std::make_shared<Frame>(packet), static_cast<uint32_t>(host.GetNow().time_since_epoch() / 125us), std::nullopt);
+  }).StartPeriodic(20ms);
+}
+
+// SipEndpoint acknowledges without a body, so this uses a socket of its own.
+SipMessage ScriptedRoom::SendInviteWithoutOffer(SipMessage invite, std::string answer_template) {
+  sdp_template_ = std::move(answer_template);
+  const std::unique_ptr<DatagramSocket> socket = host.BindDatagramSocket();
+  SipMessage offer;
+  socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) { offer = *SipMessage::Parse(AsText(text), source); });
+  invite.SetBody("", "");
+  invite.vias = {endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bK" + GenerateSipToken(host))};
+  socket->SendDatagram(dialog.next_hop.address, AsBytes(invite.ToString()));
+  RONDE_CHECK(world_.RunUntil([&] { return offer.IsSuccess(); }, 2s));
+  dialog.remote = invite.to = offer.to;
+  invite.method = "ACK";
+  invite.SetBody(kSdpContentType, FormatSdp());
+  socket->SendDatagram(dialog.next_hop.address, AsBytes(invite.ToString()));
+  world_.RunFor(10ms);
+  return offer;
+}
+
+size_t ScriptedRoom::CountAudiblePackets() const {
+  return std::ranges::count_if(frames, [](const ReceivedFrame& received) {
+    const Frame& frame = *received.frame;
+    return IsAudioCodec(frame.codec) && ComputeAudioLevel(CreateAudioDecoder(frame.codec, GetSampleRate(frame.codec))->DecodePacket(frame.payload)) < 40;
+  });
+}
+
 std::string ScriptedRoom::FormatSdp() const {
   return fmt::format(fmt::runtime(sdp_template_), fmt::arg("ip", host.GetAddress(0).FormatIp()),
                      fmt::arg("audio", kAudioPort), fmt::arg("video", kVideoPort));
@@ -107,7 +140,7 @@ size_t ScriptedRoom::CountKeyframes() const {
 }
 
 void ScriptedRoom::HandleRequest(const SipMessage& request, const SipPeer& peer) {
-  if (request.method == "ACK") return;
+  if (request.method == "ACK" || (admitted_node && peer.address.ip != admitted_node->ip)) return;
   requests.push_back(request);
   is_keyframe_requested_ |= request.body == kFastUpdateBody;
   SipMessage response = CreateSipResponse(request, request.method == "INVITE" ? reinvite_status : 200);

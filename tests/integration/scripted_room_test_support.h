@@ -30,6 +30,11 @@ class ScriptedRoom {
   SipMessage SendOffer(std::string sdp_template);
   // Sends 30 frames/s, with keyframes only on request.
   void StartCamera();
+  // Sends a tone in the first negotiated audio format, which must be G.711.
+  void StartMicrophone();
+  // Sends an INVITE without an offer in the current dialog, and the answer in the ACK. Returns the 200.
+  SipMessage SendInviteWithoutOffer(SipMessage invite, std::string answer_template);
+  size_t CountAudiblePackets() const;
   std::string FormatSdp() const;
   size_t CountRequests(std::string_view method) const;
   size_t CountKeyframes() const;
@@ -44,6 +49,8 @@ class ScriptedRoom {
   std::vector<SipMessage> requests;  // From the nodes, without ACKs.
   std::vector<ReceivedFrame> frames;
   int reinvite_status = 200;
+  // If set, requests from other IP addresses are dropped, as by a stateful firewall.
+  std::optional<SocketAddress> admitted_node;
   bool requests_keyframes = false;  // After a loss.
 
  private:
@@ -57,6 +64,7 @@ class ScriptedRoom {
   SyntheticVideoStream camera_{Codec::kH264, kRoomCameraFormat, 1};
   uint32_t rtp_timestamp_ = 0;
   std::optional<Timer> camera_timer_;
+  std::optional<Timer> microphone_timer_;
 };
 
 }  // namespace ronde::tools

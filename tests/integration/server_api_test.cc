@@ -40,7 +40,7 @@ class ServerApiTest : public ApiTest {
   }
   HttpResponse StartWhipSession(const ScriptedParticipant& participant) {
     return SendRequest(
-        {"POST", "/v1/whip", "Bearer " + participant.join_token, CreatePublisherSdp(client_host_)});
+        {"POST", "/v1/whip", "Bearer " + participant.join_token, CreatePublisherSdp(client_host_), "Application/SDP; charset=utf-8"});
   }
   // On every node, with both kinds of token, and without learning anything about the call.
   void ExpectRefusal(ScriptedParticipant& participant, std::string_view reason) {
@@ -63,6 +63,12 @@ class ServerApiTest : public ApiTest {
 
   std::deque<ScriptedRoom> rooms_;
 };
+
+TEST_F(ServerApiTest, RefusesAWhipOfferOfAnotherContentType) {
+  const std::string authorization = "Bearer " + Join("alice", 1).join_token;
+  for (const char* content_type : {"", "application/json"})
+    EXPECT_EQ(SendRequest({"POST", "/v1/whip", authorization, CreatePublisherSdp(client_host_), content_type}).status, 415);
+}
 
 TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   std::set<std::string> routes;

@@ -15,6 +15,9 @@ struct AccessLinkConditions {
   double loss_share = 0;
   double reorder_share = 0;
   bool is_down = false;
+  // Replace the defaults of LinkModel.
+  std::optional<int64_t> bucket_size;
+  std::optional<int64_t> queue_size;
 };
 
 // One direction of a client's access link: a token bucket with a drop-tail queue, then a delay line.

@@ -8,7 +8,7 @@
 
 namespace ronde {
 
-// AES-128-GCM with a 96-bit nonce and a 128-bit tag, by libipsec-mb. The expanded key takes 1 KiB. No
+// AES-GCM with a 96-bit nonce and a 128-bit tag, by libipsec-mb. The expanded key takes 1 KiB. No
 // operation allocates. A nonce must never be used twice with one key.
 class AesGcm {
  public:
@@ -17,7 +17,7 @@ class AesGcm {
   static constexpr size_t kTagSize = 16;
   using Nonce = std::array<uint8_t, kNonceSize>;
 
-  // `key` has `kKeySize` bytes.
+  // `key` has `kKeySize` bytes, or twice as many for AES-256.
   explicit AesGcm(ByteView key);
   AesGcm(AesGcm&&) noexcept;
   AesGcm& operator=(AesGcm&&) noexcept;
@@ -42,6 +42,7 @@ class AesGcm {
   struct ExpandedKey;
 
   std::unique_ptr<ExpandedKey> key_;
+  bool is_aes_256_;
 };
 
 }  // namespace ronde

@@ -17,6 +17,7 @@ struct HttpRequest {
   std::string target;         // Path and query, percent-encoded.
   std::string authorization;  // Value of the Authorization header.
   std::string body;
+  std::string content_type;  // Set by a server. A client sends JSON.
 };
 
 struct HttpResponse {

@@ -186,6 +186,7 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
     if (!track_index) return track_index.GetError();
     track_indexes.push_back(*track_index);
   }
+  offer->session.exchanges_close_alerts = !join.has_signalling_connection;
   std::string answer_sdp = std::move(offer->answer_sdp);
   const auto handle_superseded = [this] {
     CloseWithError(
@@ -199,7 +200,7 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
   media_connection_ = host_.transport.CreateConnection(
       *std::move(offer),
       {.on_connected = [session] { session->HandleConnected(); },
-       .on_closed = std::bind_front(&ClientConnection::CloseWithError, this),
+       .on_closed = [this](const Error& cause) { cause.code == ErrorCode::kUnavailable ? Leave() : CloseWithError(cause); },
        .on_frame = [session](const ReceivedFrame& received) { session->HandleFrame(received); },
        .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, session),
        .on_keyframe_requested = [session](int track_index,

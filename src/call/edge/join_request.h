@@ -43,6 +43,7 @@ struct JoinRequest {
   bool has_video_orientation = false;
   bool needs_participant_list = false;
   bool allows_redirect = false;
+  bool has_signalling_connection = true;
 };
 
 }  // namespace ronde

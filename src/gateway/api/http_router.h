@@ -21,6 +21,7 @@ struct ApiRequest {
   std::map<std::string, std::string> query_parameters;
   std::string body;
   std::string bearer_credential;  // Empty without the header "Authorization: Bearer".
+  std::string content_type;
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;

@@ -82,7 +82,7 @@ void RoomArchive::StoreRecord(const RoomRecord& record) {
   QueueWrite(record.GetId(), CreateRecordWrite(record).value);
 }
 
-void RoomArchive::DeleteRecord(ParticipantId participant_id) { QueueWrite(participant_id, std::nullopt); }
+void RoomArchive::DeleteRecord(ParticipantId participant_id, bool deletes_claim) { QueueWrite(participant_id, std::nullopt, deletes_claim); }
 
 std::vector<MetadataWrite> RoomArchive::CreateMoveWrites(const RoomRecord& record,
                                                          const NodeIdentity& previous_owner) const {
@@ -108,10 +108,10 @@ Result<RoomRecord> RoomArchive::DecryptRecord(const MetadataEntry& entry) const 
   return DecryptRoomRecord(entry, token_key_);
 }
 
-void RoomArchive::QueueWrite(ParticipantId participant_id, std::optional<std::string> value) {
+void RoomArchive::QueueWrite(ParticipantId participant_id, std::optional<std::string> value, bool deletes_claim) {
   if (pending_writes_.size() >= kMaxPendingWrites && !pending_writes_.contains(participant_id))
     return context_.counters.Increment("sip_archive_dropped_writes");
-  pending_writes_[participant_id] = {std::move(value), ++last_sequence_number_};
+  pending_writes_[participant_id] = {std::move(value), ++last_sequence_number_, deletes_claim};
   if (!is_batch_in_flight_ && !batch_timer_.IsRunning()) batch_timer_.StartAfter({});
 }
 
@@ -130,7 +130,7 @@ void RoomArchive::SendBatch() {
     sent_writes[participant_id] = write.sequence_number;
     transaction.writes.push_back({GetArchiveKey(self_, participant_id), write.value});
     if (write.value) batch_size += write.value->size();
-    if (!write.value) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
+    if (write.deletes_claim) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
   }
   is_batch_in_flight_ = true;
   context_.counters.Increment("sip_archive_transactions");

@@ -37,8 +37,7 @@ class RoomArchive {
   RoomArchive(const RoomContext& context, KeyRing token_key);
 
   void StoreRecord(const RoomRecord& record);
-  // Deletes the room's claim too.
-  void DeleteRecord(ParticipantId participant_id);
+  void DeleteRecord(ParticipantId participant_id, bool deletes_claim);
 
   // The writes that move `record` from `previous_owner` to this incarnation, for the transaction of a claim.
   std::vector<MetadataWrite> CreateMoveWrites(const RoomRecord& record,
@@ -51,11 +50,12 @@ class RoomArchive {
   struct PendingWrite {
     std::optional<std::string> value;
     uint64_t sequence_number = 0;
+    bool deletes_claim = false;
   };
 
   MetadataWrite CreateRecordWrite(const RoomRecord& record) const;
   MetadataWrite CreateOwnerWrite() const;
-  void QueueWrite(ParticipantId participant_id, std::optional<std::string> value);
+  void QueueWrite(ParticipantId participant_id, std::optional<std::string> value, bool deletes_claim = false);
   void SendBatch();
 
   const RoomContext& context_;

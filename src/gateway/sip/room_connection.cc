@@ -2,11 +2,24 @@
 
 #include <fmt/format.h>
 
+#include "rtc/rtp/rtp_time.h"
+
 namespace ronde {
 namespace {
 
 // With nine tenths of the ports in use, all attempts fail for one call in 38,000.
 constexpr int kMaxBindAttempts = 100;
+constexpr TimeDelta kMinKeepAliveInterval = 500ms;
+// A mix's next packet may start this far in the past, and must have a later timestamp than the keep-alive.
+constexpr TimeDelta kMaxMixDelay = 200ms;
+
+Bytes CreateSilentPayload(Codec codec) {
+  // A header without frame data, for 20 ms (RFC 6716, section 3.2.1).
+  if (codec == Codec::kOpus) return {15 << 3};
+  constexpr size_t kPayloadSize = 160;
+  Bytes payload(kPayloadSize, codec == Codec::kPcmu ? 0xff : codec == Codec::kPcma ? 0xd5 : 0xfa);
+  return payload;
+}
 
 }  // namespace
 
@@ -42,6 +55,23 @@ struct RoomConnection::Link {
     if (is_awaiting_keyframe) PostEvent(&Callbacks::on_frame_dropped);
   }
 
+  void PostProgress() {
+    Progress progress{.last_receive_time = connection->GetLastReceiveTime(), .poll_time = loop.GetScheduler().GetNow()};
+    VisitChannels([&](MediaKind kind, const RtpChannel& channel) {
+      progress.srtp_indexes[kind] = channel.GetSrtpIndexes();
+      if (kind == MediaKind::kVideo || connection->FindChannel(MediaKind::kVideo) == nullptr) progress.path_statistics = channel.GetPathStatistics();
+      if (const std::optional<SentSrtpStream> stream = channel.DescribeSentStream()) progress.sent_streams[kind] = *stream;
+    });
+    PostReply([progress = std::move(progress)](RoomConnection& room) { room.progress_ = progress; });
+  }
+
+  template <typename Visitor>
+  void VisitChannels(Visitor visit) {
+    for (const MediaKind kind : kMediaKinds) {
+      if (RtpChannel* channel = connection->FindChannel(kind)) visit(kind, *channel);
+    }
+  }
+
   RtpLoop& loop;
   // Used on the main loop. Null once the handle is destroyed.
   RoomConnection* handle;
@@ -58,6 +88,7 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
       callbacks_(std::move(callbacks)),
       link_(new Link{loop_, this}),
       progress_{context.scheduler.GetNow()} {
+  options.merges_keyframe_requests = true;
   options.may_send = [&scheduler = loop_.GetScheduler(), expiry_time = context.lease.ShareExpiryTime()] {
     return scheduler.GetNow() < expiry_time->load(std::memory_order_relaxed);
   };
@@ -68,7 +99,8 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
             .on_frame = std::bind_front(&Link::PostFrame, link),
             .on_keyframe_needed = [link] { link->PostEvent(&Callbacks::on_keyframe_needed); },
             .on_keyframe_requested = [link] { link->PostEvent(&Callbacks::on_keyframe_requested); },
-            .on_estimate_changed = [link] { link->PostPathRates(); }});
+            .on_estimate_changed = [link] { link->PostPathRates(); },
+            .on_telephone_event = [link](char key) { link->PostReply([key](RoomConnection& room) { room.callbacks_.on_telephone_event(key); }); }});
   });
 }
 
@@ -108,49 +140,59 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
                fmt::format("no free RTP port from {} to {}: {}", range.first, range.last, error.message)};
 }
 
-void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote) {
-  if (IsRestart(remote)) {
+void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart) {
+  if (restart) {
+    progress_.sent_streams.clear();
     ++session_number_;
     parameters_ = CreateSipRtpParameters(local, remote);
     path_rates_ = {};
     desired_rate_.reset();
   }
   remote_ = remote;
-  loop_.PostTask([link = link_.get(), local, remote, session_number = session_number_] {
+  loop_.PostTask([link = link_.get(), local, remote, restart = std::move(restart), session_number = session_number_] {
     link->session_number = session_number;
-    link->connection->Negotiate(local, remote);
+    link->connection->Negotiate(local, remote, restart);
   });
 }
 
 void RoomConnection::ContinueSrtpStreams(const SrtpIndexes& indexes) {
   progress_.srtp_indexes = indexes;
   loop_.PostTask([link = link_.get(), indexes = SrtpIndexes(indexes)]() mutable {
-    for (const MediaKind kind : kMediaKinds) {
-      if (RtpChannel* channel = link->connection->FindChannel(kind))
-        channel->ContinueSrtpStreams(indexes[kind]);
-    }
+    link->VisitChannels([&](MediaKind kind, RtpChannel& channel) { channel.ContinueSrtpStreams(indexes[kind]); });
   });
 }
 
 const RoomConnection::Progress& RoomConnection::PollProgress() {
-  loop_.PostTask([link = link_.get()] {
-    Progress progress{link->connection->GetLastReceiveTime()};
-    for (const MediaKind kind : kMediaKinds) {
-      if (const RtpChannel* channel = link->connection->FindChannel(kind))
-        progress.srtp_indexes[kind] = channel->GetSrtpIndexes();
-    }
-    for (const MediaKind kind : {MediaKind::kAudio, MediaKind::kVideo}) {
-      if (const RtpChannel* channel = link->connection->FindChannel(kind))
-        progress.path_statistics = channel->GetPathStatistics();
-    }
-    link->PostReply([progress = std::move(progress)](RoomConnection& room) { room.progress_ = progress; });
-  });
+  loop_.PostTask([link = link_.get()] { link->PostProgress(); });
   return progress_;
+}
+
+void RoomConnection::StopSending(std::function<void()> on_stopped) {
+  is_stopped_ = true;
+  loop_.PostTask([link = link_.get(), on_stopped = std::move(on_stopped)] {
+    link->VisitChannels([](MediaKind, RtpChannel& channel) { channel.StopRtp(); });
+    link->PostProgress();
+    link->PostReply([on_stopped](RoomConnection&) { on_stopped(); });
+  });
+}
+
+void RoomConnection::RebaseTimestamps() {
+  loop_.PostTask([link = link_.get()] { link->VisitChannels([](MediaKind, RtpChannel& channel) { channel.RebaseTimestamps(); }); });
+}
+
+void RoomConnection::SendAudioKeepAlive() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!remote_.streams[MediaKind::kAudio] || now - last_audio_time_ < kMinKeepAliveInterval) return;
+  const Codec codec = parameters_.tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
+  const TimeDelta time = (now - kMaxMixDelay).time_since_epoch();
+  const Frame packet{.codec = codec, .position = {.capture_time = CaptureTime(time)}, .audio_level = kSilentAudioLevel, .payload = CreateSilentPayload(codec)};
+  SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet), static_cast<uint32_t>(ConvertToRtpTicks(time, GetRtpClockRate(codec))), std::nullopt);
 }
 
 bool RoomConnection::SendFrame(int track_index, const FramePointer& frame, uint32_t rtp_timestamp,
                                std::optional<uint32_t> csrc) {
-  return context_.membership.HasLease() &&
+  if (track_index == SipMediaConnection::kAudioSendTrack) last_audio_time_ = context_.scheduler.GetNow();
+  return !is_stopped_ && context_.membership.HasLease() &&
          loop_.PostSendTask(frame->payload.size(),
                             [link = link_.get(), track_index, frame, rtp_timestamp, csrc] {
                               link->SendFrame(track_index, frame, rtp_timestamp, csrc);

@@ -21,12 +21,15 @@ class RoomConnection final {
     std::function<void()> on_estimate_changed;
     // A video frame could not be sent. The later ones are dropped too, until a keyframe.
     std::function<void()> on_frame_dropped;
+    std::function<void(char key)> on_telephone_event;
   };
 
   struct Progress {
     Timestamp last_receive_time;
     SrtpIndexes srtp_indexes;
     PathStatistics path_statistics;  // Of the video, or else of the audio.
+    std::map<MediaKind, SentSrtpStream> sent_streams;
+    Timestamp poll_time;
   };
 
   // Nothing is sent without the node's lease: a standby may be sending already, and a room cannot tell two
@@ -36,13 +39,18 @@ class RoomConnection final {
 
   // Returns the RTP port of `kind`, and binds it and the RTCP port after it on first use.
   Result<uint16_t> BindPorts(MediaKind kind);
-  // Call `BindPorts` first for each stream. `IsRestart` tells whether the RTP sessions will start anew.
-  void Negotiate(const SipDescription& local, const SipDescription& remote);
-  bool IsRestart(const SipDescription& remote) const { return HasOtherEncoding(remote_, remote); }
+  // Call `BindPorts` first for each stream. `restart` is required if the encoding changes.
+  void Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart);
   void ContinueSrtpStreams(const SrtpIndexes& indexes);
   // Returns the state as of the previous call at the latest.
   const Progress& PollProgress();
   PathStatistics GetPathStatistics() const { return progress_.path_statistics; }
+  // Sends no more RTP. `on_stopped` runs once the last packet has left.
+  void StopSending(std::function<void()> on_stopped);
+  // See `RtpChannel::RebaseTimestamps`.
+  void RebaseTimestamps();
+  // Call each second. While there is no mix, it sends a packet of silence, because an SBC ends a call without RTP.
+  void SendAudioKeepAlive();
   Timestamp GetLastReceiveTime() const { return progress_.last_receive_time; }
 
   // As in SipMediaConnection. The parameters have no SSRCs.
@@ -71,6 +79,8 @@ class RoomConnection final {
   SipPathRates path_rates_;
   std::optional<DataRate> desired_rate_;
   Progress progress_;
+  Timestamp last_audio_time_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace ronde

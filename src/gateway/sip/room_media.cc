@@ -6,6 +6,25 @@ namespace ronde {
 namespace {
 
 constexpr uint32_t kGenerationsPerTerm = 1000;
+// A new SSRC suits every room that has a free SRTP context, and baresip has eight per key. So later owners continue
+// their predecessor's streams. The remaining contexts are for the owners that cannot.
+constexpr uint32_t kTermsWithNewSsrcs = 4;
+// Exceeds the offers and answers that a room has seen in any term.
+constexpr uint64_t kSdpVersionStep = 1'000'000;
+
+bool HasOtherAddress(const SipStream& previous, const SipStream& next) {
+  return previous.rtp_address.port != 0 && next.rtp_address.port != 0 && previous.rtp_address != next.rtp_address;
+}
+
+// A peer with another key or address may be another device, or have reset its SRTP contexts. It then assumes a
+// rollover counter of zero (RFC 4568, section 7.1.4), which only a new SSRC has.
+bool MayHaveNewSrtpContext(const SipDescription& previous, const SipDescription& next) {
+  return std::ranges::any_of(kMediaKinds, [&](MediaKind kind) {
+    const std::optional<SipStream>& before = previous.streams[kind];
+    const std::optional<SipStream>& after = next.streams[kind];
+    return before && after && before->crypto && after->crypto && (before->crypto->key != after->crypto->key || HasOtherAddress(*before, *after));
+  });
+}
 
 }  // namespace
 
@@ -18,9 +37,10 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
                    .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
                    .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },
                    .on_estimate_changed = [this] { participant_->HandleEstimateChange(); },
-                   .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }}) {
+                   .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }, .on_telephone_event = [](char) {}}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
+  if (!std::exchange(record.is_sdp_version_current, true)) record.origin.version += record.term * kSdpVersionStep;
 }
 
 Status RoomMedia::Initialize() {
@@ -30,41 +50,45 @@ Status RoomMedia::Initialize() {
     const bool is_secure = record_.dialog.next_hop.protocol == SipProtocol::kTls;
     return Negotiate(
         CreateFullDescription(is_secure ? std::optional(SrtpProfile::kAes128CmHmacSha1) : std::nullopt),
-        Role::kOffer);
+        SdpRole::kOffer);
   }
-  if (Status status = ApplyDescription(record_.remote_sdp, Role::kOffer); !status) return status;
+  if (Status status = ApplyDescription(record_.remote_sdp, SdpRole::kOffer); !status) return status;
   if (record_.term > 0) connection_.ContinueSrtpStreams(record_.srtp_indexes);
   return kOk;
 }
 
-Status RoomMedia::ApplyDescription(const std::string& sdp, Role role) {
-  Result<SipDescription> remote = ParseSipDescription(sdp);
+Status RoomMedia::ApplyDescription(const std::string& sdp, SdpRole role) {
+  Result<SipDescription> remote = ParseSipDescription(sdp, role);
   if (!remote) return remote.GetError();
   Status status = Negotiate(*std::move(remote), role);
   if (status) record_.remote_sdp = sdp;
   return status;
 }
 
-Status RoomMedia::Negotiate(SipDescription remote, Role role) {
-  SipDescription local{remote.sections};
+Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   for (const MediaKind kind : kMediaKinds) {
-    const std::optional<SipStream>& offered = local_.streams[kind];
-    if (role == Role::kAnswer && !offered) remote.streams[kind].reset();
-    if (!remote.streams[kind]) continue;
-    const Result<uint16_t> rtp_port = connection_.BindPorts(kind);
-    if (!rtp_port) return rtp_port.GetError();
-    std::vector<SipFormat>& formats = local.streams[kind]
-                                          .emplace(CreateLocalStream(kind, *remote.streams[kind], *rtp_port))
-                                          .encoding.formats;
-    // The room sends with the payload types of the offer.
-    if (role == Role::kAnswer)
-      formats.insert(formats.end(), offered->encoding.formats.begin(), offered->encoding.formats.end());
+    std::optional<SipStream>& stream = remote.streams[kind];
+    if (role == SdpRole::kOffer || !stream) continue;
+    // An answer adds neither a stream nor encryption.
+    if (!local_.streams[kind]) {
+      stream.reset();
+    } else if (!local_.streams[kind]->crypto) {
+      stream->crypto.reset();
+    }
   }
+  if (std::ranges::none_of(remote.streams, &std::optional<SipStream>::has_value))
+    return Error{ErrorCode::kInvalidArgument, "the answer accepts no stream of the offer"};
+  Result<SipDescription> local = CreateLocalDescription(remote, role);
+  if (!local) return local.GetError();
+
+  std::optional<SipMediaConnection::Restart> restart;
   uint32_t& generation = record_.admission.participant.generation;
-  if (connection_.IsRestart(remote)) {
+  if (HasOtherEncoding(remote_, remote) || MayHaveNewSrtpContext(remote_, remote)) {
     if ((generation + 1) % kGenerationsPerTerm == 0)
       return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("the call has changed its formats {} times", kGenerationsPerTerm)};
+                   fmt::format("the call has changed its formats or keys {} times", kGenerationsPerTerm)};
+    restart.emplace();
+    if (remote_.sections.empty() && record_.term >= kTermsWithNewSsrcs) restart->continued_streams = record_.sent_streams;
     if (participant_) record_.composite_time = participant_->GetCompositeTime();
     participant_.reset();
     ++generation;
@@ -74,42 +98,93 @@ Status RoomMedia::Negotiate(SipDescription remote, Role role) {
   };
   if (participant_ && get_video_address(remote) != get_video_address(remote_))
     participant_->HandleKeyframeRequest();
-  local_ = std::move(local);
+  local_ = *std::move(local);
   remote_ = std::move(remote);
   record_.local_sdp = WriteSipDescription(local_, record_.origin);
-  connection_.Negotiate(local_, remote_);
+  connection_.Negotiate(local_, remote_, std::move(restart));
   if (!participant_)
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
   participant_->ApplyDescription(remote_, is_started_);
   return kOk;
 }
 
-SipStream RoomMedia::CreateLocalStream(MediaKind kind, const SipStream& remote, uint16_t rtp_port) const {
-  SipStream stream{.section_index = remote.section_index,
-                   .rtp_address = {context_.network.listeners.address.ip, rtp_port},
-                   .has_rtcp_mux = remote.has_rtcp_mux,
-                   .is_sending = remote.is_receiving,
-                   .is_receiving = remote.is_sending,
-                   .encoding = remote.encoding};
-  if (kind == MediaKind::kVideo) stream.max_bitrate = kRoomCameraFormat.bitrate;
-  if (!remote.crypto) return stream;
-  const std::optional<SipCrypto> previous =
-      local_.streams[kind] ? local_.streams[kind]->crypto : std::nullopt;
-  const SrtpProfile profile = remote.crypto->key.profile;
-  stream.crypto = previous && previous->key.profile == profile
-                      ? SipCrypto{remote.crypto->tag, previous->key}
-                      : GenerateSipCrypto(remote.crypto->tag, profile);
-  return stream;
+Result<SipDescription> RoomMedia::CreateLocalDescription(const SipDescription& remote, SdpRole role) {
+  SipDescription local{remote.sections};
+  for (const MediaKind kind : kMediaKinds) {
+    const std::optional<SipStream>& remote_stream = remote.streams[kind];
+    if (!remote_stream) continue;
+    SipStream& stream = local.streams[kind].emplace(*remote_stream);
+    std::swap(stream.is_sending, stream.is_receiving);
+    if (stream.crypto) stream.crypto = SelectLocalCrypto(kind, *remote_stream, role);
+    if (const Status status = CompleteLocalStream(kind, stream); !status) return status.GetError();
+    const std::optional<SipStream>& previous = local_.streams[kind];
+    if (previous) stream.listed_payload_types |= previous->listed_payload_types;
+    if (role == SdpRole::kOffer) continue;
+    // The room sends with the payload types of the offer.
+    std::vector<SipFormat>& formats = stream.encoding.formats;
+    formats.insert(formats.end(), previous->encoding.formats.begin(), previous->encoding.formats.end());
+    if (previous->telephone_event) stream.telephone_event = previous->telephone_event;
+  }
+  return local;
 }
 
-std::string RoomMedia::CreateDescription(Role role) {
-  for (std::optional<SipStream>& stream : local_.streams) {
-    if (!stream) continue;
-    if (!record_.remote_sdp.empty()) stream->encoding.formats.resize(1);
-    // This side never holds a call. A room that does says so again in its answer.
-    if (role == Role::kOffer) stream->is_sending = stream->is_receiving = true;
+// The key stays while it can, because some rooms ignore a new one. The device that a call is transferred to gets a
+// key that the previous one does not know (RFC 4568, section 7.1.4).
+SipCrypto RoomMedia::SelectLocalCrypto(MediaKind kind, const SipStream& remote, SdpRole role) const {
+  SipCrypto crypto = GenerateSipCrypto(*remote.crypto);
+  const std::optional<SipStream>& local = local_.streams[kind];
+  const std::optional<SipStream>& previous = remote_.streams[kind];
+  const bool is_transfer = role == SdpRole::kOffer && previous && previous->crypto && previous->crypto->key != remote.crypto->key && HasOtherAddress(*previous, remote);
+  if (!is_transfer && local && local->crypto && local->crypto->key.profile == crypto.key.profile &&
+      (role == SdpRole::kAnswer || local->crypto->key.encrypts_rtcp == crypto.key.encrypts_rtcp))
+    crypto.key = local->crypto->key;
+  return crypto;
+}
+
+Status RoomMedia::CompleteLocalStream(MediaKind kind, SipStream& stream) {
+  const Result<uint16_t> rtp_port = connection_.BindPorts(kind);
+  if (!rtp_port) return rtp_port.GetError();
+  stream.rtp_address = {context_.network.listeners.address.ip, *rtp_port};
+  if (kind == MediaKind::kVideo) stream.max_bitrate = kRoomCameraFormat.bitrate;
+  return kOk;
+}
+
+void RoomMedia::KeepFormatsInUse() {
+  for (const MediaKind kind : kMediaKinds) {
+    std::optional<SipStream>& stream = local_.streams[kind];
+    if (!remote_.streams[kind]) stream.reset();
+    if (stream && !record_.remote_sdp.empty()) stream->encoding.formats.resize(1);
   }
-  if (WriteSipDescription(local_, record_.origin) != last_local_sdp_) ++record_.origin.version;
+}
+
+std::string RoomMedia::CreateAnswer() {
+  KeepFormatsInUse();
+  return WriteDescription();
+}
+
+std::string RoomMedia::CreateOffer() {
+  KeepFormatsInUse();
+  // This side never holds a call. A room that does says so again in its answer.
+  for (std::optional<SipStream>& stream : local_.streams) {
+    if (stream) stream->is_sending = stream->is_receiving = true;
+  }
+  return WriteDescription();
+}
+
+std::string RoomMedia::CreateFullOffer() {
+  KeepFormatsInUse();
+  AddMissingFormats(local_);
+  for (const MediaKind kind : kMediaKinds) {
+    std::optional<SipStream>& stream = local_.streams[kind];
+    stream->is_sending = stream->is_receiving = true;
+    if (!CompleteLocalStream(kind, *stream)) stream.reset();
+  }
+  return WriteDescription();
+}
+
+// The version rises by one with each change (RFC 3264, section 8). A takeover has raised it for the first offer.
+std::string RoomMedia::WriteDescription() {
+  if (!last_local_sdp_.empty() && WriteSipDescription(local_, record_.origin) != last_local_sdp_) ++record_.origin.version;
   return last_local_sdp_ = WriteSipDescription(local_, record_.origin);
 }
 
@@ -133,7 +208,14 @@ bool RoomMedia::IsReceivingVideo() const {
 
 void RoomMedia::UpdateRecord() {
   record_.composite_time = participant_->GetCompositeTime();
-  record_.srtp_indexes = connection_.PollProgress().srtp_indexes;
+  const RoomConnection::Progress& progress = connection_.PollProgress();
+  record_.srtp_indexes = progress.srtp_indexes;
+  record_.sent_streams = progress.sent_streams;
+  record_.SkipSentStreamsAhead(std::max(context_.scheduler.GetNow() - progress.poll_time, 0us));
+}
+
+void RoomMedia::MarkAsLeft() {
+  if (participant_) participant_->MarkAsLeft();
 }
 
 }  // namespace ronde

@@ -8,30 +8,39 @@ namespace ronde {
 // The offer and answer state of one room, with the connection and the participant that result.
 class RoomMedia {
  public:
-  enum class Role : uint8_t { kOffer, kAnswer };
-
   // `record` must outlive this object, which maintains its media fields and the participant's generation.
   RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks);
 
   // Applies `record.remote_sdp`. Without one, every supported format is assumed until the room answers.
   Status Initialize();
   // After an error, the previous description stays in effect.
-  Status ApplyDescription(const std::string& sdp, Role role);
-  std::string CreateDescription(Role role);
+  Status ApplyDescription(const std::string& sdp, SdpRole role);
+  // What the room's latest description asks for and does not get.
+  const std::vector<std::string>& GetWarnings() const { return remote_.warnings; }
+  std::string CreateAnswer();
+  // Offers the formats in use, so that nothing but the addresses changes.
+  std::string CreateOffer();
+  // For an INVITE without an offer, after which another device may answer (RFC 3261, section 14.2).
+  std::string CreateFullOffer();
   // Call once the room has this node's addresses.
   void Start();
 
   void HandleKeyframeRequest() { participant_->HandleKeyframeRequest(); }
   bool IsReceivingVideo() const;
-  Timestamp GetLastReceiveTime() const { return connection_.GetLastReceiveTime(); }
+  RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.
   void UpdateRecord();
-  void RequestCameraKeyframe() { participant_->HandleKeyframeNeeded(); }
+  void MarkAsLeft();
 
  private:
-  Status Negotiate(SipDescription remote, Role role);
+  Status Negotiate(SipDescription remote, SdpRole role);
+  Result<SipDescription> CreateLocalDescription(const SipDescription& remote, SdpRole role);
+  SipCrypto SelectLocalCrypto(MediaKind kind, const SipStream& remote, SdpRole role) const;
+  // Sets what this side decides alone.
+  Status CompleteLocalStream(MediaKind kind, SipStream& stream);
+  void KeepFormatsInUse();
+  std::string WriteDescription();
   void HandleFrame(const ReceivedFrame& received);
-  SipStream CreateLocalStream(MediaKind kind, const SipStream& remote, uint16_t rtp_port) const;
 
   const RoomContext& context_;
   RoomRecord& record_;

@@ -10,11 +10,6 @@ constexpr TimeDelta kMaxTimelineStep = 250ms;
 constexpr TimeDelta kQueueDrainTime = 200ms;
 // A keyframe request needs the SSRC of a packet, which follows the answer to a re-INVITE within a frame.
 constexpr TimeDelta kResumedPacketDelay = 50ms;
-// Above every rung.
-constexpr DataRate kUnlimitedRate = DataRate::FromKbps(10'000);
-
-// Adds the headers of 30 frames/s in packets of up to 1,200 bytes.
-DataRate AddPacketOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
 
 }  // namespace
 
@@ -37,8 +32,6 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
 }
 
 VideoIngress& RoomParticipant::EnterCall() {
-  // A room does not resume by itself, so it leaves with its session.
-  session_.MarkAsLeft();
   if (!session_.EnterCall(*this)) callbacks_.on_superseded();
   session_.AddMicrophone(SipMediaConnection::kAudioReceiveTrack, false);
   return session_.AddVideoSource(SipMediaConnection::kVideoReceiveTrack, SourceKind::kCamera, Codec::kH264,
@@ -146,13 +139,17 @@ TimeDelta RoomParticipant::DrainPath() {
   return kQueueDrainTime;
 }
 
-// The egress subtracts both again, which a stated limit of video alone does not need.
 DataRate RoomParticipant::GetBandwidthEstimate() const {
   const SipPathRates& rates = connection_.GetPathRates();
-  const DataRate video_limit = std::min(connection_.GetSignalledRate().value_or(kUnlimitedRate),
-                                        rates.video_limit.value_or(kUnlimitedRate));
-  const DataRate limit = VideoBudget::AddHeadroom(AddPacketOverhead(video_limit)) + kNonVideoRate;
-  return std::min(limit, rates.measured_rate.value_or(limit));
+  const std::vector<PayloadFormat>& audio_formats = GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats;
+  DataRate estimate = rates.estimate;
+  // The egress leaves room for Opus.
+  if (!audio_formats.empty() && audio_formats.front().codec != Codec::kOpus) estimate -= kTelephonyAudioRate - kNonVideoRate;
+  for (const std::optional<DataRate>& limit : {connection_.GetSignalledRate(), rates.video_limit}) {
+    // The egress subtracts both again, which a stated limit of video alone does not need.
+    if (limit) estimate = std::min(estimate, VideoBudget::AddHeadroom(AddVideoOverhead(*limit)) + kNonVideoRate);
+  }
+  return estimate;
 }
 
 }  // namespace ronde

@@ -38,6 +38,8 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleKeyframeRequest();
   void HandleFrameDropped();
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
+  // Without this, the room counts as disconnected once this object is destroyed.
+  void MarkAsLeft() { session_.MarkAsLeft(); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:

@@ -4,8 +4,8 @@
 
 #include "call/edge/admission.h"
 #include "gateway/sip/camera_clock.h"
+#include "rtc/sip/rtp_channel.h"
 #include "rtc/sip/sip_dialog.h"
-#include "rtc/sip/sip_sdp.h"
 
 namespace ronde {
 
@@ -21,14 +21,14 @@ struct SessionTimer {
 struct RoomRecord {
   Admission admission;
   SipDialog dialog;
-  // The number of takeovers. Each term has its own ranges of CSeq numbers, SDP versions and participant
+  // The number of takeovers. Each term has its own ranges of CSeq numbers and participant
   // generations, so a successor exceeds its predecessor's even if its copy is not the latest.
   uint32_t term = 0;
   Revision claim_revision = 0;  // Of the owner's claim; zero in term 0, which has none.
   std::vector<NodeIdentity> standbys;
 
   std::string remote_sdp;  // With the room's keys. Empty until the room has sent one.
-  // With this side's keys. A successor keeps them, under new SSRCs, because some rooms ignore a new key.
+  // With this side's keys. A successor keeps them, because some rooms ignore a new key.
   std::string local_sdp;
   SdpOrigin origin;
   std::vector<SocketAddress> peer_addresses;  // See RtpChannel::Options.
@@ -38,12 +38,23 @@ struct RoomRecord {
   // Of the last composite frame that was sent. A room cannot report it, as a resuming browser does.
   std::optional<CaptureTime> composite_time;
   CameraClock camera_clock;
+  // As far as they can have got when the record was sent. Empty in a copy that is too old to tell.
+  std::map<MediaKind, SentSrtpStream> sent_streams;
+  uint16_t reported_video_height = 0;
+  // False if the room may have seen a higher `origin.version`.
+  bool is_sdp_version_current = false;
   Bytes unknown_fields;
 
   ParticipantId GetId() const { return admission.participant.id; }
+  // Each owner's first offer has the next version, so a successor can tell it even from a copy of an earlier term.
+  void AdvanceTerm(uint32_t new_term) { origin.version += new_term - term; term = new_term; }
+  void SkipSentStreamsAhead(TimeDelta duration) {
+    for (auto entry = sent_streams.begin(); entry != sent_streams.end();)
+      entry = entry->second.SkipAhead(entry->first, duration) ? std::next(entry) : sent_streams.erase(entry);
+  }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
                   peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time,
-                  camera_clock)
+                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current)
 };
 
 struct StoreRoomRequest {
@@ -61,6 +72,23 @@ struct RestoreRoomMessage {
   NodeIdentity owner;
   RoomRecord record;
   RONDE_SERIALIZE(owner, record)
+};
+
+// From a draining owner that has stopped sending: the recipient claims the room at once.
+struct ReleaseRoomMessage {
+  static constexpr MessageType kType{"room.release", Lane::kControl};
+
+  RoomRecord record;
+  RONDE_SERIALIZE(record)
+};
+
+// Asks the owner that has released a room to send it a request. A firewall or NAT may admit only that node.
+struct RelaySipRequest {
+  static constexpr MessageType kType{"room.relay", Lane::kControl};
+  using Response = SipMessage;
+
+  SipMessage request;
+  RONDE_SERIALIZE(request)
 };
 
 struct RoomEnded {

@@ -74,6 +74,7 @@ void RoomRecovery::RestoreRecord(const NodeIdentity& owner, const MetadataEntry&
   record->composite_time = AlignCompositeTime(std::max(stored_time, now), GetCompositeRung(stored_time));
   record->reported_video_status.clear();
   record->standbys.clear();
+  record->sent_streams.clear();
   const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), entry.key);
   for (const NodeRecord* node : nodes | std::views::take(kRedundancy))
     context_.messenger.Send(node->identity.id, RestoreRoomMessage{owner, *record});

@@ -16,7 +16,7 @@ constexpr size_t kMaxFailedStandbys = 8;
 // A successor can do without the changes of the other fields.
 Bytes SerializeDurableState(const RoomRecord& record) {
   return Serialize(std::tuple(record.remote_sdp, record.dialog.remote_target, record.dialog.next_hop,
-                              record.session_timer.interval));
+                              record.session_timer.interval, record.origin.version));
 }
 
 }  // namespace
@@ -51,11 +51,16 @@ bool RoomReplicator::IsReplicated() const {
   return copy_count >= kStandbyCount || copy_count + 1 >= context_.membership.GetSchedulableNodes().size();
 }
 
-void RoomReplicator::ReleaseRecord() {
+void RoomReplicator::DeleteRecord() {
   guard_.CancelCallbacks();
   for (const NodeIdentity& standby : record_.standbys)
     context_.messenger.Send(standby.id, RoomEnded{record_.GetId()});
-  if (archived_state_) context_.archive.DeleteRecord(record_.GetId());
+  if (archived_state_) context_.archive.DeleteRecord(record_.GetId(), /*deletes_claim=*/true);
+}
+
+void RoomReplicator::AbandonRecord() {
+  guard_.CancelCallbacks();
+  context_.archive.DeleteRecord(record_.GetId(), /*deletes_claim=*/false);
 }
 
 std::vector<NodeIdentity> RoomReplicator::AddStandbys() {

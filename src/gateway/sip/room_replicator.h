@@ -20,7 +20,9 @@ class RoomReplicator {
   // True once two standbys have a copy, or all other nodes of a smaller cluster.
   bool IsReplicated() const;
   // Tells the standbys that the call has ended, and deletes the archived record and the claim.
-  void ReleaseRecord();
+  void DeleteRecord();
+  // After a handover: deletes only this incarnation's stored copy.
+  void AbandonRecord();
 
  private:
   // Returns the new standbys.

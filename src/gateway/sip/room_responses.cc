@@ -33,8 +33,8 @@ std::string FormatContactUser(Incarnation incarnation) {
 
 void AddCapabilityHeaders(SipMessage& message) {
   message.AddHeader("Allow", "INVITE, ACK, BYE, CANCEL, OPTIONS, INFO, UPDATE");
-  message.AddHeader("Accept", fmt::format("{}, {}", kSdpContentType, kMediaControlContentType));
-  message.AddHeader("Supported", "timer");
+  message.AddHeader("Accept", fmt::format("{}, multipart/mixed, {}", kSdpContentType, kMediaControlContentType));
+  message.AddHeader("Supported", message.IsRequest() ? "timer" : "timer, 100rel");
 }
 
 SipMessage CreateRefusal(const SipMessage& request, int status, std::string_view cause,
@@ -55,13 +55,15 @@ SipMessage CreateRefusal(const SipMessage& request, const Error& error, std::str
 std::optional<SipMessage> CheckSessionRequest(const SipMessage& request, std::string_view to_tag) {
   std::vector<std::string> unsupported = request.required_extensions;
   std::erase(unsupported, "timer");
+  // The only provisional response is 100, which is never sent reliably (RFC 3262, section 3).
+  std::erase(unsupported, "100rel");
   if (!unsupported.empty()) {
-    SipMessage response = CreateRefusal(request, 420, "the only supported extension is timer", to_tag);
+    SipMessage response = CreateRefusal(request, 420, "the supported extensions are timer and 100rel", to_tag);
     response.AddHeader("Unsupported", fmt::to_string(fmt::join(unsupported, ", ")));
     return response;
   }
   if (!request.body.empty() && !request.HasSdp())
-    return CreateRefusal(request, 415, "the body must be application/sdp", to_tag);
+    return CreateRefusal(request, 415, "the body or one of its parts must be application/sdp", to_tag);
   if (request.session_expires && request.session_expires->seconds < kMinSessionSeconds) {
     SipMessage response = CreateRefusal(
         request, 422,

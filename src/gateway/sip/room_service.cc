@@ -20,13 +20,33 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                 std::bind_front(&RoomService::HandleRequest, this)),
       archive_(context_, token_key_),
       standby_(context_,
-               [this](RoomRecord record) {
-                 if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver();
+               [this](RoomRecord record, std::optional<NodeIdentity> relay_node) {
+                 if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver(relay_node);
                }),
-      recovery_(context_, archive_) {}
+      recovery_(context_, archive_),
+      relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
+          [this](const MessageSender&, RelaySipRequest relay, const auto& responder) { RelayRequest(std::move(relay.request), responder); })) {}
 
-void RoomService::RequestKeyframes() {
-  for (auto& [key, session] : sessions_) session.RequestCameraKeyframe();
+size_t RoomService::MoveRooms() {
+  // One transaction of claims.
+  constexpr size_t kMaxBatchSize = 30;
+  is_draining_ = true;
+  size_t started_count = 0;
+  for (auto& [key, session] : sessions_) {
+    if (started_count < kMaxBatchSize && session.StartHandover()) ++started_count;
+  }
+  return sessions_.size();
+}
+
+void RoomService::HangUpRooms() {
+  for (auto& [key, session] : sessions_) session.HangUp("the node is stopping, and no other node took the call over");
+}
+
+void RoomService::RelayRequest(SipMessage request, std::function<void(Result<SipMessage>)> responder) {
+  const auto session = sessions_.find({request.call_id, request.to.tag});
+  RoomHandover* const handover = session != sessions_.end() ? session->second.FindHandover() : nullptr;
+  if (handover == nullptr) return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
+  handover->RelayRequest(std::move(request), std::move(responder));
 }
 
 void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) {
@@ -55,7 +75,8 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
     const bool is_for_predecessor =
         user.starts_with(kContactUserPrefix) &&
         user != FormatContactUser(context_.membership.GetSelf().identity.incarnation);
-    return is_for_predecessor ? CreateRefusal(request, 500, "the call is moving to another node", tag)
+    const bool may_have_moved = is_draining_ && request.method != "BYE";
+    return is_for_predecessor || may_have_moved ? CreateRefusal(request, 500, "the call is moving to another node", tag)
                               : CreateRefusal(request, 481, "no such dialog", tag);
   }
   if (request.method != "INVITE" && request.method != "OPTIONS")

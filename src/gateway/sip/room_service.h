@@ -15,9 +15,10 @@ class RoomService {
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
               KeyRing token_key);
 
-  // Call just before the node leaves. The re-INVITE overtakes the encoding, so the standby gets the
-  // keyframes.
-  void RequestKeyframes();
+  // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
+  size_t MoveRooms();
+  // Call just before the node leaves, so that no room waits for a takeover that cannot reach it.
+  void HangUpRooms();
 
   size_t GetSessionCount() const { return sessions_.size(); }
   size_t GetStandbyRecordCount() const { return standby_.GetRecordCount(); }
@@ -32,6 +33,7 @@ class RoomService {
                                                        bool has_session);
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
+  void RelayRequest(SipMessage request, std::function<void(Result<SipMessage>)> responder);
   RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);
@@ -40,6 +42,7 @@ class RoomService {
   const RoomContext context_;
   InlineRtpLoop main_rtp_loop_;
   size_t next_rtp_loop_index_ = 0;
+  bool is_draining_ = false;
   SipRequestLimiter request_limiter_;
   SharedLease lease_;
   SipEndpoint endpoint_;
@@ -47,6 +50,7 @@ class RoomService {
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
   RoomRecovery recovery_;
+  Registration relay_handler_;
 };
 
 }  // namespace ronde

@@ -14,9 +14,12 @@ constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
 // After this long without a packet or a refresh, a re-INVITE tests whether the room still exists.
 constexpr TimeDelta kSilenceTimeout = 30s;
-// After a 491 or 500, the next attempt waits for up to twice this time. RFC 3261, section 14.1 allows the
-// callee 0 to 2 s.
-constexpr TimeDelta kReinviteRetryDelay = 200ms;
+// After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
+constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
+// An SBC may refuse a new address until it has noticed that the previous one is gone.
+constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
+// Covers three retransmissions of the request. The next attempt then takes the direct path.
+constexpr TimeDelta kRelayTimeout = 4s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
 
@@ -26,6 +29,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
     : context_(context),
       record_(std::move(record)),
       start_time_(context.scheduler.GetNow()),
+      reinvite_backoff_(kReinviteBackoff),
       refresh_time_(start_time_),
       eviction_timer_(context.scheduler, [this] { Evict(); }),
       admission_timer_(context.scheduler, [this] { ReportAdmission(); }),
@@ -49,12 +53,11 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
                     eviction_timer_.StartAfter({});
                   }}) {
   record_.dialog.local_sequence_number = record_.term * kSequenceNumbersPerTerm;
-  record_.origin.version = uint64_t{record_.term} * kSequenceNumbersPerTerm;
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
 void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer) {
-  pending_invite_ = {invite, peer};
+  first_invite_ = {invite, peer};
   if (const Status status = media_.Initialize(); !status)
     return RefuseInvite(CreateRefusal(invite, status.GetError(), GetLocalTag()));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
@@ -64,7 +67,9 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer) {
   ReportAdmission();
 }
 
-void RoomSession::TakeOver() {
+void RoomSession::TakeOver(std::optional<NodeIdentity> relay_node) {
+  state_ = State::kTakingOver;
+  relay_node_ = relay_node;
   context_.counters.Increment("sip_takeovers");
   spdlog::info("taking over room call_id={} participant_id={} term={}", record_.admission.call_id,
                ToInteger(record_.GetId()), record_.term);
@@ -73,66 +78,80 @@ void RoomSession::TakeOver() {
   SendReinvite();
 }
 
-void RoomSession::RequestCameraKeyframe() {
-  if (is_established_ && !HasEnded()) media_.RequestCameraKeyframe();
-}
-
 void RoomSession::HandleDecision(const std::optional<DeliveryDecision>& decision) {
-  decision_ = decision;
+  decision_ = decision && decision->mode != DeliveryMode::kPending ? decision : std::nullopt;
   admission_timer_.StartAfter({});
 }
 
-std::string RoomSession::FormatVideoStatus() const {
-  return fmt::format("{} {}", GetName(decision_->mode), GetName(decision_->reason));
+bool RoomSession::UpdateVideoStatus() {
+  if (!decision_) return false;
+  const std::pair status(fmt::format("{} {}", GetName(decision_->mode), GetName(decision_->reason)),
+                         decision_->option ? decision_->option->height : uint16_t{0});
+  const bool has_changed = status != std::pair(record_.reported_video_status, record_.reported_video_height);
+  std::tie(record_.reported_video_status, record_.reported_video_height) = status;
+  return has_changed;
+}
+
+void RoomSession::AddVideoStatus(SipMessage& message) const {
+  if (record_.reported_video_status.empty()) return;
+  message.AddHeader(kVideoStatusHeader, record_.reported_video_status);
+  message.AddHeader(kVideoHeightHeader, fmt::to_string(record_.reported_video_height));
 }
 
 void RoomSession::ReportAdmission() {
-  if (HasEnded() || eviction_ || !context_.membership.HasLease()) return;
-  const bool has_video_status = decision_ && decision_->mode != DeliveryMode::kPending;
-  if (!pending_invite_) {
-    if (!is_established_ || !has_video_status ||
-        std::exchange(record_.reported_video_status, FormatVideoStatus()) == FormatVideoStatus())
-      return;
-    SipMessage info = record_.dialog.CreateRequest("INFO");
-    info.AddHeader(kVideoStatusHeader, record_.reported_video_status);
-    SendInfo(std::move(info));
-    return ReplicateRecord();
-  }
-  if (media_.IsReceivingVideo() && !has_video_status) return;
+  if (eviction_ || !context_.membership.HasLease()) return;
+  if (state_ == State::kAdmitting) return AnswerInvite();
+  if (state_ != State::kEstablished || !UpdateVideoStatus()) return;
+  SipMessage info = record_.dialog.CreateRequest("INFO");
+  AddVideoStatus(info);
+  SendInfo(std::move(info));
+  ReplicateRecord();
+}
+
+void RoomSession::AnswerInvite() {
+  if (media_.IsReceivingVideo() && !decision_) return;
+  UpdateVideoStatus();
+  const auto& [invite, peer] = *first_invite_;
   // With another camera in the call, the room is forwarded the speaker until a slot frees.
   // While the control plane is unavailable, no node could do better, so the room gets audio until it returns.
-  if (has_video_status && decision_->mode == DeliveryMode::kRefuse && !decision_->needs_h264_cameras &&
-      decision_->reason == DeliveryReason::kEncoderBudgetExhausted) {
-    SipMessage response = CreateRefusal(
-        pending_invite_->request,
-        {ErrorCode::kResourceExhausted, "no encoder slot is free for the call's composite"}, GetLocalTag());
-    response.AddHeader(kVideoStatusHeader, FormatVideoStatus());
+  if (decision_ && decision_->mode == DeliveryMode::kRefuse && !decision_->needs_h264_cameras && decision_->reason == DeliveryReason::kEncoderBudgetExhausted) {
+    SipMessage response = CreateRefusal(invite, {ErrorCode::kResourceExhausted, "no encoder slot is free for the call's composite"}, GetLocalTag());
+    AddVideoStatus(response);
     return RefuseInvite(std::move(response));
   }
   if (!replicator_.IsReplicated()) return;
-  const PendingInvite invite = *std::exchange(pending_invite_, std::nullopt);
-  SipMessage response = CreateAcceptance(invite.request);
-  if (has_video_status)
-    response.AddHeader(kVideoStatusHeader, record_.reported_video_status = FormatVideoStatus());
-  context_.endpoint.SendResponse(response, invite.peer);
+  SipMessage response = CreateAcceptance(invite);
+  AddVideoStatus(response);
+  context_.endpoint.SendResponse(response, peer);
+  first_invite_.reset();
+  state_ = State::kAnswered;
   ReplicateRecord();
   context_.counters.Increment("sip_calls_answered");
 }
 
 void RoomSession::RefuseInvite(SipMessage response) {
-  context_.endpoint.SendResponse(response, std::exchange(pending_invite_, std::nullopt)->peer);
+  context_.endpoint.SendResponse(response, first_invite_->second);
   context_.counters.Increment("sip_calls_refused");
   EndSession(fmt::format("refused with status={} {}", response.status, response.FindHeader("Warning")));
 }
 
+void RoomSession::Establish() {
+  if (state_ == State::kTakingOver)
+    spdlog::info("room moved call_id={} participant_id={}", record_.admission.call_id, ToInteger(record_.GetId()));
+  state_ = State::kEstablished;
+  relay_node_.reset();
+  media_.Start();
+  ReportAdmission();
+}
+
 void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {
   context_.endpoint.SendStatelessResponse(CreateSipResponse(cancel, 200, GetLocalTag()), peer);
-  if (pending_invite_ && pending_invite_->request.branch == cancel.branch)
-    RefuseInvite(CreateSipResponse(pending_invite_->request, 487, GetLocalTag()));
+  if (state_ == State::kAdmitting && first_invite_->first.branch == cancel.branch)
+    RefuseInvite(CreateSipResponse(first_invite_->first, 487, GetLocalTag()));
 }
 
 void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) {
-  if (HasEnded() || pending_invite_) return;
+  if (state_ == State::kAdmitting || state_ == State::kEnded) return;
   if (request.method == "ACK") return HandleAck(request);
   if (request.sequence_number < record_.dialog.remote_sequence_number)
     return context_.endpoint.SendResponse(CreateRefusal(request, 500, "CSeq is out of order"), peer);
@@ -140,6 +159,8 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
     EndSession("the room hung up");
+  } else if (state_ == State::kHandingOver) {
+    response = CreateRefusal(request, 500, "the call is moving to another node");
   } else if (!context_.membership.HasLease()) {
     response = CreateRefusal(request, 500, "this node is cut off from the cluster");
   } else if (request.method == "INVITE" || request.method == "UPDATE") {
@@ -158,7 +179,7 @@ SipMessage RoomSession::HandleSessionRequest(const SipMessage& request, const Si
   if (has_open_offer && (request.method == "INVITE" || request.HasSdp()))
     return CreateRefusal(request, 491, "an offer of this side is pending");
   if (request.HasSdp()) {
-    if (const Status status = media_.ApplyDescription(request.body, RoomMedia::Role::kOffer); !status)
+    if (const Status status = media_.ApplyDescription(request.body, SdpRole::kOffer); !status)
       return CreateRefusal(request, status.GetError());
   }
   record_.dialog.RefreshTarget(request, peer);
@@ -174,16 +195,18 @@ SipMessage RoomSession::CreateAcceptance(const SipMessage& request) {
   record_.session_timer = AcceptSessionTimer(request, response);
   refresh_time_ = context_.scheduler.GetNow();
   if (request.method == "INVITE") pending_ack_ = {request.sequence_number, !request.HasSdp()};
-  if (request.method == "INVITE" || request.HasSdp())
-    response.SetBody(kSdpContentType, media_.CreateDescription(request.HasSdp() ? RoomMedia::Role::kAnswer
-                                                                                : RoomMedia::Role::kOffer));
+  if (request.HasSdp()) {
+    response.SetBody(kSdpContentType, media_.CreateAnswer());
+    for (const std::string& warning : media_.GetWarnings()) response.AddWarning(warning);
+  } else if (request.method == "INVITE") {
+    response.SetBody(kSdpContentType, media_.CreateFullOffer());
+  }
   return response;
 }
 
 void RoomSession::AddSessionHeaders(SipMessage& message) const {
   const NodeIdentity& self = context_.membership.GetSelf().identity;
-  message.contact = context_.endpoint.GetTransport().CreateContact(record_.dialog.next_hop.protocol,
-                                                                   FormatContactUser(self.incarnation));
+  message.contact = context_.endpoint.GetTransport().CreateContact(record_.dialog.next_hop.protocol, FormatContactUser(self.incarnation), record_.dialog.is_secure);
   AddCapabilityHeaders(message);
   message.AddHeader(kParticipantIdHeader, fmt::to_string(ToInteger(record_.GetId())));
   message.AddHeader(kNodeIdHeader, fmt::to_string(ToInteger(self.id)));
@@ -201,46 +224,52 @@ SipMessage RoomSession::HandleInfo(const SipMessage& request) {
 void RoomSession::HandleAck(const SipMessage& ack) {
   if (!pending_ack_ || pending_ack_->sequence_number != ack.sequence_number) return;
   if (std::exchange(pending_ack_, std::nullopt)->has_answer) {
-    if (const Status status = media_.ApplyDescription(ack.body, RoomMedia::Role::kAnswer); !status)
+    if (const Status status = media_.ApplyDescription(ack.body, SdpRole::kAnswer); !status)
       return HangUp(status.GetError().message);
     ReplicateRecord();
   }
-  is_established_ = true;
-  media_.Start();
-  ReportAdmission();
+  Establish();
+}
+
+// `on_response` may run after this object is destroyed.
+void RoomSession::SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
+  if (!relay_node_ || context_.membership.IsRevoked(*relay_node_))
+    return context_.endpoint.SendRequest(std::move(request), record_.dialog.next_hop, std::move(on_response));
+  context_.messenger.Call(relay_node_->id, RelaySipRequest{std::move(request)}, kRelayTimeout,
+                          guard_.Bind([this, on_response = std::move(on_response)](const Result<SipMessage>& response) {
+                            if (!response) relay_node_.reset();
+                            on_response(response ? *response : SipMessage{.status = 500});
+                          }));
 }
 
 void RoomSession::SendReinvite() {
-  if (HasEnded() || is_reinvite_pending_) return;
-  if (pending_ack_ || !context_.membership.HasLease()) return reinvite_timer_.StartAfter(kReinviteRetryDelay);
+  if (!IsOwner() || is_reinvite_pending_) return;
+  if (pending_ack_ || !context_.membership.HasLease()) return reinvite_timer_.StartAfter(kReinviteBackoff.initial_delay);
   SipMessage invite = record_.dialog.CreateRequest("INVITE");
   AddSessionHeaders(invite);
   // Only changes are reported, and the room may have another status: after an unanswered INFO, or one that
   // the previous owner did not replicate.
-  if (!record_.reported_video_status.empty())
-    invite.AddHeader(kVideoStatusHeader, record_.reported_video_status);
+  AddVideoStatus(invite);
   if (const SessionTimer& timer = record_.session_timer; timer.interval != TimeDelta())
     invite.session_expires = {static_cast<uint32_t>(timer.interval / 1s),
                               timer.is_local_refresher ? "uac" : "uas"};
-  invite.SetBody(kSdpContentType, media_.CreateDescription(RoomMedia::Role::kOffer));
+  const uint64_t sdp_version = record_.origin.version;
+  invite.SetBody(kSdpContentType, media_.CreateOffer());
+  if (record_.origin.version != sdp_version) ReplicateRecord();
   is_reinvite_pending_ = true;
-  context_.endpoint.SendRequest(std::move(invite), record_.dialog.next_hop,
-                                guard_.Bind(std::bind_front(&RoomSession::HandleReinviteResponse, this)));
+  SendRequest(std::move(invite), guard_.Bind(std::bind_front(&RoomSession::HandleReinviteResponse, this)));
 }
 
 void RoomSession::HandleReinviteResponse(const SipMessage& response) {
   is_reinvite_pending_ = false;
-  if (response.status == 491 || response.status == 500)
-    return reinvite_timer_.StartAfter(
-        kReinviteRetryDelay + TimeDelta(context_.scheduler.GenerateRandom() % kReinviteRetryDelay.count()));
-  if (response.status == 481) return EndSession("the room no longer knows the dialog");
-  // Any other response shows that the room exists, and leaves an established session as it was.
-  if (response.status == 408 || (!response.IsSuccess() && !is_established_))
-    return HangUp(fmt::format("the re-INVITE failed with status={}", response.status));
+  if (!response.IsSuccess()) return HandleReinviteFailure(response.status);
+  reinvite_backoff_.Reset();
   refresh_time_ = context_.scheduler.GetNow();
-  if (!response.IsSuccess()) return;
-  if (const Status status = media_.ApplyDescription(response.body, RoomMedia::Role::kAnswer); !status)
+  // Some rooms omit an answer that has not changed.
+  if (const Status status = response.HasSdp() ? media_.ApplyDescription(response.body, SdpRole::kAnswer) : kOk; !status) {
+    relay_node_.reset();
     return HangUp(status.GetError().message);
+  }
   if (response.contact) record_.dialog.remote_target = *response.contact;
   if (const std::optional<SessionExpires>& expires = response.session_expires) {
     record_.session_timer = {std::max(expires->seconds, kMinSessionSeconds) * 1s,
@@ -248,87 +277,123 @@ void RoomSession::HandleReinviteResponse(const SipMessage& response) {
   } else {
     record_.session_timer.is_local_refresher = true;  // RFC 4028, section 7.2.
   }
-  is_established_ = true;
-  media_.Start();
+  Establish();
   ReplicateRecord();
-  ReportAdmission();
+}
+
+void RoomSession::HandleReinviteFailure(int status) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (status == 481) return EndSession("the room no longer knows the dialog");
+  const bool is_taking_over = state_ == State::kTakingOver;
+  if (status == 491 || status == 500 || (is_taking_over && now - start_time_ < kRefusedTakeoverTimeout))
+    return reinvite_timer_.StartAfter(reinvite_backoff_.TakeDelay(context_.scheduler));
+  // Any response shows that the room exists, and leaves an established session as it was. So does its media: after a
+  // handover, a firewall may admit no request from this node.
+  if (is_taking_over || (status == 408 && IsSilent(now)))
+    return HangUp(fmt::format("the re-INVITE failed with status={}", status), Departure::kDisconnected);
+  refresh_time_ = now;
 }
 
 void RoomSession::SendInfo(SipMessage request) {
-  context_.endpoint.SendRequest(std::move(request), record_.dialog.next_hop,
-                                guard_.Bind([this](const SipMessage& response) {
-                                  if (response.status == 408) SendReinvite();
-                                }));
+  SendRequest(std::move(request), guard_.Bind([this](const SipMessage& response) {
+    if (response.status == 408) SendReinvite();
+  }));
 }
 
 void RoomSession::SendFastUpdate() {
-  if (HasEnded() || !context_.membership.HasLease()) return;
+  if (state_ != State::kEstablished || !context_.membership.HasLease()) return;
   SipMessage info = record_.dialog.CreateRequest("INFO");
   info.SetBody(kMediaControlContentType, std::string(kFastUpdateBody));
   SendInfo(std::move(info));
 }
 
 void RoomSession::ReplicateRecord() {
-  if (HasEnded()) return;
+  if (!IsOwner()) return;
   media_.UpdateRecord();
   replicator_.ReplicateRecord();
-  if (!pending_invite_) replicator_.ArchiveRecord();
+  if (state_ != State::kAdmitting) replicator_.ArchiveRecord();
 }
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
 void RoomSession::Evict() {
-  if (HasEnded()) return;
-  if (pending_invite_)
-    return RefuseInvite(CreateRefusal(pending_invite_->request, *eviction_, GetLocalTag()));
+  if (!IsOwner()) return;
+  if (state_ == State::kAdmitting) return RefuseInvite(CreateRefusal(first_invite_->first, *eviction_, GetLocalTag()));
   SendBye(eviction_->message);
   EndSession(eviction_->message);
 }
 
 void RoomSession::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
-  if (pending_invite_ && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
-    return RefuseInvite(CreateRefusal(pending_invite_->request, 503,
-                                      "the composite or the standbys were not ready in time", GetLocalTag()));
-  if (!context_.membership.HasLease()) return;
+  if (state_ == State::kAdmitting && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
+    return HangUp("the composite or the standbys were not ready in time");
+  if (!IsOwner() || !context_.membership.HasLease()) return;
   ReplicateRecord();
   ReportAdmission();
-  if (pending_invite_) return;
+  if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
+  if (state_ != State::kAdmitting) CheckTimeouts(now);
+}
 
+void RoomSession::CheckTimeouts(Timestamp now) {
   const auto& [interval, is_local_refresher] = record_.session_timer;
   const TimeDelta session_age = now - refresh_time_;
   const bool has_timer = interval != TimeDelta();
   if (is_superseded_) return HangUp("a newer connection of this identity has joined the call");
-  if (pending_ack_ && session_age >= kSipTransactionTimeout) return HangUp("no ACK arrived");
-  if (!is_established_ && now - start_time_ >= kTakeoverTimeout)
-    return HangUp("the room did not accept the takeover");
+  if (pending_ack_ && session_age >= kSipTransactionTimeout) return HangUp("no ACK arrived", Departure::kDisconnected);
+  if (state_ == State::kTakingOver && now - start_time_ >= kTakeoverTimeout)
+    return HangUp("the room did not accept the takeover", Departure::kDisconnected);
   // RFC 4028, section 10.
-  if (has_timer &&
-      session_age >=
-          interval - (is_local_refresher ? 0s : std::min<TimeDelta>(interval / 3, kSipTransactionTimeout)))
-    return HangUp("the session timer expired");
-  const bool is_silent = now - std::max(refresh_time_, media_.GetLastReceiveTime()) >= kSilenceTimeout;
-  if (is_silent || (has_timer && is_local_refresher && session_age >= interval / 2)) SendReinvite();
+  if (has_timer && session_age >= interval - (is_local_refresher ? 0s : std::min<TimeDelta>(interval / 3, kSipTransactionTimeout)))
+    return HangUp("the session timer expired", Departure::kDisconnected);
+  if ((IsSilent(now) && session_age >= kSilenceTimeout) || (has_timer && is_local_refresher && session_age >= interval / 2))
+    SendReinvite();
 }
 
-void RoomSession::HangUp(std::string_view cause) {
+bool RoomSession::IsSilent(Timestamp now) { return now - media_.GetConnection().GetLastReceiveTime() >= kSilenceTimeout; }
+
+bool RoomSession::StartHandover() {
+  if (state_ != State::kEstablished || pending_ack_ || is_reinvite_pending_ || eviction_ || is_superseded_ || !context_.membership.HasLease())
+    return false;
+  ReplicateRecord();
+  if (record_.standbys.empty()) return false;
+  state_ = State::kHandingOver;
+  handover_.emplace(context_, record_, media_, std::bind_front(&RoomSession::FinishHandover, this));
+  return true;
+}
+
+// A standby may own the room even after a failure, so its claim and the standbys' copies stay.
+void RoomSession::FinishHandover(bool is_successful) {
+  if (state_ != State::kHandingOver) return;
+  if (!is_successful) SendBye("no other node took the call over: dial again");
+  spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id, ToInteger(record_.GetId()), is_successful);
+  replicator_.AbandonRecord();
+  state_ = State::kEnded;
+  end_timer_.StartAfter({});
+}
+
+void RoomSession::HangUp(std::string_view cause) { HangUp(cause, Departure::kLeft); }
+
+void RoomSession::HangUp(std::string_view cause, Departure departure) {
+  if (state_ == State::kAdmitting) return RefuseInvite(CreateRefusal(first_invite_->first, 503, cause, GetLocalTag()));
+  if (state_ == State::kHandingOver) return FinishHandover(false);
   // A standby may own the call by now. If none does, the next maintenance or silence timeout ends it.
-  if (HasEnded() || (!context_.membership.HasLease() && is_established_)) return;
+  if (state_ == State::kEnded || (!context_.membership.HasLease() && state_ == State::kEstablished)) return;
   if (context_.membership.HasLease()) SendBye(cause);
-  EndSession(cause);
+  EndSession(cause, departure);
 }
 
 void RoomSession::SendBye(std::string_view cause) {
   SipMessage bye = record_.dialog.CreateRequest("BYE");
   bye.AddHeader("Reason", fmt::format("SIP;text={:?}", cause));
-  context_.endpoint.SendRequest(std::move(bye), record_.dialog.next_hop, [](const SipMessage&) {});
+  SendRequest(std::move(bye), [](const SipMessage&) {});
 }
 
-void RoomSession::EndSession(std::string_view cause) {
+void RoomSession::EndSession(std::string_view cause, Departure departure) {
   spdlog::info("room ended call_id={} participant_id={} cause={:?}", record_.admission.call_id,
                ToInteger(record_.GetId()), cause);
-  replicator_.ReleaseRecord();
+  if (departure == Departure::kLeft) media_.MarkAsLeft();
+  state_ = State::kEnded;
+  replicator_.DeleteRecord();
   guard_.CancelCallbacks();
-  maintenance_timer_.Stop();
   end_timer_.StartAfter({});
 }
 

@@ -1,36 +1,43 @@
 #pragma once
 
+#include "base/io/backoff.h"
+#include "gateway/sip/room_handover.h"
 #include "gateway/sip/room_media.h"
 #include "gateway/sip/room_replicator.h"
 
 namespace ronde {
 
-// The dialog of one room on the node that owns it.
-//
-//   AcceptInvite: admitting --composite runs, standbys have the record--> 200 --ACK--> established
-//   TakeOver:     re-INVITE with this node's addresses --200--> established
-//
-// Destruction sends nothing, because a standby continues the call of a revoked incarnation.
+// The dialog of one room on the node that owns it. Destruction sends nothing, because a standby continues the
+// call of a revoked incarnation.
 class RoomSession {
  public:
   // `on_ended` runs from a task of its own, and destroys this object.
   RoomSession(const RoomContext& context, RoomRecord record, std::function<void()> on_ended);
 
-  // Call one of the two, once.
+  // Call one of the two, once. Requests go through `relay_node` until the room has this node's addresses.
   void AcceptInvite(const SipMessage& invite, const SipPeer& peer);
-  void TakeOver();
+  void TakeOver(std::optional<NodeIdentity> relay_node);
 
   // For a request that carries the dialog's tags.
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
   void HandleCancel(const SipMessage& cancel, const SipPeer& peer);
-  void RequestCameraKeyframe();
   const std::string& GetLocalTag() const { return record_.dialog.local.tag; }
 
+  // Returns false unless the call is established, with no offer pending and a standby to move to.
+  bool StartHandover();
+  // Null unless a handover is in progress.
+  RoomHandover* FindHandover() { return state_ == State::kHandingOver ? &*handover_ : nullptr; }
+  // Tells the room `cause` with a refusal or a BYE.
+  void HangUp(std::string_view cause);
+
  private:
-  struct PendingInvite {
-    SipMessage request;
-    SipPeer peer;
-  };
+  //   AcceptInvite --> kAdmitting --composite runs, standbys have the record: 200--> kAnswered --ACK--+
+  //   TakeOver ------> kTakingOver --re-INVITE with this node's addresses: 200--> kEstablished <------+
+  //   kEstablished --StartHandover--> kHandingOver;   any state --> kEnded
+  enum class State : uint8_t { kAdmitting, kAnswered, kTakingOver, kEstablished, kHandingOver, kEnded };
+  // How the call's roster learns of the session's end.
+  enum class Departure : uint8_t { kLeft, kDisconnected };
+
   struct PendingAck {
     uint32_t sequence_number = 0;
     bool has_answer = false;
@@ -39,8 +46,12 @@ class RoomSession {
   void HandleDecision(const std::optional<DeliveryDecision>& decision);
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.
   void ReportAdmission();
+  void AnswerInvite();
   void RefuseInvite(SipMessage response);
-  std::string FormatVideoStatus() const;
+  // Returns true if the status differs from the one that was last reported.
+  bool UpdateVideoStatus();
+  void AddVideoStatus(SipMessage& message) const;
+  void Establish();
 
   SipMessage HandleSessionRequest(const SipMessage& request, const SipPeer& peer);
   SipMessage CreateAcceptance(const SipMessage& request);
@@ -48,27 +59,34 @@ class RoomSession {
   SipMessage HandleInfo(const SipMessage& request);
   void HandleAck(const SipMessage& ack);
 
+  void SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
   void SendReinvite();
   void HandleReinviteResponse(const SipMessage& response);
+  void HandleReinviteFailure(int status);
   void SendInfo(SipMessage request);
   void SendFastUpdate();
 
   void ReplicateRecord();
   void Evict();
   void RunMaintenance();
-  void HangUp(std::string_view cause);
+  void CheckTimeouts(Timestamp now);
+  bool IsSilent(Timestamp now);
+  void FinishHandover(bool is_successful);
+  void HangUp(std::string_view cause, Departure departure);
   void SendBye(std::string_view cause);
-  void EndSession(std::string_view cause);
-  bool HasEnded() const { return end_timer_.IsRunning(); }
+  void EndSession(std::string_view cause, Departure departure = Departure::kLeft);
+  // The node is the room's only owner, and may send it requests.
+  bool IsOwner() const { return state_ != State::kHandingOver && state_ != State::kEnded; }
 
   const RoomContext& context_;
   RoomRecord record_;
   const Timestamp start_time_;
-  std::optional<PendingInvite> pending_invite_;
+  State state_ = State::kAdmitting;
+  std::optional<std::pair<SipMessage, SipPeer>> first_invite_;  // Present in kAdmitting.
+  std::optional<NodeIdentity> relay_node_;                      // Only in kTakingOver.
   std::optional<PendingAck> pending_ack_;
   bool is_reinvite_pending_ = false;
-  // False until the room has confirmed this node's addresses.
-  bool is_established_ = false;
+  Backoff reinvite_backoff_;
   bool is_superseded_ = false;
   Timestamp refresh_time_;
   std::optional<DeliveryDecision> decision_;
@@ -80,6 +98,7 @@ class RoomSession {
   Timer end_timer_;
   RoomReplicator replicator_;
   RoomMedia media_;
+  std::optional<RoomHandover> handover_;
   CallbackGuard guard_;
 };
 

@@ -16,10 +16,14 @@ constexpr size_t kMaxBatchClaimCount = 30;
 constexpr size_t kMaxBatchSize = 256 << 10;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
+// An older copy may be from before the owner replaced this standby.
+constexpr TimeDelta kMaxCurrentCopyAge = 5s;
+// Twice the timeout of a StoreRoomRequest.
+constexpr TimeDelta kMaxMessageDelay = 1s;
 
 }  // namespace
 
-RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over)
+RoomStandby::RoomStandby(const RoomContext& context, TakeOverCallback take_over)
     : context_(context),
       take_over_(std::move(take_over)),
       claim_timer_(context.scheduler, [this] { ClaimOrphanedRooms(); }),
@@ -35,6 +39,8 @@ RoomStandby::RoomStandby(const RoomContext& context, std::function<void(RoomReco
           })),
       restore_handler_(context.messenger.RegisterHandler<RestoreRoomMessage>(
           [this](const MessageSender&, RestoreRoomMessage message) { RestoreRecord(std::move(message)); })),
+      release_handler_(context.messenger.RegisterHandler<ReleaseRoomMessage>(
+          [this](const MessageSender& sender, ReleaseRoomMessage message) { HandleRelease(sender, std::move(message.record)); })),
       end_handler_(context.messenger.RegisterHandler<RoomEnded>(
           [this](const MessageSender& sender, RoomEnded message) {
             if (!context_.membership.IsRevoked(sender)) replicas_.erase(message.participant_id);
@@ -57,6 +63,13 @@ Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
   return kOk;
 }
 
+void RoomStandby::HandleRelease(const NodeIdentity& owner, RoomRecord record) {
+  const ParticipantId participant_id = record.GetId();
+  if (!StoreRecord(owner, std::move(record))) return;
+  replicas_.at(participant_id).releasing_owner = owner;
+  claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
+}
+
 // A copy that the owner sent is newer than the archived one.
 void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
   const Timestamp now = context_.scheduler.GetNow();
@@ -70,7 +83,9 @@ void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
 }
 
 bool RoomStandby::IsClaimDue(Replica& replica) {
-  if (replica.is_claiming || !context_.membership.IsRevoked(replica.owner)) return false;
+  if (replica.is_claiming) return false;
+  if (replica.owner == replica.releasing_owner) return true;
+  if (!context_.membership.IsRevoked(replica.owner)) return false;
   const Timestamp now = context_.scheduler.GetNow();
   if (!replica.orphan_time) replica.orphan_time = now;
   const auto first_standby = std::ranges::find_if(replica.record.standbys, [this](const NodeIdentity& node) {
@@ -91,7 +106,8 @@ void RoomStandby::ClaimOrphanedRooms() {
     if (!IsClaimDue(replica)) continue;
     replica.is_claiming = true;
     RoomRecord claimed_record = replica.record;
-    const RoomClaim claim{self, ++claimed_record.term};
+    claimed_record.AdvanceTerm(claimed_record.term + 1);
+    const RoomClaim claim{self, claimed_record.term};
     batch.revisions[participant_id] = replica.record.claim_revision;
     batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(ClaimLayout::Serialize(claim)));
     for (MetadataWrite& write : context_.archive.CreateMoveWrites(claimed_record, replica.owner)) {
@@ -152,10 +168,17 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   if (claim->term < replica.record.term) return;
   replica.owner = claim->owner;
   replica.orphan_time.reset();
-  replica.record.term = claim->term;
+  const TimeDelta age = context_.scheduler.GetNow() - replica.receive_time;
+  const bool is_winner = claim->owner == context_.membership.GetSelf().identity;
+  // Another owner may have sent any number of packets.
+  if (!is_winner || claim->term != replica.record.term + 1) replica.record.sent_streams.clear();
+  replica.record.SkipSentStreamsAhead(age + kMaxMessageDelay);
+  if (age > kMaxCurrentCopyAge) replica.record.is_sdp_version_current = false;
+  replica.record.AdvanceTerm(claim->term);
   replica.record.claim_revision = stored.front().revision;
-  if (claim->owner == context_.membership.GetSelf().identity)
-    take_over_(std::move(replicas_.extract(entry).mapped().record));
+  if (!is_winner) return;
+  Replica claimed = std::move(replicas_.extract(entry).mapped());
+  take_over_(std::move(claimed.record), claimed.releasing_owner);
 }
 
 }  // namespace ronde

@@ -12,7 +12,10 @@ namespace ronde {
 // copy and treat the winner as the owner, so the room survives the winner's failure too.
 class RoomStandby {
  public:
-  RoomStandby(const RoomContext& context, std::function<void(RoomRecord)> take_over);
+  // `relay_node` is the owner that has released the room, if one has.
+  using TakeOverCallback = std::function<void(RoomRecord record, std::optional<NodeIdentity> relay_node)>;
+
+  RoomStandby(const RoomContext& context, TakeOverCallback take_over);
 
   size_t GetRecordCount() const { return replicas_.size(); }
 
@@ -25,6 +28,7 @@ class RoomStandby {
     Timestamp composite_update_time;
     bool is_claiming = false;
     std::optional<Timestamp> orphan_time;  // When `owner` was found revoked.
+    std::optional<NodeIdentity> releasing_owner;
   };
   struct ClaimBatch {
     std::map<ParticipantId, Revision> revisions;  // Expected of the claims.
@@ -33,6 +37,7 @@ class RoomStandby {
   };
 
   Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
+  void HandleRelease(const NodeIdentity& owner, RoomRecord record);
   void RestoreRecord(RestoreRoomMessage message);
   bool IsClaimDue(Replica& replica);
   void ClaimOrphanedRooms();
@@ -42,12 +47,13 @@ class RoomStandby {
                          const std::vector<MetadataEntry>* response);
 
   const RoomContext& context_;
-  const std::function<void(RoomRecord)> take_over_;
+  const TakeOverCallback take_over_;
   std::map<ParticipantId, Replica> replicas_;
   Timer claim_timer_;
   Timer expiry_timer_;
   Registration store_handler_;
   Registration restore_handler_;
+  Registration release_handler_;
   Registration end_handler_;
   Registration membership_observer_;
   CallbackGuard guard_;

@@ -5,6 +5,7 @@
 #include "base/auth/base64.h"
 #include "base/crypto/secure_random.h"
 #include "gateway/whip/join_request.h"
+#include "rtc/sdp/sdp_document.h"
 
 namespace ronde {
 namespace {
@@ -102,8 +103,14 @@ void WhipService::AddEndpoint(HttpRouter& router, const std::string& path,
       return responder(MakeErrorResponse(
           {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with a join token"}));
     }
-    const Result<JoinRequest> join = create_join_request(request);
+    if (!EqualsIgnoringCase(SplitSdpPair(request.content_type, ";").first, "application/sdp")) {
+      HttpResponse response = MakeErrorResponse({ErrorCode::kInvalidArgument, fmt::format("Content-Type={} must be application/sdp", QuoteSdpText(request.content_type))});
+      response.status = 415;  // RFC 9725, section 4.2.
+      return responder(std::move(response));
+    }
+    Result<JoinRequest> join = create_join_request(request);
     if (!join) return responder(MakeErrorResponse(join.GetError()));
+    join->has_signalling_connection = false;
     StartSession(path, *join, std::move(responder));
   });
   AddInformationRoutes(router, path, "POST");

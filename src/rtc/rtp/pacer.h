@@ -7,12 +7,10 @@
 
 namespace ronde {
 
-// A leaky bucket that lets packets leave in bursts of `kBurstDuration` at the pacing rate.
+// A leaky bucket that lets packets leave in bursts of `burst_duration` at the pacing rate.
 class Pacer {
  public:
-  static constexpr TimeDelta kBurstDuration = 5ms;
-
-  explicit Pacer(DataRate rate) { SetRate(rate); }
+  Pacer(DataRate rate, TimeDelta burst_duration) : burst_duration_(burst_duration) { SetRate(rate); }
 
   void SetRate(DataRate rate) {
     RONDE_CHECK(rate > DataRate());
@@ -20,14 +18,17 @@ class Pacer {
   }
   DataRate GetRate() const { return rate_; }
 
-  bool CanSend(Timestamp now) const { return drain_time_ < now + kBurstDuration; }
+  bool CanSend(Timestamp now) const { return drain_time_ < now + burst_duration_; }
   void RecordPacket(size_t ip_size, Timestamp now) {
     drain_time_ = std::max(drain_time_, now) + rate_.GetTransmissionTime(static_cast<int64_t>(ip_size));
   }
-  // When the bytes sent so far have drained.
-  Timestamp GetNextBurstTime() const { return drain_time_; }
+  // When a burst of `kMinBurstDuration` may leave.
+  Timestamp GetNextBurstTime() const { return drain_time_ - (burst_duration_ - std::min(burst_duration_, kMinBurstDuration)); }
 
  private:
+  static constexpr TimeDelta kMinBurstDuration = 5ms;
+
+  TimeDelta burst_duration_;
   DataRate rate_;
   Timestamp drain_time_;
 };

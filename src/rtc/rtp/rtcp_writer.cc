@@ -99,6 +99,20 @@ void RtcpWriter::AddTransportFeedback(uint32_t media_ssrc, const TransportFeedba
   FinishMessage(feedback_);
 }
 
+void RtcpWriter::SendPadding(size_t size) {
+  Flush();
+  const size_t packet_count = (size + kMaxPacketSize - 1) / kMaxPacketSize;
+  const size_t prefix_size = empty_report_.size() + source_description_.size();
+  for (size_t index = 0; index < packet_count; ++index) {
+    reports_ = empty_report_;
+    BeginMessage(RtcpType::kApplication, 0, local_ssrc_);
+    AppendBytes(message_, AsBytes(std::string_view("PADD")));
+    message_.resize(std::max(size / packet_count, prefix_size + message_.size()) - prefix_size);
+    FinishMessage(feedback_);
+    Flush();
+  }
+}
+
 void RtcpWriter::Flush() {
   if (reports_.empty() && feedback_.empty()) return;
   if (reports_.empty() && !is_reduced_size_) reports_ = empty_report_;

@@ -25,6 +25,9 @@ class RtcpWriter {
   void AddTmmbn(const BitrateLimit& limit);
   void AddTransportFeedback(uint32_t media_ssrc, const TransportFeedback& feedback);
 
+  // Sends about `size` bytes at once, in packets that end with an APP message (RFC 3550, section 6.7).
+  void SendPadding(size_t size);
+
   // Makes `AddNack` do nothing.
   void DisableNack() { is_nack_enabled_ = false; }
 

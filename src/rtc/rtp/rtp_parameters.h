@@ -59,6 +59,7 @@ struct LayerParameters {
   std::optional<uint32_t> ssrc;
   // Without it, a sender retransmits on `ssrc` and sends no padding.
   std::optional<uint32_t> rtx_ssrc;
+  std::optional<uint16_t> first_sequence_number;  // For sending. Random by default.
 
   bool operator==(const LayerParameters&) const = default;
 };

@@ -46,7 +46,7 @@ RtpSender::RtpSender(const RtpParameters& parameters, const RtpSessionOptions& o
       tracks_(parameters.tracks.size()),
       batch_(options.transport_overhead, log_, sink),
       sent_reports_(kSentReportCount) {
-  if (options.pacing_rate) pacer_.emplace(*options.pacing_rate);
+  if (options.pacing_rate) pacer_.emplace(*options.pacing_rate, options.pacing_burst_duration);
   std::mt19937_64 random_engine(options.random_seed);
   for (int track_index = 0; track_index < std::ssize(tracks_); ++track_index) {
     const TrackParameters& track = parameters.tracks[track_index];
@@ -236,15 +236,39 @@ void RtpSender::HandleTransportFeedback(const TransportFeedback& feedback) {
   if (!results.empty() && callbacks_.on_packet_results) callbacks_.on_packet_results(results);
 }
 
-std::optional<TimeDelta> RtpSender::HandleReportBlock(const ReportBlock& block, Timestamp now) {
+std::optional<RoundTripSample> RtpSender::HandleReportBlock(const ReportBlock& block, Timestamp now) {
   SendStream* stream = FindStream(block.ssrc);
   if (!stream) return std::nullopt;
   stream->RecordReportBlock(block);
   // Looking the send time up keeps the result independent of steps of the wall clock.
   const auto report = std::ranges::find(sent_reports_, block.last_sender_report, &SentReport::compact_ntp);
   if (block.last_sender_report == 0 || report == sent_reports_.end()) return std::nullopt;
-  return std::max<TimeDelta>(now - report->send_time - ConvertFromCompactNtp(block.delay_since_sender_report),
-                             1ms);
+  const TimeDelta round_trip_time = now - report->send_time - ConvertFromCompactNtp(block.delay_since_sender_report);
+  return RoundTripSample{report->send_time, std::max<TimeDelta>(round_trip_time, 1ms)};
+}
+
+bool RtpSender::HasVideoReport(std::span<const ReportBlock> blocks) {
+  return std::ranges::any_of(blocks, [this](const ReportBlock& block) {
+    const SendStream* stream = FindStream(block.ssrc);
+    return stream != nullptr && tracks_[stream->GetTrackIndex()].kind == MediaKind::kVideo;
+  });
+}
+
+ReceptionReport RtpSender::SumVideoReports() const {
+  constexpr size_t kRtpHeaderSize = 12;
+  ReceptionReport report;
+  for (const Track& track : tracks_) {
+    if (track.kind != MediaKind::kVideo) continue;
+    for (const SendStream& stream : track.streams) stream.AddTotals(report);
+  }
+  report.sent_byte_count += report.sent_packet_count * (options_.transport_overhead + kRtpHeaderSize);
+  return report;
+}
+
+void RtpSender::ChargePacer(size_t size, Timestamp now) {
+  // A path drops what exceeds its queue, and a fast path drains the rest sooner than the pacer assumes.
+  constexpr TimeDelta kMaxDelay = 140ms;
+  if (pacer_) pacer_->RecordPacket(std::min<size_t>(size, pacer_->GetRate().GetBytesIn(kMaxDelay)), now);
 }
 
 void RtpSender::WriteSenderReports(Timestamp now) {

@@ -33,8 +33,12 @@ class RtpSender {
   void HandleNack(const Nack& nack, TimeDelta round_trip_time, Timestamp now);
   void HandleKeyframeRequest(const KeyframeRequest& request);
   void HandleTransportFeedback(const TransportFeedback& feedback);
-  // Returns the round-trip time if `block` answers a recent sender report.
-  std::optional<TimeDelta> HandleReportBlock(const ReportBlock& block, Timestamp now);
+  // Returns the round trip if `block` answers a recent sender report.
+  std::optional<RoundTripSample> HandleReportBlock(const ReportBlock& block, Timestamp now);
+  bool HasVideoReport(std::span<const ReportBlock> blocks);
+  ReceptionReport SumVideoReports() const;
+  // Delays the paced packets while the path drains `size` other bytes.
+  void ChargePacer(size_t size, Timestamp now);
 
   // Adds reports for the recently active tracks, releases the expired history of all, and repeats the last
   // packet of each paused stream that the peer has not reported.

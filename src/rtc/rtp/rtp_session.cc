@@ -15,6 +15,8 @@ namespace {
 // The first exchange of reports is early, because it gives both ends the round-trip time.
 constexpr TimeDelta kFirstReportDelay = 100ms;
 constexpr TimeDelta kReportInterval = 1s;
+// Exceeds the longest interval between a peer's reports, 7.5 s (RFC 3550, section 6.2).
+constexpr TimeDelta kReportProbeTimeout = 8s;
 
 HeaderExtensionIds MergeExtensionIds(const RtpParameters& parameters) {
   using Ids = HeaderExtensionIds;
@@ -66,6 +68,23 @@ class RtpSession::Implementation {
     if (!report_deadline) report_deadline = now + kFirstReportDelay;
   }
 
+  void HandleReportBlocks(std::span<const ReportBlock> blocks, Timestamp arrival_time) {
+    std::optional<RoundTripSample> sample;
+    for (const ReportBlock& block : blocks) {
+      if (const auto block_sample = sender.HandleReportBlock(block, arrival_time)) sample = block_sample;
+    }
+    path_meter.AddPeerReports(blocks);
+    if (sample) {
+      round_trip.from_reports = sample->round_trip_time;
+      path_meter.SetRoundTrip(sample->round_trip_time);
+    }
+    if (sample && probe_time && sample->send_time >= *probe_time) probe_time.reset();
+    if (!callbacks.on_reception_report || !sender.HasVideoReport(blocks)) return;
+    ReceptionReport report = sender.SumVideoReports();
+    report.round_trip = sample;
+    callbacks.on_reception_report(report);
+  }
+
   RtpParameters parameters;
   RtpSessionOptions options;
   RtpSessionCallbacks callbacks;
@@ -77,6 +96,7 @@ class RtpSession::Implementation {
   RtpReceiver receiver;
   RtpSender sender;
   std::optional<Timestamp> report_deadline;
+  std::optional<Timestamp> probe_time;  // Of a report probe that is not answered yet.
   // Parser outputs, kept for their capacity.
   RtcpMessages rtcp_messages;
   TransportFeedback transport_feedback;
@@ -114,18 +134,7 @@ void RtpSession::ReceiveRtcpPacket(ByteView packet, Timestamp arrival_time) {
   for (const SenderReport& report : messages.sender_reports)
     session.receiver.ReceiveSenderReport(report, arrival_time);
   for (const Nack& nack : messages.nacks) session.path_meter.AddPeerNack(nack);
-  session.path_meter.AddPeerReports(messages.report_blocks);
-  for (const ReportBlock& block : messages.report_blocks) {
-    std::optional<RoundTripSample> round_trip;
-    if (const auto sample = session.sender.HandleReportBlock(block, arrival_time)) {
-      session.round_trip.from_reports = sample;
-      session.path_meter.SetRoundTrip(*sample);
-      round_trip = {arrival_time - *sample - TimeDelta(1s) * block.delay_since_sender_report / 65536,
-                    *sample};
-    }
-    if (session.callbacks.on_loss_report)
-      session.callbacks.on_loss_report(block.ssrc, block.fraction_lost / 256.0, round_trip);
-  }
+  if (!messages.report_blocks.empty()) session.HandleReportBlocks(messages.report_blocks, arrival_time);
   if (session.callbacks.on_bitrate_limit && !messages.bitrate_limits.empty()) {
     for (const BitrateLimit& limit : messages.bitrate_limits)
       session.callbacks.on_bitrate_limit(limit.media_ssrc,
@@ -201,6 +210,15 @@ size_t RtpSession::SendPadding(int packet_count, size_t ip_size, uint32_t probe_
   return implementation_->sender.SendPadding(packet_count, ip_size, probe_id, now);
 }
 
+void RtpSession::SendReportProbe(size_t size, Timestamp now) {
+  Implementation& session = *implementation_;
+  session.probe_time = now;
+  session.rtcp_writer.SendPadding(size);
+  session.sender.WriteSenderReports(now);
+  session.rtcp_writer.Flush();
+  session.sender.ChargePacer(size, now);
+}
+
 void RtpSession::DiscardHistory(int track_index) { implementation_->sender.DiscardHistory(track_index); }
 
 void RtpSession::SetPacingRate(DataRate rate) { implementation_->sender.SetPacingRate(rate); }
@@ -234,7 +252,7 @@ void RtpSession::HandleTimeout(Timestamp now) {
   const bool is_report_due = session.report_deadline && now >= *session.report_deadline;
   if (is_report_due) {
     session.report_deadline = now + kReportInterval;
-    session.sender.WriteSenderReports(now);
+    if (!session.probe_time || now - *session.probe_time >= kReportProbeTimeout) session.sender.WriteSenderReports(now);
     std::vector<ReportBlock> blocks = session.receiver.CreateReportBlocks(now);
     session.path_meter.AddOwnReports(blocks);
     session.rtcp_writer.AddReportBlocks(std::move(blocks));

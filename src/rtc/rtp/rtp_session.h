@@ -13,7 +13,7 @@
 #include "rtc/rtp/packet_sink.h"
 #include "rtc/rtp/path_meter.h"
 #include "rtc/rtp/received_frame.h"
-#include "rtc/rtp/round_trip_sample.h"
+#include "rtc/rtp/reception_report.h"
 #include "rtc/rtp/rtp_parameters.h"
 
 namespace ronde {
@@ -29,6 +29,7 @@ struct RtpSessionOptions {
   TimeDelta feedback_interval = 100ms;
   // In IP bytes. Without it, each frame leaves at once as one batch.
   std::optional<DataRate> pacing_rate;
+  TimeDelta pacing_burst_duration = 5ms;
   // A keyframe that is arriving answers a request, so none is sent. The caller must repeat a request until it
   // gets a keyframe.
   bool merges_keyframe_requests = false;
@@ -53,9 +54,8 @@ struct RtpSessionCallbacks {
   std::function<void(char key)> on_telephone_event;
   // The peer sent a TMMBR. The session acknowledges it.
   std::function<void(uint32_t ssrc, DataRate limit)> on_bitrate_limit;
-  // A report block of the peer: `loss_share` of the packets since its previous report were lost.
-  std::function<void(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip)>
-      on_loss_report;
+  // The peer has reported on a sent video stream.
+  std::function<void(const ReceptionReport& report)> on_reception_report;
 };
 
 // The plaintext media of one peer connection, for either role: packetization, frame assembly,
@@ -105,6 +105,11 @@ class RtpSession {
   // on a retransmission stream, or else on the last video stream. Returns the IP bytes sent: zero if no video
   // track is sent, or if the padding would overtake paced packets of its stream.
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
+
+  // Sends `size` bytes of RTCP that every receiver ignores, and then a sender report, whose round trip includes
+  // the time in which the path drains them. Unlike RTP padding, they cannot disturb a decoder or count as lost
+  // media. A report block answers only the latest sender report, so none follows until one does.
+  void SendReportProbe(size_t size, Timestamp now);
 
   // Ends the retransmission of what a track has sent so far.
   void DiscardHistory(int track_index);

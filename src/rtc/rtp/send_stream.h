@@ -5,6 +5,7 @@
 #include "base/prefetch.h"
 #include "rtc/rtp/packet_batch.h"
 #include "rtc/rtp/payload_format.h"
+#include "rtc/rtp/reception_report.h"
 #include "rtc/rtp/red_encoder.h"
 #include "rtc/rtp/ring_queue.h"
 #include "rtc/rtp/rtcp_messages.h"
@@ -65,9 +66,9 @@ class SendStream {
   void DiscardHistory();
 
   // The peer has reported on this SSRC, so packets need no MID and RID any more.
-  void RecordReportBlock(const ReportBlock& block) {
-    reported_sequence_number_ = block.highest_sequence_number;
-  }
+  void RecordReportBlock(const ReportBlock& block);
+  // Counts payload bytes.
+  void AddTotals(ReceptionReport& report) const;
   // Returns the last packet of a stream that has paused, unless the peer has reported it. No later packet
   // would reveal its loss.
   std::optional<uint16_t> FindUnreportedLastPacket(Timestamp now) const;
@@ -132,6 +133,9 @@ class SendStream {
   uint32_t last_rtp_timestamp_ = 0;
   uint32_t sent_packet_count_ = 0;
   uint32_t sent_payload_byte_count_ = 0;
+  uint32_t reported_packet_count_ = 0;
+  int32_t lost_packet_count_ = 0;
+  uint16_t first_sequence_number_ = next_sequence_number_;
 };
 
 }  // namespace ronde

@@ -10,8 +10,9 @@ namespace ronde {
 inline constexpr std::string_view kParticipantIdHeader = "X-Ronde-Participant-Id";
 inline constexpr std::string_view kNodeIdHeader = "X-Ronde-Node-Id";
 // "<mode> <reason>" of the composite, as in the `slots` message: in the final response to the first INVITE,
-// and in an INFO whenever the room loses or regains its video.
+// and in an INFO after each change of it or of the picture's height.
 inline constexpr std::string_view kVideoStatusHeader = "X-Ronde-Video";
+inline constexpr std::string_view kVideoHeightHeader = "X-Ronde-Video-Height";
 
 // RFC 5168.
 inline constexpr std::string_view kMediaControlContentType = "application/media_control+xml";

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "rtc/congestion/loss_based_limit.h"
 #include "rtc/ice/datagram_kind.h"
-#include "rtc/rtp/rtcp_messages.h"
+#include "rtc/rtp/rtp_time.h"
 
 namespace ronde {
 namespace {
@@ -16,40 +15,35 @@ std::optional<SrtpMasterKey> GetKey(const SipStream& stream) {
   return stream.crypto ? std::optional(stream.crypto->key) : std::nullopt;
 }
 
-// A compound packet that every receiver ignores: an empty receiver report, a CNAME, and an APP packet (RFC
-// 3550, sections 6.1 and 6.7). Unlike RTP padding, it cannot disturb a decoder or count as lost media.
-Bytes CreateRtcpPadding(uint32_t ssrc, const std::string& cname) {
-  Bytes packet;
-  const auto append_message = [&](uint8_t count, RtcpType type, Bytes body, size_t body_size) {
-    body.resize(body_size);
-    AppendBytes(packet, Bytes{static_cast<uint8_t>(0x80 | count), static_cast<uint8_t>(type)});
-    AppendBigEndian(packet, static_cast<uint16_t>(1 + body_size / 4));
-    AppendBigEndian(packet, ssrc);
-    AppendBytes(packet, body);
-  };
-  Bytes cname_item = {1, static_cast<uint8_t>(cname.size())};
-  AppendBytes(cname_item, AsBytes(cname));
-  append_message(0, RtcpType::kReceiverReport, {}, 0);
-  append_message(1, RtcpType::kSourceDescription, cname_item, (cname_item.size() / 4 + 1) * 4);
-  append_message(0, RtcpType::kApplication, {'P', 'A', 'D', 'D'},
-                 LossBasedLimit::kProbePacketSize - packet.size() - 8);
-  return packet;
-}
-
 }  // namespace
 
-std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local,
-                                               const SipEncoding& remote) {
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local, const SipStream& remote) {
   // A payload type belongs to its receiver, and an answer may renumber the offer's.
-  const PayloadFormat& sent_format = remote.formats.front().payload;
-  TrackParameters received_track{
-      .kind = kind, .formats = {sent_format}, .extension_ids = remote.extension_ids, .layers = {{}}};
-  TrackParameters sent_track = received_track;
-  sent_track.direction = TrackDirection::kSend;
-  for (const SipFormat& format : local.formats) {
-    if (format.payload.codec == sent_format.codec) received_track.formats.push_back(format.payload);
+  const SipFormat& sent_format = remote.encoding.formats.front();
+  const TrackParameters sent_track{.kind = kind, .direction = TrackDirection::kSend, .formats = {sent_format.payload},
+                                   .extension_ids = remote.encoding.extension_ids, .layers = {{}}};
+  // A peer may send any format of this side's description, and some send one that only theirs has.
+  TrackParameters received_track = sent_track;
+  received_track.direction = TrackDirection::kReceive;
+  for (const SipStream* stream : {&local, &remote}) {
+    for (const SipFormat& format : stream->encoding.formats) received_track.formats.push_back(format.payload);
   }
+  received_track.h264_parameter_sets = sent_format.parameter_sets;
+  if (local.telephone_event) received_track.telephone_event_payload_type = local.telephone_event->payload_type;
   return {sent_track, received_track};
+}
+
+bool SentSrtpStream::SkipAhead(MediaKind kind, TimeDelta duration) {
+  // Four to five times the packet rate of the highest rung and of audio. RTCP has a fraction of either.
+  const int64_t max_packet_rate = kind == MediaKind::kVideo ? 1000 : 200;
+  // A receiver derives the rollover counter from a step below 2^15 (RFC 3711, section 3.3.1), and
+  // the owner and the standby each add one.
+  constexpr int64_t kMaxStep = 12'000;
+  const int64_t step = max_packet_rate * duration / 1s;
+  last_rtp_index += step;
+  next_rtcp_index += step;
+  rtp_timestamp += ConvertToRtpTicks(duration, clock_rate);
+  return step <= kMaxStep;
 }
 
 void RemoteAddressLatch::SetSignalledAddress(const SocketAddress& address) {
@@ -95,67 +89,96 @@ void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
     srtp_sender_.reset();
     if (local.crypto) srtp_sender_.emplace(local.crypto->key, *sockets_.rtp, counters_);
   }
-  if (GetKey(remote) != GetKey(remote_)) {
-    rollover_search_.reset();
-    srtp_receiver_ = remote.crypto ? std::make_unique<SrtpReceiver>(remote.crypto->key, counters_) : nullptr;
+  if (remote.crypto != remote_.crypto) {
+    SdesReceiver::Indexes indexes = GetSrtpIndexes();
+    srtp_receiver_.reset();
+    if (remote.crypto) srtp_receiver_.emplace(*remote.crypto, std::move(indexes), counters_);
   }
+  if (srtp_receiver_) srtp_receiver_->HandleNegotiation(scheduler_.GetNow());
   local_ = local;
   remote_ = remote;
   rtp_latch_.SetSignalledAddress(remote.rtp_address);
   rtcp_latch_.SetSignalledAddress(remote.rtcp_address);
+  if (session_) session_->SetReceivedFormats(kReceiveTrack, CreateSipTracks(kind_, local, remote)[kReceiveTrack]);
 }
 
-void RtpChannel::StartSession(const SipEncoding& local, const SipEncoding& remote) {
-  auto [sent_track, received_track] = CreateSipTracks(kind_, local, remote);
+void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrtpStream* predecessor) {
+  auto [sent_track, received_track] = CreateSipTracks(kind_, local_, remote_);
   auto& layer = sent_track.layers.front();
   layer.ssrc = GenerateSsrc();
   if (sent_track.formats.front().rtx_payload_type) layer.rtx_ssrc = GenerateSsrc();
+  last_timestamp_.reset();
+  timestamp_offset_ = 0;
+  if (predecessor != nullptr && srtp_sender_) {
+    layer.ssrc = predecessor->ssrc;
+    layer.first_sequence_number = predecessor->last_rtp_index + 1;
+    srtp_sender_->ContinueStream(predecessor->ssrc, {predecessor->last_rtp_index, predecessor->next_rtcp_index});
+    last_timestamp_ = {predecessor->rtp_timestamp, scheduler_.GetNow()};
+  }
+  RebaseTimestamps();
   timer_.Stop();
+  const SipEncoding& encoding = remote_.encoding;
+  constexpr size_t kIpAndUdpHeaderSize = 20 + 8;
   session_ = std::make_unique<RtpSession>(
       RtpParameters{.tracks = {sent_track, received_track},
                     .cname = options_.cname,
                     .is_reduced_size_rtcp = false,
-                    .sends_nack = remote.has_nack,
-                    .requests_keyframes_by_fir = remote.has_fir && !remote.has_pli},
+                    .sends_nack = encoding.has_nack,
+                    .requests_keyframes_by_fir = encoding.has_fir && !encoding.has_pli},
       RtpSessionOptions{.random_seed = scheduler_.GenerateRandom(),
                         .get_wall_time = [this] { return scheduler_.GetWallTime(); },
-                        .pacing_rate = options_.pacing_rate},
+                        .transport_overhead = kIpAndUdpHeaderSize + (srtp_receiver_ ? srtp_receiver_->GetTagSize() : 0),
+                        .pacing_rate = pacing_rate,
+                        .pacing_burst_duration = options_.pacing_burst_duration, .merges_keyframe_requests = options_.merges_keyframe_requests},
       callbacks_, static_cast<PacketSink&>(*this), counters_);
 }
 
-std::map<uint32_t, uint64_t> RtpChannel::GetSrtpIndexes() const {
-  return srtp_receiver_ ? srtp_receiver_->GetRtpIndexes() : std::map<uint32_t, uint64_t>();
+SdesReceiver::Indexes RtpChannel::GetSrtpIndexes() const {
+  return srtp_receiver_ ? srtp_receiver_->GetIndexes() : SdesReceiver::Indexes();
 }
 
-void RtpChannel::ContinueSrtpStreams(const std::map<uint32_t, uint64_t>& indexes) {
-  if (!srtp_receiver_) return;
-  srtp_receiver_->SetRtpIndexes(indexes);
-  rollover_search_.emplace(remote_.crypto->key, counters_);
+void RtpChannel::ContinueSrtpStreams(const SdesReceiver::Indexes& indexes) {
+  if (srtp_receiver_) srtp_receiver_->ContinueStreams(indexes);
+}
+
+std::optional<SentSrtpStream> RtpChannel::DescribeSentStream() const {
+  if (!srtp_sender_ || !last_timestamp_) return std::nullopt;
+  const TrackParameters& track = GetParameters().tracks[kSendTrack];
+  const uint32_t ssrc = *track.layers.front().ssrc;
+  const std::optional<SrtpSender::Indexes> indexes = srtp_sender_->GetIndexes(ssrc);
+  if (!indexes) return std::nullopt;
+  return SentSrtpStream{ssrc, indexes->last_rtp_index, indexes->next_rtcp_index, ExtrapolateTimestamp(), static_cast<uint32_t>(GetRtpClockRate(track))};
+}
+
+uint32_t RtpChannel::ExtrapolateTimestamp() const {
+  const int64_t clock_rate = GetRtpClockRate(GetParameters().tracks[kSendTrack]);
+  return last_timestamp_->first + std::max<int64_t>(ConvertToRtpTicks(scheduler_.GetNow() - last_timestamp_->second, clock_rate), 1);
 }
 
 bool RtpChannel::SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   if (!session_ || rtp_latch_.GetAddress().port == 0 || !options_.may_send()) return false;
-  const bool was_sent = session_->SendFrame(kSendTrack, 0, frame, rtp_timestamp, csrc, scheduler_.GetNow());
+  if (std::exchange(needs_timestamp_offset_, false)) timestamp_offset_ = ExtrapolateTimestamp() - rtp_timestamp;
+  last_timestamp_ = {rtp_timestamp + timestamp_offset_, scheduler_.GetNow()};
+  const bool was_sent = session_->SendFrame(kSendTrack, 0, frame, last_timestamp_->first, csrc, last_timestamp_->second);
   ScheduleTimer();
   return was_sent;
 }
 
 bool RtpChannel::RequestKeyframe() { return session_ && session_->RequestKeyframe(kReceiveTrack, 0); }
 
-void RtpChannel::SendPadding(int packet_count, size_t ip_size, uint32_t probe_id) {
-  session_->SendPadding(packet_count, ip_size, probe_id, scheduler_.GetNow());
+void RtpChannel::SendDueProbe(PathEstimator& estimator) {
+  estimator.SendDueProbe(*session_, scheduler_.GetNow());
+  ScheduleTimer();
 }
 
 void RtpChannel::SetPacingRate(DataRate rate) {
-  options_.pacing_rate = rate;
-  if (!session_) return;
   session_->SetPacingRate(rate);
   ScheduleTimer();
 }
 
 void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
   const SocketAddress& destination = rtp_latch_.GetAddress();
-  if (destination.port == 0 || !options_.may_send()) return;
+  if (destination.port == 0 || is_rtp_stopped_ || !options_.may_send()) return;
   if (srtp_sender_) return srtp_sender_->SendRtpPackets(destination, packets);
   // Each run of equal-sized packets, with at most one shorter packet after it, is one GSO message.
   while (!packets.empty()) {
@@ -179,13 +202,6 @@ void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
 }
 
 void RtpChannel::SendRtcpPacket(ByteView packet) {
-  for (int count = RtcpType{packet[1]} == RtcpType::kSenderReport ? options_.start_report_probe() : 0;
-       count > 0; --count)
-    TransmitRtcpPacket(CreateRtcpPadding(LoadBigEndian<uint32_t>(&packet[4]), options_.cname));
-  TransmitRtcpPacket(packet);
-}
-
-void RtpChannel::TransmitRtcpPacket(ByteView packet) {
   const bool is_multiplexed = !sockets_.rtcp || (local_.has_rtcp_mux && remote_.has_rtcp_mux);
   const SocketAddress& destination = (is_multiplexed ? rtp_latch_ : rtcp_latch_).GetAddress();
   DatagramSocket& socket = is_multiplexed ? *sockets_.rtp : *sockets_.rtcp;
@@ -201,7 +217,7 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
   std::optional<ByteView> packet = datagram;
   if (srtp_receiver_)
     packet =
-        kind == DatagramKind::kRtp ? DecryptRtpPacket(datagram) : srtp_receiver_->DecryptRtcpPacket(datagram);
+        kind == DatagramKind::kRtp ? srtp_receiver_->DecryptRtpPacket(datagram, arrival_time) : srtp_receiver_->DecryptRtcpPacket(datagram);
   if (!packet) return;
   const std::vector<SocketAddress>& addresses = options_.peer_addresses;
   const bool is_trusted =
@@ -217,11 +233,6 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
   kind == DatagramKind::kRtp ? session_->ReceiveRtpPacket(*packet, arrival_time)
                              : session_->ReceiveRtcpPacket(*packet, arrival_time);
   ScheduleTimer();
-}
-
-std::optional<ByteView> RtpChannel::DecryptRtpPacket(MutableByteView datagram) {
-  if (!rollover_search_) return srtp_receiver_->DecryptRtpPacket(datagram);
-  return rollover_search_->DecryptRtpPacket(srtp_receiver_, datagram);
 }
 
 void RtpChannel::ScheduleTimer() {

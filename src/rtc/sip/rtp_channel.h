@@ -3,10 +3,9 @@
 #include <memory>
 
 #include "base/io/timer.h"
-#include "rtc/rtp/rtp_session.h"
-#include "rtc/sip/rollover_search.h"
+#include "rtc/congestion/path_estimator.h"
+#include "rtc/sip/sdes_receiver.h"
 #include "rtc/sip/sip_sdp.h"
-#include "rtc/srtp/srtp_receiver.h"
 #include "rtc/srtp/srtp_sender.h"
 
 namespace ronde {
@@ -36,8 +35,22 @@ class RemoteAddressLatch {
 };
 
 // Returns the sent and the received track of a media section, without SSRCs.
-std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipEncoding& local,
-                                               const SipEncoding& remote);
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local, const SipStream& remote);
+
+// How far a sent SRTP stream has got. With it, another process can continue the stream under the same key.
+struct SentSrtpStream {
+  // Moves above all that the stream can have sent within `duration`, so that no packet index is used twice. Returns false
+  // if the step is too large for a receiver to follow.
+  bool SkipAhead(MediaKind kind, TimeDelta duration);
+
+  uint32_t ssrc = 0;
+  uint64_t last_rtp_index = 0;
+  uint32_t next_rtcp_index = 0;
+  uint32_t rtp_timestamp = 0;
+  uint32_t clock_rate = 0;
+
+  RONDE_SERIALIZE(ssrc, last_rtp_index, next_rtcp_index, rtp_timestamp, clock_rate)
+};
 
 // One media section of a SIP call: sockets, optional SRTP, and an RtpSession with one track per direction.
 class RtpChannel : private PacketSink {
@@ -52,10 +65,10 @@ class RtpChannel : private PacketSink {
     std::vector<SocketAddress> peer_addresses;
     // In IP bytes.
     std::optional<DataRate> pacing_rate;
+    TimeDelta pacing_burst_duration = RtpSessionOptions().pacing_burst_duration;
+    bool merges_keyframe_requests = false;  // See RtpSessionOptions.
     // Checked before each packet, also of RTCP and of retransmissions.
     std::function<bool()> may_send = [] { return true; };
-    // Returns the number of padding packets that precede a sender report; see LossBasedLimit.
-    std::function<int()> start_report_probe = [] { return 0; };
   };
 
   // `sockets` must outlive this object.
@@ -63,14 +76,17 @@ class RtpChannel : private PacketSink {
              Options options, RtpSessionCallbacks callbacks);
   ~RtpChannel() override;
 
-  // Applies addresses and keys. The RTP session continues.
+  // Applies addresses, keys and the received formats. The RTP session continues.
   void SetTransport(const SipStream& local, const SipStream& remote);
-  // Starts a new RTP session, with a new SSRC. Call `SetTransport` first.
-  void StartSession(const SipEncoding& local, const SipEncoding& remote);
+  // Starts a new RTP session, with a new SSRC unless it continues `predecessor`. Call `SetTransport` first.
+  void StartSession(std::optional<DataRate> pacing_rate, const SentSrtpStream* predecessor);
 
-  // See SrtpReceiver and RolloverSearch.
-  std::map<uint32_t, uint64_t> GetSrtpIndexes() const;
-  void ContinueSrtpStreams(const std::map<uint32_t, uint64_t>& indexes);
+  // See SdesReceiver.
+  SdesReceiver::Indexes GetSrtpIndexes() const;
+  void ContinueSrtpStreams(const SdesReceiver::Indexes& indexes);
+  std::optional<SentSrtpStream> DescribeSentStream() const;
+  // The next frame starts another timeline, and its RTP timestamp continues that of the previous frame.
+  void RebaseTimestamps() { needs_timestamp_offset_ = last_timestamp_.has_value(); }
 
   const RtpParameters& GetParameters() const { return session_->GetParameters(); }
   // Of the last accepted packet, or else the creation time.
@@ -78,9 +94,11 @@ class RtpChannel : private PacketSink {
   // Returns false, and sends nothing, before `StartSession`, unless `may_send`, or while the peer's address
   // is unknown.
   bool SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc);
+  // From now on, only RTCP is sent.
+  void StopRtp() { is_rtp_stopped_ = true; }
   bool RequestKeyframe();
-  // See RtpSession. Requires a session.
-  void SendPadding(int packet_count, size_t ip_size, uint32_t probe_id);
+  // These require a session.
+  void SendDueProbe(PathEstimator& estimator);
   PathStatistics GetPathStatistics() const { return session_->GetPathStatistics(); }
   void DiscardHistory() { session_->DiscardHistory(kSendTrack); }
   void SetPacingRate(DataRate rate);
@@ -88,10 +106,10 @@ class RtpChannel : private PacketSink {
  private:
   void SendRtpPackets(std::span<const OutgoingPacket> packets) override;
   void SendRtcpPacket(ByteView packet) override;
-  void TransmitRtcpPacket(ByteView packet);
   void ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source, MutableByteView datagram,
                        Timestamp arrival_time);
-  std::optional<ByteView> DecryptRtpPacket(MutableByteView datagram);
+  // Returns the RTP timestamp that a frame would have now. Requires `last_timestamp_`.
+  uint32_t ExtrapolateTimestamp() const;
   uint32_t GenerateSsrc() { return static_cast<uint32_t>(scheduler_.GenerateRandom()) | 1; }
   void ScheduleTimer();
 
@@ -99,16 +117,19 @@ class RtpChannel : private PacketSink {
   Counters& counters_;
   const MediaKind kind_;
   const RtpSockets& sockets_;
-  Options options_;
+  const Options options_;
   const RtpSessionCallbacks callbacks_;
   SipStream local_;
   SipStream remote_;
   RemoteAddressLatch rtp_latch_;
   RemoteAddressLatch rtcp_latch_;
   std::optional<SrtpSender> srtp_sender_;
-  std::unique_ptr<SrtpReceiver> srtp_receiver_;
-  std::optional<RolloverSearch> rollover_search_;
+  std::optional<SdesReceiver> srtp_receiver_;
   std::unique_ptr<RtpSession> session_;
+  std::optional<std::pair<uint32_t, Timestamp>> last_timestamp_;  // Of the latest frame, with its send time.
+  uint32_t timestamp_offset_ = 0;
+  bool needs_timestamp_offset_ = false;
+  bool is_rtp_stopped_ = false;
   Timestamp last_receive_time_;
   Timer timer_;
 };

@@ -5,7 +5,6 @@
 namespace ronde {
 namespace {
 
-constexpr uint16_t kDefaultSipPort = 5060;
 constexpr uint16_t kDefaultSipTlsPort = 5061;
 
 }  // namespace
@@ -16,6 +15,8 @@ SipDialog SipDialog::CreateForCallee(const SipMessage& invite, const SipPeer& pe
                    .remote = invite.from,
                    .remote_sequence_number = invite.sequence_number,
                    .routes = invite.record_routes};
+  // RFC 3261, section 12.1.1.
+  dialog.is_secure = invite.request_uri.IsSecure() || (dialog.routes.empty() ? *invite.contact : dialog.routes.front()).IsSecure();
   dialog.RefreshTarget(invite, peer);
   return dialog;
 }
@@ -27,7 +28,14 @@ SipMessage SipDialog::CreateRequest(std::string_view method) {
                      .to = remote,
                      .call_id = call_id,
                      .sequence_number = ++local_sequence_number};
-  for (const SipUri& route : routes) request.AddHeader("Route", fmt::format("<{}>", route.text));
+  std::vector<SipUri> route_set = routes;
+  // A strict router expects itself in the Request-URI (RFC 3261, section 12.2.1.1).
+  if (!routes.empty() && !routes.front().IsLooseRoute()) {
+    request.is_strictly_routed = true;
+    route_set.push_back(std::exchange(request.request_uri, routes.front()));
+    route_set.erase(route_set.begin());
+  }
+  for (const SipUri& route : route_set) request.AddHeader("Route", fmt::format("<{}>", route.text));
   return request;
 }
 

@@ -20,13 +20,14 @@ struct SipDialog {
   uint32_t local_sequence_number = 0;
   uint32_t remote_sequence_number = 0;
   SipUri remote_target;
-  std::vector<SipUri> routes;  // Loose routes, nearest first.
+  std::vector<SipUri> routes;  // Nearest first.
   // Always at the IP address that the peer's requests came from: the address in a Contact may be private, and
   // must not direct requests to a third party.
   SipPeer next_hop;
+  bool is_secure = false;  // The Contact of this side must be a "sips" URI.
 
   RONDE_SERIALIZE(call_id, local, remote, local_sequence_number, remote_sequence_number, remote_target,
-                  routes, next_hop)
+                  routes, next_hop, is_secure)
 };
 
 }  // namespace ronde

@@ -22,6 +22,7 @@ void SipEndpoint::SendResponse(const SipMessage& response, const SipPeer& peer) 
     return SendStatelessResponse(response, peer);
   const auto entry = server_transactions_.try_emplace(key).first;
   entry->second.peer = peer;
+  entry->second.response_port = response.response_port;
   entry->second.timer.emplace(scheduler_, [this, entry] {
     if (!RetransmitMessage(entry->second)) server_transactions_.erase(entry);
   });
@@ -32,7 +33,7 @@ void SipEndpoint::SendResponse(const SipMessage& response, const SipPeer& peer) 
 }
 
 void SipEndpoint::SendStatelessResponse(const SipMessage& response, const SipPeer& peer) {
-  transport_.SendText(peer, response.ToString());
+  transport_.SendResponseText(peer, response.response_port, response.ToString());
 }
 
 void SipEndpoint::SendRequest(SipMessage request, const SipPeer& peer,
@@ -57,7 +58,7 @@ void SipEndpoint::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   const auto entry = server_transactions_.find(
       {request.call_id, request.from.tag, request.sequence_number, is_ack ? "INVITE" : request.method});
   if (entry != server_transactions_.end()) {
-    if (!is_ack) return transport_.SendText(entry->second.peer, entry->second.text);
+    if (!is_ack) return SendText(entry->second);
     entry->second.retransmission_interval.reset();
   }
   on_request_(request, peer);
@@ -78,9 +79,13 @@ void SipEndpoint::HandleResponse(const SipMessage& response) {
   } else if (on_response) {
     StartTransmission(transaction, CreateAck(transaction, response).ToString(), false);
   } else {
-    transport_.SendText(transaction.peer, transaction.text);
+    SendText(transaction);
   }
   if (on_response) on_response(response);
+}
+
+void SipEndpoint::SendText(const Transaction& transaction) const {
+  transport_.SendResponseText(transaction.peer, transaction.response_port, transaction.text);
 }
 
 void SipEndpoint::StartTransmission(Transaction& transaction, std::string text, bool is_repeated) {
@@ -89,14 +94,14 @@ void SipEndpoint::StartTransmission(Transaction& transaction, std::string text, 
   transaction.retransmission_interval =
       is_repeated ? std::optional(kSipRetransmissionInterval) : std::nullopt;
   transaction.timer->StartAfter(transaction.retransmission_interval.value_or(kSipTransactionTimeout));
-  transport_.SendText(transaction.peer, transaction.text);
+  SendText(transaction);
 }
 
 bool SipEndpoint::RetransmitMessage(Transaction& transaction) {
   if (scheduler_.GetNow() >= transaction.expiry_time) return false;
   transaction.timer->StartAt(transaction.expiry_time);
   if (std::optional<TimeDelta>& interval = transaction.retransmission_interval) {
-    transport_.SendText(transaction.peer, transaction.text);
+    SendText(transaction);
     interval = std::min(2 * *interval, kSipMaxRetransmissionInterval);
     transaction.timer->StartNoLaterThan(scheduler_.GetNow() + *interval);
   }
@@ -117,7 +122,8 @@ SipMessage SipEndpoint::CreateAck(const Transaction& transaction, const SipMessa
     if (name == "Route") ack.AddHeader(name, value);
   }
   if (response.IsSuccess()) {
-    ack.request_uri = response.contact.value_or(invite.request_uri);
+    // With a strict route, the Request-URI is that of the router.
+    if (response.contact && !invite.is_strictly_routed) ack.request_uri = *response.contact;
     ack.vias = {transport_.FormatVia(transaction.peer.protocol, GenerateBranch())};
   }
   return ack;

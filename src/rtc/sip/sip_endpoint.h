@@ -46,6 +46,7 @@ class SipEndpoint {
 
   struct Transaction {
     SipPeer peer;
+    std::optional<SipMessage::ResponsePort> response_port;
     std::string text;  // The message to repeat.
     Timestamp expiry_time;
     std::optional<TimeDelta> retransmission_interval;
@@ -57,6 +58,7 @@ class SipEndpoint {
 
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
   void HandleResponse(const SipMessage& response);
+  void SendText(const Transaction& transaction) const;
   // Sends `text` and restarts the timer.
   void StartTransmission(Transaction& transaction, std::string text, bool is_repeated);
   // Returns false once the transaction has expired.

@@ -3,7 +3,16 @@
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kMeasurementTime = 1500ms;
+// A frame of the usual size leaves at once, and a keyframe fills at most this much of a queue.
+constexpr TimeDelta kPacingBurstDuration = 40ms;
+// Of the capacity that is left beside the audio.
+constexpr double kPacingShare = 0.98;
+// For an unknown capacity: the highest rung with 20% for its keyframes, which still fits 2 Mbps.
+constexpr DataRate kUnmeasuredPacingRate = DataRate::FromKbps(1'900);
+constexpr double kKeyframeAllowance = 1.15;
+constexpr DataRate kMinPacingRate = DataRate::FromKbps(70);
+// IPv4, UDP, RTP with one CSRC, and an SRTP tag.
+constexpr int64_t kAudioPacketOverhead = 20 + 8 + 16 + 10;
 
 }  // namespace
 
@@ -23,7 +32,7 @@ RtpParameters CreateSipRtpParameters(const SipDescription& local, const SipDescr
   for (const MediaKind kind : kMediaKinds) {
     std::array<TrackParameters, 2> tracks = {{{.kind = kind}, {.kind = kind}}};
     if (remote.streams[kind])
-      tracks = CreateSipTracks(kind, local.streams[kind]->encoding, remote.streams[kind]->encoding);
+      tracks = CreateSipTracks(kind, *local.streams[kind], *remote.streams[kind]);
     parameters.tracks.insert(parameters.tracks.end(), tracks.begin(), tracks.end());
   }
   return parameters;
@@ -38,9 +47,15 @@ SipMediaConnection::SipMediaConnection(Scheduler& scheduler, Counters& counters,
       options_(std::move(options)),
       callbacks_(std::move(callbacks)) {}
 
-void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescription& remote) {
-  const bool is_restart = HasOtherEncoding(remote_, remote);
+void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescription& remote, const std::optional<Restart>& restart) {
+  const bool is_restart = restart || HasOtherEncoding(remote_, remote);
   remote_ = remote;
+  if (is_restart) {
+    tmmbr_limit_.reset();
+    reported_rates_ = {};
+    estimator_.reset();
+    probe_timer_.Stop();
+  }
   parameters_.tracks.resize(kVideoReceiveTrack + 1);
   for (const MediaKind kind : kMediaKinds) {
     std::unique_ptr<RtpChannel>& channel = channels_[kind];
@@ -54,18 +69,12 @@ void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescrip
     if (!channel) channel = CreateChannel(kind);
     channel->SetTransport(*local.streams[kind], *remote.streams[kind]);
     if (!is_restart) continue;
-    channel->StartSession(local.streams[kind]->encoding, remote.streams[kind]->encoding);
+    const bool is_continued = restart && restart->continued_streams.contains(kind);
+    channel->StartSession(kind == MediaKind::kVideo ? SelectPacingRate() : std::nullopt,
+                          is_continued ? &restart->continued_streams.at(kind) : nullptr);
     std::ranges::copy(channel->GetParameters().tracks, tracks);
   }
-  if (!is_restart) return;
-  tmmbr_limit_.reset();
-  loss_limit_ = {};
-  reported_rates_ = {};
-  estimator_.reset();
-  first_frame_time_.reset();
-  first_feedback_time_.reset();
-  measured_rate_.reset();
-  probe_timer_.Stop();
+  ApplyEstimate();
 }
 
 std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
@@ -75,59 +84,69 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
     callbacks_.on_frame(received);
   }};
   if (kind == MediaKind::kAudio) {
-    options.pacing_rate.reset();
+    callbacks.on_telephone_event = callbacks_.on_telephone_event;
   } else {
-    options.start_report_probe = [this] { return loss_limit_.StartProbe(scheduler_.GetNow()); };
+    if (!options.pacing_rate) options.pacing_burst_duration = kPacingBurstDuration;
     callbacks.on_keyframe_needed = [this](int, int) { callbacks_.on_keyframe_needed(); };
     callbacks.on_keyframe_requested = [this](int, int) { callbacks_.on_keyframe_requested(); };
-    callbacks.on_packet_results = std::bind_front(&SipMediaConnection::HandlePacketResults, this);
-    callbacks.on_loss_report = std::bind_front(&SipMediaConnection::HandleLossReport, this);
+    callbacks.on_packet_results = [this](std::span<const PacketResult> results) {
+      if (estimator_) estimator_->HandlePacketResults(results, scheduler_.GetNow());
+      ApplyEstimate();
+    };
+    callbacks.on_reception_report = [this](const ReceptionReport& report) {
+      if (estimator_) estimator_->HandleReport(report, scheduler_.GetNow());
+      ApplyEstimate();
+    };
     callbacks.on_bitrate_limit = [this](uint32_t ssrc, DataRate limit) {
       if (ssrc == GetVideoSsrc()) tmmbr_limit_ = limit;
-      ReportPathRates();
+      ApplyEstimate();
     };
   }
   return std::make_unique<RtpChannel>(scheduler_, counters_, kind, sockets_[kind], std::move(options),
                                       std::move(callbacks));
 }
 
-void SipMediaConnection::SetDesiredRate(DataRate rate) {
-  const TrackParameters& track = parameters_.tracks[kVideoSendTrack];
-  if (track.extension_ids.transport_sequence_number == 0 || !track.layers.front().rtx_ssrc) return;
-  if (!estimator_) estimator_.emplace();
-  estimator_->SetDesiredRate(rate);
-  ScheduleProbe();
+bool SipMediaConnection::HasTransportFeedback() const {
+  const SipEncoding& encoding = remote_.streams[MediaKind::kVideo]->encoding;
+  return encoding.extension_ids.transport_sequence_number != 0 && encoding.formats.front().payload.rtx_payload_type;
 }
 
-void SipMediaConnection::HandlePacketResults(std::span<const PacketResult> results) {
-  if (!estimator_ || !first_frame_time_) return;
-  estimator_->HandlePacketResults(results, scheduler_.GetNow());
-  ScheduleProbe();
-  // After a takeover, a room reports nothing until the new transport sequence numbers pass the old ones.
-  if (!first_feedback_time_) first_feedback_time_ = scheduler_.GetNow();
-  if (scheduler_.GetNow() - *first_feedback_time_ < kMeasurementTime) return;
-  measured_rate_ = estimator_->GetEstimate();
-  loss_limit_ = {};
-  ReportPathRates();
+std::optional<DataRate> SipMediaConnection::SelectPacingRate() const {
+  if (options_.pacing_rate || HasTransportFeedback()) return options_.pacing_rate;
+  DataRate rate = std::max(kUnmeasuredPacingRate, desired_rate_.value_or(DataRate()));
+  for (const std::optional<DataRate>& limit : {remote_.streams[MediaKind::kVideo]->max_bitrate, tmmbr_limit_}) {
+    if (limit) rate = std::min(rate, AddVideoOverhead(*limit) * kKeyframeAllowance);
+  }
+  if (const std::optional<DataRate> capacity = estimator_ ? estimator_->GetReportedCapacity() : std::nullopt)
+    rate = std::min(rate, *capacity * kPacingShare - (channels_[MediaKind::kAudio] ? kTelephonyAudioRate : DataRate()));
+  return std::max(rate, kMinPacingRate);
+}
+
+void SipMediaConnection::SetDesiredRate(DataRate rate) {
+  desired_rate_ = rate;
+  if (estimator_) estimator_->SetDesiredRate(rate);
+  ApplyEstimate();
+}
+
+void SipMediaConnection::StartEstimator() {
+  estimator_.emplace(HasTransportFeedback() ? PathEstimator::Feedback::kReportsThenTransportWide : PathEstimator::Feedback::kReports, scheduler_.GetNow());
+  SetDesiredRate(*desired_rate_);
+}
+
+void SipMediaConnection::ApplyEstimate() {
+  RtpChannel* const channel = FindChannel(MediaKind::kVideo);
+  if (channel == nullptr) return;
+  const std::optional<Timestamp> deadline = estimator_ ? estimator_->GetNextDeadline() : std::nullopt;
+  if (deadline && remote_.streams[MediaKind::kVideo]->is_receiving)
+    probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
+  if (const std::optional<DataRate> rate = SelectPacingRate(); rate && !options_.pacing_rate) channel->SetPacingRate(*rate);
+  const SipPathRates rates = GetPathRates();
+  if (std::exchange(reported_rates_, rates) != rates) callbacks_.on_estimate_changed();
 }
 
 void SipMediaConnection::SendDueProbe() {
-  const std::optional<Probe> probe = estimator_->PollProbe(scheduler_.GetNow());
-  if (probe && remote_.streams[MediaKind::kVideo]->is_receiving)
-    channels_[MediaKind::kVideo]->SendPadding(probe->packet_count, probe->packet_size, probe->id);
-  ScheduleProbe();
-}
-
-void SipMediaConnection::ScheduleProbe() {
-  if (const auto deadline = estimator_ && first_frame_time_ ? estimator_->GetNextDeadline() : std::nullopt)
-    probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
-}
-
-void SipMediaConnection::HandleLossReport(uint32_t ssrc, double loss_share,
-                                          std::optional<RoundTripSample> round_trip) {
-  if (ssrc != GetVideoSsrc() || measured_rate_) return;
-  loss_limit_.HandleReport(loss_share, round_trip, scheduler_.GetNow());
-  ReportPathRates();
+  if (remote_.streams[MediaKind::kVideo]->is_receiving) channels_[MediaKind::kVideo]->SendDueProbe(*estimator_);
+  ApplyEstimate();
 }
 
 Timestamp SipMediaConnection::GetLastReceiveTime() const {
@@ -142,11 +161,8 @@ bool SipMediaConnection::SendFrame(int track_index, int /*layer_index*/, const F
                                    uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   const MediaKind kind = parameters_.tracks[track_index].kind;
   if (!channels_[kind] || !remote_.streams[kind]->is_receiving) return false;
-  if (kind == MediaKind::kVideo) loss_limit_.RecordSentBytes(std::ssize(frame->payload), scheduler_.GetNow());
-  if (kind == MediaKind::kVideo && !first_frame_time_) {
-    first_frame_time_ = scheduler_.GetNow();
-    ScheduleProbe();
-  }
+  if (kind == MediaKind::kVideo && !estimator_ && desired_rate_) StartEstimator();
+  if (kind == MediaKind::kAudio && estimator_) estimator_->RecordOtherBytes(std::ssize(frame->payload) + kAudioPacketOverhead);
   return channels_[kind]->SendFrame(frame, rtp_timestamp, csrc);
 }
 
@@ -157,15 +173,7 @@ bool SipMediaConnection::RequestKeyframe(int /*track_index*/, int /*layer_index*
 }
 
 SipPathRates SipMediaConnection::GetPathRates() const {
-  const std::optional<DataRate> loss_limit = loss_limit_.GetLimit(scheduler_.GetNow());
-  if (tmmbr_limit_ && loss_limit) return {std::min(tmmbr_limit_, loss_limit), measured_rate_};
-  return {tmmbr_limit_ ? tmmbr_limit_ : loss_limit, measured_rate_};
-}
-
-void SipMediaConnection::ReportPathRates() {
-  if (loss_limit_.GetLimit(scheduler_.GetNow())) limit_timer_.StartAt(loss_limit_.GetExpiryTime());
-  const SipPathRates rates = GetPathRates();
-  if (std::exchange(reported_rates_, rates) != rates) callbacks_.on_estimate_changed();
+  return {tmmbr_limit_, estimator_ ? estimator_->GetEstimate() : PathEstimator::kUnmeasuredRate};
 }
 
 }  // namespace ronde

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "rtc/congestion/bandwidth_estimator.h"
-#include "rtc/congestion/loss_based_limit.h"
 #include "rtc/rtp/media_connection.h"
 #include "rtc/sip/rtp_channel.h"
 
@@ -9,13 +7,16 @@ namespace ronde {
 
 // What the peer's feedback says about the path to it.
 struct SipPathRates {
-  // The payload rate of video, by TMMBR and the loss-based limit.
-  std::optional<DataRate> video_limit;
-  // In IP bytes, with audio. Absent until the first probes have finished. It replaces the loss-based limit.
-  std::optional<DataRate> measured_rate;
+  std::optional<DataRate> video_limit;  // The payload rate, by TMMBR.
+  DataRate estimate = PathEstimator::kUnmeasuredRate;  // In IP bytes, with audio.
 
   bool operator==(const SipPathRates&) const = default;
 };
+
+// Returns the IP rate of video with `payload_rate`: 30 frames/s in packets of up to 1,200 bytes.
+inline DataRate AddVideoOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
+// G.711 or G.722 with SRTP, and RTCP.
+inline constexpr DataRate kTelephonyAudioRate = DataRate::FromKbps(88);
 
 // Returns true if a change of the peer's description starts new RTP sessions, whose capture times start anew.
 bool HasOtherEncoding(const SipDescription& previous, const SipDescription& next);
@@ -37,14 +38,21 @@ class SipMediaConnection : public MediaConnection {
     std::function<void()> on_keyframe_needed;
     std::function<void()> on_keyframe_requested;
     std::function<void()> on_estimate_changed;
+    std::function<void(char key)> on_telephone_event;  // Optional.
   };
 
-  // `sockets` must outlive this object, and have a socket for each stream that is negotiated. The pacing rate
-  // applies to video.
+  // Starts new RTP sessions although the encoding is the same.
+  struct Restart {
+    std::map<MediaKind, SentSrtpStream> continued_streams;
+  };
+
+  // `sockets` must outlive this object, and have a socket for each stream that is negotiated. A pacing rate
+  // applies to video, and is then the caller's to change. Without one, video is paced for a peer that gives no transport-wide
+  // feedback.
   SipMediaConnection(Scheduler& scheduler, Counters& counters, const PerMediaKind<RtpSockets>& sockets,
                      RtpChannel::Options options, Callbacks callbacks);
 
-  void Negotiate(const SipDescription& local, const SipDescription& remote);
+  void Negotiate(const SipDescription& local, const SipDescription& remote, const std::optional<Restart>& restart = {});
   // Null for a rejected media section.
   RtpChannel* FindChannel(MediaKind kind) const { return channels_[kind].get(); }
   Timestamp GetLastReceiveTime() const;
@@ -55,18 +63,20 @@ class SipMediaConnection : public MediaConnection {
                  std::optional<uint32_t> csrc) override;
   // Returns false also if the peer accepts neither PLI nor FIR.
   bool RequestKeyframe(int track_index, int layer_index) override;
-  DataRate GetBandwidthEstimate() const override { return measured_rate_.value_or(DataRate()); }
-  // Enables the measurement of the path, if the peer supports transport-wide feedback and RTX.
+  DataRate GetBandwidthEstimate() const override { return GetPathRates().estimate; }
+  // Enables the measurement of the path.
   void SetDesiredRate(DataRate rate) override;
   SipPathRates GetPathRates() const;
 
  private:
   std::unique_ptr<RtpChannel> CreateChannel(MediaKind kind);
-  void HandlePacketResults(std::span<const PacketResult> results);
+  // The estimator needs transport-wide feedback for bursts, and RTX for its probes.
+  bool HasTransportFeedback() const;
+  std::optional<DataRate> SelectPacingRate() const;
+  void StartEstimator();
+  // Applies the estimator's state to the probe timer, the pacer and the owner.
+  void ApplyEstimate();
   void SendDueProbe();
-  void ScheduleProbe();
-  void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample> round_trip);
-  void ReportPathRates();
   uint32_t GetVideoSsrc() const { return *parameters_.tracks[kVideoSendTrack].layers.front().ssrc; }
 
   Scheduler& scheduler_;
@@ -78,13 +88,9 @@ class SipMediaConnection : public MediaConnection {
   RtpParameters parameters_;
   PerMediaKind<std::unique_ptr<RtpChannel>> channels_;
   std::optional<DataRate> tmmbr_limit_;
-  LossBasedLimit loss_limit_;
-  std::optional<BandwidthEstimator> estimator_;
-  std::optional<Timestamp> first_frame_time_;
-  std::optional<Timestamp> first_feedback_time_;
-  std::optional<DataRate> measured_rate_;
+  std::optional<DataRate> desired_rate_;
+  std::optional<PathEstimator> estimator_;  // From the first video frame.
   SipPathRates reported_rates_;
-  Timer limit_timer_{scheduler_, [this] { ReportPathRates(); }};
   Timer probe_timer_{scheduler_, [this] { SendDueProbe(); }};
 };
 

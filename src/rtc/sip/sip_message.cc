@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sofia-sip/msg.h>
 #include <sofia-sip/msg_header.h>
+#include <sofia-sip/msg_mime.h>
 #include <sofia-sip/sip_header.h>
 #include <sofia-sip/sip_status.h>
 
@@ -30,11 +31,12 @@ std::string RemoveQuotes(su_home_t* home, const char* text) {
 
 bool IsControlCharacter(unsigned char character) { return character < ' ' || character == 0x7f; }
 
+std::string RemoveBrackets(const std::string& host) { return host.starts_with('[') ? host.substr(1, host.size() - 2) : host; }
+
 SipUri ReadUri(su_home_t* home, const url_t* url) {
-  SipUri uri{CopyText(url_as_string(home, url)), CopyText(url->url_user), CopyText(url->url_host),
+  SipUri uri{CopyText(url_as_string(home, url)), CopyText(url->url_user), RemoveBrackets(CopyText(url->url_host)),
              ParseSdpInteger<uint16_t>(CopyText(url->url_port)).value_or(0)};
   uri.user.resize(url_unescape_to(uri.user.data(), uri.user.data(), uri.user.size()));
-  if (uri.host.starts_with('[')) uri.host = uri.host.substr(1, uri.host.size() - 2);
   return uri;
 }
 
@@ -55,12 +57,18 @@ void ReadVias(su_home_t* home, sip_via_t* top_via, const SocketAddress& source, 
       msg_header_replace_param(home, top_via->v_common, su_strdup(home, parameter.c_str()));
     };
     set_parameter("received=" + source.FormatIp());
-    if (top_via->v_rport != nullptr) set_parameter(fmt::format("rport={}", source.port));
+    if (top_via->v_rport != nullptr) {
+      set_parameter(fmt::format("rport={}", source.port));
+    } else {
+      const uint16_t port = ParseSdpInteger<uint16_t>(CopyText(top_via->v_port)).value_or(kDefaultSipPort);
+      const auto address = SocketAddress::FromIp(RemoveBrackets(CopyText(top_via->v_host)), port);
+      message.response_port = {port, address && address->ip == source.ip};
+    }
   }
   for (const sip_via_t* via = top_via; via != nullptr; via = via->v_next) {
     message.vias.push_back(CopyText(sip_header_as_string(home, reinterpret_cast<const sip_header_t*>(via))));
     const auto address =
-        SocketAddress::FromIp(CopyText(via->v_received != nullptr ? via->v_received : via->v_host), 0);
+        SocketAddress::FromIp(RemoveBrackets(CopyText(via->v_received != nullptr ? via->v_received : via->v_host)), 0);
     if (address) message.via_addresses.push_back(*address);
   }
 }
@@ -87,6 +95,22 @@ std::vector<DigestParameters> ReadDigests(su_home_t* home, const msg_auth_t* hea
   return digests;
 }
 
+// Replaces a multipart body by its first session description, if it has one (RFC 5621).
+void SelectSdpPart(su_home_t* home, const sip_content_type_t* type, sip_payload_t* payload, SipMessage& message) {
+  for (const msg_multipart_t* part = msg_multipart_parse(home, type, payload); part != nullptr; part = part->mp_next) {
+    if (part->mp_content_type == nullptr || part->mp_payload == nullptr || message.HasSdp()) continue;
+    const std::string part_type = CopyLowerCase(part->mp_content_type->c_type);
+    if (part_type == kSdpContentType) message.SetBody(part_type, {part->mp_payload->pl_data, part->mp_payload->pl_len});
+  }
+}
+
+// Sofia-SIP reads C strings, and a quoted string may contain an escaped NUL (RFC 3261, section 25.1).
+std::string ReplaceNulsInHeaders(std::string_view text) {
+  std::string copy(text);
+  std::replace(copy.begin(), copy.begin() + static_cast<ptrdiff_t>(std::min(text.find("\r\n\r\n"), text.size())), '\0', '\1');
+  return copy;
+}
+
 void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message) {
   if (sip.sip_contact != nullptr) message.contact = ReadUri(home, sip.sip_contact->m_url);
   for (const sip_record_route_t* route = sip.sip_record_route; route != nullptr; route = route->r_next)
@@ -106,6 +130,10 @@ void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message)
     message.retry_after_s = static_cast<uint32_t>(sip.sip_retry_after->af_delta);
   if (sip.sip_content_type != nullptr) message.content_type = CopyLowerCase(sip.sip_content_type->c_type);
   if (sip.sip_payload != nullptr) message.body.assign(sip.sip_payload->pl_data, sip.sip_payload->pl_len);
+  if (message.content_type.starts_with("multipart/") && sip.sip_payload != nullptr)
+    SelectSdpPart(home, sip.sip_content_type, sip.sip_payload, message);
+  if (sip.sip_content_encoding != nullptr && ReadTokens(sip.sip_content_encoding) != std::vector<std::string>{"identity"})
+    message.content_type += " (encoded)";
 }
 
 std::string FormatParty(const SipParty& party) {
@@ -122,14 +150,22 @@ Error MakeSizeError(size_t size) {
 
 }  // namespace
 
+bool SipUri::IsSecure() const { return EqualsIgnoringCase(SplitSdpPair(text, ":").first, "sips"); }
+
+bool SipUri::IsLooseRoute() const {
+  return std::ranges::any_of(SplitSdpFields(text, ";?"), [](std::string_view field) { return EqualsIgnoringCase(SplitSdpPair(field, "=").first, "lr"); });
+}
+
 Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress& source) {
   if (text.size() > kMaxSipMessageSize) return MakeSizeError(text.size());
+  const std::string safe_text = ReplaceNulsInHeaders(text);
   const std::unique_ptr<msg_t, decltype(&msg_destroy)> parsed(
-      msg_make(sip_default_mclass(), 0, text.data(), std::ssize(text)), &msg_destroy);
+      msg_make(sip_default_mclass(), 0, safe_text.data(), std::ssize(text)), &msg_destroy);
   const sip_t* sip = parsed ? sip_object(parsed.get()) : nullptr;
-  if (sip == nullptr || msg_has_error(parsed.get()) != 0 ||
-      (sip->sip_request == nullptr && sip->sip_status == nullptr))
-    return MakeSipError("the start line is malformed, or the body is shorter than Content-Length");
+  if (sip == nullptr || (sip->sip_request == nullptr && sip->sip_status == nullptr))
+    return MakeSipError("the start line is malformed");
+  constexpr std::string_view kBodyCause = "a header is malformed, or the body is shorter than Content-Length";
+  if (msg_has_error(parsed.get()) != 0 && sip->sip_request == nullptr) return MakeSipError(kBodyCause);
   if (sip->sip_via == nullptr || sip->sip_from == nullptr || sip->sip_to == nullptr ||
       sip->sip_call_id == nullptr || sip->sip_cseq == nullptr)
     return MakeSipError("Via, From, To, Call-ID or CSeq is absent or malformed");
@@ -142,8 +178,11 @@ Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress&
                      .sequence_number = sip->sip_cseq->cs_seq,
                      .display_name = ReadDisplayName(home, *sip->sip_from)};
   if (sip->sip_request != nullptr) {
-    if (message.method != sip->sip_request->rq_method_name)
-      return MakeSipError("CSeq names another method than the start line");
+    if (msg_has_error(parsed.get()) != 0) message.defect = {400, kBodyCause};
+    if (message.method != sip->sip_request->rq_method_name) message.defect = {400, "CSeq names another method than the start line"};
+    if (CopyLowerCase(sip->sip_request->rq_version) != "sip/2.0") message.defect = {505, "the version must be SIP/2.0"};
+    if (const int type = sip->sip_request->rq_url->url_type; type != url_sip && type != url_sips && type != url_tel)
+      message.defect = {416, "the scheme of the Request-URI must be sip, sips or tel"};
     message.request_uri = ReadUri(home, sip->sip_request->rq_url);
   } else {
     message.status = sip->sip_status->st_status;
@@ -202,20 +241,28 @@ SipMessage CreateSipResponse(const SipMessage& request, int status, std::string_
                       .from = request.from,
                       .to = request.to,
                       .call_id = request.call_id,
-                      .sequence_number = request.sequence_number};
+                      .sequence_number = request.sequence_number,
+                      .response_port = request.response_port};
   if (response.to.tag.empty()) response.to.tag = to_tag;
   if (response.IsSuccess()) response.record_routes = request.record_routes;
   return response;
 }
 
 Result<size_t> MeasureSipMessage(std::string_view stream) {
+  if (stream.starts_with(kSipPing)) return kSipPing.size();
   size_t size = 0;
   uint64_t body_size = 0;
   for (bool is_blank_line = false; !is_blank_line;) {
     const size_t line_end = stream.find('\n', size);
     if (line_end == std::string_view::npos)
       return stream.size() > kMaxSipMessageSize ? Result<size_t>(MakeSizeError(stream.size())) : 0;
-    const auto [name, value] = SplitSdpPair(stream.substr(size, line_end - size), ":");
+    const std::string_view line = stream.substr(size, line_end - size);
+    const auto [name, value] = SplitSdpPair(line, ":");
+    // A line that starts with white space continues a header (RFC 3261, section 7.3.1).
+    if (size > 0 && (line.starts_with(' ') || line.starts_with('\t'))) {
+      size = line_end + 1;
+      continue;
+    }
     if (EqualsIgnoringCase(name, "Content-Length") || EqualsIgnoringCase(name, "l")) {
       const std::optional<uint32_t> length = ParseSdpInteger<uint32_t>(value);
       if (!length) return MakeSipError(fmt::format("Content-Length={} is not a number", QuoteSdpText(value)));

@@ -13,6 +13,8 @@
 namespace ronde {
 
 inline constexpr size_t kMaxSipMessageSize = 32 << 10;
+inline constexpr uint16_t kDefaultSipPort = 5060;
+inline constexpr std::string_view kSipPing = "\r\n\r\n";
 inline constexpr std::string_view kSdpContentType = "application/sdp";
 
 struct SipUri {
@@ -20,6 +22,9 @@ struct SipUri {
   std::string user;  // Without percent-encoding.
   std::string host;
   uint16_t port = 0;  // Zero if absent.
+
+  bool IsSecure() const;       // The scheme is "sips".
+  bool IsLooseRoute() const;  // It has the parameter "lr".
 
   RONDE_SERIALIZE(text, user, host, port)
 };
@@ -36,6 +41,8 @@ struct SipParty {
 struct SessionExpires {
   uint32_t seconds = 0;
   std::string refresher;  // "uac", "uas" or empty.
+
+  RONDE_SERIALIZE(seconds, refresher)
 };
 
 // The parameters of a Digest challenge or response, by lower-case name and without quotes.
@@ -43,8 +50,8 @@ using DigestParameters = std::map<std::string, std::string, std::less<>>;
 
 // A request or a response (RFC 3261, section 7).
 struct SipMessage {
-  // Fails with kInvalidArgument, also if a header that identifies the transaction is absent. `source` is
-  // recorded in the top Via of a request (RFC 3581).
+  // Fails with kInvalidArgument, also if a header that identifies the transaction is absent. A multipart
+  // body becomes its session description. `source` is recorded in the top Via of a request (RFC 3581).
   static Result<SipMessage> Parse(std::string_view text, const SocketAddress& source);
   std::string ToString() const;
 
@@ -75,6 +82,7 @@ struct SipMessage {
   std::vector<std::pair<std::string, std::string>> extra_headers;
   std::string content_type;  // In lower case, without parameters.
   std::string body;
+  bool is_strictly_routed = false;  // Set by `SipDialog::CreateRequest`.
 
   // Read by `Parse`, and not written by `ToString`.
   std::string branch;
@@ -85,12 +93,28 @@ struct SipMessage {
   std::vector<DigestParameters> digests;  // From Authorization or WWW-Authenticate.
   std::string warning;
   uint32_t retry_after_s = 0;
+  // Why a request can be answered, but not processed.
+  struct Defect {
+    int status = 0;
+    std::string_view cause;
+  };
+  std::optional<Defect> defect;
+  // The port of the top Via of a request without "rport", and of its responses (RFC 3261, section 18.2.2).
+  struct ResponsePort {
+    uint16_t port = 0;
+    bool is_certain = false;  // Otherwise the Via has another host than the source, which may be a NAT.
+  };
+  std::optional<ResponsePort> response_port;
+
+  // What a node needs to send a request for another one, and to pass the response back.
+  RONDE_SERIALIZE(method, request_uri, status, from, to, call_id, sequence_number, contact, session_expires,
+                  extra_headers, content_type, body, is_strictly_routed)
 };
 
 // Copies the headers that identify the transaction. `to_tag` applies if the request has none.
 SipMessage CreateSipResponse(const SipMessage& request, int status, std::string_view to_tag = {});
 
-// For TCP and TLS: returns the size of the first message or blank line of `stream`, or zero if that is
+// For TCP and TLS: returns the size of the first message, ping or blank line of `stream`, or zero if that is
 // incomplete. Fails if it exceeds `kMaxSipMessageSize` or has an invalid Content-Length.
 Result<size_t> MeasureSipMessage(std::string_view stream);
 

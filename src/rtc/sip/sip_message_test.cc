@@ -42,7 +42,7 @@ TEST(SipMessageTest, ReadsHeadersInEveryPermittedForm) {
               ::testing::AllOf(HasSubstr("rport=4000"), HasSubstr("To: <sip:call@node>;tag=2\r\n"),
                                HasSubstr("Record-Route")));
   EXPECT_FALSE(SipMessage::Parse(boost::erase_first_copy(std::string(kInvite), "i: id\r\n"), GetSource()));
-  EXPECT_FALSE(SipMessage::Parse(kInvite.substr(0, kInvite.size() - 1), GetSource()));
+  EXPECT_EQ(ParseMessage(kInvite.substr(0, kInvite.size() - 1)).defect->status, 400);
 }
 
 TEST(SipMessageTest, RoutesRequestsThroughTheProxyAndNeverToAThirdParty) {
@@ -53,6 +53,15 @@ TEST(SipMessageTest, RoutesRequestsThroughTheProxyAndNeverToAThirdParty) {
   invite.record_routes.clear();
   EXPECT_EQ(SipDialog::CreateForCallee(invite, {SipProtocol::kUdp, GetSource()}, "2").next_hop.address,
             GetSource());
+}
+
+TEST(SipMessageTest, FollowsAStrictRouteAndASecureUri) {
+  SipMessage invite = ParseMessage(boost::erase_first_copy(std::string(kInvite), ";lr"));
+  EXPECT_FALSE(SipDialog::CreateForCallee(invite, {}, "2").is_secure);
+  invite.request_uri.text = "SIPS:call@node";
+  SipDialog dialog = SipDialog::CreateForCallee(invite, {SipProtocol::kTls, GetSource()}, "2");
+  EXPECT_TRUE(dialog.is_secure);
+  EXPECT_THAT(dialog.CreateRequest("BYE").ToString(), ::testing::AllOf(HasSubstr("BYE sip:10.0.0.1:5080 SIP"), HasSubstr("Route: <sip:room@192.168.0.2>")));
 }
 
 RC_GTEST_PROP(SipMessageTest, KeepsAnyTextInsideItsHeader, (const std::string& text)) {

@@ -3,6 +3,7 @@
 // Offer and answer as SIP endpoints use them (RFC 3264): one RTP session per media section, without ICE.
 
 #include <array>
+#include <bitset>
 
 #include "base/io/socket_address.h"
 #include "base/result.h"
@@ -13,7 +14,9 @@ namespace ronde {
 
 struct SipFormat {
   PayloadFormat payload;
-  std::string profile_level_id;  // Of H.264; six hexadecimal digits.
+  // Of H.264. The level is at most that of 720p.
+  uint32_t profile_level_id = kDefaultH264ProfileLevelId;
+  Bytes parameter_sets;  // Not written.
 
   bool operator==(const SipFormat&) const = default;
 };
@@ -35,11 +38,21 @@ struct SipEncoding {
 struct SipCrypto {
   uint32_t tag = 1;
   SrtpMasterKey key;
+  uint8_t key_identifier_size = 0;  // Of the MKI in each of the author's packets. Not written.
 
   bool operator==(const SipCrypto&) const = default;
 };
 
-SipCrypto GenerateSipCrypto(uint32_t tag, SrtpProfile profile);
+// Returns a new key with the tag, the suite and the session parameters of `offer`.
+SipCrypto GenerateSipCrypto(const SipCrypto& offer);
+
+// DTMF as RTP packets (RFC 4733).
+struct TelephoneEventFormat {
+  uint8_t payload_type = 0;
+  uint32_t clock_rate = 0;
+
+  bool operator==(const TelephoneEventFormat&) const = default;
+};
 
 // An accepted media section, from the point of view of its author.
 struct SipStream {
@@ -52,7 +65,9 @@ struct SipStream {
   bool is_receiving = true;
   SipEncoding encoding;
   std::optional<SipCrypto> crypto;
-  // What the author can receive: the payload rate, and the height of a 16:9 picture at 30 frames/s.
+  std::optional<TelephoneEventFormat> telephone_event;
+  std::bitset<128> listed_payload_types;  // Those of unsupported formats too.
+  // What the author can receive: the payload rate, and the height of the largest rung.
   std::optional<DataRate> max_bitrate;
   uint16_t max_height = UINT16_MAX;
 
@@ -80,6 +95,8 @@ struct SipDescription {
   std::vector<SipSection> sections;
   // The first usable section of each kind.
   PerMediaKind<std::optional<SipStream>> streams;
+  // Why a kind that has a section has no stream, and which limits of the author cannot be met. Not written.
+  std::vector<std::string> warnings;
 
   bool operator==(const SipDescription&) const = default;
 };
@@ -93,12 +110,19 @@ struct SdpOrigin {
   RONDE_SERIALIZE(session_id, version, address)
 };
 
-// Fails with kInvalidArgument and the cause unless at least one stream is usable.
-Result<SipDescription> ParseSipDescription(std::string_view sdp);
+enum class SdpRole : uint8_t { kOffer, kAnswer };
+
+// Fails with kInvalidArgument and the causes unless at least one stream is usable. The audio formats of an offer
+// are sorted by this side's preference, and those of an answer keep their order (RFC 3264, section 7).
+Result<SipDescription> ParseSipDescription(std::string_view sdp, SdpRole role = SdpRole::kOffer);
 
 std::string WriteSipDescription(const SipDescription& description, const SdpOrigin& origin);
 
 // Returns every supported format, without addresses. The streams have keys if `srtp_profile` is set.
 SipDescription CreateFullDescription(std::optional<SrtpProfile> srtp_profile);
+
+// Adds the supported formats and kinds of media that `description` lacks, without addresses, and changes the
+// meaning of no payload type or section in use (RFC 3264, section 8). It must have a stream.
+void AddMissingFormats(SipDescription& description);
 
 }  // namespace ronde

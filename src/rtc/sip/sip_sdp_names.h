@@ -9,8 +9,9 @@
 namespace ronde {
 
 inline constexpr uint8_t kFirstDynamicPayloadType = 96;
-// Constrained Baseline, level 3.1.
-inline constexpr std::string_view kDefaultProfileLevelId = "42e01f";
+inline constexpr std::string_view kTelephoneEventName = "telephone-event";
+inline constexpr std::string_view kUnencryptedRtcpParameter = "UNENCRYPTED_SRTCP";
+inline constexpr uint32_t kLevelOf720p = kDefaultH264ProfileLevelId & 0xff;
 
 struct SipCodec {
   MediaKind kind;
@@ -33,9 +34,13 @@ struct SipCryptoSuite {
   std::string_view name;
 };
 
-inline constexpr std::array<SipCryptoSuite, 2> kSipCryptoSuites = {{
+inline constexpr std::array<SipCryptoSuite, 6> kSipCryptoSuites = {{
     {SrtpProfile::kAeadAes128Gcm, "AEAD_AES_128_GCM"},
+    {SrtpProfile::kAeadAes256Gcm, "AEAD_AES_256_GCM"},
     {SrtpProfile::kAes128CmHmacSha1, "AES_CM_128_HMAC_SHA1_80"},
+    {SrtpProfile::kAes256CmHmacSha1, "AES_256_CM_HMAC_SHA1_80"},
+    {SrtpProfile::kAes128CmHmacSha1ShortTag, "AES_CM_128_HMAC_SHA1_32"},
+    {SrtpProfile::kAes256CmHmacSha1ShortTag, "AES_256_CM_HMAC_SHA1_32"},
 }};
 
 struct SipFeedbackType {

@@ -1,9 +1,13 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/auth/base64.h"
+#include "media/model/rendition.h"
+#include "rtc/sdp/h264_parameters.h"
 #include "rtc/sdp/sdp_attribute_values.h"
 #include "rtc/sdp/session_description.h"
 #include "rtc/sip/sip_sdp.h"
@@ -12,55 +16,22 @@
 namespace ronde {
 namespace {
 
-// Limits in macroblocks (H.264, table A-1), up to the first level that covers 720p at 30 frames/s.
-struct H264Level {
-  uint32_t level_idc;
-  uint32_t max_macroblock_rate;
-  uint32_t max_frame_size;
-};
-constexpr std::array<H264Level, 9> kH264Levels = {{{10, 1485, 99},
-                                                   {11, 3000, 396},
-                                                   {12, 6000, 396},
-                                                   {13, 11880, 396},
-                                                   {20, 11880, 396},
-                                                   {21, 19800, 792},
-                                                   {22, 20250, 1620},
-                                                   {30, 40500, 1620},
-                                                   {31, 108000, 3600}}};
+Error MakeCause(std::string cause) { return {ErrorCode::kInvalidArgument, std::move(cause)}; }
 
-// Endpoints that omit the parameter decode more than the level 1 that RFC 6184 implies.
-uint32_t ParseProfileLevelId(std::string_view parameters) {
-  const std::string_view text = FindFormatParameter(parameters, "profile-level-id");
-  return ParseSdpInteger<uint32_t>(text.empty() ? kDefaultProfileLevelId : text, 16).value_or(0);
-}
-
-uint16_t ComputeMaxHeight(std::string_view parameters) {
-  const uint32_t level_idc = ParseProfileLevelId(parameters) & 0xff;
-  H264Level limits = kH264Levels.front();
-  for (const H264Level& level : kH264Levels) {
-    if (level.level_idc <= level_idc) limits = level;
+// Returns the smallest rung if none fits. Below the lowest frame rate of the ladder, that one counts as fitting.
+VideoFormat SelectLargestRung(const H264Parameters& limits) {
+  const auto get_format = [](Rung rung) { return RenditionKey{kCompositeSource, Codec::kH264, rung}.GetFormat(); };
+  VideoFormat largest = get_format(kRungs.front());
+  const double max_frame_rate = std::max<double>(limits.max_frame_rate.value_or(INFINITY), largest.frame_rate);
+  for (const Rung rung : kRungs) {
+    const VideoFormat format = get_format(rung);
+    const uint32_t size = ((format.width + 15U) / 16) * ((format.height + 15U) / 16);
+    if (size > limits.max_frame_size || size * format.frame_rate > limits.max_macroblock_rate ||
+        format.frame_rate > std::ceil(max_frame_rate))
+      break;
+    largest = format;
   }
-  const auto extend_limit = [&](uint32_t limit, std::string_view name) {
-    return std::max(limit, ParseSdpInteger<uint32_t>(FindFormatParameter(parameters, name)).value_or(0));
-  };
-  const uint32_t max_size = std::min(extend_limit(limits.max_frame_size, "max-fs"),
-                                     extend_limit(limits.max_macroblock_rate, "max-mbps") / 30);
-  uint32_t height = 720;
-  while (height > 90 && ((height + 15) / 16) * ((height * 16 / 9 + 15) / 16) > max_size) height /= 2;
-  return static_cast<uint16_t>(height);
-}
-
-std::optional<SipFormat> ParseH264Format(uint8_t payload_type, std::string_view parameters) {
-  const uint32_t profile_level_id = ParseProfileLevelId(parameters);
-  const uint32_t profile = profile_level_id >> 16;
-  // The first constraint flag restricts the Main and Extended profiles to Baseline.
-  const bool is_baseline =
-      profile == 0x42 || ((profile == 0x4d || profile == 0x58) && (profile_level_id & 0x8000) != 0);
-  const std::string_view mode = FindFormatParameter(parameters, "packetization-mode");
-  if (!is_baseline || (!mode.empty() && mode != "0" && mode != "1")) return std::nullopt;
-  // The answer keeps the profile, and states the level that this side receives.
-  return SipFormat{{.codec = Codec::kH264, .payload_type = payload_type, .is_single_unit_mode = mode != "1"},
-                   fmt::format("{:04x}1f", profile_level_id >> 8)};
+  return largest;
 }
 
 bool HasCodec(uint8_t payload_type, std::string_view encoding, const SipCodec& codec) {
@@ -72,32 +43,66 @@ bool HasCodec(uint8_t payload_type, std::string_view encoding, const SipCodec& c
   return EqualsIgnoringCase(get_name_and_rate(encoding), get_name_and_rate(codec.encoding));
 }
 
-std::vector<SipFormat> ParseFormats(const SdpMediaSection& section, MediaKind kind) {
-  const PayloadTypeValues encodings = IndexByPayloadType(section.attributes, "rtpmap");
-  const PayloadTypeValues parameters = IndexByPayloadType(section.attributes, "fmtp");
-  std::vector<uint8_t> payload_types;
-  for (const std::string_view text : section.formats) {
-    const auto payload_type = ParsePayloadType(text);
-    if (payload_type && std::ranges::count(payload_types, *payload_type) == 0)
-      payload_types.push_back(*payload_type);
-  }
-  std::vector<SipFormat> formats;
-  for (const SipCodec& codec : kSipCodecs) {
-    for (const uint8_t payload_type : payload_types) {
-      if (codec.kind != kind || !HasCodec(payload_type, encodings[payload_type], codec)) continue;
-      const auto format = kind == MediaKind::kVideo ? ParseH264Format(payload_type, parameters[payload_type])
-                                                    : SipFormat{{codec.codec, payload_type}};
-      if (format) formats.push_back(*format);
+// The payload types of a media section, in order, and their attributes.
+struct FormatTable {
+  explicit FormatTable(const SdpMediaSection& section)
+      : encodings(IndexByPayloadType(section.attributes, "rtpmap")),
+        parameters(IndexByPayloadType(section.attributes, "fmtp")) {
+    for (const std::string_view text : section.formats) {
+      const auto payload_type = ParsePayloadType(text);
+      if (payload_type && std::ranges::count(payload_types, *payload_type) == 0)
+        payload_types.push_back(*payload_type);
     }
   }
-  if (kind == MediaKind::kAudio) return formats;
-  std::ranges::stable_sort(formats, std::greater(), [&](const SipFormat& format) {
-    return std::pair(ComputeMaxHeight(parameters[format.payload.payload_type]),
-                     !format.payload.is_single_unit_mode);
+
+  std::optional<Codec> FindCodec(uint8_t payload_type, MediaKind kind) const {
+    for (const SipCodec& codec : kSipCodecs) {
+      if (codec.kind == kind && HasCodec(payload_type, encodings[payload_type], codec)) return codec.codec;
+    }
+    return std::nullopt;
+  }
+
+  PayloadTypeValues encodings;
+  PayloadTypeValues parameters;
+  std::vector<uint8_t> payload_types;
+};
+
+Result<std::vector<SipFormat>> ParseAudioFormats(const FormatTable& table, SdpRole role) {
+  std::vector<SipFormat> formats;
+  for (const uint8_t payload_type : table.payload_types) {
+    if (const auto codec = table.FindCodec(payload_type, MediaKind::kAudio)) formats.push_back({{*codec, payload_type}});
+  }
+  if (formats.empty()) return MakeCause("no format is Opus, G.722, PCMU or PCMA");
+  if (role == SdpRole::kAnswer) return formats;
+  std::ranges::stable_sort(formats, {}, [](const SipFormat& format) {
+    return std::ranges::find(kSipCodecs, format.payload.codec, &SipCodec::codec);
   });
-  for (const uint8_t payload_type : payload_types) {
-    if (!EqualsIgnoringCase(encodings[payload_type], kRtxEncoding)) continue;
-    const auto original_type = ParsePayloadType(FindFormatParameter(parameters[payload_type], "apt"));
+  return formats;
+}
+
+Result<std::vector<SipFormat>> ParseVideoFormats(const FormatTable& table) {
+  // Best first: Baseline, which every viewer decodes without a transcode, then by size, then mode 1.
+  std::multimap<std::tuple<bool, int, bool>, SipFormat> ranking;
+  Error cause = MakeCause("no format is H.264");
+  for (const uint8_t payload_type : table.payload_types) {
+    if (!table.FindCodec(payload_type, MediaKind::kVideo)) continue;
+    Result<H264Parameters> h264 = H264Parameters::Parse(table.parameters[payload_type]);
+    if (!h264) {
+      cause = h264.GetError();
+      continue;
+    }
+    // An answer must not raise the level (RFC 6184, section 8.2.2).
+    const uint32_t level = std::min(h264->profile_level_id & 0xff, kLevelOf720p);
+    ranking.emplace(std::tuple(h264->profile_class == H264ProfileClass::kMainOrHigh, -SelectLargestRung(*h264).height, h264->is_single_unit_mode),
+        SipFormat{{.codec = Codec::kH264, .payload_type = payload_type, .is_single_unit_mode = h264->is_single_unit_mode},
+                  (h264->profile_level_id & ~0xffU) | level, std::move(h264->parameter_sets)});
+  }
+  if (ranking.empty()) return cause;
+  std::vector<SipFormat> formats;
+  for (auto& [rank, format] : ranking) formats.push_back(std::move(format));
+  for (const uint8_t payload_type : table.payload_types) {
+    if (!EqualsIgnoringCase(table.encodings[payload_type], kRtxEncoding)) continue;
+    const auto original_type = ParsePayloadType(FindFormatParameter(table.parameters[payload_type], "apt"));
     for (SipFormat& format : formats) {
       if (format.payload.payload_type == original_type) format.payload.rtx_payload_type = payload_type;
     }
@@ -105,27 +110,65 @@ std::vector<SipFormat> ParseFormats(const SdpMediaSection& section, MediaKind ki
   return formats;
 }
 
-// "a=crypto:<tag> <suite> inline:<key and salt>[|<lifetime>][|<MKI>:<length>] [<session parameters>]". Lines
-// with an MKI or with session parameters are skipped.
-std::optional<SipCrypto> ParseCrypto(const SdpAttributes& attributes) {
+// Prefers the one with the clock rate of `codec`.
+std::optional<TelephoneEventFormat> FindTelephoneEvent(const FormatTable& table, Codec codec) {
+  std::optional<TelephoneEventFormat> format;
+  for (const uint8_t payload_type : table.payload_types) {
+    const auto [name, suffix] = SplitSdpPair(table.encodings[payload_type], "/");
+    const auto clock_rate = ParseSdpInteger<uint32_t>(SplitSdpPair(suffix, "/").first);
+    if (EqualsIgnoringCase(name, kTelephoneEventName) && clock_rate && (!format || *clock_rate == GetRtpClockRate(codec)))
+      format = {payload_type, *clock_rate};
+  }
+  return format;
+}
+
+// RFC 4568, section 6.3. An unknown parameter makes the line invalid, unless it starts with a dash.
+bool ApplySessionParameter(std::string_view parameter, SrtpMasterKey& key) {
+  if (EqualsIgnoringCase(parameter, kUnencryptedRtcpParameter)) {
+    key.encrypts_rtcp = false;
+    return !IsAeadProfile(key.profile);
+  }
+  const auto [name, value] = SplitSdpPair(parameter, "=");
+  return name.starts_with('-') || EqualsIgnoringCase(name, "WSH") || EqualsIgnoringCase(name, "FEC_ORDER") ||
+         (EqualsIgnoringCase(name, "KDR") && value == "0");
+}
+
+// "<tag> <suite> inline:<key and salt>[|<lifetime>][|<MKI>:<length>] [<session parameters>]". No cause quotes
+// the key.
+Result<SipCrypto> ParseCryptoLine(std::span<const std::string_view> fields, SrtpProfile profile) {
+  constexpr uint8_t kMaxKeyIdentifierSize = 128;
+  if (fields[2].find(';') != std::string_view::npos) return MakeCause("a=crypto must have one key");
+  const auto [method, key_info] = SplitSdpPair(fields[2], ":");
+  const auto tag = ParseSdpInteger<uint32_t>(fields[0]);
+  const std::string_view size_text = SplitSdpPair(key_info, ":").second;
+  const auto identifier_size = ParseSdpInteger<uint8_t>(size_text.empty() ? "0" : size_text);
+  if (!tag || !EqualsIgnoringCase(method, "inline") || !identifier_size || *identifier_size > kMaxKeyIdentifierSize)
+    return MakeCause("a=crypto is malformed");
+  SipCrypto crypto{*tag, {profile}, *identifier_size};
+  const std::string material = DecodeBase64(SplitSdpPair(key_info, "|").first).value_or("");
+  const size_t key_size = GetSrtpKeySize(profile);
+  if (material.size() != key_size + GetSrtpSaltSize(profile))
+    return MakeCause(fmt::format("the key of a=crypto must have {} bytes", key_size + GetSrtpSaltSize(profile)));
+  std::ranges::copy(AsBytes(material).first(key_size), crypto.key.key.begin());
+  std::ranges::copy(AsBytes(material).subspan(key_size), crypto.key.salt.begin());
+  for (const std::string_view parameter : fields.subspan(3)) {
+    if (!ApplySessionParameter(parameter, crypto.key))
+      return MakeCause(fmt::format("the a=crypto parameter {} is not supported", QuoteSdpText(SplitSdpPair(parameter, "=").first)));
+  }
+  return crypto;
+}
+
+Result<SipCrypto> ParseCrypto(const SdpAttributes& attributes) {
+  Result<SipCrypto> crypto = MakeCause("no a=crypto has an AES-CM or AES-GCM suite with a 128-bit or 256-bit key");
   for (const SipCryptoSuite& suite : kSipCryptoSuites) {
     for (const std::string_view line : attributes.FindValues("crypto")) {
       const std::vector<std::string_view> fields = SplitSdpFields(line);
-      if (fields.size() != 3 || !EqualsIgnoringCase(fields[1], suite.name)) continue;
-      const auto [method, key_info] = SplitSdpPair(fields[2], ":");
-      const auto tag = ParseSdpInteger<uint32_t>(fields[0]);
-      const std::optional<std::string> material = DecodeBase64(SplitSdpPair(key_info, "|").first);
-      SrtpMasterKey key{suite.profile};
-      if (!tag || !EqualsIgnoringCase(method, "inline") || key_info.find(':') != std::string_view::npos ||
-          !material || material->size() != key.key.size() + GetSrtpSaltSize(suite.profile)) {
-        continue;
-      }
-      std::ranges::copy(AsBytes(*material).first(key.key.size()), key.key.begin());
-      std::ranges::copy(AsBytes(*material).subspan(key.key.size()), key.salt.begin());
-      return SipCrypto{*tag, key};
+      if (fields.size() < 3 || !EqualsIgnoringCase(fields[1], suite.name)) continue;
+      crypto = ParseCryptoLine(fields, suite.profile);
+      if (crypto) return crypto;
     }
   }
-  return std::nullopt;
+  return crypto;
 }
 
 // "b=TIAS" excludes the packet headers (RFC 3890), and endpoints mean the same by "b=AS".
@@ -169,64 +212,87 @@ void ParseTransport(const SdpMediaSection& section, const SdpAttributes& session
 }
 
 void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& session_attributes,
-                      SipStream& stream) {
+                      const FormatTable& table, SipStream& stream, std::vector<std::string>& warnings) {
   SipEncoding& encoding = stream.encoding;
   const uint8_t payload_type = encoding.formats.front().payload.payload_type;
   for (const SipFeedbackType& type : kSipFeedbackTypes)
     encoding.*type.is_enabled = HasRtcpFeedback(attributes, payload_type, type.name);
-  stream.max_height = ComputeMaxHeight(IndexByPayloadType(attributes, "fmtp")[payload_type]);
-  stream.max_bitrate = ParseBandwidth(attributes);
+  const H264Parameters limits = *H264Parameters::Parse(table.parameters[payload_type]);
+  const VideoFormat rung = SelectLargestRung(limits);
+  if (std::ceil(limits.max_frame_rate.value_or(INFINITY)) < rung.frame_rate)
+    warnings.push_back(fmt::format("video has {} frames/s, which exceeds max-fps", rung.frame_rate));
+  stream.max_height = rung.height;
+  stream.max_bitrate = std::min(ParseBandwidth(attributes).value_or(limits.max_bitrate), limits.max_bitrate);
   if (const std::optional<DataRate> total_rate = ParseBandwidth(session_attributes)) {
     constexpr DataRate kAudioRate = DataRate::FromKbps(64);
     const DataRate video_rate = std::max(*total_rate - kAudioRate, DataRate());
-    stream.max_bitrate = std::min(stream.max_bitrate.value_or(video_rate), video_rate);
+    stream.max_bitrate = std::min(*stream.max_bitrate, video_rate);
   }
 }
 
-std::optional<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttributes& session_attributes,
-                                     MediaKind kind) {
+Result<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttributes& session_attributes,
+                              MediaKind kind, SdpRole role, std::vector<std::string>& warnings) {
   const SdpAttributes& attributes = section.attributes;
   const auto has_protocol = [&](std::string_view prefix) {
     return boost::istarts_with(section.protocol, prefix, std::locale::classic());
   };
-  // A presentation stream (RFC 4796) needs BFCP.
-  const bool is_presentation = EqualsIgnoringCase(attributes.FindValue("content").value_or(""), "slides");
-  if (!EqualsIgnoringCase(section.media, GetSdpMediaName(kind)) || section.port == 0 || is_presentation)
-    return std::nullopt;
-  SipStream stream{.encoding = {ParseFormats(section, kind)}, .crypto = ParseCrypto(attributes)};
-  if (stream.encoding.formats.empty() ||
-      !(has_protocol("RTP/AVP") || (has_protocol("RTP/SAVP") && stream.crypto)))
-    return std::nullopt;
+  if (!has_protocol("RTP/AVP") && !has_protocol("RTP/SAVP"))
+    return MakeCause(fmt::format("protocol={} is not RTP/AVP or RTP/SAVP", QuoteSdpText(section.protocol)));
+  const FormatTable table(section);
+  auto formats = kind == MediaKind::kAudio ? ParseAudioFormats(table, role) : ParseVideoFormats(table);
+  if (!formats) return formats.GetError();
+  SipStream stream{.encoding = {*std::move(formats)}};
+  const Result<SipCrypto> crypto = ParseCrypto(attributes);
+  if (!crypto && has_protocol("RTP/SAVP")) return crypto.GetError();
+  if (crypto) stream.crypto = *crypto;
+  for (const uint8_t payload_type : table.payload_types) stream.listed_payload_types.set(payload_type);
   ParseTransport(section, session_attributes, stream);
   HeaderExtensionIds offered_ids;
   ParseExtensionIds(attributes, offered_ids);
   HeaderExtensionIds& ids = stream.encoding.extension_ids;
-  if (kind == MediaKind::kVideo) ParseVideoLimits(attributes, session_attributes, stream);
-  if (kind == MediaKind::kAudio) ids.audio_level = offered_ids.audio_level;
+  if (kind == MediaKind::kVideo) {
+    ParseVideoLimits(attributes, session_attributes, table, stream, warnings);
+  } else {
+    ids.audio_level = offered_ids.audio_level;
+    stream.telephone_event = FindTelephoneEvent(table, stream.encoding.formats.front().payload.codec);
+  }
   if (stream.encoding.has_transport_feedback)
     ids.transport_sequence_number = offered_ids.transport_sequence_number;
   return stream;
 }
 
+// Takes the first usable section of `kind`.
+void SelectStream(const SdpDocument& document, MediaKind kind, SdpRole role, SipDescription& description) {
+  std::optional<std::string> cause;
+  for (size_t index = 0; index < document.sections.size(); ++index) {
+    const SdpMediaSection& section = document.sections[index];
+    // A presentation stream (RFC 4796) needs BFCP.
+    const bool is_presentation = EqualsIgnoringCase(section.attributes.FindValue("content").value_or(""), "slides");
+    if (!EqualsIgnoringCase(section.media, GetSdpMediaName(kind)) || section.port == 0 || is_presentation) continue;
+    Result<SipStream> stream = ParseStream(section, document.attributes, kind, role, description.warnings);
+    if (stream) {
+      description.streams[kind].emplace(*std::move(stream)).section_index = index;
+      return;
+    }
+    if (!cause) cause = stream.GetError().message;
+  }
+  if (cause) description.warnings.push_back(fmt::format("{} is rejected: {}", GetSdpMediaName(kind), *cause));
+}
+
 }  // namespace
 
-Result<SipDescription> ParseSipDescription(std::string_view sdp) {
+Result<SipDescription> ParseSipDescription(std::string_view sdp, SdpRole role) {
   const Result<SdpDocument> document = SdpDocument::Parse(sdp);
   if (!document) return document.GetError();
   SipDescription description;
   for (const SdpMediaSection& section : document->sections) {
-    for (const MediaKind kind : kMediaKinds) {
-      std::optional<SipStream>& stream = description.streams[kind];
-      if (stream) continue;
-      stream = ParseStream(section, document->attributes, kind);
-      if (stream) stream->section_index = description.sections.size();
-    }
     description.sections.push_back(
         {std::string(section.media), std::string(section.protocol), std::string(section.formats.front())});
   }
-  if (!description.streams[MediaKind::kAudio] && !description.streams[MediaKind::kVideo])
-    return MakeSdpError("no section has Opus, G.722, G.711 or Baseline H.264 over RTP or SDES-SRTP");
-  return description;
+  for (const MediaKind kind : kMediaKinds) SelectStream(*document, kind, role, description);
+  if (description.streams[MediaKind::kAudio] || description.streams[MediaKind::kVideo]) return description;
+  return MakeSdpError(description.warnings.empty() ? "no audio or main video section has a port"
+                                                   : fmt::to_string(fmt::join(description.warnings, "; ")));
 }
 
 }  // namespace ronde

@@ -16,11 +16,19 @@ std::string FormatConnection(const SocketAddress& address) {
 }
 
 std::string FormatCrypto(const SipCrypto& crypto) {
-  std::string material(AsText(crypto.key.key));
-  material += AsText(crypto.key.salt).substr(0, GetSrtpSaltSize(crypto.key.profile));
-  return fmt::format("a=crypto:{} {} inline:{}\r\n", crypto.tag,
+  std::string material(AsText(crypto.key.GetKey()));
+  material += AsText(crypto.key.GetSalt());
+  return fmt::format("a=crypto:{} {} inline:{}{}\r\n", crypto.tag,
                      std::ranges::find(kSipCryptoSuites, crypto.key.profile, &SipCryptoSuite::profile)->name,
-                     EncodeBase64(material));
+                     EncodeBase64(material), crypto.key.encrypts_rtcp ? "" : fmt::format(" {}", kUnencryptedRtcpParameter));
+}
+
+// States that this side receives 720p, also at the lower level of a room's offer.
+std::string_view GetLevelExtension(const SipFormat& format) {
+  constexpr uint32_t kLevelOf2Mbps = 20;
+  const uint32_t level = format.profile_level_id & 0xff;
+  if (level >= kLevelOf720p) return "";
+  return level >= kLevelOf2Mbps ? ";max-fs=3600;max-mbps=108000" : ";max-fs=3600;max-mbps=108000;max-br=2000";
 }
 
 std::string FormatPayloadAttributes(const SipFormat& format, const SipEncoding& encoding) {
@@ -28,8 +36,8 @@ std::string FormatPayloadAttributes(const SipFormat& format, const SipEncoding& 
   std::string text = fmt::format("a=rtpmap:{} {}\r\n", payload.payload_type,
                                  std::ranges::find(kSipCodecs, payload.codec, &SipCodec::codec)->encoding);
   if (payload.codec != Codec::kH264) return text;
-  text += fmt::format("a=fmtp:{} profile-level-id={};packetization-mode={}\r\n", payload.payload_type,
-                      format.profile_level_id, payload.is_single_unit_mode ? 0 : 1);
+  text += fmt::format("a=fmtp:{} profile-level-id={:06x};packetization-mode={}{}\r\n", payload.payload_type,
+                      format.profile_level_id, payload.is_single_unit_mode ? 0 : 1, GetLevelExtension(format));
   for (const SipFeedbackType& type : kSipFeedbackTypes) {
     if (encoding.*type.is_enabled)
       text += fmt::format("a=rtcp-fb:{} {}\r\n", payload.payload_type, type.name);
@@ -51,12 +59,15 @@ std::string FormatStream(const SipSection& section, const SipStream& stream) {
     text += fmt::format(" {}", format.payload.payload_type);
     if (format.payload.rtx_payload_type) text += fmt::format(" {}", *format.payload.rtx_payload_type);
   }
+  if (stream.telephone_event) text += fmt::format(" {}", stream.telephone_event->payload_type);
   text += fmt::format("\r\nc={}\r\n", FormatConnection(stream.rtp_address));
   if (stream.max_bitrate)
     text += fmt::format("b=AS:{}\r\nb=TIAS:{}\r\n", stream.max_bitrate->GetKbps(),
                         stream.max_bitrate->GetBitsPerSecond());
   for (const SipFormat& format : stream.encoding.formats)
     text += FormatPayloadAttributes(format, stream.encoding);
+  if (const std::optional<TelephoneEventFormat>& event = stream.telephone_event)
+    text += fmt::format("a=rtpmap:{0} {1}/{2}\r\na=fmtp:{0} 0-15\r\n", event->payload_type, kTelephoneEventName, event->clock_rate);
   for (const HeaderExtension& extension : kHeaderExtensions) {
     if (const uint8_t id = stream.encoding.extension_ids.*extension.id; id != 0)
       text += fmt::format("a=extmap:{} {}\r\n", id, extension.uri);
@@ -66,12 +77,35 @@ std::string FormatStream(const SipSection& section, const SipStream& stream) {
   return fmt::format("{}a={}\r\n", text, GetDirectionName(stream));
 }
 
+void AddFormats(const SipStream& source, SipStream& stream) {
+  std::bitset<128>& used_types = stream.listed_payload_types;
+  const auto take_payload_type = [&used_types](uint8_t preferred_type) -> std::optional<uint8_t> {
+    if (preferred_type < kFirstDynamicPayloadType) return preferred_type;
+    for (uint8_t type = kFirstDynamicPayloadType; type < used_types.size(); ++type) {
+      if (used_types[type]) continue;
+      used_types.set(type);
+      return type;
+    }
+    return std::nullopt;
+  };
+  for (SipFormat format : source.encoding.formats) {
+    const auto is_equivalent = [&](const SipFormat& other) {
+      return other.payload.codec == format.payload.codec && other.payload.is_single_unit_mode == format.payload.is_single_unit_mode;
+    };
+    if (std::ranges::any_of(stream.encoding.formats, is_equivalent)) continue;
+    const std::optional<uint8_t> payload_type = take_payload_type(format.payload.payload_type);
+    if (!payload_type) continue;
+    format.payload.payload_type = *payload_type;
+    stream.encoding.formats.push_back(std::move(format));
+  }
+}
+
 }  // namespace
 
-SipCrypto GenerateSipCrypto(uint32_t tag, SrtpProfile profile) {
-  SipCrypto crypto{tag, {profile}};
-  std::ranges::copy(GenerateSecureBytes(crypto.key.key.size()), crypto.key.key.begin());
-  std::ranges::copy(GenerateSecureBytes(GetSrtpSaltSize(profile)), crypto.key.salt.begin());
+SipCrypto GenerateSipCrypto(const SipCrypto& offer) {
+  SipCrypto crypto{offer.tag, offer.key};
+  for (const MutableByteView field : {crypto.key.GetKey(), crypto.key.GetSalt()})
+    std::ranges::copy(GenerateSecureBytes(field.size()), field.begin());
   return crypto;
 }
 
@@ -98,22 +132,40 @@ SipDescription CreateFullDescription(std::optional<SrtpProfile> srtp_profile) {
   for (const MediaKind kind : kMediaKinds) {
     SipStream& stream = description.streams[kind].emplace();
     stream.section_index = description.sections.size();
-    if (srtp_profile) stream.crypto = GenerateSipCrypto(1, *srtp_profile);
+    if (srtp_profile) stream.crypto = GenerateSipCrypto({.key = {*srtp_profile}});
     for (const SipCodec& codec : kSipCodecs) {
       if (codec.kind == kind) stream.encoding.formats.push_back({{codec.codec, codec.payload_type}});
     }
     description.sections.push_back({std::string(GetSdpMediaName(kind)), srtp_profile ? "RTP/SAVP" : "RTP/AVP",
                                     fmt::to_string(stream.encoding.formats.front().payload.payload_type)});
   }
+  description.streams[MediaKind::kAudio]->telephone_event = {101, 8000};
   SipEncoding& video = description.streams[MediaKind::kVideo]->encoding;
   for (const SipFeedbackType& type : kSipFeedbackTypes) video.*type.is_enabled = true;
   video.extension_ids.transport_sequence_number = 2;
-  video.formats.front().profile_level_id = kDefaultProfileLevelId;
   SipFormat single_unit_format = video.formats.front();
   ++single_unit_format.payload.payload_type;
   single_unit_format.payload.is_single_unit_mode = true;
   video.formats.push_back(single_unit_format);
   return description;
+}
+
+void AddMissingFormats(SipDescription& description) {
+  const SipStream model = **std::ranges::find_if(description.streams, &std::optional<SipStream>::has_value);
+  const SipDescription full = CreateFullDescription(model.crypto ? std::optional(model.crypto->key.profile) : std::nullopt);
+  for (const MediaKind kind : kMediaKinds) {
+    std::optional<SipStream>& stream = description.streams[kind];
+    if (stream) {
+      AddFormats(*full.streams[kind], *stream);
+      continue;
+    }
+    SipSection section = full.sections[full.streams[kind]->section_index];
+    section.protocol = description.sections[model.section_index].protocol;
+    stream = full.streams[kind];
+    stream->section_index = std::ranges::find(description.sections, section.media, &SipSection::media) - description.sections.begin();
+    description.sections.resize(std::max(description.sections.size(), stream->section_index + 1));
+    description.sections[stream->section_index] = std::move(section);
+  }
 }
 
 }  // namespace ronde

@@ -44,12 +44,23 @@ void SipTransport::SendText(const SipPeer& peer, const std::string& text) const 
   }
 }
 
+void SipTransport::SendResponseText(const SipPeer& peer, std::optional<SipMessage::ResponsePort> response_port, const std::string& text) const {
+  if (peer.protocol != SipProtocol::kUdp || !response_port || response_port->port == peer.address.port || response_port->port == 0)
+    return SendText(peer, text);
+  SipPeer via_peer = peer;
+  via_peer.address.port = response_port->port;
+  SendText(via_peer, text);
+  // A NAT admits the response only at the source port.
+  if (!response_port->is_certain) SendText(peer, text);
+}
+
 std::string SipTransport::FormatVia(SipProtocol protocol, std::string_view branch) const {
   return fmt::format("SIP/2.0/{} {};rport;branch={}", kViaNames[static_cast<size_t>(protocol)],
                      GetLocalAddress(protocol).ToString(), branch);
 }
 
-SipUri SipTransport::CreateContact(SipProtocol protocol, std::string_view user) const {
+SipUri SipTransport::CreateContact(SipProtocol protocol, std::string_view user, bool is_secure) const {
+  if (is_secure && listeners_.tls != nullptr) return {fmt::format("sips:{}@{}", user, listeners_.tls_address.ToString())};
   return {fmt::format("sip:{}@{}{}", user, GetLocalAddress(protocol).ToString(),
                       kUriParameters[static_cast<size_t>(protocol)])};
 }
@@ -66,11 +77,20 @@ MessageStreams* SipTransport::GetStreams(SipProtocol protocol) const {
 void SipTransport::ReceiveText(std::string_view text, const SipPeer& peer) {
   // Blank lines are keep-alives, and may precede a message (RFC 3261, section 7.5).
   const size_t start = text.find_first_not_of("\r\n");
-  if (start == std::string_view::npos) return;
+  if (start == std::string_view::npos) return AnswerKeepAlive(text, peer);
   const Result<SipMessage> message = SipMessage::Parse(text.substr(start), peer.address);
-  if (message) return receiver_(*message, peer);
+  if (message && !message->defect) return receiver_(*message, peer);
   counters_.Increment("sip_malformed_messages");
-  spdlog::debug("message from address={} dropped: {}", peer.address.ToString(), message.GetError().message);
+  if (!message) return spdlog::debug("message from address={} dropped: {}", peer.address.ToString(), message.GetError().message);
+  if (message->method == "ACK") return;
+  SipMessage response = CreateSipResponse(*message, message->defect->status, "invalid");
+  response.AddWarning(message->defect->cause);
+  SendResponseText(peer, response.response_port, response.ToString());
+}
+
+// RFC 5626, section 4.4.1: a client closes a connection on which a double CRLF gets no CRLF.
+void SipTransport::AnswerKeepAlive(std::string_view text, const SipPeer& peer) const {
+  if (peer.protocol != SipProtocol::kUdp && text == kSipPing) SendText(peer, "\r\n");
 }
 
 }  // namespace ronde

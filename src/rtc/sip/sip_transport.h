@@ -42,12 +42,15 @@ class SipTransport {
   ~SipTransport();
 
   void SendText(const SipPeer& peer, const std::string& text) const;
+  // `peer` is the source of the request.
+  void SendResponseText(const SipPeer& peer, std::optional<SipMessage::ResponsePort> response_port, const std::string& text) const;
   std::string FormatVia(SipProtocol protocol, std::string_view branch) const;
-  SipUri CreateContact(SipProtocol protocol, std::string_view user) const;
+  SipUri CreateContact(SipProtocol protocol, std::string_view user, bool is_secure) const;
 
  private:
   const SocketAddress& GetLocalAddress(SipProtocol protocol) const;
   MessageStreams* GetStreams(SipProtocol protocol) const;
+  void AnswerKeepAlive(std::string_view text, const SipPeer& peer) const;
   void ReceiveText(std::string_view text, const SipPeer& peer);
 
   const Listeners listeners_;

@@ -15,8 +15,9 @@ class AesCounterMode {
  public:
   using Block = std::array<uint8_t, 16>;
 
-  explicit AesCounterMode(const Block& key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-    RONDE_CHECK(EVP_EncryptInit_ex(context_.get(), EVP_aes_128_ctr(), nullptr, key.data(), nullptr) == 1);
+  explicit AesCounterMode(ByteView key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+    const EVP_CIPHER* const cipher = key.size() == Block().size() ? EVP_aes_128_ctr() : EVP_aes_256_ctr();
+    RONDE_CHECK(EVP_EncryptInit_ex(context_.get(), cipher, nullptr, key.data(), nullptr) == 1);
   }
 
   void ApplyKeyStream(const Block& counter, MutableByteView data) {
@@ -31,7 +32,7 @@ class AesCounterMode {
 
 // For either RTP or RTCP.
 struct SessionKeys {
-  AesCounterMode::Block encryption_key{};
+  Bytes encryption_key;
   std::array<uint8_t, 20> authentication_key{};
   std::array<uint8_t, 14> salt{};
 };
@@ -42,8 +43,8 @@ constexpr uint8_t kFirstRtcpLabel = 3;
 // RFC 3711, section 4.3, with a key derivation rate of zero.
 SessionKeys DeriveSessionKeys(const SrtpMasterKey& master_key, uint8_t label) {
   constexpr size_t kLabelOffset = 7;
-  AesCounterMode generator(master_key.key);
-  SessionKeys keys;
+  AesCounterMode generator(master_key.GetKey());
+  SessionKeys keys{Bytes(master_key.GetKey().size())};
   for (const MutableByteView key :
        std::initializer_list<MutableByteView>{keys.encryption_key, keys.authentication_key, keys.salt}) {
     AesCounterMode::Block counter{};
@@ -130,35 +131,37 @@ class AesGcmCipher final : public SrtpCipher {
 // RFC 3711, sections 4.1.1 and 4.2.
 class AesCmHmacCipher final : public SrtpCipher {
  public:
-  AesCmHmacCipher(const SessionKeys& rtp_keys, const SessionKeys& rtcp_keys)
-      : SrtpCipher(kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys) {}
+  AesCmHmacCipher(const SessionKeys& rtp_keys, const SessionKeys& rtcp_keys, bool has_short_tag, bool encrypts_rtcp)
+      : SrtpCipher(has_short_tag ? kShortTagSize : kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys), encrypts_rtcp_(encrypts_rtcp) {}
 
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     auto position = output.begin();
     for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload, packet.padding}) {
       position = std::copy(part.begin(), part.end(), position);
     }
-    rtp_.ApplyKeyStream(id, RemoveTag(output).subspan(packet.header.size()));
-    std::ranges::copy(ComputeRtpTag(id, output), position);
+    rtp_.ApplyKeyStream(id, MutableByteView(output.begin() + std::ssize(packet.header), position));
+    std::copy_n(ComputeRtpTag(id, output).begin(), GetTagSize(), position);
   }
 
   bool DecryptRtp(SrtpPacketId id, size_t header_size, MutableByteView packet) override {
     Tag received_tag{};
-    std::ranges::copy(packet.last(kTagSize), received_tag.begin());
-    if (!AreEqualInConstantTime(ComputeRtpTag(id, packet), received_tag)) return false;
-    rtp_.ApplyKeyStream(id, RemoveTag(packet).subspan(header_size));
+    std::ranges::copy(packet.last(GetTagSize()), received_tag.begin());
+    const Tag expected_tag = ComputeRtpTag(id, packet);
+    if (!AreEqualInConstantTime(ByteView(expected_tag).first(GetTagSize()), ByteView(received_tag).first(GetTagSize())))
+      return false;
+    rtp_.ApplyKeyStream(id, packet.first(packet.size() - GetTagSize()).subspan(header_size));
     return true;
   }
 
   void EncryptRtcp(SrtpPacketId id, MutableByteView packet) override {
-    rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
-    StoreBigEndian<uint32_t>(RemoveTag(packet).last(kSrtcpIndexSize).data(), id.index | kSrtcpEncryptedFlag);
+    if (encrypts_rtcp_) rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
+    StoreBigEndian<uint32_t>(RemoveTag(packet).last(kSrtcpIndexSize).data(), id.index | (encrypts_rtcp_ ? kSrtcpEncryptedFlag : 0));
     std::ranges::copy(rtcp_.ComputeTag(RemoveTag(packet)), packet.last(kTagSize).begin());
   }
 
   bool DecryptRtcp(SrtpPacketId id, MutableByteView packet) override {
     if (!AreEqualInConstantTime(rtcp_.ComputeTag(RemoveTag(packet)), packet.last(kTagSize))) return false;
-    rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
+    if ((ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) != 0) rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
     return true;
   }
 
@@ -167,7 +170,8 @@ class AesCmHmacCipher final : public SrtpCipher {
   }
 
  private:
-  static constexpr size_t kTagSize = 10;
+  static constexpr size_t kTagSize = kMinSrtcpTagSize;
+  static constexpr size_t kShortTagSize = 4;
   using Tag = std::array<uint8_t, kTagSize>;
 
   struct Context {
@@ -198,12 +202,13 @@ class AesCmHmacCipher final : public SrtpCipher {
 
   // The tag also covers the rollover counter, which this writes over the start of the packet's tag.
   Tag ComputeRtpTag(SrtpPacketId id, MutableByteView packet) const {
-    StoreBigEndian<uint32_t>(packet.last(kTagSize).data(), id.index >> 16);
-    return rtp_.ComputeTag(packet.first(packet.size() - kTagSize + sizeof(uint32_t)));
+    StoreBigEndian<uint32_t>(packet.last(GetTagSize()).data(), id.index >> 16);
+    return rtp_.ComputeTag(packet.first(packet.size() - GetTagSize() + sizeof(uint32_t)));
   }
 
   Context rtp_;
   Context rtcp_;
+  const bool encrypts_rtcp_;
 };
 
 }  // namespace
@@ -211,9 +216,11 @@ class AesCmHmacCipher final : public SrtpCipher {
 std::unique_ptr<SrtpCipher> SrtpCipher::Create(const SrtpMasterKey& master_key) {
   const SessionKeys rtp_keys = DeriveSessionKeys(master_key, kFirstRtpLabel);
   const SessionKeys rtcp_keys = DeriveSessionKeys(master_key, kFirstRtcpLabel);
-  if (master_key.profile == SrtpProfile::kAeadAes128Gcm)
+  if (IsAeadProfile(master_key.profile))
     return std::make_unique<AesGcmCipher>(rtp_keys, rtcp_keys);
-  return std::make_unique<AesCmHmacCipher>(rtp_keys, rtcp_keys);
+  const bool has_short_tag = master_key.profile == SrtpProfile::kAes128CmHmacSha1ShortTag ||
+                             master_key.profile == SrtpProfile::kAes256CmHmacSha1ShortTag;
+  return std::make_unique<AesCmHmacCipher>(rtp_keys, rtcp_keys, has_short_tag, master_key.encrypts_rtcp);
 }
 
 }  // namespace ronde

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "rtc/rtp/packet_sink.h"
@@ -17,6 +18,7 @@ inline constexpr size_t kSrtpSsrcOffset = 8;
 inline constexpr size_t kSrtcpSsrcOffset = 4;
 inline constexpr size_t kSrtcpHeaderSize = 8;
 inline constexpr size_t kSrtcpIndexSize = 4;
+inline constexpr size_t kMinSrtcpTagSize = 10;  // RFC 3711, section 5.2.
 inline constexpr uint32_t kSrtcpEncryptedFlag = 1U << 31;
 
 // Selects the key stream of one packet. It must never be used for two packets under one key.
@@ -34,6 +36,7 @@ class SrtpCipher {
   virtual ~SrtpCipher() = default;
 
   size_t GetTagSize() const { return tag_size_; }
+  size_t GetRtcpTagSize() const { return std::max(tag_size_, kMinSrtcpTagSize); }
 
   virtual void PrefetchRtpKey() const {}
   virtual void PrefetchRtcpKey() const {}

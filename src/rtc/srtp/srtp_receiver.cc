@@ -52,6 +52,7 @@ SrtpReceiver::ReplayWindow* SrtpReceiver::StreamTable::FindWindow(uint32_t ssrc)
 
 SrtpReceiver::SrtpReceiver(const SrtpMasterKey& master_key, Counters& counters)
     : cipher_(SrtpCipher::Create(master_key)),
+      requires_encrypted_rtcp_(master_key.encrypts_rtcp),
       malformed_packet_count_(counters.GetCounter("srtp_malformed_packets")),
       replayed_packet_count_(counters.GetCounter("srtp_replayed_packets")),
       authentication_failure_count_(counters.GetCounter("srtp_authentication_failures")),
@@ -87,11 +88,22 @@ std::optional<ByteView> SrtpReceiver::DecryptRtpPacket(MutableByteView packet) {
   return packet.first(packet.size() - cipher_->GetTagSize());
 }
 
+std::optional<ByteView> SrtpReceiver::RestartRtpStream(MutableByteView packet, uint32_t rollover_counter) {
+  const std::optional<size_t> header_size = ParseRtpHeaderSize(packet, cipher_->GetTagSize());
+  if (!header_size || rtp_streams_.ssrcs.size() == kMaxStreamCount) return std::nullopt;
+  const SrtpPacketId id{LoadBigEndian<uint32_t>(&packet[kSrtpSsrcOffset]),
+                        uint64_t{rollover_counter} << 16 | LoadBigEndian<uint16_t>(&packet[kSrtpSequenceNumberOffset])};
+  if (!cipher_->DecryptRtp(id, *header_size, packet)) return std::nullopt;
+  ReplayWindow* const window = rtp_streams_.FindWindow(id.ssrc);
+  if (window != nullptr) *window = {};
+  AcceptPacket(rtp_streams_, window, id, [] { return true; });
+  return packet.first(packet.size() - cipher_->GetTagSize());
+}
+
 std::optional<ByteView> SrtpReceiver::DecryptRtcpPacket(MutableByteView packet) {
-  const size_t trailer_size = cipher_->GetTagSize() + kSrtcpIndexSize;
-  // WebRTC requires encrypted SRTCP.
+  const size_t trailer_size = cipher_->GetRtcpTagSize() + kSrtcpIndexSize;
   if (packet.size() < kSrtcpHeaderSize + trailer_size ||
-      (cipher_->ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) == 0) {
+      (requires_encrypted_rtcp_ && (cipher_->ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) == 0)) {
     ++malformed_packet_count_;
     return std::nullopt;
   }

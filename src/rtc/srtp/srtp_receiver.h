@@ -20,9 +20,16 @@ class SrtpReceiver {
 
   SrtpReceiver(const SrtpMasterKey& master_key, Counters& counters);
 
+  size_t GetTagSize() const { return cipher_->GetTagSize(); }
+
   // Both return the plaintext packet, which is a prefix of `packet`, or count the cause and return nothing.
   std::optional<ByteView> DecryptRtpPacket(MutableByteView packet);
   std::optional<ByteView> DecryptRtcpPacket(MutableByteView packet);
+
+  // Decrypts the packet with the given rollover counter, whatever its stream has received. If it is authentic,
+  // the stream continues from it, so this accepts a replay. Counts nothing.
+  std::optional<ByteView> RestartRtpStream(MutableByteView packet, uint32_t rollover_counter);
+  void RestartRtcpStreams() { rtcp_streams_ = {}; }
 
   // Two consecutive stages of prefetching for an RTP packet of `ssrc` or, without one, an RTCP packet.
   void PrefetchStreams(std::optional<uint32_t> ssrc) const;
@@ -60,6 +67,7 @@ class SrtpReceiver {
   bool AcceptPacket(StreamTable& streams, ReplayWindow* window, SrtpPacketId id, Function decrypt);
 
   std::unique_ptr<SrtpCipher> cipher_;
+  const bool requires_encrypted_rtcp_;
   StreamTable rtp_streams_;
   StreamTable rtcp_streams_;
   uint64_t& malformed_packet_count_;

@@ -41,10 +41,20 @@ void SrtpSender::SendRtcpPacket(DatagramSocket& socket, const SocketAddress& des
     return;
   }
   const uint32_t index = next_rtcp_index_++;
-  const size_t size = packet.size() + cipher_->GetTagSize() + kSrtcpIndexSize;
+  const size_t size = packet.size() + cipher_->GetRtcpTagSize() + kSrtcpIndexSize;
   const MutableByteView output = socket.QueueMessage(destination, size, size);
   std::copy(packet.begin(), packet.end(), output.begin());
   cipher_->EncryptRtcp({LoadBigEndian<uint32_t>(&packet[kSrtcpSsrcOffset]), index}, output);
+}
+
+std::optional<SrtpSender::Indexes> SrtpSender::GetIndexes(uint32_t ssrc) const {
+  const auto stream = std::ranges::find(streams_, ssrc, &Stream::ssrc);
+  return stream != streams_.end() ? std::optional(Indexes{stream->last_index, next_rtcp_index_}) : std::nullopt;
+}
+
+void SrtpSender::ContinueStream(uint32_t ssrc, Indexes indexes) {
+  streams_.push_back({ssrc, indexes.last_rtp_index});
+  next_rtcp_index_ = std::min(indexes.next_rtcp_index, kSrtcpEncryptedFlag);
 }
 
 std::optional<SrtpPacketId> SrtpSender::ReservePacketId(const OutgoingPacket& packet) {

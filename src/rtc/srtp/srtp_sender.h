@@ -34,6 +34,14 @@ class SrtpSender {
   // For RTCP that has a port of its own.
   void SendRtcpPacket(DatagramSocket& socket, const SocketAddress& destination, ByteView packet);
 
+  struct Indexes {
+    uint64_t last_rtp_index = 0;
+    uint32_t next_rtcp_index = 0;
+  };
+  std::optional<Indexes> GetIndexes(uint32_t ssrc) const;
+  // Before the first packet. The caller guarantees that no other sender with this key has passed `indexes`.
+  void ContinueStream(uint32_t ssrc, Indexes indexes);
+
  private:
   struct Stream {
     uint32_t ssrc = 0;

@@ -15,7 +15,7 @@ using testing::ElementsAre;
 
 SrtpMasterKey MakeMasterKey(SrtpProfile profile) {
   SrtpMasterKey master_key{.profile = profile};
-  std::iota(master_key.key.begin(), master_key.key.end(), 1);
+  std::iota(master_key.GetKey().begin(), master_key.GetKey().end(), 1);
   std::iota(master_key.salt.begin(), master_key.salt.begin() + GetSrtpSaltSize(profile), 101);
   return master_key;
 }
@@ -28,14 +28,21 @@ class ReferenceSession {
   ReferenceSession(const SrtpMasterKey& master_key, srtp_ssrc_type_t direction) {
     static const srtp_err_status_t kInitializationStatus = srtp_init();
     EXPECT_EQ(kInitializationStatus, srtp_err_status_ok);
-    Bytes key(master_key.key.begin(), master_key.key.end());
+    Bytes key(master_key.GetKey().begin(), master_key.GetKey().end());
     AppendBytes(key, master_key.salt);
     srtp_policy_t policy{.ssrc = {.type = direction}, .key = key.data(), .window_size = 1024};
-    const auto set_policy = master_key.profile == SrtpProfile::kAeadAes128Gcm
-                                ? srtp_crypto_policy_set_aes_gcm_128_16_auth
-                                : srtp_crypto_policy_set_rtp_default;
-    set_policy(&policy.rtp);
-    set_policy(&policy.rtcp);
+    // Indexed by SrtpProfile.
+    constexpr std::array kProfiles = {srtp_profile_aead_aes_128_gcm, srtp_profile_aes128_cm_sha1_80, srtp_profile_aes128_cm_sha1_32, srtp_profile_aead_aes_256_gcm};
+    if (const auto index = static_cast<size_t>(master_key.profile); index < kProfiles.size()) {
+      srtp_crypto_policy_set_from_profile_for_rtp(&policy.rtp, kProfiles[index]);
+      srtp_crypto_policy_set_from_profile_for_rtcp(&policy.rtcp, kProfiles[index]);
+    } else {
+      srtp_crypto_policy_set_aes_cm_256_hmac_sha1_80(&policy.rtp);
+      policy.rtcp = policy.rtp;
+      if (master_key.profile == SrtpProfile::kAes256CmHmacSha1ShortTag)
+        srtp_crypto_policy_set_aes_cm_256_hmac_sha1_32(&policy.rtp);
+    }
+    if (!master_key.encrypts_rtcp) policy.rtcp.sec_serv = sec_serv_auth;
     EXPECT_EQ(srtp_create(&session_, &policy), srtp_err_status_ok);
   }
   ~ReferenceSession() { srtp_dealloc(session_); }
@@ -238,6 +245,32 @@ RC_GTEST_PROP(SrtpProperty, RejectsArbitraryDatagrams, (const Bytes& datagram, b
   SrtpEndpoints endpoints(is_gcm ? SrtpProfile::kAeadAes128Gcm : SrtpProfile::kAes128CmHmacSha1);
   RC_ASSERT(endpoints.DecryptRtp(datagram).empty());
   RC_ASSERT(endpoints.DecryptRtcp(datagram).empty());
+}
+
+TEST(SdesSuitesTest, EachSuiteAgreesWithTheReferenceImplementation) {
+  for (int index = 0; index <= static_cast<int>(SrtpProfile::kAes256CmHmacSha1ShortTag); ++index) {
+    for (const bool encrypts_rtcp : {true, false}) {
+      SrtpMasterKey key = MakeMasterKey(static_cast<SrtpProfile>(index));
+      key.encrypts_rtcp = encrypts_rtcp || IsAeadProfile(key.profile);
+      SCOPED_TRACE(testing::Message() << "profile=" << index << " encrypts_rtcp=" << encrypts_rtcp);
+      Counters counters;
+      RecordingSocket socket;
+      SrtpSender sender(key, socket, counters);
+      SrtpReceiver receiver(key, counters);
+      ReferenceSession reference_sender(key, ssrc_any_outbound);
+      ReferenceSession reference_receiver(key, ssrc_any_inbound);
+      const Bytes packet = MakeRtpPacket(7, 100);
+      sender.SendRtpPackets({}, std::array{OutgoingPacket{ByteView(packet).first(kHeaderSize), {}, ByteView(packet).subspan(kHeaderSize)}});
+      sender.SendRtcpPacket({}, kRtcpPacket);
+      const std::vector<Bytes> datagrams = socket.TakeDatagrams();
+      EXPECT_EQ(reference_receiver.ApplyTransform(srtp_unprotect, datagrams.at(0)), packet);
+      EXPECT_EQ(reference_receiver.ApplyTransform(srtp_unprotect_rtcp, datagrams.at(1)), kRtcpPacket);
+      Bytes datagram = reference_sender.ApplyTransform(srtp_protect, packet);
+      EXPECT_THAT(receiver.DecryptRtpPacket(datagram).value_or(ByteView()), testing::ElementsAreArray(packet));
+      datagram = reference_sender.ApplyTransform(srtp_protect_rtcp, kRtcpPacket);
+      EXPECT_THAT(receiver.DecryptRtcpPacket(datagram).value_or(ByteView()), testing::ElementsAreArray(kRtcpPacket));
+    }
+  }
 }
 
 }  // namespace

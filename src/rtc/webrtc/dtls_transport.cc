@@ -17,6 +17,7 @@ constexpr size_t kRecordHeaderSize = 13;
 constexpr size_t kEpochOffset = 3;
 constexpr size_t kSequenceOffset = 5;
 constexpr size_t kLengthOffset = 11;
+constexpr uint8_t kAlertRecordType = 21;
 constexpr uint8_t kHandshakeRecordType = 22;
 
 constexpr size_t kMaxDatagramSize = 1200;
@@ -36,9 +37,10 @@ std::string DescribeHandshakeError(const SSL& ssl) {
 }  // namespace
 
 DtlsTransport::DtlsTransport(const DtlsContext& context, DtlsRole role,
-                             CertificateFingerprint remote_fingerprint, DatagramSender send_datagram)
+                             CertificateFingerprint remote_fingerprint, DatagramSender send_datagram, bool exchanges_close_alerts)
     : context_(context),
       role_(role),
+      exchanges_close_alerts_(exchanges_close_alerts),
       remote_fingerprint_(std::move(remote_fingerprint)),
       send_datagram_(std::move(send_datagram)),
       ssl_(nullptr, SSL_free) {}
@@ -55,14 +57,42 @@ Result<std::optional<SrtpKeys>> DtlsTransport::HandleDatagram(ByteView datagram,
   if (state_ == State::kNew && role_ == DtlsRole::kServer) CreateSsl();
   // The client repeats its last flight if the server's Finished was lost (RFC 6347, section 4.2.4).
   if (state_ == State::kConnected && datagram[0] == kHandshakeRecordType) SendFlight();
-  if (state_ != State::kHandshaking) return kNoKeys;
+  if (!ssl_ || (state_ == State::kConnected && datagram[0] != kAlertRecordType)) return kNoKeys;
 
   BIO* const input = SSL_get_rbio(ssl_.get());
   BIO_reset(input);
   BIO_write(input, datagram.data(), static_cast<int>(datagram.size()));
+  if (state_ == State::kConnected) {
+    uint8_t byte = 0;
+    SSL_read(ssl_.get(), &byte, 1);
+    ERR_clear_error();
+    return kNoKeys;
+  }
   if (const Status status = AdvanceHandshake(now); !status) return status.GetError();
   if (SSL_is_init_finished(ssl_.get()) != 1) return kNoKeys;
   return ExportKeys();
+}
+
+bool DtlsTransport::IsClosedByPeer() const {
+  return state_ == State::kConnected && ssl_ && (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
+void DtlsTransport::SendCloseAlert() {
+  if (state_ != State::kConnected || !ssl_) return;
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
+  SendOutput();
+  ssl_.reset();
+}
+
+bool DtlsTransport::SendOutput() {
+  BIO* const output = SSL_get_wbio(ssl_.get());
+  const size_t size = BIO_ctrl_pending(output);
+  if (size == 0) return false;
+  flight_.resize(size);
+  BIO_read(output, flight_.data(), static_cast<int>(size));
+  SendFlight();
+  return true;
 }
 
 void DtlsTransport::HandleTimeout(Timestamp now) {
@@ -94,11 +124,7 @@ Status DtlsTransport::AdvanceHandshake(Timestamp now) {
   const int error = SSL_get_error(ssl, SSL_do_handshake(ssl));
 
   // After a failure the output is an alert.
-  BIO* const output = SSL_get_wbio(ssl);
-  if (const size_t size = BIO_ctrl_pending(output); size > 0) {
-    flight_.resize(size);
-    BIO_read(output, flight_.data(), static_cast<int>(size));
-    SendFlight();
+  if (SendOutput()) {
     retransmission_interval_ = kInitialRetransmissionInterval;
     retransmission_time_ = now + retransmission_interval_;
   }
@@ -125,19 +151,17 @@ Result<std::optional<SrtpKeys>> DtlsTransport::ExportKeys() {
   constexpr std::string_view kLabel = "EXTRACTOR-dtls_srtp";
   SrtpMasterKey client{.profile = profile};
   SrtpMasterKey server{.profile = profile};
-  const size_t salt_size = GetSrtpSaltSize(profile);
-  Bytes material(2 * (client.key.size() + salt_size));
+  Bytes material(2 * (GetSrtpKeySize(profile) + GetSrtpSaltSize(profile)));
   RONDE_CHECK(SSL_export_keying_material(ssl_.get(), material.data(), material.size(), kLabel.data(),
                                          kLabel.size(), nullptr, 0, 0) == 1);
   ByteReader reader(material);
   for (const MutableByteView field :
-       std::initializer_list<MutableByteView>{client.key, server.key, std::span(client.salt).first(salt_size),
-                                              std::span(server.salt).first(salt_size)}) {
+       {client.GetKey(), server.GetKey(), client.GetSalt(), server.GetSalt()}) {
     std::ranges::copy(reader.ReadBytes(field.size()), field.begin());
   }
 
   state_ = State::kConnected;
-  ssl_.reset();
+  if (!exchanges_close_alerts_) ssl_.reset();
   retransmission_time_ = Timestamp::max();
   if (role_ == DtlsRole::kServer) return std::optional(SrtpKeys{.send = server, .receive = client});
   flight_ = {};

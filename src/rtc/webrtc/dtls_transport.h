@@ -17,15 +17,15 @@ enum class DtlsRole : uint8_t { kClient, kServer };
 // The DTLS 1.2 handshake that derives SRTP keys (RFC 5764). It carries no application data.
 //
 // OpenSSL's retransmission timer reads the system clock, so this class stores the last flight and
-// retransmits it on the caller's clock. That also lets it free the SSL object when the handshake ends;
-// later alerts cannot be authenticated and are ignored.
+// retransmits it on the caller's clock. That also lets it free the SSL object when the handshake ends,
+// unless `exchanges_close_alerts`; without it, later alerts cannot be authenticated and are ignored.
 class DtlsTransport {
  public:
   using DatagramSender = std::function<void(ByteView datagram)>;
 
   // `context` must outlive the transport.
   DtlsTransport(const DtlsContext& context, DtlsRole role, CertificateFingerprint remote_fingerprint,
-                DatagramSender send_datagram);
+                DatagramSender send_datagram, bool exchanges_close_alerts = false);
   DtlsTransport(const DtlsTransport&) = delete;
   DtlsTransport& operator=(const DtlsTransport&) = delete;
 
@@ -33,6 +33,10 @@ class DtlsTransport {
   Status StartHandshake(Timestamp now);
   // Returns the keys for the datagram that completes the handshake. An error is final.
   Result<std::optional<SrtpKeys>> HandleDatagram(ByteView datagram, Timestamp now);
+
+  // The peer has sent close_notify or a fatal alert. Both methods need `exchanges_close_alerts`.
+  bool IsClosedByPeer() const;
+  void SendCloseAlert();
 
   // Timestamp::max() if no flight awaits an answer.
   Timestamp GetNextDeadline() const { return retransmission_time_; }
@@ -45,10 +49,13 @@ class DtlsTransport {
   Status AdvanceHandshake(Timestamp now);
   Error Fail(std::string message);
   Result<std::optional<SrtpKeys>> ExportKeys();
+  // Sends what OpenSSL has written as the new flight. Returns false if there is nothing.
+  bool SendOutput();
   void SendFlight();
 
   const DtlsContext& context_;
   DtlsRole role_;
+  bool exchanges_close_alerts_;
   CertificateFingerprint remote_fingerprint_;
   DatagramSender send_datagram_;
   State state_ = State::kNew;

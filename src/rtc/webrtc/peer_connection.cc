@@ -6,8 +6,7 @@
 
 #include "base/crypto/aes_gcm.h"
 #include "base/io/timer.h"
-#include "rtc/congestion/bandwidth_estimator.h"
-#include "rtc/congestion/loss_based_limit.h"
+#include "rtc/congestion/path_estimator.h"
 #include "rtc/congestion/redundancy_controller.h"
 #include "rtc/ice/datagram_kind.h"
 #include "rtc/ice/ice_agent.h"
@@ -19,8 +18,6 @@
 namespace ronde {
 namespace {
 
-// Assumed for a peer without transport-wide feedback until it reports loss. It carries any one view.
-constexpr DataRate kUnmeasuredRate = DataRate::FromKbps(4000);
 // A smaller decrease of the estimate explains little loss.
 constexpr double kCongestionRatio = 0.7;
 // Redundancy may use this share of a fast link, which covers three speakers from about 1 Mbps.
@@ -44,30 +41,26 @@ class PeerConnection::Implementation : private PacketSink {
         dropped_datagram_count_(environment.counters.GetCounter("webrtc_dropped_datagrams")),
         ice_agent_(std::move(ice_agent)),
         dtls_(environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
-              [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); }),
-        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options), TakeSessionCallbacks(),
+              [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); }, session.exchanges_close_alerts),
+        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options), TakeSessionCallbacks(options.estimates_bandwidth && !session.has_transport_feedback),
                      *this, environment.counters),
         last_receive_time_(GetNow()),
         expiry_time_(GetNow() + kConnectTimeout),
         timer_(environment.scheduler, [this] { HandleTimeout(); }) {
-    if (options.estimates_bandwidth && session.has_transport_feedback) {
-      estimator_ = std::make_unique<BandwidthEstimator>();
-      if (AcceptsRed(rtp_session_.GetParameters())) redundancy_controller_.emplace();
-    } else if (options.estimates_bandwidth) {
-      loss_limit_.emplace();
+    if (options.estimates_bandwidth) {
+      estimator_ = std::make_unique<PathEstimator>(session.has_transport_feedback ? PathEstimator::Feedback::kTransportWide : PathEstimator::Feedback::kReports, GetNow());
+      if (session.has_transport_feedback && AcceptsRed(rtp_session_.GetParameters())) redundancy_controller_.emplace();
     }
     if (options.estimates_bandwidth) rtp_session_.SetLinkRate(link_rate_);
     ScheduleTimer();
   }
 
+  ~Implementation() override { dtls_.SendCloseAlert(); }
+
   RtpSession& GetRtpSession() { return rtp_session_; }
   DataRate GetEstimate() const { return estimate_; }
   void SetDesiredRate(DataRate rate) {
     if (estimator_) estimator_->SetDesiredRate(rate + GetRedundancyRate());
-  }
-  // Counts no packet headers, which leaves the limit a margin.
-  void RecordSentFrame(const Frame& frame) {
-    if (loss_limit_) loss_limit_->RecordSentBytes(std::ssize(frame.payload), GetNow());
   }
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
   Timestamp GetLastReceiveTime() const { return last_receive_time_; }
@@ -75,7 +68,6 @@ class PeerConnection::Implementation : private PacketSink {
 
   void SendFrames(std::span<OutgoingFrame> frames) {
     if (!IsConnected()) return;
-    for (const OutgoingFrame& outgoing : frames) RecordSentFrame(*outgoing.frame);
     const bool is_pacing = rtp_session_.SendFrames(frames, GetNow());
     // Only a paced frame, and the first one for the reports, can start a timer.
     if (!std::exchange(has_sent_frames_, true) || is_pacing) ScheduleMediaTimer();
@@ -83,7 +75,7 @@ class PeerConnection::Implementation : private PacketSink {
 
   void PrefetchTrack(int track_index, int stage) const {
     if (stage == 0)
-      return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_, loss_limit_);
+      return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_);
     if (!IsConnected()) return;
     if (stage == 1) {
       PrefetchObject(ice_agent_->GetSelectedAddress());
@@ -146,13 +138,14 @@ class PeerConnection::Implementation : private PacketSink {
             .merges_keyframe_requests = options.merges_keyframe_requests};
   }
 
-  RtpSessionCallbacks TakeSessionCallbacks() {
-    return {.on_frame = std::move(callbacks_.on_frame),
+  RtpSessionCallbacks TakeSessionCallbacks(bool needs_reports) {
+    RtpSessionCallbacks callbacks{.on_frame = std::move(callbacks_.on_frame),
             .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
             .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
-            .on_packet_results = [this](std::span<const PacketResult> results) { UpdateEstimate(results); },
-            .on_frame_sent = std::move(callbacks_.on_frame_sent),
-            .on_loss_report = std::bind_front(&Implementation::HandleLossReport, this)};
+            .on_packet_results = std::bind_front(&Implementation::HandlePacketResults, this),
+            .on_frame_sent = std::move(callbacks_.on_frame_sent)};
+    if (needs_reports) callbacks.on_reception_report = std::bind_front(&Implementation::HandleReport, this);
+    return callbacks;
   }
 
   const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
@@ -185,7 +178,6 @@ class PeerConnection::Implementation : private PacketSink {
       return;
     }
     last_receive_time_ = arrival_time;
-    if (IsConnected()) expiry_time_ = now + kConsentTimeout;
     if (const Status status = dtls_.StartHandshake(now); !status) Close(status.GetError());
     ScheduleTimer();
   }
@@ -194,6 +186,8 @@ class PeerConnection::Implementation : private PacketSink {
     const Result<std::optional<SrtpKeys>> keys = dtls_.HandleDatagram(datagram, GetNow());
     if (!keys) {
       Close(keys.GetError());
+    } else if (dtls_.IsClosedByPeer()) {
+      Close({ErrorCode::kUnavailable, "the peer closed the connection"});
     } else if (keys->has_value()) {
       CompleteConnection(**keys);
     } else {
@@ -209,17 +203,17 @@ class PeerConnection::Implementation : private PacketSink {
     expiry_time_ = GetNow() + kConsentTimeout;
     if (estimator_) estimator_->Start(GetNow());
     ScheduleTimer();
-    ApplyLossLimit();
+    UpdateEstimate();
     // The callback may destroy this object.
     if (const auto on_connected = std::move(callbacks_.on_connected)) on_connected();
   }
 
-  void UpdateEstimate(std::span<const PacketResult> results) {
+  void HandlePacketResults(std::span<const PacketResult> results) {
     if (!estimator_) return;
     estimator_->HandlePacketResults(results, GetNow());
     ScheduleTimer();
     if (redundancy_controller_) UpdateRedundancy(results);
-    SetEstimate(estimator_->GetEstimate());
+    UpdateEstimate();
   }
 
   DataRate GetRedundancyRate() const { return RedundancyController::kRatePerRepetition * repetition_count_; }
@@ -236,25 +230,15 @@ class PeerConnection::Implementation : private PacketSink {
         count, std::max(GetRedundancyRate() * kRedundancyRateMargin, link_rate * kMaxRedundancyShare));
   }
 
-  void HandleLossReport(uint32_t ssrc, double loss_share, std::optional<RoundTripSample>) {
-    if (!loss_limit_) return;
-    // Audio has too few packets per report.
-    const auto is_reported_video = [ssrc](const TrackParameters& track) {
-      return track.kind == MediaKind::kVideo && track.layers[0].ssrc == ssrc;
-    };
-    if (std::ranges::none_of(rtp_session_.GetParameters().tracks, is_reported_video)) return;
-    // Without round trips, the limit asks for no probes.
-    loss_limit_->HandleReport(loss_share, std::nullopt, GetNow());
-    ApplyLossLimit();
+  void HandleReport(const ReceptionReport& report) {
+    estimator_->HandleReport(report, GetNow());
+    ScheduleTimer();
+    UpdateEstimate();
   }
 
-  void ApplyLossLimit() {
-    if (!loss_limit_) return;
-    SetEstimate(std::clamp(loss_limit_->GetLimit(GetNow()).value_or(kUnmeasuredRate),
-                           BandwidthEstimator::kMinEstimate, kUnmeasuredRate));
-  }
-
-  void SetEstimate(DataRate link_rate) {
+  void UpdateEstimate() {
+    if (!estimator_) return;
+    const DataRate link_rate = estimator_->GetEstimate();
     if (std::exchange(link_rate_, link_rate) != link_rate) rtp_session_.SetLinkRate(link_rate);
     const DataRate estimate = link_rate - GetRedundancyRate();
     if (std::exchange(estimate_, estimate) != estimate && callbacks_.on_estimate_changed)
@@ -264,15 +248,15 @@ class PeerConnection::Implementation : private PacketSink {
   // Defers `on_closed` to the timer, so that the owner never destroys a socket that is delivering input.
   void Close(Error cause) {
     state_ = State::kClosed;
+    if (cause.code != ErrorCode::kUnavailable) environment_.counters.Increment("webrtc_failed_connections");
     close_cause_ = std::move(cause);
-    environment_.counters.Increment("webrtc_failed_connections");
     timer_.StartAt(GetNow());
   }
 
   Error DescribeExpiry() const {
     if (IsConnected()) {
       return {ErrorCode::kTimeout,
-              fmt::format("ICE consent expired: no STUN check for {} s", ToSeconds(kConsentTimeout))};
+              fmt::format("ICE consent expired: no STUN check or media for {} s", ToSeconds(kConsentTimeout))};
     }
     return {ErrorCode::kTimeout,
             fmt::format("{} did not complete in {} s", ice_agent_->GetSelectedAddress() ? "DTLS" : "ICE",
@@ -286,6 +270,7 @@ class PeerConnection::Implementation : private PacketSink {
       return;
     }
     const Timestamp now = GetNow();
+    if (IsConnected()) expiry_time_ = last_receive_time_ + kConsentTimeout;
     if (now >= expiry_time_) {
       Close(DescribeExpiry());
       return;
@@ -293,11 +278,9 @@ class PeerConnection::Implementation : private PacketSink {
     ice_agent_->HandleTimeout(now);
     dtls_.HandleTimeout(now);
     if (IsConnected()) {
-      if (const auto probe = estimator_ ? estimator_->PollProbe(now) : std::nullopt) {
-        rtp_session_.SendPadding(probe->packet_count, probe->packet_size, probe->id, now);
-      }
+      if (estimator_) estimator_->SendDueProbe(rtp_session_, now);
       if (rtp_session_.GetNextDeadline().value_or(Timestamp::max()) <= now) rtp_session_.HandleTimeout(now);
-      ApplyLossLimit();
+      UpdateEstimate();
     }
     ScheduleTimer();
   }
@@ -313,9 +296,7 @@ class PeerConnection::Implementation : private PacketSink {
   std::optional<SrtpSender> srtp_sender_;
   std::optional<SrtpReceiver> srtp_receiver_;
   RtpSession rtp_session_;
-  // At most one of the two is present.
-  std::unique_ptr<BandwidthEstimator> estimator_;
-  std::optional<LossBasedLimit> loss_limit_;
+  std::unique_ptr<PathEstimator> estimator_;
   std::optional<RedundancyController> redundancy_controller_;
   int repetition_count_ = 0;
   DataRate link_rate_ = BandwidthEstimator::kInitialEstimate;
@@ -362,7 +343,6 @@ bool PeerConnection::SendFrame(int track_index, int layer_index, const FramePoin
   const bool was_sent =
       IsConnected() && implementation_->GetRtpSession().SendFrame(
                            track_index, layer_index, frame, rtp_timestamp, csrc, implementation_->GetNow());
-  if (was_sent) implementation_->RecordSentFrame(*frame);
   implementation_->ScheduleMediaTimer();
   return was_sent;
 }

@@ -24,7 +24,8 @@ struct NegotiatedSession;
 struct PeerConnectionCallbacks {
   // ICE and DTLS have completed: frames can be sent from now on.
   std::function<void()> on_connected;
-  // The connection failed, did not complete in time, or the peer stopped giving consent. No callback follows.
+  // The connection failed, did not complete in time, or the peer fell silent. No callback follows. The code is
+  // kUnavailable if the peer has closed it.
   std::function<void(const Error& cause)> on_closed;
   // As in RtpSessionCallbacks.
   std::function<void(ReceivedFrame frame)> on_frame;
@@ -40,19 +41,20 @@ struct PeerConnectionOptions {
   // As in RtpSessionOptions.
   TimeDelta feedback_interval = 100ms;
   std::optional<DataRate> pacing_rate;
-  // Runs a BandwidthEstimator on the peer's feedback, and sends its probes. WebRtcServer turns it on.
+  // Runs a PathEstimator on the peer's feedback, and sends its probes. WebRtcServer turns it on.
   bool estimates_bandwidth = false;
   // See RtpSessionOptions. WebRtcServer turns it on.
   bool merges_keyframe_requests = false;
 };
 
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
-// `WebRtcTransport::CreateConnection` or `ClientOffer::AcceptAnswer`. Destruction sends nothing and calls no
-// callback.
+// `WebRtcTransport::CreateConnection` or `ClientOffer::AcceptAnswer`. Destruction calls no callback, and sends
+// nothing but the alert of `NegotiatedSession::exchanges_close_alerts`.
 class PeerConnection final : public MediaConnection {
  public:
   static constexpr TimeDelta kConnectTimeout = 15s;
-  static constexpr TimeDelta kConsentTimeout = 30s;  // RFC 7675, section 5.1.
+  // RFC 7675, section 5.1. Any authenticated packet counts, because some publishers send no STUN checks.
+  static constexpr TimeDelta kConsentTimeout = 30s;
 
   // The referenced objects must outlive the connection.
   struct Environment {
@@ -91,7 +93,7 @@ class PeerConnection final : public MediaConnection {
   void SetPacingRate(DataRate rate);
   void SetLargeFramePacing(int track_index, bool is_enabled) override;
 
-  // See BandwidthEstimator. Both require `estimates_bandwidth`, and exclude the rate of redundant audio.
+  // See PathEstimator. Both require `estimates_bandwidth`, and exclude the rate of redundant audio.
   DataRate GetBandwidthEstimate() const override;
   void SetDesiredRate(DataRate rate) override;
 

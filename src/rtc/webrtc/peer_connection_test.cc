@@ -1,3 +1,4 @@
+#include "rtc/ice/datagram_kind.h"
 #include "rtc/webrtc/peer_connection.h"
 
 #include <gmock/gmock.h>
@@ -167,8 +168,20 @@ TEST_F(PeerConnectionTest, LimitsPeerWithoutTransportFeedbackByItsLossReports) {
   EXPECT_LT(node.connection->GetBandwidthEstimate().GetKbps(), 1500);
 
   world.GetNetwork().SetConditions(server_host, client_host, std::nullopt);
-  world.RunFor(6s);
+  SendVideo(node, kSlotTrack, 0, Codec::kVp8, 180);
   EXPECT_EQ(node.connection->GetBandwidthEstimate(), initial_estimate);
+}
+
+TEST_F(PeerConnectionTest, KeepsAPeerThatSendsMediaButNoStunChecks) {
+  Negotiate();
+  ASSERT_TRUE(WaitUntilConnected());
+  client_socket->SetReceiver([](const SocketAddress&, MutableByteView, Timestamp) {});
+  server_socket->SetReceiver([&](const SocketAddress& source, MutableByteView datagram, Timestamp time) {
+    if (node.connection && ClassifyDatagram(datagram) != DatagramKind::kStun) node.connection->ReceiveDatagram(source, datagram, time);
+  });
+  SendVideo(client, kCameraTrack, 0, Codec::kVp8, 30 * 20);
+  world.RunFor(15s);
+  EXPECT_TRUE(node.IsConnected());
 }
 
 TEST_F(PeerConnectionTest, CarriesRotationToPeerButDeclinesItFromPeerByDefault) {

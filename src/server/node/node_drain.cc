@@ -15,11 +15,12 @@ constexpr TimeDelta kFinishDelay = 3ms;
 
 NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
                      RecordingService& recording_service, MetadataStore& metadata_store,
-                     std::function<void()> on_finishing, std::function<void(bool)> on_finished)
+                     std::function<size_t()> move_rooms, std::function<void()> on_finishing, std::function<void(bool)> on_finished)
     : context_(edge.GetContext()),
       rendition_host_(rendition_host),
       recording_service_(recording_service),
       metadata_store_(metadata_store),
+      move_rooms_(std::move(move_rooms)),
       on_finishing_(std::move(on_finishing)),
       client_mover_(edge),
       timer_(context_.scheduler, [this] { ContinueDrain(); }),
@@ -64,7 +65,7 @@ void NodeDrain::ContinueDrain() {
   if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true))
     recording_service_.EvacuateSegments([this](const Status& status) { is_evacuated_ = status.IsOk(); });
   if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
-    progress_.client_count = static_cast<uint32_t>(client_mover_.MoveClients());
+    progress_.client_count = static_cast<uint32_t>(client_mover_.MoveClients() + move_rooms_());
   progress_.rendition_count = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount());
   progress_.recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount());
   progress_.stored_recording_count = static_cast<uint32_t>(recording_service_.GetUnevacuatedCount());

@@ -100,8 +100,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
           edge_, rendition_host_, recording_service_, membership.GetMetadataStore(),
-          [this] {
-            if (rooms_) rooms_->RequestKeyframes();
+          [this] { return rooms_ ? rooms_->MoveRooms() : 0; }, [this] {
+            if (rooms_) rooms_->HangUpRooms();
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {

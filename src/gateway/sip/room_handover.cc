@@ -1,0 +1,56 @@
+#include "gateway/sip/room_handover.h"
+
+namespace ronde {
+namespace {
+
+// A standby that has not claimed the room by then may have failed. The room has no video meanwhile.
+constexpr TimeDelta kReleaseInterval = 300ms;
+// Outlasts a successor's attempts with a room that refuses its re-INVITE, and ends before the drain does.
+constexpr TimeDelta kHandoverTimeout = 14s;
+
+}  // namespace
+
+RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, std::function<void(bool)> on_finished)
+    : context_(context),
+      record_(record),
+      media_(media),
+      on_finished_(std::move(on_finished)),
+      release_timer_(context.scheduler, [this] { ReleaseRecord(); }),
+      timeout_timer_(context.scheduler, [this] { Finish(false); }) {
+  timeout_timer_.StartAfter(kHandoverTimeout);
+  media.GetConnection().StopSending(guard_.Bind([this] { ReleaseRecord(); }));
+}
+
+void RoomHandover::ReleaseRecord() {
+  media_.UpdateRecord();
+  std::vector<NodeIdentity> candidates = record_.standbys;
+  for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
+    if (std::ranges::count(candidates, node->identity) == 0) candidates.push_back(node->identity);
+  }
+  std::erase_if(candidates, [this](const NodeIdentity& node) { return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id); });
+  if (candidates.empty()) return Finish(false);
+  context_.messenger.Send(candidates[release_count_++ % candidates.size()].id, ReleaseRoomMessage{record_});
+  release_timer_.StartAfter(kReleaseInterval);
+}
+
+void RoomHandover::RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
+  release_timer_.Stop();
+  // A BYE of this node must not be out of order.
+  record_.dialog.local_sequence_number = std::max(record_.dialog.local_sequence_number, request.sequence_number);
+  // The room encodes the keyframe after it has read the re-INVITE, so the successor gets it a round trip sooner.
+  if (request.method == "INVITE") media_.GetConnection().RequestKeyframe();
+  context_.endpoint.SendRequest(
+      std::move(request), record_.dialog.next_hop,
+      [on_response = std::move(on_response), finish = guard_.Bind([this] { Finish(true); })](const SipMessage& response) mutable {
+        on_response(response);
+        if (response.IsSuccess() || response.method == "BYE" || response.status == 481) finish();
+      });
+}
+
+void RoomHandover::Finish(bool is_successful) {
+  release_timer_.Stop();
+  timeout_timer_.Stop();
+  if (on_finished_) std::exchange(on_finished_, nullptr)(is_successful);
+}
+
+}  // namespace ronde
