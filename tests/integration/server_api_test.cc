@@ -91,7 +91,7 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
            "/v1/calls/call/participants", "/v1/calls/call/explain", "/v1/recordings", recording})
     RequestJson("GET", target);
   for (const char* action :
-       {"placement", "participants/a/mute", "participants/a/remove", "participants/a/readmit", "end"})
+       {"placement", "layout", "participants/a/mute", "participants/a/remove", "participants/a/readmit", "end"})
     RequestJson("POST", fmt::format("/v1/calls/call/{}", action));
   EXPECT_EQ(RequestJson("GET", recording).at("state"), "stopped");
   const auto download = [&](const std::string& suffix) {
@@ -110,6 +110,9 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   RequestJson("POST", recording + "/stop");
   RequestJson("POST", recording + "/verify");
   RequestJson("DELETE", recording);
+  const json::value pin = RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call", "digit_count": 6})");
+  RequestJson("DELETE", "/v1/sip/pins/" + json::value_to<std::string>(pin.at("pin")));
+  RequestJson("POST", "/v1/sip/credentials", R"({"call_id": "*", "identity": "boardroom", "lifetime_s": 60})");
   RequestJson("POST", "/v1/nodes/3/drain");
   RequestJson("POST", "/v1/nodes/4/decommission");
   RequestJson("GET", "/v1/nodes/4/maintenance");

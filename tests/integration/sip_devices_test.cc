@@ -241,7 +241,7 @@ TEST_F(SipDevicesTest, DrainHangsUpARoomThatCannotMove) {
 
   ScriptedRoom& room = AddRoom();
   ASSERT_EQ(room.Dial(1, "call").status, 200);
-  for (int index = 2; index < 5; ++index) cluster_.KillNode(index);
+  for (int index = 2; index < 5; ++index) cluster_.DrainNode(index);
   world_.RunFor(2s);
   cluster_.DrainNode(1);
   EXPECT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 2s));

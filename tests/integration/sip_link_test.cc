@@ -140,7 +140,7 @@ TEST_F(SipLinkTest, FollowsEachDropOfTheLink) {
 
 TEST_F(SipLinkTest, DoesNotTakeRandomLossForALimit) {
   DialRooms({4000}, 0.03);
-  world_.RunFor(12s);
+  world_.RunFor(16s);
   const size_t request_count = room_->requests.size();
   world_.RunFor(40s);
   EXPECT_EQ(room_->requests.size(), request_count);

@@ -210,7 +210,7 @@ TEST_F(SipRoomTest, RefusesInvalidRequestsWithTheirStatus) {
   };
   EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text = "sip:call@host"; }), 401);
   EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text.insert(4, "other-"); }), 403);
-  EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text = "sip:host"; }), 404);
+  EXPECT_EQ(dial([](SipMessage& invite) { invite.request_uri.text = "sip:a%20b@host"; }), 404);
   EXPECT_EQ(dial([](SipMessage& invite) { invite.contact.reset(); }), 400);
   EXPECT_EQ(dial([](SipMessage& invite) { invite.method = "REGISTER"; }), 405);
   EXPECT_EQ(dial([](SipMessage& invite) { invite.content_type = "text/plain"; }), 415);
@@ -354,6 +354,7 @@ TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
     world_.RunFor(2s);
     EXPECT_EQ(room.CountRequests("INVITE"), takeover_count);
   }
+  std::erase_if(room.frames, [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
   const auto get_capture_time = [](const ReceivedFrame& received) {
     return ReadFrameStamp(Codec::kH264, received.frame->payload)->capture_time;
   };

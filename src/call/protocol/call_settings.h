@@ -30,6 +30,8 @@ struct CallSettings {
   std::optional<WallTime> end_time;
   std::set<std::string> removed_identities;
   std::map<std::string, std::set<SourceKind>> muted_kinds_by_identity;
+  // Of the composite. Without it, that of the earliest participant applies.
+  std::optional<CompositeLayout> layout;
   Bytes unknown_fields;
 
   std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
@@ -37,7 +39,7 @@ struct CallSettings {
 
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
-                  muted_kinds_by_identity)
+                  muted_kinds_by_identity, layout)
 };
 
 }  // namespace ronde

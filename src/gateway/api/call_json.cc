@@ -50,6 +50,8 @@ json::object ToCallJson(const CallId& call_id, const CallSummary* summary, const
   call["ended_at_us"] = ToNullable(settings.has_ended ? settings.end_time : std::nullopt);
   call["expires_at_us"] =
       ToNullable(settings.version != Epoch{} ? std::optional(settings.expiry_time) : std::nullopt);
+  call["layout"] = nullptr;
+  if (settings.layout) call["layout"] = settings.layout == CompositeLayout::kGrid ? "grid" : "speaker";
   call["removed_identities"] =
       json::array(settings.removed_identities.begin(), settings.removed_identities.end());
   return call;

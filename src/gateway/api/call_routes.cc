@@ -61,6 +61,7 @@ void CallRoutes::AddRoutes(HttpRouter& router) {
   add_route("GET", "/{id}/participants", std::bind_front(&CallRoutes::ListParticipants, this));
   add_route("GET", "/{id}/explain", std::bind_front(&CallRoutes::ExplainCall, this));
   add_action("", SettingsAction::kCreate);
+  add_action("/{id}/layout", SettingsAction::kSetLayout);
   add_action("/{id}/end", SettingsAction::kEnd);
   add_action("/{id}/participants/{identity}/mute", SettingsAction::kMute);
   add_action("/{id}/participants/{identity}/remove", SettingsAction::kRemove);

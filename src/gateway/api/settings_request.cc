@@ -36,6 +36,9 @@ Status ReadField(std::string_view name, const json::value& value, SettingsReques
         ParseSourceKind(value.is_string() ? value.get_string().subview() : "");
     if (!kind || kind == SourceKind::kComposite) return MakeFieldError(name, "microphone, camera or screen");
     request.kind = *kind;
+  } else if (name == "layout" && request.action == SettingsAction::kSetLayout) {
+    if (value != "grid" && value != "speaker") return MakeFieldError(name, "grid, speaker or null");
+    request.layout = value == "grid" ? CompositeLayout::kGrid : CompositeLayout::kSpeaker;
   } else if (name == "muted" && request.action == SettingsAction::kMute) {
     if (!value.is_bool()) return MakeFieldError(name, "true or false");
     request.is_muted = value.get_bool();
@@ -84,6 +87,9 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       if (!std::exchange(settings.has_ended, true)) settings.end_time = now;
       settings.creation_time.reset();
       muted_kinds.clear();
+      break;
+    case SettingsAction::kSetLayout:
+      settings.layout = layout;
       break;
     case SettingsAction::kRemove:
       settings.removed_identities.insert(identity);

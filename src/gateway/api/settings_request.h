@@ -7,7 +7,7 @@ namespace ronde {
 
 inline constexpr size_t kMaxRestrictedIdentityCount = 1000;
 
-enum class SettingsAction : uint8_t { kCreate, kEnd, kRemove, kReadmit, kMute };
+enum class SettingsAction : uint8_t { kCreate, kEnd, kRemove, kReadmit, kMute, kSetLayout };
 
 // An API request that changes a call's settings.
 struct SettingsRequest {
@@ -17,6 +17,7 @@ struct SettingsRequest {
   TimeDelta ttl{};
   SourceKind kind = SourceKind::kMicrophone;
   bool is_muted = true;
+  std::optional<CompositeLayout> layout;
 
   // An empty body is an empty object. An unknown field is an error.
   static Result<SettingsRequest> Parse(SettingsAction action, const ApiRequest& request);

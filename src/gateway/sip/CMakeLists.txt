@@ -1,1 +1,1 @@
-ronde_add_module(sip_gateway DEPENDS ronde_edge ronde_sip)
+ronde_add_module(sip_gateway DEPENDS ronde_api ronde_edge ronde_sip ronde_video_codec)

@@ -88,7 +88,7 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
       callbacks_(std::move(callbacks)),
       link_(new Link{loop_, this}),
       progress_{context.scheduler.GetNow()} {
-  options.merges_keyframe_requests = true;
+  options.selects_pacing_rate = options.merges_keyframe_requests = true;
   options.may_send = [&scheduler = loop_.GetScheduler(), expiry_time = context.lease.ShareExpiryTime()] {
     return scheduler.GetNow() < expiry_time->load(std::memory_order_relaxed);
   };
@@ -142,7 +142,8 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
 
 void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart) {
   if (restart) {
-    progress_.sent_streams.clear();
+    progress_.sent_streams = restart->continued_streams;
+    progress_.poll_time = context_.scheduler.GetNow();
     ++session_number_;
     parameters_ = CreateSipRtpParameters(local, remote);
     path_rates_ = {};
@@ -176,8 +177,10 @@ void RoomConnection::StopSending(std::function<void()> on_stopped) {
   });
 }
 
-void RoomConnection::RebaseTimestamps() {
-  loop_.PostTask([link = link_.get()] { link->VisitChannels([](MediaKind, RtpChannel& channel) { channel.RebaseTimestamps(); }); });
+void RoomConnection::RebaseVideoTimestamps() {
+  loop_.PostTask([link = link_.get()] {
+    if (RtpChannel* channel = link->connection->FindChannel(MediaKind::kVideo)) channel->RebaseTimestamps();
+  });
 }
 
 void RoomConnection::SendAudioKeepAlive() {

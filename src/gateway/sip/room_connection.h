@@ -41,6 +41,7 @@ class RoomConnection final {
   Result<uint16_t> BindPorts(MediaKind kind);
   // Call `BindPorts` first for each stream. `restart` is required if the encoding changes.
   void Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart);
+  const SipDescription& GetRemoteDescription() const { return remote_; }
   void ContinueSrtpStreams(const SrtpIndexes& indexes);
   // Returns the state as of the previous call at the latest.
   const Progress& PollProgress();
@@ -48,7 +49,7 @@ class RoomConnection final {
   // Sends no more RTP. `on_stopped` runs once the last packet has left.
   void StopSending(std::function<void()> on_stopped);
   // See `RtpChannel::RebaseTimestamps`.
-  void RebaseTimestamps();
+  void RebaseVideoTimestamps();
   // Call each second. While there is no mix, it sends a packet of silence, because an SBC ends a call without RTP.
   void SendAudioKeepAlive();
   Timestamp GetLastReceiveTime() const { return progress_.last_receive_time; }

@@ -7,6 +7,8 @@
 
 namespace ronde {
 
+class EntryGate;
+class EntryScreens;
 class RoomArchive;
 
 // What the rooms of one incarnation share. Everything in it outlives them.
@@ -17,6 +19,8 @@ struct RoomContext : EdgeContext {
   SipEndpoint& endpoint;
   RoomArchive& archive;
   SharedLease& lease;
+  EntryGate& entry_gate;
+  EntryScreens& entry_screens;
   // Returns the loop for a new room's packets.
   std::function<RtpLoop&()> select_rtp_loop;
 };

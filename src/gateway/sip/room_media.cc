@@ -34,10 +34,10 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
       callbacks_(std::move(callbacks)),
       connection_(context, {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses},
                   {.on_frame = std::bind_front(&RoomMedia::HandleFrame, this),
-                   .on_keyframe_needed = [this] { participant_->HandleKeyframeNeeded(); },
-                   .on_keyframe_requested = [this] { participant_->HandleKeyframeRequest(); },
-                   .on_estimate_changed = [this] { participant_->HandleEstimateChange(); },
-                   .on_frame_dropped = [this] { participant_->HandleFrameDropped(); }, .on_telephone_event = [](char) {}}) {
+                   .on_keyframe_needed = BindParticipant(&RoomParticipant::HandleKeyframeNeeded),
+                   .on_keyframe_requested = BindParticipant(&RoomParticipant::HandleKeyframeRequest),
+                   .on_estimate_changed = BindParticipant(&RoomParticipant::HandleEstimateChange),
+                   .on_frame_dropped = BindParticipant(&RoomParticipant::HandleFrameDropped), .on_telephone_event = std::bind_front(&RoomMedia::HandleKey, this)}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
   if (!std::exchange(record.is_sdp_version_current, true)) record.origin.version += record.term * kSdpVersionStep;
@@ -102,10 +102,41 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   remote_ = std::move(remote);
   record_.local_sdp = WriteSipDescription(local_, record_.origin);
   connection_.Negotiate(local_, remote_, std::move(restart));
+  UpdateParticipant();
+  return kOk;
+}
+
+void RoomMedia::UpdateParticipant() {
+  if (entry_) return;
   if (!participant_)
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
   participant_->ApplyDescription(remote_, is_started_);
-  return kOk;
+}
+
+std::function<void()> RoomMedia::BindParticipant(void (RoomParticipant::*method)()) {
+  return [this, method] {
+    if (participant_) std::invoke(method, *participant_);
+  };
+}
+
+void RoomMedia::OpenEntry(RoomEntry::Options options, std::function<void(Result<CallId>)> on_finished) {
+  entry_.emplace(context_, connection_, std::move(options), std::move(on_finished));
+}
+
+// The new generation requests a keyframe of the camera, which is running already.
+void RoomMedia::EnterCall() {
+  entry_.reset();
+  ++record_.admission.participant.generation;
+  connection_.RebaseVideoTimestamps();
+  UpdateParticipant();
+}
+
+void RoomMedia::HandleKeyframeRequest() {
+  if (participant_) participant_->HandleKeyframeRequest();
+}
+
+void RoomMedia::HandleKey(char key) {
+  if (entry_) entry_->HandleKey(key);
 }
 
 Result<SipDescription> RoomMedia::CreateLocalDescription(const SipDescription& remote, SdpRole role) {
@@ -189,6 +220,7 @@ std::string RoomMedia::WriteDescription() {
 }
 
 void RoomMedia::HandleFrame(const ReceivedFrame& received) {
+  if (entry_) return entry_->HandleAudio(*received.frame);
   if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
     const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
     received.frame->is_delayed =
@@ -198,7 +230,7 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
 }
 
 void RoomMedia::Start() {
-  if (!std::exchange(is_started_, true)) participant_->ApplyDescription(remote_, true);
+  if (!std::exchange(is_started_, true)) entry_ ? entry_->Start() : UpdateParticipant();
 }
 
 bool RoomMedia::IsReceivingVideo() const {
@@ -207,7 +239,7 @@ bool RoomMedia::IsReceivingVideo() const {
 }
 
 void RoomMedia::UpdateRecord() {
-  record_.composite_time = participant_->GetCompositeTime();
+  if (participant_) record_.composite_time = participant_->GetCompositeTime();
   const RoomConnection::Progress& progress = connection_.PollProgress();
   record_.srtp_indexes = progress.srtp_indexes;
   record_.sent_streams = progress.sent_streams;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/sip/room_entry.h"
 #include "gateway/sip/room_participant.h"
 #include "gateway/sip/room_record.h"
 
@@ -10,6 +11,12 @@ class RoomMedia {
  public:
   // `record` must outlive this object, which maintains its media fields and the participant's generation.
   RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks);
+
+  // For a caller without a call: call it before `Initialize`. The caller gets the entry screen until `EnterCall`.
+  void OpenEntry(RoomEntry::Options options, std::function<void(Result<CallId>)> on_finished);
+  bool IsAtEntry() const { return entry_.has_value(); }
+  // `record.admission` now has the call.
+  void EnterCall();
 
   // Applies `record.remote_sdp`. Without one, every supported format is assumed until the room answers.
   Status Initialize();
@@ -25,7 +32,8 @@ class RoomMedia {
   // Call once the room has this node's addresses.
   void Start();
 
-  void HandleKeyframeRequest() { participant_->HandleKeyframeRequest(); }
+  void HandleKeyframeRequest();
+  void HandleKey(char key);
   bool IsReceivingVideo() const;
   RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.
@@ -40,6 +48,9 @@ class RoomMedia {
   Status CompleteLocalStream(MediaKind kind, SipStream& stream);
   void KeepFormatsInUse();
   std::string WriteDescription();
+  void UpdateParticipant();
+  // Returns a callback that runs `method` if there is a participant.
+  std::function<void()> BindParticipant(void (RoomParticipant::*method)());
   void HandleFrame(const ReceivedFrame& received);
 
   const RoomContext& context_;
@@ -50,6 +61,8 @@ class RoomMedia {
   std::string last_local_sdp_;
   bool is_started_ = false;
   RoomConnection connection_;
+  // One of the two is present once a description is applied.
+  std::optional<RoomEntry> entry_;
   std::optional<RoomParticipant> participant_;
 };
 

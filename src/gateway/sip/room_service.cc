@@ -9,13 +9,15 @@
 namespace ronde {
 
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-                         KeyRing token_key)
+                         KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool)
     : token_key_(std::move(token_key)),
       context_{
           edge.GetContext(), edge,     metadata_store, network,
-          endpoint_,         archive_, lease_,         std::bind_front(&RoomService::SelectRtpLoop, this)},
+          endpoint_,         archive_, lease_, entry_gate_, entry_screens_, std::bind_front(&RoomService::SelectRtpLoop, this)},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       lease_(context_.scheduler, context_.membership),
+      entry_gate_(context_.scheduler, pin_store),
+      entry_screens_(worker_pool),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
       archive_(context_, token_key_),
@@ -97,7 +99,8 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
 std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                                    std::string_view refusal_tag) {
   Scheduler& scheduler = context_.scheduler;
-  Result<JoinClaims> claims = AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
+  const std::optional<std::string> dialled_pin = ReadEntryAddress(invite);
+  Result<JoinClaims> claims = dialled_pin ? JoinClaims() : AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
   if (!claims) {
     SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
     if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());
@@ -116,6 +119,12 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
       !status)
     return CreateRefusal(invite, status.GetError(), refusal_tag);
 
+  std::optional<RoomEntry::Options> entry;
+  if (dialled_pin) {
+    Result<Registration> registration = entry_gate_.AdmitCaller(peer.address);
+    if (!registration) return CreateRefusal(invite, registration.GetError(), refusal_tag);
+    entry = {peer.address, *dialled_pin, *std::move(registration)};
+  }
   claims->name = invite.display_name;
   RoomRecord record{.admission = CreateAdmission(*claims, scheduler),
                     .dialog = SipDialog::CreateForCallee(invite, peer, GenerateSipToken(scheduler)),
@@ -126,7 +135,7 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   // A PIN proves no identity, so its holder must not replace another participant.
   if (claims->identity.empty())
     record.admission.participant.identity = fmt::format("sip-{}", ToInteger(record.GetId()));
-  CreateSession(std::move(record))->AcceptInvite(invite, peer);
+  CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(entry));
   return std::nullopt;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/sip/entry_gate.h"
 #include "gateway/sip/inline_rtp_loop.h"
 #include "gateway/sip/room_recovery.h"
 #include "gateway/sip/room_session.h"
@@ -13,7 +14,7 @@ class RoomService {
  public:
   // The references must outlive this object.
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-              KeyRing token_key);
+              KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool);
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();
@@ -45,6 +46,8 @@ class RoomService {
   bool is_draining_ = false;
   SipRequestLimiter request_limiter_;
   SharedLease lease_;
+  EntryGate entry_gate_;
+  EntryScreens entry_screens_;
   SipEndpoint endpoint_;
   RoomArchive archive_;
   std::map<SessionKey, RoomSession> sessions_;

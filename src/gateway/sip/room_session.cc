@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/sip/room_responses.h"
+#include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/room_headers.h"
 
 namespace ronde {
@@ -22,6 +23,17 @@ constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
 constexpr TimeDelta kRelayTimeout = 4s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
+
+// "Signal=5" among other lines, or only the key (RFC 6086, section 2). Some phones send 10 for * and 11 for #.
+std::optional<char> ReadDtmfKey(const SipMessage& info) {
+  std::string_view key = info.content_type == "application/dtmf" ? SplitSdpPair(info.body, "\r\n").first : "";
+  for (const std::string_view line : SplitSdpFields(info.body, "\r\n")) {
+    const auto [name, value] = SplitSdpPair(line, "=");
+    if (info.content_type == "application/dtmf-relay" && EqualsIgnoringCase(name, "Signal")) key = value;
+  }
+  if (key == "10" || key == "11") return key == "10" ? '*' : '#';
+  return key.size() == 1 ? std::optional(key.front()) : std::nullopt;
+}
 
 }  // namespace
 
@@ -56,8 +68,9 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
-void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer) {
+void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry) {
   first_invite_ = {invite, peer};
+  if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   if (const Status status = media_.Initialize(); !status)
     return RefuseInvite(CreateRefusal(invite, status.GetError(), GetLocalTag()));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
@@ -109,7 +122,7 @@ void RoomSession::ReportAdmission() {
 }
 
 void RoomSession::AnswerInvite() {
-  if (media_.IsReceivingVideo() && !decision_) return;
+  if (media_.IsReceivingVideo() && !decision_ && !media_.IsAtEntry()) return;
   UpdateVideoStatus();
   const auto& [invite, peer] = *first_invite_;
   // With another camera in the call, the room is forwarded the speaker until a slot frees.
@@ -119,7 +132,7 @@ void RoomSession::AnswerInvite() {
     AddVideoStatus(response);
     return RefuseInvite(std::move(response));
   }
-  if (!replicator_.IsReplicated()) return;
+  if (!replicator_.IsReplicated() && !media_.IsAtEntry()) return;
   SipMessage response = CreateAcceptance(invite);
   AddVideoStatus(response);
   context_.endpoint.SendResponse(response, peer);
@@ -142,6 +155,15 @@ void RoomSession::Establish() {
   relay_node_.reset();
   media_.Start();
   ReportAdmission();
+}
+
+void RoomSession::FinishEntry(const Result<CallId>& call_id) {
+  if (!call_id) return HangUp(call_id.GetError().message);
+  if (state_ == State::kEnded) return;
+  record_.admission.call_id = *call_id;
+  record_.admission.participant.join_time = context_.scheduler.GetWallTime();
+  media_.EnterCall();
+  ReplicateRecord();
 }
 
 void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {
@@ -215,8 +237,10 @@ void RoomSession::AddSessionHeaders(SipMessage& message) const {
 SipMessage RoomSession::HandleInfo(const SipMessage& request) {
   if (request.content_type == kMediaControlContentType) {
     if (request.body.find("picture_fast_update") != std::string::npos) media_.HandleKeyframeRequest();
+  } else if (const std::optional<char> key = ReadDtmfKey(request)) {
+    media_.HandleKey(*key);
   } else if (!request.body.empty()) {
-    return CreateRefusal(request, 415, "the body must be application/media_control+xml");
+    return CreateRefusal(request, 415, "the body must be application/media_control+xml, or a key as application/dtmf-relay");
   }
   return CreateSipResponse(request, 200);
 }
@@ -310,6 +334,7 @@ void RoomSession::SendFastUpdate() {
 void RoomSession::ReplicateRecord() {
   if (!IsOwner()) return;
   media_.UpdateRecord();
+  if (media_.IsAtEntry()) return;
   replicator_.ReplicateRecord();
   if (state_ != State::kAdmitting) replicator_.ArchiveRecord();
 }
@@ -327,9 +352,9 @@ void RoomSession::RunMaintenance() {
   if (state_ == State::kAdmitting && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
     return HangUp("the composite or the standbys were not ready in time");
   if (!IsOwner() || !context_.membership.HasLease()) return;
+  if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   ReplicateRecord();
   ReportAdmission();
-  if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   if (state_ != State::kAdmitting) CheckTimeouts(now);
 }
 

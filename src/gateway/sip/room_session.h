@@ -15,7 +15,9 @@ class RoomSession {
   RoomSession(const RoomContext& context, RoomRecord record, std::function<void()> on_ended);
 
   // Call one of the two, once. Requests go through `relay_node` until the room has this node's addresses.
-  void AcceptInvite(const SipMessage& invite, const SipPeer& peer);
+  // With `entry`, the record has no call yet: the INVITE is answered at once, and the dialog is replicated only once the
+  // caller has entered a PIN.
+  void AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry);
   void TakeOver(std::optional<NodeIdentity> relay_node);
 
   // For a request that carries the dialog's tags.
@@ -52,6 +54,7 @@ class RoomSession {
   bool UpdateVideoStatus();
   void AddVideoStatus(SipMessage& message) const;
   void Establish();
+  void FinishEntry(const Result<CallId>& call_id);
 
   SipMessage HandleSessionRequest(const SipMessage& request, const SipPeer& peer);
   SipMessage CreateAcceptance(const SipMessage& request);

@@ -28,8 +28,8 @@ constexpr TimeDelta kQueueDrainTime = 500ms;
 constexpr TimeDelta kStandingQueueDelay = 40ms;
 // A report that arrives this long after a probe, and does not answer it, shows that the path dropped its end.
 constexpr TimeDelta kMaxProbeRoundTripTime = 700ms;
-// Congestion within this time shows that an increase was wrong. It covers two reports.
-constexpr TimeDelta kTrialDuration = 12s;
+// Congestion that starts within this time shows that an increase was wrong.
+constexpr TimeDelta kTrialDuration = 8s;
 // Reaches the next rung.
 constexpr double kTrialRatio = 1.8;
 // A wrong increase costs a report interval of loss. A shorter time follows a recovered path sooner.
@@ -66,7 +66,9 @@ std::optional<ReportEstimator::Window> ReportEstimator::CloseInterval(const Rece
   if (sent_count <= 0 || interval.packet_count <= 0 || interval.lost_count >= interval.packet_count) return std::nullopt;
   interval.sent_byte_count += subtract(report.sent_byte_count, previous.sent_byte_count) * interval.packet_count / sent_count;
   const int64_t unsettled_count = std::max<int64_t>(subtract(settled_packet_count_, previous.reported_packet_count), 0);
-  interval.lost_count -= std::min(interval.lost_count, unsettled_count);
+  // After slight loss, few of the unsettled packets are lost. Excusing all of them would hide random loss.
+  const double unsettled_loss_share = decrease_ ? 4 * decrease_->loss_share : 1;
+  interval.lost_count -= std::min<int64_t>(interval.lost_count, std::lround(std::ceil(static_cast<double>(unsettled_count) * unsettled_loss_share)));
   if (unsettled_count == 0) settled_packet_count_ = report.reported_packet_count;
   return interval;
 }
@@ -120,7 +122,7 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   }
   capacity_ = std::max(std::min(capacity, capacity_.value_or(kMaxCapacity) * kMinDecreaseRatio), kMinCapacity);
   if (const std::optional<Timestamp> increase_time = std::exchange(increase_time_, std::nullopt)) {
-    increase_backoff_ = now - *increase_time < kTrialDuration ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff) : 0s;
+    increase_backoff_ = window.start_time - *increase_time < kTrialDuration ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff) : 0s;
   }
   settled_packet_count_ = report_.sent_packet_count + kSettlingPacketCount;
   prober_.emplace(*capacity_);
@@ -155,7 +157,7 @@ std::optional<int64_t> ReportEstimator::PollProbe(Timestamp now) {
     return prober_->GetProbeSize();
   }
   RaiseCapacity(*capacity_ * kTrialRatio, now);
-  trial_time_ = now + kTrialDuration;
+  trial_time_ = now + kTrialDuration + kWindowDuration;
   return std::nullopt;
 }
 

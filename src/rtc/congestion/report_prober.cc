@@ -20,7 +20,7 @@ constexpr TimeDelta kMaxUnlimitedDelay = 20ms;
 // Smaller increases are within the error of a measurement, and rarely reach the next rung.
 constexpr double kMinIncreaseRatio = 1.25;
 // On an unchanged path, probes take at most this share of the capacity.
-constexpr double kCapacityShare = 0.05;
+constexpr double kCapacityShare = 0.1;
 constexpr TimeDelta kMinSteadyInterval = 1500ms;
 constexpr TimeDelta kFirstLossInterval = 4s;
 constexpr int kMaxLossDoublingCount = 5;
@@ -44,6 +44,7 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
   const Sample sample{size_, *delay};
   if (const std::optional<DataRate> capacity = MeasureCapacity(sample); capacity > capacity_ * kMinIncreaseRatio) return capacity;
   previous_sample_.reset();
+  if (*delay >= kTargetDelay) overflowing_size_.reset();
   if (ComputeRate(size_ - kPacketSize, *delay) <= capacity_ * kMinIncreaseRatio) return std::nullopt;
   if (*delay < kTargetDelay && size_ < kMaxSize) {
     GrowProbe(sample);
@@ -56,7 +57,8 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
 std::optional<DataRate> ReportProber::MeasureCapacity(Sample sample) const {
   const DataRate rate = ComputeRate(sample.size - kPacketSize, sample.delay);
   if (sample.size == kMaxSize && sample.delay < kMaxUnlimitedDelay) return rate;
-  if (!previous_sample_ || previous_sample_->delay < kMinDelay || sample.delay < previous_sample_->delay + kMinDelay) return std::nullopt;
+  // How full a bucket was would dominate the slope between two similar sizes.
+  if (!previous_sample_ || 2 * sample.size < 3 * previous_sample_->size || previous_sample_->delay < kMinDelay || sample.delay < previous_sample_->delay + kMinDelay) return std::nullopt;
   const DataRate slope = ComputeRate(sample.size - previous_sample_->size, sample.delay - previous_sample_->delay);
   // A bucket makes the slope lower than the rate. A higher one shows that the queue dropped part of the probe.
   return slope <= rate * kMinIncreaseRatio ? std::optional(std::min(slope, rate)) : std::nullopt;

@@ -66,6 +66,8 @@ class RtpChannel : private PacketSink {
     // In IP bytes.
     std::optional<DataRate> pacing_rate;
     TimeDelta pacing_burst_duration = RtpSessionOptions().pacing_burst_duration;
+    // For a SipMediaConnection without `pacing_rate`: it paces video to a peer that gives no transport-wide feedback.
+    bool selects_pacing_rate = false;
     bool merges_keyframe_requests = false;  // See RtpSessionOptions.
     // Checked before each packet, also of RTCP and of retransmissions.
     std::function<bool()> may_send = [] { return true; };

@@ -150,12 +150,18 @@ std::string CreateDigestResponse(const SipMessage& invite, DigestParameters chal
       ComputeDigest(digest, credentials.password));
 }
 
+std::optional<std::string> ReadEntryAddress(const SipMessage& invite) {
+  const std::string& user = invite.request_uri.user;
+  if (user.empty() || user.starts_with('+')) return "";
+  return user.starts_with('*') ? std::optional(user.substr(1)) : std::nullopt;
+}
+
 Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
                                       const KeyRing& token_key, WallTime now) {
   const auto [call_id, pin] = SplitSdpPair(invite.request_uri.user, "*");
   // The message must not repeat the user part, which may hold a mistyped PIN.
   if (!ValidateCallId(call_id))
-    return Error{ErrorCode::kNotFound, "expected sip:CALL@host or sip:CALL*PIN@host, with a valid call ID"};
+    return Error{ErrorCode::kNotFound, "expected sip:host, or sip:CALL@host or sip:CALL*PIN@host with a valid call ID"};
   if (!pin.empty()) return VerifyPin(CallId(call_id), pin, token_key, now);
   for (DigestParameters digest : invite.digests) {
     const int64_t issue_seconds =

@@ -33,6 +33,10 @@ std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress&
 std::string CreateDigestResponse(const SipMessage& invite, DigestParameters challenge,
                                  const SipCredentials& credentials);
 
+// Returns the short PIN of sip:*PIN@host, and an empty one for the other addresses of the entry screen: sip:host,
+// sip:*@host and a telephone number with "+". Returns nothing for any other Request-URI.
+std::optional<std::string> ReadEntryAddress(const SipMessage& invite);
+
 // Accepts the Request-URI sip:CALL@host with digest credentials, or sip:CALL*PIN@host. The identity of a
 // PIN's holder is empty. Fails with kUnauthenticated if a challenge is due, with kPermissionDenied for a
 // wrong or expired secret, and with kNotFound for an invalid call ID.

@@ -86,7 +86,7 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
   if (kind == MediaKind::kAudio) {
     callbacks.on_telephone_event = callbacks_.on_telephone_event;
   } else {
-    if (!options.pacing_rate) options.pacing_burst_duration = kPacingBurstDuration;
+    if (options.selects_pacing_rate) options.pacing_burst_duration = kPacingBurstDuration;
     callbacks.on_keyframe_needed = [this](int, int) { callbacks_.on_keyframe_needed(); };
     callbacks.on_keyframe_requested = [this](int, int) { callbacks_.on_keyframe_requested(); };
     callbacks.on_packet_results = [this](std::span<const PacketResult> results) {
@@ -112,7 +112,7 @@ bool SipMediaConnection::HasTransportFeedback() const {
 }
 
 std::optional<DataRate> SipMediaConnection::SelectPacingRate() const {
-  if (options_.pacing_rate || HasTransportFeedback()) return options_.pacing_rate;
+  if (!options_.selects_pacing_rate || HasTransportFeedback()) return options_.pacing_rate;
   DataRate rate = std::max(kUnmeasuredPacingRate, desired_rate_.value_or(DataRate()));
   for (const std::optional<DataRate>& limit : {remote_.streams[MediaKind::kVideo]->max_bitrate, tmmbr_limit_}) {
     if (limit) rate = std::min(rate, AddVideoOverhead(*limit) * kKeyframeAllowance);
@@ -139,7 +139,7 @@ void SipMediaConnection::ApplyEstimate() {
   const std::optional<Timestamp> deadline = estimator_ ? estimator_->GetNextDeadline() : std::nullopt;
   if (deadline && remote_.streams[MediaKind::kVideo]->is_receiving)
     probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
-  if (const std::optional<DataRate> rate = SelectPacingRate(); rate && !options_.pacing_rate) channel->SetPacingRate(*rate);
+  if (const std::optional<DataRate> rate = SelectPacingRate(); rate && options_.selects_pacing_rate) channel->SetPacingRate(*rate);
   const SipPathRates rates = GetPathRates();
   if (std::exchange(reported_rates_, rates) != rates) callbacks_.on_estimate_changed();
 }

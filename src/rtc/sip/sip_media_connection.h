@@ -47,8 +47,7 @@ class SipMediaConnection : public MediaConnection {
   };
 
   // `sockets` must outlive this object, and have a socket for each stream that is negotiated. A pacing rate
-  // applies to video, and is then the caller's to change. Without one, video is paced for a peer that gives no transport-wide
-  // feedback.
+  // applies to video.
   SipMediaConnection(Scheduler& scheduler, Counters& counters, const PerMediaKind<RtpSockets>& sockets,
                      RtpChannel::Options options, Callbacks callbacks);
 

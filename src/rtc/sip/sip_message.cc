@@ -8,7 +8,7 @@
 #include <sofia-sip/sip_status.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <memory>
 
@@ -104,10 +104,24 @@ void SelectSdpPart(su_home_t* home, const sip_content_type_t* type, sip_payload_
   }
 }
 
-// Sofia-SIP reads C strings, and a quoted string may contain an escaped NUL (RFC 3261, section 25.1).
-std::string ReplaceNulsInHeaders(std::string_view text) {
+// Returns the first word of a request if it is a method with other token characters than letters.
+std::string_view FindUnusualMethod(std::string_view text) {
+  const std::string_view word = text.substr(0, text.find(' '));
+  const auto is_letter = boost::is_alpha(std::locale::classic());
+  const bool is_token = boost::all(word, is_letter || boost::is_any_of("0123456789-.!%*_+`'~"));
+  return is_token && !boost::all(word, is_letter) ? word : std::string_view();
+}
+
+// RFC 3261, section 25.1 allows two things that Sofia-SIP does not read: an escaped NUL in a quoted string, and some
+// characters in a method. They are replaced by others.
+std::string ReplaceUnreadableText(std::string_view text, std::string_view unusual_method) {
   std::string copy(text);
   std::replace(copy.begin(), copy.begin() + static_cast<ptrdiff_t>(std::min(text.find("\r\n\r\n"), text.size())), '\0', '\1');
+  if (unusual_method.empty()) return copy;
+  const auto sequence_header = boost::ifind_first(copy, "\nCSeq", std::locale::classic());
+  for (const size_t offset : {size_t{0}, copy.find(unusual_method, sequence_header.end() - copy.begin())}) {
+    if (offset != std::string::npos) copy.replace(offset, unusual_method.size(), unusual_method.size(), 'X');
+  }
   return copy;
 }
 
@@ -158,7 +172,8 @@ bool SipUri::IsLooseRoute() const {
 
 Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress& source) {
   if (text.size() > kMaxSipMessageSize) return MakeSizeError(text.size());
-  const std::string safe_text = ReplaceNulsInHeaders(text);
+  const std::string_view unusual_method = FindUnusualMethod(text);
+  const std::string safe_text = ReplaceUnreadableText(text, unusual_method);
   const std::unique_ptr<msg_t, decltype(&msg_destroy)> parsed(
       msg_make(sip_default_mclass(), 0, safe_text.data(), std::ssize(text)), &msg_destroy);
   const sip_t* sip = parsed ? sip_object(parsed.get()) : nullptr;
@@ -183,6 +198,7 @@ Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress&
     if (CopyLowerCase(sip->sip_request->rq_version) != "sip/2.0") message.defect = {505, "the version must be SIP/2.0"};
     if (const int type = sip->sip_request->rq_url->url_type; type != url_sip && type != url_sips && type != url_tel)
       message.defect = {416, "the scheme of the Request-URI must be sip, sips or tel"};
+    if (!unusual_method.empty() && !message.defect) message.method = unusual_method;
     message.request_uri = ReadUri(home, sip->sip_request->rq_url);
   } else {
     message.status = sip->sip_status->st_status;

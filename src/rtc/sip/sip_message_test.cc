@@ -64,6 +64,13 @@ TEST(SipMessageTest, FollowsAStrictRouteAndASecureUri) {
   EXPECT_THAT(dialog.CreateRequest("BYE").ToString(), ::testing::AllOf(HasSubstr("BYE sip:10.0.0.1:5080 SIP"), HasSubstr("Route: <sip:room@192.168.0.2>")));
 }
 
+TEST(SipMessageTest, ReadsAnyTokenAsAMethod) {
+  const std::string method = "!A-b_*+`.%c'~";
+  const SipMessage request = ParseMessage(boost::replace_all_copy(std::string(kInvite), "INVITE", method));
+  EXPECT_FALSE(request.defect);
+  EXPECT_THAT(CreateSipResponse(request, 405).ToString(), HasSubstr("CSeq: 7 " + method));
+}
+
 RC_GTEST_PROP(SipMessageTest, KeepsAnyTextInsideItsHeader, (const std::string& text)) {
   SipMessage response = CreateSipResponse(ParseMessage(kInvite), 400);
   response.AddHeader("X-Text", text + "\r\nX-Injected: 1");

@@ -34,9 +34,9 @@ class DtlsHandshake {
       };
     };
     client.transport.emplace(client.context, DtlsRole::kClient, server.context.GetFingerprint(),
-                             make_sender(server));
+                             make_sender(server), exchanges_close_alerts);
     server.transport.emplace(server.context, DtlsRole::kServer, expected_client_fingerprint,
-                             make_sender(client));
+                             make_sender(client), exchanges_close_alerts);
     ASSERT_TRUE(client.transport->StartHandshake({}));
     for (Timestamp now; now < Timestamp(30s); now += 100ms) {
       client.transport->HandleTimeout(now);
@@ -48,6 +48,7 @@ class DtlsHandshake {
         if (!keys) recipient->error_message = keys.GetError().message;
         if (keys && *keys) recipient->keys = *keys;
       }
+      if (closing_endpoint != nullptr && now == Timestamp(10s)) closing_endpoint->transport->SendCloseAlert();
     }
   }
 
@@ -58,6 +59,8 @@ class DtlsHandshake {
 
   Endpoint client;
   Endpoint server;
+  bool exchanges_close_alerts = false;
+  Endpoint* closing_endpoint = nullptr;
 };
 
 class DtlsTransportTest : public testing::Test, protected DtlsHandshake {
@@ -82,6 +85,22 @@ TEST_F(DtlsTransportTest, PrefersAesGcmWhateverTheClientsOrder) {
   ASSERT_TRUE(HaveMatchingKeys());
   EXPECT_EQ(server.keys->send.profile, SrtpProfile::kAeadAes128Gcm);
   EXPECT_EQ(server.transport->GetNextDeadline(), Timestamp::max());
+}
+
+TEST_F(DtlsTransportTest, ReportsOnlyAnAuthenticCloseAlertOfEitherSide) {
+  exchanges_close_alerts = true;
+  for (Endpoint* endpoint : {&client, &server}) {
+    closing_endpoint = endpoint;
+    RunHandshake(client.context.GetFingerprint());
+    EXPECT_TRUE((endpoint == &client ? server : client).transport->IsClosedByPeer());
+  }
+  closing_endpoint = nullptr;
+  RunHandshake(client.context.GetFingerprint());
+  for (const uint8_t epoch : {0, 1}) {
+    const Bytes plaintext_alert = {21, 0xfe, 0xfd, 0, epoch, 0, 0, 0, 0, 0, 9, 0, 2, 1, 0};
+    EXPECT_TRUE(server.transport->HandleDatagram(plaintext_alert, {}));
+  }
+  EXPECT_FALSE(server.transport->IsClosedByPeer());
 }
 
 TEST_F(DtlsTransportTest, FallsBackToAesCm) {

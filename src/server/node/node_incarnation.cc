@@ -3,6 +3,7 @@
 #include "gateway/api/call_listing_route.h"
 #include "gateway/api/playback_routes.h"
 #include "gateway/api/recording_routes.h"
+#include "gateway/sip/sip_routes.h"
 #include "pipeline/encoding/software_encoder.h"
 #include "pipeline/encoding/synthetic_encoder.h"
 #include "pipeline/encoding/thinned_encoder.h"
@@ -89,6 +90,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
+      pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -106,12 +108,13 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
           std::move(on_drained)),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
-    rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key);
+    rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key, pin_store_, environment.worker_pool);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
+  AddSipRoutes(http_router_, cluster_clock, pin_store_, keys.token_key);
   AddPlacementRoute(http_router_, edge_.GetContext());
   AddMaintenanceRoutes(http_router_, edge_.GetContext(), membership.GetMetadataStore());
   AddPlaybackRoutes(http_router_, {cluster_clock, recording_service_, environment.worker_pool, keys.token_key,

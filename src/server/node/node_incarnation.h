@@ -54,6 +54,7 @@ class NodeIncarnation {
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;
+  ShortPinStore pin_store_;
   std::optional<RoomService> rooms_;
   ClusterSurvey cluster_survey_;
   ClusterRoutes cluster_routes_;
