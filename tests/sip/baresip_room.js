@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -7,26 +8,32 @@ import { setTimeout } from "node:timers/promises";
 
 import { waitUntilPasses } from "../browser/wait.js";
 import { findFileColors, findTones, TONES_HZ } from "./media_analysis.js";
-import { SITE_IP } from "./test_site.js";
+import { runShell, SITE_IP } from "./test_site.js";
 
 const MODULES = "g711 g722 opus aufile aubridge sndfile avcodec avformat fakevideo snapshot srtp".split(" ");
 const WAV_HEADER_SIZE = 44;
+const RTP_PORT_COUNT = 64;
 let roomCount = 0;
 
 /** A headless baresip with a one-colour camera and that colour's tone. */
 export class BaresipRoom {
+  #firstRtpPort = 6400 + RTP_PORT_COUNT * roomCount;
   #port = 5100 + 10 * roomCount++;
   #process;
   #socket;
   #responseHandlers = [];
 
-  /** `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest.
-   * Without `offersAllVideoCodecs`, it offers only H.264 packetization mode 0. */
+  /**
+   * `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest.
+   * `user` replaces the user part of the dialled URI. `downlinkKbps` is applied before the call starts.
+   * `videoFilter` is an FFmpeg filter graph that replaces the camera.
+   * Without `offersAllVideoCodecs`, it offers only H.264 packetization mode 0.
+   */
   static async dial(
     site,
     nodeId,
     color,
-    { transport = "udp", audioCodec, usesPin, usesSrtp, offersAllVideoCodecs, certificateFile },
+    { transport = "udp", audioCodec, usesPin, usesSrtp, offersAllVideoCodecs, certificateFile, user, downlinkKbps, videoFilter },
   ) {
     const room = new BaresipRoom();
     room.directory = join(site.cluster.directory, color);
@@ -36,7 +43,9 @@ export class BaresipRoom {
     const [, username, password] = runSipCommand("credentials", `--identity=${color}`).match(
       /: (.*)\n.*: (.*)/,
     );
-    room.#writeConfiguration(color, certificateFile);
+    // The noise gives the frames a realistic size.
+    videoFilter ??= `color=${color}:size=640x360:rate=25,noise=c0s=12:c0f=t`;
+    room.#writeConfiguration(color, certificateFile, videoFilter);
     writeFileSync(
       join(room.directory, "accounts"),
       `"Room ${color}" <sip:${color}@${SITE_IP}:${room.#port}>;regint=0${offersAllVideoCodecs ? "" : ";video_codecs=H264"};audio_codecs=${audioCodec}` +
@@ -48,7 +57,8 @@ export class BaresipRoom {
     });
     site.cluster.browsers.push(room);
     await room.#connectControlSocket();
-    const user = usesPin ? `demo*${runSipCommand("pin")}` : "demo";
+    if (downlinkKbps) room.limitDownlink(downlinkKbps);
+    user ??= usesPin ? `demo*${runSipCommand("pin")}` : "demo";
     await room.runCommand(
       "dial",
       `sip:${user}@${site.getSipAddress(nodeId, transport)};transport=${transport}`,
@@ -56,7 +66,7 @@ export class BaresipRoom {
     return room;
   }
 
-  #writeConfiguration(color, certificateFile) {
+  #writeConfiguration(color, certificateFile, videoFilter) {
     execFileSync("ffmpeg", [
       "-v",
       "error",
@@ -73,15 +83,14 @@ export class BaresipRoom {
       net_interface: SITE_IP,
       dns_server: "127.0.0.1:53",
       ctrl_tcp_listen: `127.0.0.1:${this.#port + 5}`,
-      rtp_ports: "6000-9000",
+      rtp_ports: `${this.#firstRtpPort}-${this.#firstRtpPort + RTP_PORT_COUNT - 1}`,
       module_path: "/usr/lib/baresip/modules",
       audio_source: "aufile,tone.wav",
       audio_player: "aubridge,speaker",
       audio_alert: "aubridge,alert",
       ausrc_srate: 48000,
       ausrc_channels: 2,
-      // The noise gives the frames a realistic size.
-      video_source: `avformat,lavfi,color=${color}:size=640x360:rate=25,noise=c0s=12:c0f=t`,
+      video_source: `avformat,lavfi,${videoFilter}`,
       video_display: "fakevideo,nil",
       video_size: "640x360",
       video_fps: 25,
@@ -133,12 +142,37 @@ export class BaresipRoom {
       .map((name) => join(this.directory, name));
   }
 
-  /** Returns the colours in the next decoded picture. */
-  async findColors() {
+  /** Shapes the room's incoming RTP and RTCP, with a queue of 100 ms. Needs an `htb` root on `lo`. */
+  limitDownlink(rateKbps) {
+    const id = this.#port;
+    runShell(`
+      tc class replace dev lo parent 1: classid 1:${id} htb rate 1gbit quantum 1500
+      tc qdisc replace dev lo parent 1:${id} handle ${id}: tbf rate ${rateKbps}kbit burst 4k latency 100ms
+      tc filter add dev lo parent 1: protocol ip u32 match ip dport ${this.#firstRtpPort} 0x${(0x10000 - RTP_PORT_COUNT).toString(16)} flowid 1:${id}`);
+  }
+
+  /** Returns the totals `{ bytes, packets, drops }` of the queue of `limitDownlink`. */
+  readDownlinkCounters() {
+    const queues = JSON.parse(execFileSync("tc", "-json -statistics qdisc show dev lo".split(" ")));
+    return queues.find(({ handle }) => handle === `${this.#port}:`);
+  }
+
+  /** Returns the path of a PNG file with the next decoded picture. */
+  async saveSnapshot() {
     for (const path of this.#listFiles(/^snapshot/)) rmSync(path);
     await this.runCommand("snapshot");
-    await setTimeout(300);
-    return findFileColors(this.#listFiles(/^snapshot-recv/)[0]);
+    await waitUntilPasses(() => assert.equal(this.#listFiles(/^snapshot-recv/).length, 1));
+    await setTimeout(200);
+    return this.#listFiles(/^snapshot-recv/)[0];
+  }
+
+  /** Returns the colours in the next decoded picture. */
+  async findColors() {
+    return findFileColors(await this.saveSnapshot());
+  }
+
+  async getDecodedHeight() {
+    return Number((await this.runCommand("video_debug")).match(/vidisp: \D*\d+ x (\d+)/)?.[1] ?? 0);
   }
 
   /** Returns the colours whose tones are in the audio that is decoded in the next 500 ms. */

@@ -70,10 +70,6 @@ async function findComposite(site) {
   return composites[0];
 }
 
-async function findRoomNodeId(site) {
-  return (await site.describeNodes()).find((node) => node.sip_dialog_count > 0).node_id;
-}
-
 function assertPlayable(path) {
   const { status, stderr } = spawnSync("ffmpeg", ["-v", "error", "-xerror", "-i", path, "-f", "null", "-"], {
     encoding: "utf8",
@@ -123,7 +119,7 @@ test("two rooms, Chromium and Firefox in one recorded call", async (context) => 
   });
 
   await context.test("video resumes within 3 s of killing a room's node", async (subtest) => {
-    await assertVideoResumes(subtest, site, rooms, await findRoomNodeId(site));
+    await assertVideoResumes(subtest, site, rooms, await site.findRoomNodeId());
     await waitForEveryone(participants);
     assert.equal(await site.sumNodeField((node) => node.sip_dialog_count), 2);
   });

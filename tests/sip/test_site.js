@@ -46,10 +46,11 @@ export class Site {
     return `http://${this.readSetting(`node-${nodeId}.toml`, "http_address")}/#token=${token}`;
   }
 
-  async fetchJson(path, nodeId = [...this.#liveNodeIds][0]) {
+  /** Sends a POST request if there is a `body`. */
+  async fetchJson(path, nodeId = [...this.#liveNodeIds][0], body = undefined) {
     const headers = { Authorization: `Bearer ${this.readSetting("keys.toml", "api_key")}` };
     const address = this.readSetting(`node-${nodeId}.toml`, "http_address");
-    const response = await fetch(`http://${address}${path}`, { headers });
+    const response = await fetch(`http://${address}${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
     assert.equal(response.status, 200, path);
     return response.json();
   }
@@ -60,6 +61,10 @@ export class Site {
 
   async sumNodeField(getValue) {
     return (await this.describeNodes()).reduce((sum, node) => sum + (getValue(node) ?? 0), 0);
+  }
+
+  async findRoomNodeId() {
+    return (await this.describeNodes()).find((node) => node.sip_dialog_count > 0).node_id;
   }
 
   /** Returns `{ key, nodeId }` of each running encode. */
