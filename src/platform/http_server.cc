@@ -126,7 +126,8 @@ class Session : public std::enable_shared_from_this<Session> {
                     converted = HttpRequest{.method = is_head ? "GET" : request.method_string(),
                                             .target = request.target(),
                                             .authorization = request[http::field::authorization],
-                                            .body = std::move(request.body()), .content_type = request[http::field::content_type]}]() mutable {
+                                            .body = std::move(request.body()),
+                                            .content_type = request[http::field::content_type]}]() mutable {
       invoke_service(
           [&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
     });

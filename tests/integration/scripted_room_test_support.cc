@@ -93,11 +93,20 @@ void ScriptedRoom::StartCamera() {
 }
 
 void ScriptedRoom::StartMicrophone() {
-  microphone_timer_.emplace(host, [this] {
-    const Codec codec = connection.GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
-    const Frame packet{.codec = codec, .payload = CreateAudioEncoder(codec, 8000)->EncodePacket(GenerateTone(400, 20, 8000))};
-    connection.SendFrame(SipMediaConnection::kAudioSendTrack, 0, std::make_shared<Frame>(packet), static_cast<uint32_t>(host.GetNow().time_since_epoch() / 125us), std::nullopt);
-  }).StartPeriodic(20ms);
+  microphone_timer_
+      .emplace(
+          host,
+          [this] {
+            const Codec codec =
+                connection.GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
+            const Frame packet{
+                .codec = codec,
+                .payload = CreateAudioEncoder(codec, 8000)->EncodePacket(GenerateTone(400, 20, 8000))};
+            connection.SendFrame(SipMediaConnection::kAudioSendTrack, 0, std::make_shared<Frame>(packet),
+                                 static_cast<uint32_t>(host.GetNow().time_since_epoch() / 125us),
+                                 std::nullopt);
+          })
+      .StartPeriodic(20ms);
 }
 
 // SipEndpoint acknowledges without a body, so this uses a socket of its own.
@@ -105,7 +114,9 @@ SipMessage ScriptedRoom::SendInviteWithoutOffer(SipMessage invite, std::string a
   sdp_template_ = std::move(answer_template);
   const std::unique_ptr<DatagramSocket> socket = host.BindDatagramSocket();
   SipMessage offer;
-  socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) { offer = *SipMessage::Parse(AsText(text), source); });
+  socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) {
+    offer = *SipMessage::Parse(AsText(text), source);
+  });
   invite.SetBody("", "");
   invite.vias = {endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bK" + GenerateSipToken(host))};
   socket->SendDatagram(dialog.next_hop.address, AsBytes(invite.ToString()));
@@ -121,7 +132,9 @@ SipMessage ScriptedRoom::SendInviteWithoutOffer(SipMessage invite, std::string a
 size_t ScriptedRoom::CountAudiblePackets() const {
   return std::ranges::count_if(frames, [](const ReceivedFrame& received) {
     const Frame& frame = *received.frame;
-    return IsAudioCodec(frame.codec) && ComputeAudioLevel(CreateAudioDecoder(frame.codec, GetSampleRate(frame.codec))->DecodePacket(frame.payload)) < 40;
+    return IsAudioCodec(frame.codec) &&
+           ComputeAudioLevel(
+               CreateAudioDecoder(frame.codec, GetSampleRate(frame.codec))->DecodePacket(frame.payload)) < 40;
   });
 }
 

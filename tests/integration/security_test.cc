@@ -92,7 +92,8 @@ TEST_F(SecurityTest, ViewerCannotPublishByJoiningResumingOrWhip) {
     viewer.Connect(2, uses_join_token);
     EXPECT_TRUE(world_.RunUntil([&] { return viewer.IsInCall(); }, 2s));
   }
-  EXPECT_EQ(SendRequest({"POST", "/v1/whip", "Bearer " + viewer.join_token, CreatePublisherSdp(client_host_), "application/sdp"})
+  EXPECT_EQ(SendRequest({"POST", "/v1/whip", "Bearer " + viewer.join_token, CreatePublisherSdp(client_host_),
+                         "application/sdp"})
                 .status,
             403);
 }

@@ -39,8 +39,8 @@ class ServerApiTest : public ApiTest {
     return ListField(RequestJson("GET", "/v1/calls/call/explain").at("timeline"), "type");
   }
   HttpResponse StartWhipSession(const ScriptedParticipant& participant) {
-    return SendRequest(
-        {"POST", "/v1/whip", "Bearer " + participant.join_token, CreatePublisherSdp(client_host_), "Application/SDP; charset=utf-8"});
+    return SendRequest({"POST", "/v1/whip", "Bearer " + participant.join_token,
+                        CreatePublisherSdp(client_host_), "Application/SDP; charset=utf-8"});
   }
   // On every node, with both kinds of token, and without learning anything about the call.
   void ExpectRefusal(ScriptedParticipant& participant, std::string_view reason) {
@@ -67,7 +67,9 @@ class ServerApiTest : public ApiTest {
 TEST_F(ServerApiTest, RefusesAWhipOfferOfAnotherContentType) {
   const std::string authorization = "Bearer " + Join("alice", 1).join_token;
   for (const char* content_type : {"", "application/json"})
-    EXPECT_EQ(SendRequest({"POST", "/v1/whip", authorization, CreatePublisherSdp(client_host_), content_type}).status, 415);
+    EXPECT_EQ(SendRequest({"POST", "/v1/whip", authorization, CreatePublisherSdp(client_host_), content_type})
+                  .status,
+              415);
 }
 
 TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
@@ -90,8 +92,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
            "/readyz", "/v1/node", "/v1/nodes", "/v1/cluster", "/v1/calls", "/v1/calls/call",
            "/v1/calls/call/participants", "/v1/calls/call/explain", "/v1/recordings", recording})
     RequestJson("GET", target);
-  for (const char* action :
-       {"placement", "layout", "participants/a/mute", "participants/a/remove", "participants/a/readmit", "end"})
+  for (const char* action : {"placement", "layout", "participants/a/mute", "participants/a/remove",
+                             "participants/a/readmit", "end"})
     RequestJson("POST", fmt::format("/v1/calls/call/{}", action));
   EXPECT_EQ(RequestJson("GET", recording).at("state"), "stopped");
   const auto download = [&](const std::string& suffix) {
@@ -112,7 +114,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   RequestJson("DELETE", recording);
   const json::value pin = RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call", "digit_count": 6})");
   RequestJson("DELETE", "/v1/sip/pins/" + json::value_to<std::string>(pin.at("pin")));
-  RequestJson("POST", "/v1/sip/credentials", R"({"call_id": "*", "identity": "boardroom", "lifetime_s": 60})");
+  RequestJson("POST", "/v1/sip/credentials",
+              R"({"call_id": "*", "identity": "boardroom", "lifetime_s": 60})");
   RequestJson("POST", "/v1/nodes/3/drain");
   RequestJson("POST", "/v1/nodes/4/decommission");
   RequestJson("GET", "/v1/nodes/4/maintenance");

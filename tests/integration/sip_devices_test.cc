@@ -22,7 +22,8 @@ std::string FormatCrypto(char key_character) {
 }
 
 uint64_t ReadSdpVersion(const SipMessage& message) {
-  return *ParseSdpInteger<uint64_t>(SplitSdpFields(std::string_view(message.body).substr(message.body.find("o="))).at(2));
+  return *ParseSdpInteger<uint64_t>(
+      SplitSdpFields(std::string_view(message.body).substr(message.body.find("o="))).at(2));
 }
 
 class SipDevicesTest : public SipRoomTest {
@@ -42,7 +43,8 @@ class SipDevicesTest : public SipRoomTest {
 
   // Sends packets without a picture, until the rollover counter of the room's video is at least 1.
   void WrapSequenceNumber(ScriptedRoom& room) {
-    const auto filler = std::make_shared<Frame>(Frame{.codec = Codec::kH264, .payload = {0, 0, 0, 1, 12, 0xff}});
+    const auto filler =
+        std::make_shared<Frame>(Frame{.codec = Codec::kH264, .payload = {0, 0, 0, 1, 12, 0xff}});
     for (int index = 0; index < 70'000; ++index) {
       room.connection.SendFrame(SipMediaConnection::kVideoSendTrack, 0, filler, 0, std::nullopt);
       if (index % 100 == 0) world_.RunFor(1ms);
@@ -59,7 +61,8 @@ TEST_F(SipDevicesTest, HearsEachCodecOfItsOfferAndSendsTheAnswersFirst) {
   for (const Codec codec : {Codec::kPcma, Codec::kPcmu}) {
     SipDescription node = *ParseSipDescription(offer.body);
     node.streams[MediaKind::kVideo].reset();
-    std::erase_if(node.streams[MediaKind::kAudio]->encoding.formats, [&](const SipFormat& format) { return format.payload.codec != codec; });
+    std::erase_if(node.streams[MediaKind::kAudio]->encoding.formats,
+                  [&](const SipFormat& format) { return format.payload.codec != codec; });
     phone.connection.Negotiate(*ParseSipDescription(phone.FormatSdp()), node);
     EXPECT_TRUE(IsHearing(listener));
     EXPECT_EQ(phone.frames.back().frame->codec, Codec::kPcma);
@@ -69,10 +72,13 @@ TEST_F(SipDevicesTest, HearsEachCodecOfItsOfferAndSendsTheAnswersFirst) {
 TEST_F(SipDevicesTest, OffersEveryFormatAndKindToAReinviteWithoutAnOffer) {
   ScriptedRoom& listener = DialPhone();
   ScriptedRoom& phone = DialPhone(CreatePhoneSdp("0 96", "a=rtpmap:96 G7221/16000\n"));
-  const SipMessage offer = phone.SendInviteWithoutOffer(phone.CreateRequest("INVITE"),
-      CreatePhoneSdp("8", "m=video {video} RTP/AVP 96\na=rtpmap:96 H264/90000\na=fmtp:96 packetization-mode=1\n"));
+  const SipMessage offer = phone.SendInviteWithoutOffer(
+      phone.CreateRequest("INVITE"),
+      CreatePhoneSdp("8",
+                     "m=video {video} RTP/AVP 96\na=rtpmap:96 H264/90000\na=fmtp:96 packetization-mode=1\n"));
   // Opus does not take the payload type that the phone has used for another codec.
-  EXPECT_THAT(offer.body, ContainsRegex("m=audio [0-9]+ RTP/AVP 0 97 9 8\r.*m=video 1[0-9]+ RTP/AVP 96 97\r"));
+  EXPECT_THAT(offer.body,
+              ContainsRegex("m=audio [0-9]+ RTP/AVP 0 97 9 8\r.*m=video 1[0-9]+ RTP/AVP 96 97\r"));
   SipDescription node = *ParseSipDescription(offer.body);
   node.streams[MediaKind::kAudio]->encoding.formats = {{{Codec::kPcma, 8}}};
   phone.connection.Negotiate(*ParseSipDescription(phone.FormatSdp()), node);
@@ -89,7 +95,8 @@ TEST_F(SipDevicesTest, SendsAudioPacketsInASilentCall) {
   EXPECT_EQ(phone.CountAudiblePackets(), 0);
   DialPhone().StartMicrophone();
   world_.RunFor(2s);
-  EXPECT_EQ(std::ranges::adjacent_find(phone.frames, std::greater_equal(), &ReceivedFrame::rtp_timestamp), phone.frames.end());
+  EXPECT_EQ(std::ranges::adjacent_find(phone.frames, std::greater_equal(), &ReceivedFrame::rtp_timestamp),
+            phone.frames.end());
 }
 
 TEST_F(SipDevicesTest, NamesTheCauseOfARejectedSection) {
@@ -103,7 +110,8 @@ TEST_F(SipDevicesTest, NamesTheCauseOfARejectedSection) {
     EXPECT_THAT(response.warning, HasSubstr(cause));
   }
   const std::string sdp = boost::replace_first_copy(CreatePhoneSdp("0", FormatCrypto('A')), "AVP", "SAVP");
-  const SipMessage refusal = AddRoom(boost::replace_first_copy(sdp, "AAAA\n", "AAAA UNENCRYPTED_SRTP\n")).Dial(0, "call");
+  const SipMessage refusal =
+      AddRoom(boost::replace_first_copy(sdp, "AAAA\n", "AAAA UNENCRYPTED_SRTP\n")).Dial(0, "call");
   EXPECT_EQ(refusal.status, 488);
   EXPECT_THAT(refusal.warning, AllOf(HasSubstr("UNENCRYPTED_SRTP"), Not(HasSubstr("AAAA"))));
 }
@@ -116,7 +124,8 @@ TEST_F(SipDevicesTest, KeepsTheLimitsAndTheLevelOfAnOffer) {
            {"42801f;max-fps=1500", 270},
            {"64001f;max-fps=30", 720},
            {"42800c", 180}}) {
-    const SipMessage answer = room.SendOffer(CreateSdp(fmt::format("a=fmtp:97 profile-level-id={}\n", parameters)));
+    const SipMessage answer =
+        room.SendOffer(CreateSdp(fmt::format("a=fmtp:97 profile-level-id={}\n", parameters)));
     EXPECT_THAT(answer.body, HasSubstr("profile-level-id=" + parameters.substr(0, 6)));
     EXPECT_TRUE(WaitForHeight(room, height)) << parameters;
   }
@@ -127,7 +136,9 @@ TEST_F(SipDevicesTest, AcceptsMultipartBodiesAndReliableResponses) {
   const SipMessage response = room.Dial(0, "call", [](SipMessage& invite) {
     invite.AddHeader("Require", "100rel");
     invite.SetBody("multipart/mixed;boundary=\"b 1\"",
-                   fmt::format("--b 1\r\nContent-Type: application/isup\r\n\r\n\1\2\r\n--b 1\r\nContent-Type: application/sdp\r\n\r\n{}\r\n--b 1--\r\n", invite.body));
+                   fmt::format("--b 1\r\nContent-Type: application/isup\r\n\r\n\1\2\r\n--b "
+                               "1\r\nContent-Type: application/sdp\r\n\r\n{}\r\n--b 1--\r\n",
+                               invite.body));
   });
   ASSERT_EQ(response.status, 200);
   EXPECT_TRUE(WaitForHeight(room, 720));
@@ -142,19 +153,23 @@ TEST_F(SipDevicesTest, AnswersAtTheViaPortOfARequestWithoutRport) {
       statuses[socket->GetLocalAddress().port] = SipMessage::Parse(AsText(text), source)->status;
     });
   }
-  const auto send_request = [&](std::string_view via_host, std::string_view original = "", std::string_view replacement = "") {
+  const auto send_request = [&](std::string_view via_host, std::string_view original = "",
+                                std::string_view replacement = "") {
     SipMessage request = room.CreateInvite(0, "call");
     request.method = "OPTIONS";
     request.vias = {fmt::format("SIP/2.0/UDP {};branch=z9hG4bK1", via_host)};
     statuses.clear();
-    sending_socket->SendDatagram(room.dialog.next_hop.address, AsBytes(boost::replace_first_copy(request.ToString(), original, replacement)));
+    sending_socket->SendDatagram(
+        room.dialog.next_hop.address,
+        AsBytes(boost::replace_first_copy(request.ToString(), original, replacement)));
     world_.RunFor(100ms);
     return statuses;
   };
   using Statuses = std::map<uint16_t, int>;
   const std::string host = room.host.GetAddress(0).FormatIp();
   EXPECT_EQ(send_request(host), (Statuses{{5060, 200}}));
-  EXPECT_EQ(send_request("192.168.0.2"), (Statuses{{5060, 200}, {sending_socket->GetLocalAddress().port, 200}}));
+  EXPECT_EQ(send_request("192.168.0.2"),
+            (Statuses{{5060, 200}, {sending_socket->GetLocalAddress().port, 200}}));
   EXPECT_EQ(send_request(host, "From: ", std::string("From: \"a\\\0b\" ", 13)), (Statuses{{5060, 200}}));
   EXPECT_EQ(send_request(host, "SIP/2.0\r", "SIP/7.0\r"), (Statuses{{5060, 505}}));
   EXPECT_EQ(send_request(host, "OPTIONS sip:", "OPTIONS mailto:"), (Statuses{{5060, 416}}));
@@ -175,7 +190,9 @@ TEST_F(SipDevicesTest, GivesTheDeviceOfATransferANewKeyAndSsrc) {
   ScriptedRoom& other_device = AddRoom(CreateSdp(std::string(kMode1) + FormatCrypto('B')));
   other_device.dialog = room.dialog;
   const SipMessage second_answer = other_device.SendOffer(CreateSdp(std::string(kMode1) + FormatCrypto('B')));
-  const auto get_key = [](const SipMessage& answer) { return ParseSipDescription(answer.body)->streams[MediaKind::kVideo]->crypto->key; };
+  const auto get_key = [](const SipMessage& answer) {
+    return ParseSipDescription(answer.body)->streams[MediaKind::kVideo]->crypto->key;
+  };
   EXPECT_FALSE(get_key(first_answer) == get_key(second_answer));
   other_device.StartCamera();
   EXPECT_TRUE(WaitForOwnTile(other_device));
@@ -189,7 +206,8 @@ TEST_F(SipDevicesTest, KeepsARoomWithEightSrtpContextsThroughManyTakeovers) {
     if (sequence_numbers.size() == 8 && !sequence_numbers.contains(ssrc)) return false;
     const auto sequence_number = LoadBigEndian<uint16_t>(&packet[2]);
     const auto [entry, is_new] = sequence_numbers.try_emplace(ssrc, sequence_number);
-    EXPECT_TRUE(is_new || static_cast<int16_t>(sequence_number - entry->second) > 0) << "a packet index is reused";
+    EXPECT_TRUE(is_new || static_cast<int16_t>(sequence_number - entry->second) > 0)
+        << "a packet index is reused";
     entry->second = sequence_number;
     return true;
   });
@@ -200,7 +218,9 @@ TEST_F(SipDevicesTest, KeepsARoomWithEightSrtpContextsThroughManyTakeovers) {
     cluster_.KillNode(owner);
     ASSERT_TRUE(WaitForOwnTile(room)) << takeover_count;
     ASSERT_TRUE(cluster_.RestartNode(owner, EventDisk::kKept));
-    EXPECT_EQ(ReadSdpVersion(*std::ranges::find(room.requests.rbegin(), room.requests.rend(), "INVITE", &SipMessage::method)), ++sdp_version);
+    EXPECT_EQ(ReadSdpVersion(*std::ranges::find(room.requests.rbegin(), room.requests.rend(), "INVITE",
+                                                &SipMessage::method)),
+              ++sdp_version);
   }
 }
 

@@ -18,23 +18,33 @@ using ::testing::HasSubstr;
 class SipEntryTest : public ApiTest {
  protected:
   std::string IssuePin(std::string_view fields = "") {
-    return std::string(RequestJson("POST", "/v1/sip/pins", fmt::format(R"({{"call_id": "call"{}}})", fields)).at("pin").as_string());
+    return std::string(RequestJson("POST", "/v1/sip/pins", fmt::format(R"({{"call_id": "call"{}}})", fields))
+                           .at("pin")
+                           .as_string());
   }
 
   ScriptedRoom& AddRoom() {
-    return rooms_.emplace_back(world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0 101\na=rtpmap:101 telephone-event/8000\n"
+    return rooms_.emplace_back(
+        world_, cluster_,
+        "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0 101\na=rtpmap:101 telephone-event/8000\n"
         "m=video {video} RTP/AVP 97\na=rtpmap:97 H264/90000\na=rtcp-fb:* nack pli\n");
   }
   SipMessage DialEntry(ScriptedRoom& room, const std::string& uri = "sip:node") {
     SipMessage response = room.Dial(1, "call", [&](SipMessage& invite) { invite.request_uri.text = uri; });
-    if (response.IsSuccess()) audio_address_ = ParseSipDescription(response.body)->streams[MediaKind::kAudio]->rtp_address;
+    if (response.IsSuccess())
+      audio_address_ = ParseSipDescription(response.body)->streams[MediaKind::kAudio]->rtp_address;
     world_.RunFor(10ms);
     return response;
   }
 
   void SendAudioPacket(ScriptedRoom& room, uint8_t payload_type, const Bytes& payload) {
     Bytes packet;
-    AppendRtpHeader(packet, {.payload_type = payload_type, .sequence_number = ++sequence_number_, .timestamp = rtp_timestamp_, .ssrc = 5}, {});
+    AppendRtpHeader(packet,
+                    {.payload_type = payload_type,
+                     .sequence_number = ++sequence_number_,
+                     .timestamp = rtp_timestamp_,
+                     .ssrc = 5},
+                    {});
     AppendBytes(packet, payload);
     room.sockets[MediaKind::kAudio].rtp->SendDatagram(audio_address_, packet);
     world_.RunFor(20ms);
@@ -42,7 +52,9 @@ class SipEntryTest : public ApiTest {
   void SendKeyEvents(ScriptedRoom& room, std::string_view keys) {
     for (const char key : keys) {
       rtp_timestamp_ += 800;
-      for (const uint8_t flags : {0x0a, 0x8a, 0x8a}) SendAudioPacket(room, 101, {static_cast<uint8_t>(std::string_view("0123456789*#").find(key)), flags, 1, 0});
+      for (const uint8_t flags : {0x0a, 0x8a, 0x8a})
+        SendAudioPacket(room, 101,
+                        {static_cast<uint8_t>(std::string_view("0123456789*#").find(key)), flags, 1, 0});
     }
     world_.RunFor(100ms);
   }
@@ -50,12 +62,15 @@ class SipEntryTest : public ApiTest {
   void SendKeyTones(ScriptedRoom& room, std::string_view keys) {
     for (const char key : keys) {
       const size_t key_index = std::string_view("123456789*0#").find(key);
-      const std::array frequencies = {std::array{697, 770, 852, 941}.at(key_index / 3), std::array{1209, 1336, 1477}.at(key_index % 3)};
+      const std::array frequencies = {std::array{697, 770, 852, 941}.at(key_index / 3),
+                                      std::array{1209, 1336, 1477}.at(key_index % 3)};
       for (int packet_index = 0; packet_index < 8; ++packet_index) {
         Samples samples(160);
         for (int16_t& sample : samples) {
           const double phase = 2 * std::numbers::pi * rtp_timestamp_++ / 8000;
-          if (packet_index < 4) sample = static_cast<int16_t>(5000 * (std::sin(phase * frequencies[0]) + std::sin(phase * frequencies[1])));
+          if (packet_index < 4)
+            sample = static_cast<int16_t>(
+                5000 * (std::sin(phase * frequencies[0]) + std::sin(phase * frequencies[1])));
         }
         SendAudioPacket(room, 0, CreateAudioEncoder(Codec::kPcmu, 8000)->EncodePacket(samples));
       }
@@ -63,7 +78,8 @@ class SipEntryTest : public ApiTest {
   }
 
   bool WaitForHeight(const ScriptedRoom& room, int height) {
-    return world_.RunUntil([&] { return !room.frames.empty() && room.frames.back().frame->height == height; }, 2s);
+    return world_.RunUntil([&] { return !room.frames.empty() && room.frames.back().frame->height == height; },
+                           2s);
   }
 
   std::deque<ScriptedRoom> rooms_;
@@ -87,7 +103,8 @@ TEST_F(SipEntryTest, AdmitsARoomAfterAWrongPinAndKeepsItThroughAFailure) {
   ASSERT_TRUE(WaitForHeight(room, 720));
   world_.RunFor(1s);
   EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 1);
-  std::erase_if(room.frames, [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
+  std::erase_if(room.frames,
+                [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
   for (size_t index = 1; index < room.frames.size(); ++index)
     ASSERT_LT(room.frames[index].rtp_timestamp - room.frames[index - 1].rtp_timestamp - 1, 90'000) << index;
   EXPECT_EQ(ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload)->tiles.size(), 1);
@@ -119,7 +136,8 @@ TEST_F(SipEntryTest, HangsUpAfterThreePinsThatAreWrongRevokedOrExpired) {
   world_.RunFor(2s);
   ScriptedRoom& room = AddRoom();
   ASSERT_EQ(DialEntry(room).status, 200);
-  for (const std::string& attempt : {expired_pin, revoked_pin, std::string("1"), pin}) SendKeyEvents(room, attempt + "#");
+  for (const std::string& attempt : {expired_pin, revoked_pin, std::string("1"), pin})
+    SendKeyEvents(room, attempt + "#");
   ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 4s));
   RequestJson("GET", "/v1/calls/call", "", 404);
 
@@ -131,7 +149,9 @@ TEST_F(SipEntryTest, LimitsTheGuessesOfAnAddressAcrossCalls) {
   const std::string pin = IssuePin();
   ScriptedRoom& guesser = AddRoom();
   int guess_count = 0;
-  for (; guess_count < 50 && DialEntry(guesser, fmt::format("sip:*{}@node", guess_count)).IsSuccess(); ++guess_count) world_.RunFor(50ms);
+  for (; guess_count < 50 && DialEntry(guesser, fmt::format("sip:*{}@node", guess_count)).IsSuccess();
+       ++guess_count)
+    world_.RunFor(50ms);
   EXPECT_EQ(guess_count, 30);
   EXPECT_THAT(DialEntry(guesser, fmt::format("sip:*{}@node", pin)).warning, HasSubstr("too many wrong PINs"));
   ASSERT_EQ(DialEntry(AddRoom(), fmt::format("sip:*{}@node", pin)).status, 200);
@@ -144,22 +164,28 @@ TEST_F(SipEntryTest, DeletesExpiredPinsAsItIssuesNewOnes) {
     if (index % 20 == 0) world_.RunFor(2s);
   }
   std::optional<Result<MetadataResponse>> response;
-  client_host_.GetMetadataStore().ExecuteTransaction({.reads = {{"/ronde/sip-pins/", true}}}, [&](auto result) { response = std::move(result); });
+  client_host_.GetMetadataStore().ExecuteTransaction({.reads = {{"/ronde/sip-pins/", true}}},
+                                                     [&](auto result) { response = std::move(result); });
   ASSERT_TRUE(world_.RunUntil([&] { return response.has_value(); }, 2s));
   EXPECT_LT((*response)->reads.front().size(), 50);
 }
 
 TEST_F(SipEntryTest, AdmitsARoomWithIssuedCredentialsAndNamesABadField) {
-  const json::value issued = RequestJson("POST", "/v1/sip/credentials", R"({"call_id": "call", "identity": "boardroom"})");
+  const json::value issued =
+      RequestJson("POST", "/v1/sip/credentials", R"({"call_id": "call", "identity": "boardroom"})");
   ScriptedRoom& room = AddRoom();
   SipMessage invite = room.CreateInvite(1, "call");
   invite.request_uri.text = "sip:call@node";
   const SipMessage challenge = room.SendRequest(invite);
   invite.sequence_number = ++room.dialog.local_sequence_number;
-  invite.AddHeader("Authorization", CreateDigestResponse(invite, challenge.digests.at(0), {std::string(issued.at("username").as_string()), std::string(issued.at("password").as_string())}));
+  invite.AddHeader("Authorization", CreateDigestResponse(invite, challenge.digests.at(0),
+                                                         {std::string(issued.at("username").as_string()),
+                                                          std::string(issued.at("password").as_string())}));
   EXPECT_EQ(room.SendRequest(invite).status, 200);
   for (const auto& [body, cause] : std::vector<std::pair<std::string, std::string>>{
-           {R"({"call_id": "call", "digit_count": 4})", "digit_count"}, {R"({"call_id": "*"})", "call"}, {R"({"call_id": "call", "ttl": 5})", "ttl"}})
+           {R"({"call_id": "call", "digit_count": 4})", "digit_count"},
+           {R"({"call_id": "*"})", "call"},
+           {R"({"call_id": "call", "ttl": 5})", "ttl"}})
     EXPECT_THAT(json::serialize(RequestJson("POST", "/v1/sip/pins", body, 400)), HasSubstr(cause));
 }
 

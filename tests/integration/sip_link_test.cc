@@ -8,12 +8,18 @@ namespace {
 // Keeps one of `report_interval` / 1 s receiver reports.
 class ReportThinningSocket : public DatagramSocket {
  public:
-  ReportThinningSocket(Scheduler& scheduler, std::unique_ptr<DatagramSocket> socket, TimeDelta report_interval)
-      : scheduler_(scheduler), socket_(std::move(socket)), report_interval_(report_interval), next_report_time_(scheduler.GetNow() + report_interval), timer_(scheduler, [this] { SendPackets(); }) {}
+  ReportThinningSocket(Scheduler& scheduler, std::unique_ptr<DatagramSocket> socket,
+                       TimeDelta report_interval)
+      : scheduler_(scheduler),
+        socket_(std::move(socket)),
+        report_interval_(report_interval),
+        next_report_time_(scheduler.GetNow() + report_interval),
+        timer_(scheduler, [this] { SendPackets(); }) {}
 
   SocketAddress GetLocalAddress() const override { return socket_->GetLocalAddress(); }
   void SetReceiver(Receiver receiver) override { socket_->SetReceiver(std::move(receiver)); }
-  MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t /*segment_size*/) override {
+  MutableByteView QueueMessage(const SocketAddress& destination, size_t size,
+                               size_t /*segment_size*/) override {
     timer_.StartAfter({});
     return packets_.emplace_back(destination, Bytes(size)).second;
   }
@@ -50,16 +56,20 @@ class SipLinkTest : public SipRoomTest {
     ASSERT_EQ(speaker.Dial(0, "call").status, 200);
     speaker.StartMicrophone();
     room_ = &AddRoom();
-    link_.emplace(LinkModel(room_->host, {DataRate::FromKbps(4000), 15ms}), LinkModel(room_->host, {DataRate::FromKbps(4000)}));
+    link_.emplace(LinkModel(room_->host, {DataRate::FromKbps(4000), 15ms}),
+                  LinkModel(room_->host, {DataRate::FromKbps(4000)}));
     SetDownlink(link_case, loss_share);
     for (RtpSockets& sockets : room_->sockets) {
-      for (auto* socket : {&sockets.rtp, &sockets.rtcp}) *socket = std::make_unique<EmulatedSocket>(room_->host, *link_, std::move(*socket));
+      for (auto* socket : {&sockets.rtp, &sockets.rtcp})
+        *socket = std::make_unique<EmulatedSocket>(room_->host, *link_, std::move(*socket));
     }
     RtpSockets& video = room_->sockets[MediaKind::kVideo];
-    video.rtcp = std::make_unique<ReportThinningSocket>(room_->host, std::move(video.rtcp), link_case.report_interval);
+    video.rtcp =
+        std::make_unique<ReportThinningSocket>(room_->host, std::move(video.rtcp), link_case.report_interval);
     FilteredSocket::Install(video.rtp, [this](const SocketAddress&, ByteView packet) {
       const auto sequence_number = LoadBigEndian<uint16_t>(&packet[2]);
-      sent_count_ += static_cast<uint16_t>(sequence_number - std::exchange(sequence_number_, sequence_number));
+      sent_count_ +=
+          static_cast<uint16_t>(sequence_number - std::exchange(sequence_number_, sequence_number));
       ++received_count_;
       return true;
     });
@@ -69,7 +79,10 @@ class SipLinkTest : public SipRoomTest {
 
   void SetDownlink(const LinkCase& link_case, double loss_share = 0) {
     const DataRate rate = DataRate::FromKbps(link_case.kbps);
-    link_->downlink.SetConditions({.rate = rate, .delay = 15ms, .loss_share = loss_share, .bucket_size = link_case.bucket_size,
+    link_->downlink.SetConditions({.rate = rate,
+                                   .delay = 15ms,
+                                   .loss_share = loss_share,
+                                   .bucket_size = link_case.bucket_size,
                                    .queue_size = rate.GetBytesIn(100ms) + link_case.bucket_size});
   }
 
@@ -103,7 +116,8 @@ TEST_P(SipLinkRateTest, HasTheBestRungWithin10SecondsAndKeepsIt) {
   if (GetParam().expected_height < 720) {
     ASSERT_FALSE(room_->requests.empty());
     EXPECT_EQ(room_->requests.back().FindHeader(kVideoStatusHeader), "transcode bandwidth_limited");
-    EXPECT_EQ(room_->requests.back().FindHeader(kVideoHeightHeader), std::to_string(GetParam().expected_height));
+    EXPECT_EQ(room_->requests.back().FindHeader(kVideoHeightHeader),
+              std::to_string(GetParam().expected_height));
   }
   RecordProperty("loss_share", fmt::format("{:.4f}", loss_share_));
 
@@ -115,16 +129,19 @@ TEST_P(SipLinkRateTest, HasTheBestRungWithin10SecondsAndKeepsIt) {
 
 std::vector<LinkCase> ListLinkCases() {
   std::vector<LinkCase> cases;
-  for (const auto& [kbps, height] : std::vector<std::pair<int, int>>{{300, 180}, {500, 270}, {800, 360}, {1000, 360}, {1400, 540}, {1600, 540}, {2000, 720}}) {
+  for (const auto& [kbps, height] : std::vector<std::pair<int, int>>{
+           {300, 180}, {500, 270}, {800, 360}, {1000, 360}, {1400, 540}, {1600, 540}, {2000, 720}}) {
     for (const int64_t bucket_size : {1'280, 5'000, 16'000}) {
-      for (const TimeDelta report_interval : {1s, 5s}) cases.push_back({kbps, height, bucket_size, report_interval});
+      for (const TimeDelta report_interval : {1s, 5s})
+        cases.push_back({kbps, height, bucket_size, report_interval});
     }
   }
   return cases;
 }
 
 INSTANTIATE_TEST_SUITE_P(EachLink, SipLinkRateTest, testing::ValuesIn(ListLinkCases()), [](const auto& info) {
-  return fmt::format("{}Kbps{}Bytes{}S", info.param.kbps, info.param.bucket_size, info.param.report_interval / 1s);
+  return fmt::format("{}Kbps{}Bytes{}S", info.param.kbps, info.param.bucket_size,
+                     info.param.report_interval / 1s);
 });
 
 TEST_F(SipLinkTest, FollowsEachDropOfTheLink) {

@@ -48,8 +48,9 @@ a=rtpmap:100 H224/4800
 )");
   EXPECT_THAT(
       room.Dial(0, "call").body,
-      ContainsRegex("m=audio 1[0-9]{4} RTP/AVP 9 101\r.*m=video 0 RTP/AVP 97\r\nm=video 1[0-9]{4} RTP/AVP 126\r.*"
-                    "m=application 0 UDP/BFCP \\*\r\nm=application 0 RTP/AVP 100\r\n$"));
+      ContainsRegex(
+          "m=audio 1[0-9]{4} RTP/AVP 9 101\r.*m=video 0 RTP/AVP 97\r\nm=video 1[0-9]{4} RTP/AVP 126\r.*"
+          "m=application 0 UDP/BFCP \\*\r\nm=application 0 RTP/AVP 100\r\n$"));
   EXPECT_TRUE(WaitForHeight(room, 720));
 }
 
@@ -337,13 +338,13 @@ TEST_F(SipRoomTest, ContinuesSrtpAfterTheSequenceNumberHasWrapped) {
   cluster_.KillNode(0);
   EXPECT_TRUE(WaitForOwnTile(room));
   EXPECT_EQ(SumCounter("srtp_authentication_failures"), 0);
-  // The archived packet index is now three rollovers old.
+  // The persisted packet index is now three rollovers old.
   for (int round = 0; round < 3; ++round) advance_index();
   RestartAllNodes();
   EXPECT_TRUE(WaitForOwnTile(room));
 }
 
-TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
+TEST_F(SipRoomTest, ContinuesFromEtcdAfterAllNodesWereLost) {
   const std::string key(40, 'B');
   ScriptedRoom& room =
       DialRoom(CreateSdp(fmt::format("{}a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:{}\n", kMode1, key)));
@@ -354,7 +355,8 @@ TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
     world_.RunFor(2s);
     EXPECT_EQ(room.CountRequests("INVITE"), takeover_count);
   }
-  std::erase_if(room.frames, [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
+  std::erase_if(room.frames,
+                [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
   const auto get_capture_time = [](const ReceivedFrame& received) {
     return ReadFrameStamp(Codec::kH264, received.frame->payload)->capture_time;
   };
@@ -370,7 +372,7 @@ TEST_F(SipRoomTest, ContinuesFromTheArchiveAfterAllNodesWereLost) {
   EXPECT_THAT(ListRoomKeys(), SizeIs(0));
 }
 
-TEST_F(SipRoomTest, DeletesTheArchivedRecordOfARoomThatHasVanished) {
+TEST_F(SipRoomTest, DeletesThePersistedRecordOfARoomThatHasVanished) {
   DialRoom().host.Crash();
   RestartAllNodes();
   world_.RunFor(45s);
@@ -404,7 +406,8 @@ TEST_F(SipRoomTest, RegainsItsRungSoonWithoutTransportFeedback) {
     // The room stays on the highest rung that fits, without a freeze.
     room.frames.clear();
     world_.RunFor(15s);
-    std::erase_if(room.frames, [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
+    std::erase_if(room.frames,
+                  [](const ReceivedFrame& received) { return IsAudioCodec(received.frame->codec); });
     EXPECT_GE(room.frames.size(), 15 * (height == 360 ? 29 : 14));
     EXPECT_EQ(
         std::ranges::count(room.frames, height, [](const auto& received) { return received.frame->height; }),

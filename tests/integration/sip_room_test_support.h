@@ -19,11 +19,13 @@ class FilteredSocket : public DatagramSocket {
   static void Install(std::unique_ptr<DatagramSocket>& socket, Filter filter_received) {
     socket = std::make_unique<FilteredSocket>(std::move(socket), std::move(filter_received));
   }
-  FilteredSocket(std::unique_ptr<DatagramSocket> socket, Filter filter) : socket_(std::move(socket)), filter_(std::move(filter)) {}
+  FilteredSocket(std::unique_ptr<DatagramSocket> socket, Filter filter)
+      : socket_(std::move(socket)), filter_(std::move(filter)) {}
 
   SocketAddress GetLocalAddress() const override { return socket_->GetLocalAddress(); }
   void SetReceiver(Receiver receiver) override {
-    socket_->SetReceiver([this, receiver = std::move(receiver)](const SocketAddress& source, MutableByteView datagram, Timestamp time) {
+    socket_->SetReceiver([this, receiver = std::move(receiver)](const SocketAddress& source,
+                                                                MutableByteView datagram, Timestamp time) {
       if (receiver && filter_(source, datagram)) receiver(source, datagram, time);
     });
   }

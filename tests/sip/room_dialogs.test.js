@@ -40,7 +40,9 @@ test("a room enters a short PIN on its keypad, after a wrong one", async (contex
   await saveScreen("digits");
   await pressKeys(guest, "#");
   await saveScreen("wrong");
-  await waitUntilPasses(async () => assert.equal(await site.sumNodeField((node) => node.counters.sip_authentication_failures), 1));
+  await waitUntilPasses(async () =>
+    assert.equal(await site.sumNodeField((node) => node.counters.sip_authentication_failures), 1),
+  );
   assert.deepEqual([await guest.findColors(), await guest.findTones(), await host.findTones()], [[], [], []]);
   assert.equal(await site.sumNodeField((node) => node.participant_count), 1);
 

@@ -22,17 +22,26 @@ for (const [rateKbps, expectedHeight] of Object.entries(HEIGHTS_BY_RATE_KBPS)) {
     runShell("tc qdisc add dev lo root handle 1: htb");
     context.after(() => runShell("tc qdisc delete dev lo root"));
     await BaresipRoom.dial(site, 0, "red", { audioCodec: "PCMU", videoFilter: BUSY_VIDEO });
-    const room = await BaresipRoom.dial(site, 1, "lime", { audioCodec: "PCMU", downlinkKbps: rateKbps, videoFilter: BUSY_VIDEO });
+    const room = await BaresipRoom.dial(site, 1, "lime", {
+      audioCodec: "PCMU",
+      downlinkKbps: rateKbps,
+      videoFilter: BUSY_VIDEO,
+    });
     await setTimeout(SETTLE_TIME_MS);
 
-    const [initialCounters, initialFrameCount] = [room.readDownlinkCounters(), await room.countDecodedFrames()];
+    const [initialCounters, initialFrameCount] = [
+      room.readDownlinkCounters(),
+      await room.countDecodedFrames(),
+    ];
     const heights = [];
     while (heights.length < MEASURED_SECONDS) {
       heights.push(await room.getDecodedHeight());
       await setTimeout(1000);
     }
     const counters = room.readDownlinkCounters();
-    const [bytes, packets, drops] = ["bytes", "packets", "drops"].map((key) => counters[key] - initialCounters[key]);
+    const [bytes, packets, drops] = ["bytes", "packets", "drops"].map(
+      (key) => counters[key] - initialCounters[key],
+    );
     const lossShare = drops / (packets + drops);
     const frameRate = ((await room.countDecodedFrames()) - initialFrameCount) / MEASURED_SECONDS;
     context.diagnostic(

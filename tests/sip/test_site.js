@@ -50,7 +50,10 @@ export class Site {
   async fetchJson(path, nodeId = [...this.#liveNodeIds][0], body = undefined) {
     const headers = { Authorization: `Bearer ${this.readSetting("keys.toml", "api_key")}` };
     const address = this.readSetting(`node-${nodeId}.toml`, "http_address");
-    const response = await fetch(`http://${address}${path}`, { headers, ...(body && { method: "POST", body: JSON.stringify(body) }) });
+    const response = await fetch(`http://${address}${path}`, {
+      headers,
+      ...(body && { method: "POST", body: JSON.stringify(body) }),
+    });
     assert.equal(response.status, 200, path);
     return response.json();
   }

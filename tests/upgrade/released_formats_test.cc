@@ -9,7 +9,7 @@
 #include "base/hash.h"
 #include "call/controller/settings_store.h"
 #include "cluster/membership/membership_keys.h"
-#include "gateway/sip/room_archive.h"
+#include "gateway/sip/room_record_store.h"
 #include "pipeline/encoding/ownership_record.h"
 #include "platform/files.h"
 #include "recording/catalog/catalog_format.h"

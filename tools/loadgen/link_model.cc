@@ -13,12 +13,15 @@ std::optional<Timestamp> LinkModel::AdmitPacket(Timestamp entry_time, int64_t ip
     queue_.pop_front();
   }
   const DataRate rate = conditions_.rate;
-  if (queued_byte_count_ + ip_size > conditions_.queue_size.value_or(std::max(kMinQueueSize, rate.GetBytesIn(kQueueDuration)))) {
+  if (queued_byte_count_ + ip_size >
+      conditions_.queue_size.value_or(std::max(kMinQueueSize, rate.GetBytesIn(kQueueDuration)))) {
     return std::nullopt;
   }
 
-  empty_bucket_time_ = std::max(empty_bucket_time_, entry_time - rate.GetTransmissionTime(conditions_.bucket_size.value_or(kBucketSize))) +
-                       rate.GetTransmissionTime(ip_size);
+  empty_bucket_time_ =
+      std::max(empty_bucket_time_,
+               entry_time - rate.GetTransmissionTime(conditions_.bucket_size.value_or(kBucketSize))) +
+      rate.GetTransmissionTime(ip_size);
   const Timestamp departure_time = std::max(entry_time, empty_bucket_time_);
   if (departure_time > entry_time) {
     queue_.push_back({departure_time, ip_size});

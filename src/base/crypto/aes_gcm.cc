@@ -32,7 +32,8 @@ struct alignas(64) AesGcm::ExpandedKey {
   gcm_key_data data;
 };
 
-AesGcm::AesGcm(ByteView key) : key_(std::make_unique<ExpandedKey>()), is_aes_256_(key.size() == 2 * kKeySize) {
+AesGcm::AesGcm(ByteView key)
+    : key_(std::make_unique<ExpandedKey>()), is_aes_256_(key.size() == 2 * kKeySize) {
   RONDE_CHECK(key.size() == kKeySize || is_aes_256_);
   const IMB_MGR* const table = GetFunctionTable();
   (is_aes_256_ ? table->gcm256_pre : table->gcm128_pre)(key.data(), &key_->data);
@@ -62,9 +63,9 @@ void AesGcm::EncryptInPlace(const Nonce& nonce, ByteView associated_data, Mutabl
   const size_t size = buffer.size() - kTagSize;
   gcm_context_data context;
   const IMB_MGR* const table = GetFunctionTable();
-  (is_aes_256_ ? table->gcm256_enc : table->gcm128_enc)(&key_->data, &context, buffer.data(), buffer.data(), size,
-                     nonce.data(), associated_data.data(), associated_data.size(), buffer.data() + size,
-                     kTagSize);
+  (is_aes_256_ ? table->gcm256_enc : table->gcm128_enc)(
+      &key_->data, &context, buffer.data(), buffer.data(), size, nonce.data(), associated_data.data(),
+      associated_data.size(), buffer.data() + size, kTagSize);
 }
 
 bool AesGcm::DecryptInPlace(const Nonce& nonce, ByteView associated_data, MutableByteView buffer) const {
@@ -73,9 +74,9 @@ bool AesGcm::DecryptInPlace(const Nonce& nonce, ByteView associated_data, Mutabl
   gcm_context_data context;
   std::array<uint8_t, kTagSize> expected_tag{};
   const IMB_MGR* const table = GetFunctionTable();
-  (is_aes_256_ ? table->gcm256_dec : table->gcm128_dec)(&key_->data, &context, buffer.data(), buffer.data(), size,
-                     nonce.data(), associated_data.data(), associated_data.size(), expected_tag.data(),
-                     kTagSize);
+  (is_aes_256_ ? table->gcm256_dec : table->gcm128_dec)(
+      &key_->data, &context, buffer.data(), buffer.data(), size, nonce.data(), associated_data.data(),
+      associated_data.size(), expected_tag.data(), kTagSize);
   return AreEqualInConstantTime(expected_tag, buffer.subspan(size));
 }
 

@@ -294,7 +294,8 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
     demand.layout = earliest->composite_layout;
     demand.preferred_node = earliest->encoder_node_hint;
   }
-  if (settings_.layout && context_.scheduler.GetWallTime() < settings_.expiry_time) demand.layout = *settings_.layout;
+  if (settings_.layout && context_.scheduler.GetWallTime() < settings_.expiry_time)
+    demand.layout = *settings_.layout;
   return demand;
 }
 

@@ -200,7 +200,10 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
   media_connection_ = host_.transport.CreateConnection(
       *std::move(offer),
       {.on_connected = [session] { session->HandleConnected(); },
-       .on_closed = [this](const Error& cause) { cause.code == ErrorCode::kUnavailable ? Leave() : CloseWithError(cause); },
+       .on_closed =
+           [this](const Error& cause) {
+             cause.code == ErrorCode::kUnavailable ? Leave() : CloseWithError(cause);
+           },
        .on_frame = [session](const ReceivedFrame& received) { session->HandleFrame(received); },
        .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, session),
        .on_keyframe_requested = [session](int track_index,

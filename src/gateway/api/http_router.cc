@@ -133,7 +133,8 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
     }
     ApiRequest api_request{.path_parameters = std::move(*path_parameters),
                            .body = std::move(request.body),
-                           .bearer_credential = std::move(credential), .content_type = std::move(request.content_type)};
+                           .bearer_credential = std::move(credential),
+                           .content_type = std::move(request.content_type)};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
     return route.handler(api_request, std::move(responder));
   }

@@ -12,10 +12,13 @@ class EntryGate {
 
   EntryGate(Scheduler& scheduler, ShortPinStore& pin_store) : scheduler_(scheduler), pin_store_(pin_store) {}
 
-  // The caller counts until the registration ends, which must be before this object does. Fails with kResourceExhausted.
+  // The caller counts until the registration ends, which must be before this object does. Fails with
+  // kResourceExhausted.
   Result<Registration> AdmitCaller(const SocketAddress& source);
-  // Fails with kNotFound for a wrong PIN. After too many of those, it fails with kResourceExhausted for the right one too.
-  void CheckPin(std::string_view pin, const SocketAddress& source, std::function<void(Result<CallId>)> callback);
+  // Fails with kNotFound for a wrong PIN. After too many of those, it fails with kResourceExhausted for the
+  // right one too.
+  void CheckPin(std::string_view pin, const SocketAddress& source,
+                std::function<void(Result<CallId>)> callback);
 
  private:
   Status CheckGuessLimits(const std::string& client_key) const;

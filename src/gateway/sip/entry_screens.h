@@ -10,7 +10,8 @@ namespace ronde {
 
 enum class EntryMessage : uint8_t { kEnterPin, kWrongPin, kUnavailable, kTooManyAttempts };
 
-// The pictures of the entry screen. Each is encoded once per node, off the main thread and without an encoder slot.
+// The pictures of the entry screen. Each is encoded once per node, off the main thread and without an encoder
+// slot.
 class EntryScreens {
  public:
   struct Screen {
@@ -23,8 +24,8 @@ class EntryScreens {
 
   explicit EntryScreens(WorkerPool& worker_pool) : worker_pool_(worker_pool) {}
 
-  // Returns two H.264 keyframes, which a sender alternates because consecutive ones need different IDs. Returns none until
-  // they are encoded.
+  // Returns two H.264 keyframes, which a sender alternates because consecutive ones need different IDs.
+  // Returns none until they are encoded.
   std::span<const FramePointer> FindFrames(Screen screen);
 
  private:

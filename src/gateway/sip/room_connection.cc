@@ -56,11 +56,14 @@ struct RoomConnection::Link {
   }
 
   void PostProgress() {
-    Progress progress{.last_receive_time = connection->GetLastReceiveTime(), .poll_time = loop.GetScheduler().GetNow()};
+    Progress progress{.last_receive_time = connection->GetLastReceiveTime(),
+                      .poll_time = loop.GetScheduler().GetNow()};
     VisitChannels([&](MediaKind kind, const RtpChannel& channel) {
       progress.srtp_indexes[kind] = channel.GetSrtpIndexes();
-      if (kind == MediaKind::kVideo || connection->FindChannel(MediaKind::kVideo) == nullptr) progress.path_statistics = channel.GetPathStatistics();
-      if (const std::optional<SentSrtpStream> stream = channel.DescribeSentStream()) progress.sent_streams[kind] = *stream;
+      if (kind == MediaKind::kVideo || connection->FindChannel(MediaKind::kVideo) == nullptr)
+        progress.path_statistics = channel.GetPathStatistics();
+      if (const std::optional<SentSrtpStream> stream = channel.DescribeSentStream())
+        progress.sent_streams[kind] = *stream;
     });
     PostReply([progress = std::move(progress)](RoomConnection& room) { room.progress_ = progress; });
   }
@@ -100,7 +103,10 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
             .on_keyframe_needed = [link] { link->PostEvent(&Callbacks::on_keyframe_needed); },
             .on_keyframe_requested = [link] { link->PostEvent(&Callbacks::on_keyframe_requested); },
             .on_estimate_changed = [link] { link->PostPathRates(); },
-            .on_telephone_event = [link](char key) { link->PostReply([key](RoomConnection& room) { room.callbacks_.on_telephone_event(key); }); }});
+            .on_telephone_event =
+                [link](char key) {
+                  link->PostReply([key](RoomConnection& room) { room.callbacks_.on_telephone_event(key); });
+                }});
   });
 }
 
@@ -140,7 +146,8 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
                fmt::format("no free RTP port from {} to {}: {}", range.first, range.last, error.message)};
 }
 
-void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart) {
+void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote,
+                               std::optional<SipMediaConnection::Restart> restart) {
   if (restart) {
     progress_.sent_streams = restart->continued_streams;
     progress_.poll_time = context_.scheduler.GetNow();
@@ -150,16 +157,18 @@ void RoomConnection::Negotiate(const SipDescription& local, const SipDescription
     desired_rate_.reset();
   }
   remote_ = remote;
-  loop_.PostTask([link = link_.get(), local, remote, restart = std::move(restart), session_number = session_number_] {
-    link->session_number = session_number;
-    link->connection->Negotiate(local, remote, restart);
-  });
+  loop_.PostTask(
+      [link = link_.get(), local, remote, restart = std::move(restart), session_number = session_number_] {
+        link->session_number = session_number;
+        link->connection->Negotiate(local, remote, restart);
+      });
 }
 
 void RoomConnection::ContinueSrtpStreams(const SrtpIndexes& indexes) {
   progress_.srtp_indexes = indexes;
   loop_.PostTask([link = link_.get(), indexes = SrtpIndexes(indexes)]() mutable {
-    link->VisitChannels([&](MediaKind kind, RtpChannel& channel) { channel.ContinueSrtpStreams(indexes[kind]); });
+    link->VisitChannels(
+        [&](MediaKind kind, RtpChannel& channel) { channel.ContinueSrtpStreams(indexes[kind]); });
   });
 }
 
@@ -188,8 +197,12 @@ void RoomConnection::SendAudioKeepAlive() {
   if (!remote_.streams[MediaKind::kAudio] || now - last_audio_time_ < kMinKeepAliveInterval) return;
   const Codec codec = parameters_.tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
   const TimeDelta time = (now - kMaxMixDelay).time_since_epoch();
-  const Frame packet{.codec = codec, .position = {.capture_time = CaptureTime(time)}, .audio_level = kSilentAudioLevel, .payload = CreateSilentPayload(codec)};
-  SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet), static_cast<uint32_t>(ConvertToRtpTicks(time, GetRtpClockRate(codec))), std::nullopt);
+  const Frame packet{.codec = codec,
+                     .position = {.capture_time = CaptureTime(time)},
+                     .audio_level = kSilentAudioLevel,
+                     .payload = CreateSilentPayload(codec)};
+  SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet),
+            static_cast<uint32_t>(ConvertToRtpTicks(time, GetRtpClockRate(codec))), std::nullopt);
 }
 
 bool RoomConnection::SendFrame(int track_index, const FramePointer& frame, uint32_t rtp_timestamp,

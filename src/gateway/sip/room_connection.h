@@ -40,7 +40,8 @@ class RoomConnection final {
   // Returns the RTP port of `kind`, and binds it and the RTCP port after it on first use.
   Result<uint16_t> BindPorts(MediaKind kind);
   // Call `BindPorts` first for each stream. `restart` is required if the encoding changes.
-  void Negotiate(const SipDescription& local, const SipDescription& remote, std::optional<SipMediaConnection::Restart> restart);
+  void Negotiate(const SipDescription& local, const SipDescription& remote,
+                 std::optional<SipMediaConnection::Restart> restart);
   const SipDescription& GetRemoteDescription() const { return remote_; }
   void ContinueSrtpStreams(const SrtpIndexes& indexes);
   // Returns the state as of the previous call at the latest.
@@ -50,7 +51,8 @@ class RoomConnection final {
   void StopSending(std::function<void()> on_stopped);
   // See `RtpChannel::RebaseTimestamps`.
   void RebaseVideoTimestamps();
-  // Call each second. While there is no mix, it sends a packet of silence, because an SBC ends a call without RTP.
+  // Call each second. While there is no mix, it sends a packet of silence, because an SBC ends a call without
+  // RTP.
   void SendAudioKeepAlive();
   Timestamp GetLastReceiveTime() const { return progress_.last_receive_time; }
 

@@ -9,7 +9,7 @@ namespace ronde {
 
 class EntryGate;
 class EntryScreens;
-class RoomArchive;
+class RoomRecordStore;
 
 // What the rooms of one incarnation share. Everything in it outlives them.
 struct RoomContext : EdgeContext {
@@ -17,7 +17,7 @@ struct RoomContext : EdgeContext {
   MetadataStore& metadata_store;
   const RoomNetwork& network;
   SipEndpoint& endpoint;
-  RoomArchive& archive;
+  RoomRecordStore& record_store;
   SharedLease& lease;
   EntryGate& entry_gate;
   EntryScreens& entry_screens;

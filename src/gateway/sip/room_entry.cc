@@ -18,11 +18,14 @@ constexpr int kFastPictureCount = 8;
 constexpr int kBeepLength = 10;
 constexpr int kBeepLevel = 20;  // In -dBov.
 
-uint32_t ComputeRtpTimestamp(Timestamp time, Codec codec) { return static_cast<uint32_t>(ConvertToRtpTicks(time.time_since_epoch(), GetRtpClockRate(codec))); }
+uint32_t ComputeRtpTimestamp(Timestamp time, Codec codec) {
+  return static_cast<uint32_t>(ConvertToRtpTicks(time.time_since_epoch(), GetRtpClockRate(codec)));
+}
 
 }  // namespace
 
-RoomEntry::RoomEntry(const RoomContext& context, RoomConnection& connection, Options options, std::function<void(Result<CallId>)> on_finished)
+RoomEntry::RoomEntry(const RoomContext& context, RoomConnection& connection, Options options,
+                     std::function<void(Result<CallId>)> on_finished)
     : context_(context),
       connection_(connection),
       options_(std::move(options)),
@@ -58,7 +61,8 @@ void RoomEntry::HandleAudio(const Frame& packet) {
 
 void RoomEntry::CheckPin() {
   is_accepting_keys_ = false;
-  context_.entry_gate.CheckPin(digits_, options_.source, guard_.Bind(std::bind_front(&RoomEntry::HandleResult, this)));
+  context_.entry_gate.CheckPin(digits_, options_.source,
+                               guard_.Bind(std::bind_front(&RoomEntry::HandleResult, this)));
 }
 
 void RoomEntry::HandleResult(Result<CallId> call_id) {
@@ -84,17 +88,20 @@ void RoomEntry::ShowMessage(EntryMessage message) {
 }
 
 void RoomEntry::UpdatePicture() {
-  if (std::exchange(fast_picture_count_, kFastPictureCount) == 0) picture_timer_.StartAfter(kFastPictureInterval);
+  if (std::exchange(fast_picture_count_, kFastPictureCount) == 0)
+    picture_timer_.StartAfter(kFastPictureInterval);
 }
 
 void RoomEntry::SendPicture() {
   picture_timer_.StartAfter(fast_picture_count_ > 0 ? kFastPictureInterval : kPictureInterval);
   const std::optional<SipStream>& video = connection_.GetRemoteDescription().streams[MediaKind::kVideo];
   if (!video) return;
-  const std::span<const FramePointer> frames = context_.entry_screens.FindFrames({message_, digits_.size(), video->max_height});
+  const std::span<const FramePointer> frames =
+      context_.entry_screens.FindFrames({message_, digits_.size(), video->max_height});
   if (frames.empty()) return;
   fast_picture_count_ = std::max(fast_picture_count_ - 1, 0);
-  connection_.SendFrame(SipMediaConnection::kVideoSendTrack, frames[picture_count_++ % frames.size()], ComputeRtpTimestamp(context_.scheduler.GetNow(), Codec::kH264), std::nullopt);
+  connection_.SendFrame(SipMediaConnection::kVideoSendTrack, frames[picture_count_++ % frames.size()],
+                        ComputeRtpTimestamp(context_.scheduler.GetNow(), Codec::kH264), std::nullopt);
 }
 
 // One high beep asks for the PIN, and three low ones report a failure.
@@ -104,11 +111,16 @@ void RoomEntry::SendBeepPacket() {
   if (!audio || beep_packet_index_ == (is_prompt ? 2 : 6) * kBeepLength) return beep_timer_.Stop();
   const Codec codec = audio->encoding.formats.front().payload.codec;
   const int sample_rate = GetSampleRate(codec);
-  if (beep_packet_index_ == 0 || codec != beep_codec_) beep_encoder_ = CreateAudioEncoder(beep_codec_ = codec, sample_rate);
+  if (beep_packet_index_ == 0 || codec != beep_codec_)
+    beep_encoder_ = CreateAudioEncoder(beep_codec_ = codec, sample_rate);
   const uint8_t level = beep_packet_index_ / kBeepLength % 2 == 0 ? kBeepLevel : kSilentAudioLevel;
-  const Frame packet{.codec = codec, .audio_level = level, .payload = beep_encoder_->EncodePacket(GenerateTone(is_prompt ? 1000 : 400, level, sample_rate))};
+  const Frame packet{
+      .codec = codec,
+      .audio_level = level,
+      .payload = beep_encoder_->EncodePacket(GenerateTone(is_prompt ? 1000 : 400, level, sample_rate))};
   const Timestamp time = beep_start_time_ + beep_packet_index_++ * kAudioPacketDuration;
-  connection_.SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet), ComputeRtpTimestamp(time, codec), std::nullopt);
+  connection_.SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet),
+                        ComputeRtpTimestamp(time, codec), std::nullopt);
 }
 
 void RoomEntry::Finish() {

@@ -18,7 +18,8 @@ class RoomEntry {
   };
 
   // `on_finished` runs once, with the PIN's call or the cause of the failure. It may destroy this object.
-  RoomEntry(const RoomContext& context, RoomConnection& connection, Options options, std::function<void(Result<CallId>)> on_finished);
+  RoomEntry(const RoomContext& context, RoomConnection& connection, Options options,
+            std::function<void(Result<CallId>)> on_finished);
 
   // Call once the caller has this node's addresses.
   void Start();

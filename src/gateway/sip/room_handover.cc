@@ -10,7 +10,8 @@ constexpr TimeDelta kHandoverTimeout = 14s;
 
 }  // namespace
 
-RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, std::function<void(bool)> on_finished)
+RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media,
+                           std::function<void(bool)> on_finished)
     : context_(context),
       record_(record),
       media_(media),
@@ -27,7 +28,9 @@ void RoomHandover::ReleaseRecord() {
   for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
     if (std::ranges::count(candidates, node->identity) == 0) candidates.push_back(node->identity);
   }
-  std::erase_if(candidates, [this](const NodeIdentity& node) { return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id); });
+  std::erase_if(candidates, [this](const NodeIdentity& node) {
+    return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id);
+  });
   if (candidates.empty()) return Finish(false);
   context_.messenger.Send(candidates[release_count_++ % candidates.size()].id, ReleaseRoomMessage{record_});
   release_timer_.StartAfter(kReleaseInterval);
@@ -36,12 +39,15 @@ void RoomHandover::ReleaseRecord() {
 void RoomHandover::RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
   release_timer_.Stop();
   // A BYE of this node must not be out of order.
-  record_.dialog.local_sequence_number = std::max(record_.dialog.local_sequence_number, request.sequence_number);
-  // The room encodes the keyframe after it has read the re-INVITE, so the successor gets it a round trip sooner.
+  record_.dialog.local_sequence_number =
+      std::max(record_.dialog.local_sequence_number, request.sequence_number);
+  // The room encodes the keyframe after it has read the re-INVITE, so the successor gets it a round trip
+  // sooner.
   if (request.method == "INVITE") media_.GetConnection().RequestKeyframe();
   context_.endpoint.SendRequest(
       std::move(request), record_.dialog.next_hop,
-      [on_response = std::move(on_response), finish = guard_.Bind([this] { Finish(true); })](const SipMessage& response) mutable {
+      [on_response = std::move(on_response),
+       finish = guard_.Bind([this] { Finish(true); })](const SipMessage& response) mutable {
         on_response(response);
         if (response.IsSuccess() || response.method == "BYE" || response.status == 481) finish();
       });

@@ -9,12 +9,14 @@ namespace ronde {
 //
 //   1. The owner stops sending RTP, and releases the record to one standby after the other.
 //   2. A standby claims the room, as after a failure, so at most one does.
-//   3. The owner relays the winner's requests, which a firewall or NAT would not admit from the winner itself.
+//   3. The owner relays the winner's requests, which a firewall or NAT would not admit from the winner
+//   itself.
 //   4. It ends once the room has accepted the re-INVITE or the call is over.
 class RoomHandover {
  public:
   // `on_finished` runs once. Its argument is false if no standby has finished in time.
-  RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, std::function<void(bool)> on_finished);
+  RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media,
+               std::function<void(bool)> on_finished);
 
   void RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
 

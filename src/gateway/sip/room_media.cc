@@ -6,23 +6,25 @@ namespace ronde {
 namespace {
 
 constexpr uint32_t kGenerationsPerTerm = 1000;
-// A new SSRC suits every room that has a free SRTP context, and baresip has eight per key. So later owners continue
-// their predecessor's streams. The remaining contexts are for the owners that cannot.
+// A new SSRC suits every room that has a free SRTP context, and baresip has eight per key. So later owners
+// continue their predecessor's streams. The remaining contexts are for the owners that cannot.
 constexpr uint32_t kTermsWithNewSsrcs = 4;
 // Exceeds the offers and answers that a room has seen in any term.
 constexpr uint64_t kSdpVersionStep = 1'000'000;
 
 bool HasOtherAddress(const SipStream& previous, const SipStream& next) {
-  return previous.rtp_address.port != 0 && next.rtp_address.port != 0 && previous.rtp_address != next.rtp_address;
+  return previous.rtp_address.port != 0 && next.rtp_address.port != 0 &&
+         previous.rtp_address != next.rtp_address;
 }
 
-// A peer with another key or address may be another device, or have reset its SRTP contexts. It then assumes a
-// rollover counter of zero (RFC 4568, section 7.1.4), which only a new SSRC has.
+// A peer with another key or address may be another device, or have reset its SRTP contexts. It then assumes
+// a rollover counter of zero (RFC 4568, section 7.1.4), which only a new SSRC has.
 bool MayHaveNewSrtpContext(const SipDescription& previous, const SipDescription& next) {
   return std::ranges::any_of(kMediaKinds, [&](MediaKind kind) {
     const std::optional<SipStream>& before = previous.streams[kind];
     const std::optional<SipStream>& after = next.streams[kind];
-    return before && after && before->crypto && after->crypto && (before->crypto->key != after->crypto->key || HasOtherAddress(*before, *after));
+    return before && after && before->crypto && after->crypto &&
+           (before->crypto->key != after->crypto->key || HasOtherAddress(*before, *after));
   });
 }
 
@@ -37,10 +39,12 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
                    .on_keyframe_needed = BindParticipant(&RoomParticipant::HandleKeyframeNeeded),
                    .on_keyframe_requested = BindParticipant(&RoomParticipant::HandleKeyframeRequest),
                    .on_estimate_changed = BindParticipant(&RoomParticipant::HandleEstimateChange),
-                   .on_frame_dropped = BindParticipant(&RoomParticipant::HandleFrameDropped), .on_telephone_event = std::bind_front(&RoomMedia::HandleKey, this)}) {
+                   .on_frame_dropped = BindParticipant(&RoomParticipant::HandleFrameDropped),
+                   .on_telephone_event = std::bind_front(&RoomMedia::HandleKey, this)}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
-  if (!std::exchange(record.is_sdp_version_current, true)) record.origin.version += record.term * kSdpVersionStep;
+  if (!std::exchange(record.is_sdp_version_current, true))
+    record.origin.version += record.term * kSdpVersionStep;
 }
 
 Status RoomMedia::Initialize() {
@@ -88,7 +92,8 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("the call has changed its formats or keys {} times", kGenerationsPerTerm)};
     restart.emplace();
-    if (remote_.sections.empty() && record_.term >= kTermsWithNewSsrcs) restart->continued_streams = record_.sent_streams;
+    if (remote_.sections.empty() && record_.term >= kTermsWithNewSsrcs)
+      restart->continued_streams = record_.sent_streams;
     if (participant_) record_.composite_time = participant_->GetCompositeTime();
     participant_.reset();
     ++generation;
@@ -159,13 +164,14 @@ Result<SipDescription> RoomMedia::CreateLocalDescription(const SipDescription& r
   return local;
 }
 
-// The key stays while it can, because some rooms ignore a new one. The device that a call is transferred to gets a
-// key that the previous one does not know (RFC 4568, section 7.1.4).
+// The key stays while it can, because some rooms ignore a new one. The device that a call is transferred to
+// gets a key that the previous one does not know (RFC 4568, section 7.1.4).
 SipCrypto RoomMedia::SelectLocalCrypto(MediaKind kind, const SipStream& remote, SdpRole role) const {
   SipCrypto crypto = GenerateSipCrypto(*remote.crypto);
   const std::optional<SipStream>& local = local_.streams[kind];
   const std::optional<SipStream>& previous = remote_.streams[kind];
-  const bool is_transfer = role == SdpRole::kOffer && previous && previous->crypto && previous->crypto->key != remote.crypto->key && HasOtherAddress(*previous, remote);
+  const bool is_transfer = role == SdpRole::kOffer && previous && previous->crypto &&
+                           previous->crypto->key != remote.crypto->key && HasOtherAddress(*previous, remote);
   if (!is_transfer && local && local->crypto && local->crypto->key.profile == crypto.key.profile &&
       (role == SdpRole::kAnswer || local->crypto->key.encrypts_rtcp == crypto.key.encrypts_rtcp))
     crypto.key = local->crypto->key;
@@ -213,9 +219,11 @@ std::string RoomMedia::CreateFullOffer() {
   return WriteDescription();
 }
 
-// The version rises by one with each change (RFC 3264, section 8). A takeover has raised it for the first offer.
+// The version rises by one with each change (RFC 3264, section 8). A takeover has raised it for the first
+// offer.
 std::string RoomMedia::WriteDescription() {
-  if (!last_local_sdp_.empty() && WriteSipDescription(local_, record_.origin) != last_local_sdp_) ++record_.origin.version;
+  if (!last_local_sdp_.empty() && WriteSipDescription(local_, record_.origin) != last_local_sdp_)
+    ++record_.origin.version;
   return last_local_sdp_ = WriteSipDescription(local_, record_.origin);
 }
 

@@ -12,7 +12,8 @@ class RoomMedia {
   // `record` must outlive this object, which maintains its media fields and the participant's generation.
   RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks);
 
-  // For a caller without a call: call it before `Initialize`. The caller gets the entry screen until `EnterCall`.
+  // For a caller without a call: call it before `Initialize`. The caller gets the entry screen until
+  // `EnterCall`.
   void OpenEntry(RoomEntry::Options options, std::function<void(Result<CallId>)> on_finished);
   bool IsAtEntry() const { return entry_.has_value(); }
   // `record.admission` now has the call.

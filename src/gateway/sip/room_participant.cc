@@ -141,13 +141,16 @@ TimeDelta RoomParticipant::DrainPath() {
 
 DataRate RoomParticipant::GetBandwidthEstimate() const {
   const SipPathRates& rates = connection_.GetPathRates();
-  const std::vector<PayloadFormat>& audio_formats = GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats;
+  const std::vector<PayloadFormat>& audio_formats =
+      GetParameters().tracks[SipMediaConnection::kAudioSendTrack].formats;
   DataRate estimate = rates.estimate;
   // The egress leaves room for Opus.
-  if (!audio_formats.empty() && audio_formats.front().codec != Codec::kOpus) estimate -= kTelephonyAudioRate - kNonVideoRate;
+  if (!audio_formats.empty() && audio_formats.front().codec != Codec::kOpus)
+    estimate -= kTelephonyAudioRate - kNonVideoRate;
   for (const std::optional<DataRate>& limit : {connection_.GetSignalledRate(), rates.video_limit}) {
     // The egress subtracts both again, which a stated limit of video alone does not need.
-    if (limit) estimate = std::min(estimate, VideoBudget::AddHeadroom(AddVideoOverhead(*limit)) + kNonVideoRate);
+    if (limit)
+      estimate = std::min(estimate, VideoBudget::AddHeadroom(AddVideoOverhead(*limit)) + kNonVideoRate);
   }
   return estimate;
 }

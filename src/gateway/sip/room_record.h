@@ -17,7 +17,7 @@ struct SessionTimer {
   RONDE_SERIALIZE(interval, is_local_refresher)
 };
 
-// All that a standby needs to continue a room's call. RoomArchive stores it, and has its format version.
+// All that a standby needs to continue a room's call. RoomRecordStore stores it, and has its format version.
 struct RoomRecord {
   Admission admission;
   SipDialog dialog;
@@ -46,8 +46,12 @@ struct RoomRecord {
   Bytes unknown_fields;
 
   ParticipantId GetId() const { return admission.participant.id; }
-  // Each owner's first offer has the next version, so a successor can tell it even from a copy of an earlier term.
-  void AdvanceTerm(uint32_t new_term) { origin.version += new_term - term; term = new_term; }
+  // Each owner's first offer has the next version, so a successor can tell it even from a copy of an earlier
+  // term.
+  void AdvanceTerm(uint32_t new_term) {
+    origin.version += new_term - term;
+    term = new_term;
+  }
   void SkipSentStreamsAhead(TimeDelta duration) {
     for (auto entry = sent_streams.begin(); entry != sent_streams.end();)
       entry = entry->second.SkipAhead(entry->first, duration) ? std::next(entry) : sent_streams.erase(entry);

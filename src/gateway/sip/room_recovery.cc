@@ -18,9 +18,9 @@ constexpr int kPageSize = 64;
 
 }  // namespace
 
-RoomRecovery::RoomRecovery(const RoomContext& context, const RoomArchive& archive)
+RoomRecovery::RoomRecovery(const RoomContext& context, const RoomRecordStore& record_store)
     : context_(context),
-      archive_(archive),
+      record_store_(record_store),
       scan_timer_(context.scheduler, [this] { ScanOwners(); }),
       membership_observer_(context.membership.AddObserver(
           {.on_node_revoked = [this](const NodeIdentity&) { ScheduleScan(); }})) {
@@ -28,7 +28,7 @@ RoomRecovery::RoomRecovery(const RoomContext& context, const RoomArchive& archiv
 }
 
 bool RoomRecovery::IsResponsible() const {
-  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), kArchiveOwnerPrefix);
+  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), kRecordOwnerPrefix);
   return std::ranges::count(nodes | std::views::take(kRedundancy), context_.membership.GetSelf().identity,
                             &NodeRecord::identity) > 0;
 }
@@ -39,7 +39,7 @@ void RoomRecovery::ScheduleScan() { scan_timer_.StartNoLaterThan(context_.schedu
 void RoomRecovery::ScanOwners() {
   if (!IsResponsible()) return;
   context_.metadata_store.ExecuteTransaction(
-      {.reads = {{std::string(kArchiveOwnerPrefix), true}}},
+      {.reads = {{std::string(kRecordOwnerPrefix), true}}},
       guard_.Bind([this](const Result<MetadataResponse>& response) {
         if (!response) return ScheduleScan();
         for (const MetadataEntry& entry : response->reads.front()) {
@@ -51,21 +51,21 @@ void RoomRecovery::ScanOwners() {
 
 void RoomRecovery::RecoverRooms(const NodeIdentity& owner, const std::string& start_after) {
   context_.metadata_store.ExecuteTransaction(
-      {.reads = {{GetArchivePrefix(owner), true, start_after, kPageSize}}},
+      {.reads = {{GetRecordPrefix(owner), true, start_after, kPageSize}}},
       guard_.Bind([this, owner, start_after](const Result<MetadataResponse>& response) {
         if (!response) return ScheduleScan();
         const std::vector<MetadataEntry>& entries = response->reads.front();
         // A revoked owner cannot write, so its prefix stays empty.
-        if (entries.empty() && start_after.empty()) return DeleteKey(GetArchiveOwnerKey(owner));
+        if (entries.empty() && start_after.empty()) return DeleteKey(GetRecordOwnerKey(owner));
         for (const MetadataEntry& entry : entries) RestoreRecord(owner, entry);
         std::ssize(entries) == kPageSize ? RecoverRooms(owner, entries.back().key) : ScheduleScan();
       }));
 }
 
 void RoomRecovery::RestoreRecord(const NodeIdentity& owner, const MetadataEntry& entry) {
-  Result<RoomRecord> record = archive_.DecryptRecord(entry);
+  Result<RoomRecord> record = record_store_.DecryptRecord(entry);
   if (!record) {
-    spdlog::warn("deleting an archived room: {}", record.GetError().message);
+    spdlog::warn("deleting a persisted room: {}", record.GetError().message);
     return DeleteKey(entry.key);
   }
   // The stored values are old. Composites follow the cluster's clock, so the room has seen no later frame.

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "gateway/sip/room_archive.h"
+#include "gateway/sip/room_record_store.h"
 
 namespace ronde {
 
-// Finds the archived rooms of revoked nodes that no standby has claimed, and gives their records to new
+// Finds the persisted rooms of revoked nodes that no standby has claimed, and gives their records to new
 // standbys. Two nodes of the cluster do this, after each change of the membership.
 class RoomRecovery {
  public:
-  RoomRecovery(const RoomContext& context, const RoomArchive& archive);
+  RoomRecovery(const RoomContext& context, const RoomRecordStore& record_store);
 
  private:
   bool IsResponsible() const;
@@ -19,7 +19,7 @@ class RoomRecovery {
   void DeleteKey(const std::string& key);
 
   const RoomContext& context_;
-  const RoomArchive& archive_;
+  const RoomRecordStore& record_store_;
   Timer scan_timer_;
   Registration membership_observer_;
   CallbackGuard guard_;

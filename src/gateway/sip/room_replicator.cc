@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include "gateway/sip/room_archive.h"
+#include "gateway/sip/room_record_store.h"
 
 namespace ronde {
 namespace {
@@ -24,15 +24,15 @@ Bytes SerializeDurableState(const RoomRecord& record) {
 RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
                                std::function<void()> on_stored)
     : context_(context), record_(record), on_stored_(std::move(on_stored)) {
-  if (record.term > 0) archived_state_ = SerializeDurableState(record);  // The claim has archived it.
+  if (record.term > 0) persisted_state_ = SerializeDurableState(record);  // The claim has persisted it.
 }
 
-void RoomReplicator::ArchiveRecord() {
+void RoomReplicator::PersistRecord() {
   Bytes state = SerializeDurableState(record_);
-  if (state == archived_state_ && archived_key_version_ == context_.archive.GetKeyVersion()) return;
-  archived_key_version_ = context_.archive.GetKeyVersion();
-  archived_state_ = std::move(state);
-  context_.archive.StoreRecord(record_);
+  if (state == persisted_state_ && persisted_key_version_ == context_.record_store.GetKeyVersion()) return;
+  persisted_key_version_ = context_.record_store.GetKeyVersion();
+  persisted_state_ = std::move(state);
+  context_.record_store.StoreRecord(record_);
 }
 
 void RoomReplicator::ReplicateRecord() {
@@ -55,12 +55,12 @@ void RoomReplicator::DeleteRecord() {
   guard_.CancelCallbacks();
   for (const NodeIdentity& standby : record_.standbys)
     context_.messenger.Send(standby.id, RoomEnded{record_.GetId()});
-  if (archived_state_) context_.archive.DeleteRecord(record_.GetId(), /*deletes_claim=*/true);
+  if (persisted_state_) context_.record_store.DeleteRecord(record_.GetId(), /*deletes_claim=*/true);
 }
 
 void RoomReplicator::AbandonRecord() {
   guard_.CancelCallbacks();
-  context_.archive.DeleteRecord(record_.GetId(), /*deletes_claim=*/false);
+  context_.record_store.DeleteRecord(record_.GetId(), /*deletes_claim=*/false);
 }
 
 std::vector<NodeIdentity> RoomReplicator::AddStandbys() {

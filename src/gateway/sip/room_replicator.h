@@ -15,11 +15,12 @@ class RoomReplicator {
 
   // Call after each change of the record, and about once a second.
   void ReplicateRecord();
-  // Writes the record to the archive, unless it has not changed in a way that a takeover depends on.
-  void ArchiveRecord();
+  // Writes the record to the `RoomRecordStore`, unless it has not changed in a way that a takeover depends
+  // on.
+  void PersistRecord();
   // True once two standbys have a copy, or all other nodes of a smaller cluster.
   bool IsReplicated() const;
-  // Tells the standbys that the call has ended, and deletes the archived record and the claim.
+  // Tells the standbys that the call has ended, and deletes the persisted record and the claim.
   void DeleteRecord();
   // After a handover: deletes only this incarnation's stored copy.
   void AbandonRecord();
@@ -34,8 +35,8 @@ class RoomReplicator {
   const std::function<void()> on_stored_;
   std::set<NodeIdentity> confirmed_standbys_;
   std::set<NodeIdentity> failed_standbys_;
-  std::optional<Bytes> archived_state_;
-  uint32_t archived_key_version_ = 0;
+  std::optional<Bytes> persisted_state_;
+  uint32_t persisted_key_version_ = 0;
   CallbackGuard guard_;
 };
 

@@ -33,7 +33,8 @@ std::string FormatContactUser(Incarnation incarnation) {
 
 void AddCapabilityHeaders(SipMessage& message) {
   message.AddHeader("Allow", "INVITE, ACK, BYE, CANCEL, OPTIONS, INFO, UPDATE");
-  message.AddHeader("Accept", fmt::format("{}, multipart/mixed, {}", kSdpContentType, kMediaControlContentType));
+  message.AddHeader("Accept",
+                    fmt::format("{}, multipart/mixed, {}", kSdpContentType, kMediaControlContentType));
   message.AddHeader("Supported", message.IsRequest() ? "timer" : "timer, 100rel");
 }
 
@@ -58,7 +59,8 @@ std::optional<SipMessage> CheckSessionRequest(const SipMessage& request, std::st
   // The only provisional response is 100, which is never sent reliably (RFC 3262, section 3).
   std::erase(unsupported, "100rel");
   if (!unsupported.empty()) {
-    SipMessage response = CreateRefusal(request, 420, "the supported extensions are timer and 100rel", to_tag);
+    SipMessage response =
+        CreateRefusal(request, 420, "the supported extensions are timer and 100rel", to_tag);
     response.AddHeader("Unsupported", fmt::to_string(fmt::join(unsupported, ", ")));
     return response;
   }

@@ -11,23 +11,32 @@ namespace ronde {
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
                          KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool)
     : token_key_(std::move(token_key)),
-      context_{
-          edge.GetContext(), edge,     metadata_store, network,
-          endpoint_,         archive_, lease_, entry_gate_, entry_screens_, std::bind_front(&RoomService::SelectRtpLoop, this)},
+      context_{edge.GetContext(),
+               edge,
+               metadata_store,
+               network,
+               endpoint_,
+               record_store_,
+               lease_,
+               entry_gate_,
+               entry_screens_,
+               std::bind_front(&RoomService::SelectRtpLoop, this)},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       lease_(context_.scheduler, context_.membership),
       entry_gate_(context_.scheduler, pin_store),
       entry_screens_(worker_pool),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
-      archive_(context_, token_key_),
+      record_store_(context_, token_key_),
       standby_(context_,
                [this](RoomRecord record, std::optional<NodeIdentity> relay_node) {
                  if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver(relay_node);
                }),
-      recovery_(context_, archive_),
+      recovery_(context_, record_store_),
       relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
-          [this](const MessageSender&, RelaySipRequest relay, const auto& responder) { RelayRequest(std::move(relay.request), responder); })) {}
+          [this](const MessageSender&, RelaySipRequest relay, const auto& responder) {
+            RelayRequest(std::move(relay.request), responder);
+          })) {}
 
 size_t RoomService::MoveRooms() {
   // One transaction of claims.
@@ -41,13 +50,15 @@ size_t RoomService::MoveRooms() {
 }
 
 void RoomService::HangUpRooms() {
-  for (auto& [key, session] : sessions_) session.HangUp("the node is stopping, and no other node took the call over");
+  for (auto& [key, session] : sessions_)
+    session.HangUp("the node is stopping, and no other node took the call over");
 }
 
 void RoomService::RelayRequest(SipMessage request, std::function<void(Result<SipMessage>)> responder) {
   const auto session = sessions_.find({request.call_id, request.to.tag});
   RoomHandover* const handover = session != sessions_.end() ? session->second.FindHandover() : nullptr;
-  if (handover == nullptr) return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
+  if (handover == nullptr)
+    return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
   handover->RelayRequest(std::move(request), std::move(responder));
 }
 
@@ -78,8 +89,9 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
         user.starts_with(kContactUserPrefix) &&
         user != FormatContactUser(context_.membership.GetSelf().identity.incarnation);
     const bool may_have_moved = is_draining_ && request.method != "BYE";
-    return is_for_predecessor || may_have_moved ? CreateRefusal(request, 500, "the call is moving to another node", tag)
-                              : CreateRefusal(request, 481, "no such dialog", tag);
+    return is_for_predecessor || may_have_moved
+               ? CreateRefusal(request, 500, "the call is moving to another node", tag)
+               : CreateRefusal(request, 481, "no such dialog", tag);
   }
   if (request.method != "INVITE" && request.method != "OPTIONS")
     return CreateRefusal(request, 405, "the method is not supported", tag);
@@ -100,7 +112,9 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
                                                    std::string_view refusal_tag) {
   Scheduler& scheduler = context_.scheduler;
   const std::optional<std::string> dialled_pin = ReadEntryAddress(invite);
-  Result<JoinClaims> claims = dialled_pin ? JoinClaims() : AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
+  Result<JoinClaims> claims =
+      dialled_pin ? JoinClaims()
+                  : AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
   if (!claims) {
     SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
     if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());

@@ -13,8 +13,8 @@ namespace ronde {
 class RoomService {
  public:
   // The references must outlive this object.
-  RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-              KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool);
+  RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network, KeyRing token_key,
+              ShortPinStore& pin_store, WorkerPool& worker_pool);
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();
@@ -49,7 +49,7 @@ class RoomService {
   EntryGate entry_gate_;
   EntryScreens entry_screens_;
   SipEndpoint endpoint_;
-  RoomArchive archive_;
+  RoomRecordStore record_store_;
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
   RoomRecovery recovery_;

@@ -24,7 +24,8 @@ constexpr TimeDelta kRelayTimeout = 4s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
 
-// "Signal=5" among other lines, or only the key (RFC 6086, section 2). Some phones send 10 for * and 11 for #.
+// "Signal=5" among other lines, or only the key (RFC 6086, section 2). Some phones send 10 for * and 11 for
+// #.
 std::optional<char> ReadDtmfKey(const SipMessage& info) {
   std::string_view key = info.content_type == "application/dtmf" ? SplitSdpPair(info.body, "\r\n").first : "";
   for (const std::string_view line : SplitSdpFields(info.body, "\r\n")) {
@@ -68,7 +69,8 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
-void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry) {
+void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
+                               std::optional<RoomEntry::Options> entry) {
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   if (const Status status = media_.Initialize(); !status)
@@ -150,7 +152,8 @@ void RoomSession::RefuseInvite(SipMessage response) {
 
 void RoomSession::Establish() {
   if (state_ == State::kTakingOver)
-    spdlog::info("room moved call_id={} participant_id={}", record_.admission.call_id, ToInteger(record_.GetId()));
+    spdlog::info("room moved call_id={} participant_id={}", record_.admission.call_id,
+                 ToInteger(record_.GetId()));
   state_ = State::kEstablished;
   relay_node_.reset();
   media_.Start();
@@ -228,7 +231,8 @@ SipMessage RoomSession::CreateAcceptance(const SipMessage& request) {
 
 void RoomSession::AddSessionHeaders(SipMessage& message) const {
   const NodeIdentity& self = context_.membership.GetSelf().identity;
-  message.contact = context_.endpoint.GetTransport().CreateContact(record_.dialog.next_hop.protocol, FormatContactUser(self.incarnation), record_.dialog.is_secure);
+  message.contact = context_.endpoint.GetTransport().CreateContact(
+      record_.dialog.next_hop.protocol, FormatContactUser(self.incarnation), record_.dialog.is_secure);
   AddCapabilityHeaders(message);
   message.AddHeader(kParticipantIdHeader, fmt::to_string(ToInteger(record_.GetId())));
   message.AddHeader(kNodeIdHeader, fmt::to_string(ToInteger(self.id)));
@@ -240,7 +244,8 @@ SipMessage RoomSession::HandleInfo(const SipMessage& request) {
   } else if (const std::optional<char> key = ReadDtmfKey(request)) {
     media_.HandleKey(*key);
   } else if (!request.body.empty()) {
-    return CreateRefusal(request, 415, "the body must be application/media_control+xml, or a key as application/dtmf-relay");
+    return CreateRefusal(
+        request, 415, "the body must be application/media_control+xml, or a key as application/dtmf-relay");
   }
   return CreateSipResponse(request, 200);
 }
@@ -259,16 +264,18 @@ void RoomSession::HandleAck(const SipMessage& ack) {
 void RoomSession::SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
   if (!relay_node_ || context_.membership.IsRevoked(*relay_node_))
     return context_.endpoint.SendRequest(std::move(request), record_.dialog.next_hop, std::move(on_response));
-  context_.messenger.Call(relay_node_->id, RelaySipRequest{std::move(request)}, kRelayTimeout,
-                          guard_.Bind([this, on_response = std::move(on_response)](const Result<SipMessage>& response) {
-                            if (!response) relay_node_.reset();
-                            on_response(response ? *response : SipMessage{.status = 500});
-                          }));
+  context_.messenger.Call(
+      relay_node_->id, RelaySipRequest{std::move(request)}, kRelayTimeout,
+      guard_.Bind([this, on_response = std::move(on_response)](const Result<SipMessage>& response) {
+        if (!response) relay_node_.reset();
+        on_response(response ? *response : SipMessage{.status = 500});
+      }));
 }
 
 void RoomSession::SendReinvite() {
   if (!IsOwner() || is_reinvite_pending_) return;
-  if (pending_ack_ || !context_.membership.HasLease()) return reinvite_timer_.StartAfter(kReinviteBackoff.initial_delay);
+  if (pending_ack_ || !context_.membership.HasLease())
+    return reinvite_timer_.StartAfter(kReinviteBackoff.initial_delay);
   SipMessage invite = record_.dialog.CreateRequest("INVITE");
   AddSessionHeaders(invite);
   // Only changes are reported, and the room may have another status: after an unanswered INFO, or one that
@@ -290,7 +297,9 @@ void RoomSession::HandleReinviteResponse(const SipMessage& response) {
   reinvite_backoff_.Reset();
   refresh_time_ = context_.scheduler.GetNow();
   // Some rooms omit an answer that has not changed.
-  if (const Status status = response.HasSdp() ? media_.ApplyDescription(response.body, SdpRole::kAnswer) : kOk; !status) {
+  if (const Status status =
+          response.HasSdp() ? media_.ApplyDescription(response.body, SdpRole::kAnswer) : kOk;
+      !status) {
     relay_node_.reset();
     return HangUp(status.GetError().message);
   }
@@ -311,8 +320,8 @@ void RoomSession::HandleReinviteFailure(int status) {
   const bool is_taking_over = state_ == State::kTakingOver;
   if (status == 491 || status == 500 || (is_taking_over && now - start_time_ < kRefusedTakeoverTimeout))
     return reinvite_timer_.StartAfter(reinvite_backoff_.TakeDelay(context_.scheduler));
-  // Any response shows that the room exists, and leaves an established session as it was. So does its media: after a
-  // handover, a firewall may admit no request from this node.
+  // Any response shows that the room exists, and leaves an established session as it was. So does its media:
+  // after a handover, a firewall may admit no request from this node.
   if (is_taking_over || (status == 408 && IsSilent(now)))
     return HangUp(fmt::format("the re-INVITE failed with status={}", status), Departure::kDisconnected);
   refresh_time_ = now;
@@ -336,13 +345,14 @@ void RoomSession::ReplicateRecord() {
   media_.UpdateRecord();
   if (media_.IsAtEntry()) return;
   replicator_.ReplicateRecord();
-  if (state_ != State::kAdmitting) replicator_.ArchiveRecord();
+  if (state_ != State::kAdmitting) replicator_.PersistRecord();
 }
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
 void RoomSession::Evict() {
   if (!IsOwner()) return;
-  if (state_ == State::kAdmitting) return RefuseInvite(CreateRefusal(first_invite_->first, *eviction_, GetLocalTag()));
+  if (state_ == State::kAdmitting)
+    return RefuseInvite(CreateRefusal(first_invite_->first, *eviction_, GetLocalTag()));
   SendBye(eviction_->message);
   EndSession(eviction_->message);
 }
@@ -363,20 +373,27 @@ void RoomSession::CheckTimeouts(Timestamp now) {
   const TimeDelta session_age = now - refresh_time_;
   const bool has_timer = interval != TimeDelta();
   if (is_superseded_) return HangUp("a newer connection of this identity has joined the call");
-  if (pending_ack_ && session_age >= kSipTransactionTimeout) return HangUp("no ACK arrived", Departure::kDisconnected);
+  if (pending_ack_ && session_age >= kSipTransactionTimeout)
+    return HangUp("no ACK arrived", Departure::kDisconnected);
   if (state_ == State::kTakingOver && now - start_time_ >= kTakeoverTimeout)
     return HangUp("the room did not accept the takeover", Departure::kDisconnected);
   // RFC 4028, section 10.
-  if (has_timer && session_age >= interval - (is_local_refresher ? 0s : std::min<TimeDelta>(interval / 3, kSipTransactionTimeout)))
+  if (has_timer &&
+      session_age >=
+          interval - (is_local_refresher ? 0s : std::min<TimeDelta>(interval / 3, kSipTransactionTimeout)))
     return HangUp("the session timer expired", Departure::kDisconnected);
-  if ((IsSilent(now) && session_age >= kSilenceTimeout) || (has_timer && is_local_refresher && session_age >= interval / 2))
+  if ((IsSilent(now) && session_age >= kSilenceTimeout) ||
+      (has_timer && is_local_refresher && session_age >= interval / 2))
     SendReinvite();
 }
 
-bool RoomSession::IsSilent(Timestamp now) { return now - media_.GetConnection().GetLastReceiveTime() >= kSilenceTimeout; }
+bool RoomSession::IsSilent(Timestamp now) {
+  return now - media_.GetConnection().GetLastReceiveTime() >= kSilenceTimeout;
+}
 
 bool RoomSession::StartHandover() {
-  if (state_ != State::kEstablished || pending_ack_ || is_reinvite_pending_ || eviction_ || is_superseded_ || !context_.membership.HasLease())
+  if (state_ != State::kEstablished || pending_ack_ || is_reinvite_pending_ || eviction_ || is_superseded_ ||
+      !context_.membership.HasLease())
     return false;
   ReplicateRecord();
   if (record_.standbys.empty()) return false;
@@ -389,7 +406,8 @@ bool RoomSession::StartHandover() {
 void RoomSession::FinishHandover(bool is_successful) {
   if (state_ != State::kHandingOver) return;
   if (!is_successful) SendBye("no other node took the call over: dial again");
-  spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id, ToInteger(record_.GetId()), is_successful);
+  spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id,
+               ToInteger(record_.GetId()), is_successful);
   replicator_.AbandonRecord();
   state_ = State::kEnded;
   end_timer_.StartAfter({});
@@ -398,7 +416,8 @@ void RoomSession::FinishHandover(bool is_successful) {
 void RoomSession::HangUp(std::string_view cause) { HangUp(cause, Departure::kLeft); }
 
 void RoomSession::HangUp(std::string_view cause, Departure departure) {
-  if (state_ == State::kAdmitting) return RefuseInvite(CreateRefusal(first_invite_->first, 503, cause, GetLocalTag()));
+  if (state_ == State::kAdmitting)
+    return RefuseInvite(CreateRefusal(first_invite_->first, 503, cause, GetLocalTag()));
   if (state_ == State::kHandingOver) return FinishHandover(false);
   // A standby may own the call by now. If none does, the next maintenance or silence timeout ends it.
   if (state_ == State::kEnded || (!context_.membership.HasLease() && state_ == State::kEstablished)) return;

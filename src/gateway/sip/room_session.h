@@ -15,8 +15,8 @@ class RoomSession {
   RoomSession(const RoomContext& context, RoomRecord record, std::function<void()> on_ended);
 
   // Call one of the two, once. Requests go through `relay_node` until the room has this node's addresses.
-  // With `entry`, the record has no call yet: the INVITE is answered at once, and the dialog is replicated only once the
-  // caller has entered a PIN.
+  // With `entry`, the record has no call yet: the INVITE is answered at once, and the dialog is replicated
+  // only once the caller has entered a PIN.
   void AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry);
   void TakeOver(std::optional<NodeIdentity> relay_node);
 

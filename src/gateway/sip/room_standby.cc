@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "gateway/sip/room_archive.h"
+#include "gateway/sip/room_record_store.h"
 #include "media/model/composite_time.h"
 
 namespace ronde {
@@ -40,7 +40,9 @@ RoomStandby::RoomStandby(const RoomContext& context, TakeOverCallback take_over)
       restore_handler_(context.messenger.RegisterHandler<RestoreRoomMessage>(
           [this](const MessageSender&, RestoreRoomMessage message) { RestoreRecord(std::move(message)); })),
       release_handler_(context.messenger.RegisterHandler<ReleaseRoomMessage>(
-          [this](const MessageSender& sender, ReleaseRoomMessage message) { HandleRelease(sender, std::move(message.record)); })),
+          [this](const MessageSender& sender, ReleaseRoomMessage message) {
+            HandleRelease(sender, std::move(message.record));
+          })),
       end_handler_(context.messenger.RegisterHandler<RoomEnded>(
           [this](const MessageSender& sender, RoomEnded message) {
             if (!context_.membership.IsRevoked(sender)) replicas_.erase(message.participant_id);
@@ -70,7 +72,7 @@ void RoomStandby::HandleRelease(const NodeIdentity& owner, RoomRecord record) {
   claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
 }
 
-// A copy that the owner sent is newer than the archived one.
+// A copy that the owner sent is newer than the persisted one.
 void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
   const Timestamp now = context_.scheduler.GetNow();
   const ParticipantId participant_id = message.record.GetId();
@@ -110,7 +112,7 @@ void RoomStandby::ClaimOrphanedRooms() {
     const RoomClaim claim{self, claimed_record.term};
     batch.revisions[participant_id] = replica.record.claim_revision;
     batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(ClaimLayout::Serialize(claim)));
-    for (MetadataWrite& write : context_.archive.CreateMoveWrites(claimed_record, replica.owner)) {
+    for (MetadataWrite& write : context_.record_store.CreateMoveWrites(claimed_record, replica.owner)) {
       batch.size += write.value ? write.value->size() : 0;
       batch.writes[write.key] = std::move(write.value);
     }

@@ -10,20 +10,23 @@ namespace ronde {
 inline constexpr size_t kMinShortPinSize = 6;
 inline constexpr size_t kMaxShortPinSize = 12;
 
-// The PINs that a caller enters at the entry screen. Each is too short to carry its call, so it is a key of the metadata
-// store. The key is a MAC under the token key: the store shows no PIN, and a rotation revokes all.
+// The PINs that a caller enters at the entry screen. Each is too short to carry its call, so it is a key of
+// the metadata store. The key is a MAC under the token key: the store shows no PIN, and a rotation revokes
+// all.
 class ShortPinStore {
  public:
   ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key);
 
   // Each callback runs once, unless this object is destroyed first.
-  void IssuePin(const CallId& call_id, size_t digit_count, WallTime expiry_time, std::function<void(Result<std::string>)> callback);
+  void IssuePin(const CallId& call_id, size_t digit_count, WallTime expiry_time,
+                std::function<void(Result<std::string>)> callback);
   // Fails with kNotFound for a wrong or expired PIN.
   void FindCall(std::string_view pin, std::function<void(Result<CallId>)> callback);
   void RevokePin(std::string_view pin, std::function<void(Status)> callback);
 
  private:
-  void StorePin(std::string value, size_t digit_count, int attempt_index, std::function<void(Result<std::string>)> callback);
+  void StorePin(std::string value, size_t digit_count, int attempt_index,
+                std::function<void(Result<std::string>)> callback);
   void DeleteExpiredPins(std::span<const MetadataEntry> entries);
 
   Scheduler& scheduler_;

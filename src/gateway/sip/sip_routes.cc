@@ -22,10 +22,12 @@ Error MakeFieldError(std::string_view name, std::string_view expectation) {
   return {ErrorCode::kInvalidArgument, fmt::format("the field {:?} must be {}", name, expectation)};
 }
 
-Status ReadInteger(std::string_view name, const json::value& value, int64_t minimum, int64_t maximum, int64_t& target) {
+Status ReadInteger(std::string_view name, const json::value& value, int64_t minimum, int64_t maximum,
+                   int64_t& target) {
   json::error_code error;
   target = value.to_number<int64_t>(error);
-  if (error || target < minimum || target > maximum) return MakeFieldError(name, fmt::format("an integer from {} to {}", minimum, maximum));
+  if (error || target < minimum || target > maximum)
+    return MakeFieldError(name, fmt::format("an integer from {} to {}", minimum, maximum));
   return kOk;
 }
 
@@ -38,7 +40,8 @@ Status ReadString(std::string_view name, const json::value& value, std::string& 
 Status ReadField(std::string_view name, const json::value& value, bool is_pin, SecretRequest& request) {
   if (name == "lifetime_s") return ReadInteger(name, value, 1, kMaxLifetimeSeconds, request.lifetime_s);
   if (name == "call_id") return ReadString(name, value, request.claims.call_id);
-  if (is_pin && name == "digit_count") return ReadInteger(name, value, kMinShortPinSize, kMaxShortPinSize, request.digit_count);
+  if (is_pin && name == "digit_count")
+    return ReadInteger(name, value, kMinShortPinSize, kMaxShortPinSize, request.digit_count);
   if (!is_pin && name == "identity") return ReadString(name, value, request.claims.identity);
   return Error{ErrorCode::kInvalidArgument, fmt::format("unknown field {:?}", name.substr(0, kMaxNameSize))};
 }
@@ -48,38 +51,57 @@ Result<SecretRequest> ParseRequest(const ApiRequest& api_request, bool is_pin, W
   if (!body) return body.GetError();
   SecretRequest request;
   for (const auto& [name, value] : *body) {
-    if (const Status status = value.is_null() ? kOk : ReadField(name, value, is_pin, request); !status) return status.GetError();
+    if (const Status status = value.is_null() ? kOk : ReadField(name, value, is_pin, request); !status)
+      return status.GetError();
   }
   const CallId& call_id = request.claims.call_id;
-  if (const Status status = !is_pin && call_id == kAnyCallId ? kOk : ValidateCallId(call_id); !status) return status.GetError();
+  if (const Status status = !is_pin && call_id == kAnyCallId ? kOk : ValidateCallId(call_id); !status)
+    return status.GetError();
   request.claims.expiry_time = std::chrono::ceil<std::chrono::seconds>(now) + request.lifetime_s * 1s;
   return request;
 }
 
 }  // namespace
 
-void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_store, const KeyRing& token_key) {
-  router.AddRoute("POST", "/v1/sip/pins", [&scheduler, &pin_store](const ApiRequest& api_request, HttpResponder responder) {
-    const Result<SecretRequest> request = ParseRequest(api_request, /*is_pin=*/true, scheduler.GetWallTime());
-    if (!request) return responder(MakeErrorResponse(request.GetError()));
-    const JoinClaims& claims = request->claims;
-    pin_store.IssuePin(claims.call_id, request->digit_count, claims.expiry_time, [claims, responder = std::move(responder)](const Result<std::string>& pin) {
-      if (!pin) return responder(MakeErrorResponse(pin.GetError()));
-      responder(MakeJsonResponse({{"call_id", claims.call_id}, {"pin", *pin}, {"expires_at_us", claims.expiry_time.time_since_epoch().count()}}));
-    });
-  });
-  router.AddRoute("DELETE", "/v1/sip/pins/{pin}", [&pin_store](const ApiRequest& request, HttpResponder responder) {
-    pin_store.RevokePin(request.path_parameters.at("pin"), [responder = std::move(responder)](const Status& status) {
-      responder(status ? MakeJsonResponse(json::object()) : MakeErrorResponse(status.GetError()));
-    });
-  });
-  router.AddRoute("POST", "/v1/sip/credentials", [&scheduler, token_key](const ApiRequest& api_request, const HttpResponder& responder) {
-    const Result<SecretRequest> request = ParseRequest(api_request, /*is_pin=*/false, scheduler.GetWallTime());
-    const Result<SipCredentials> credentials = request ? CreateSipCredentials(request->claims, token_key.GetCurrentKey()) : request.GetError();
-    if (!credentials) return responder(MakeErrorResponse(credentials.GetError()));
-    responder(MakeJsonResponse({{"call_id", request->claims.call_id}, {"username", credentials->username}, {"password", credentials->password},
-                                {"expires_at_us", request->claims.expiry_time.time_since_epoch().count()}}));
-  });
+void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_store,
+                  const KeyRing& token_key) {
+  router.AddRoute(
+      "POST", "/v1/sip/pins",
+      [&scheduler, &pin_store](const ApiRequest& api_request, HttpResponder responder) {
+        const Result<SecretRequest> request =
+            ParseRequest(api_request, /*is_pin=*/true, scheduler.GetWallTime());
+        if (!request) return responder(MakeErrorResponse(request.GetError()));
+        const JoinClaims& claims = request->claims;
+        pin_store.IssuePin(
+            claims.call_id, request->digit_count, claims.expiry_time,
+            [claims, responder = std::move(responder)](const Result<std::string>& pin) {
+              if (!pin) return responder(MakeErrorResponse(pin.GetError()));
+              responder(MakeJsonResponse({{"call_id", claims.call_id},
+                                          {"pin", *pin},
+                                          {"expires_at_us", claims.expiry_time.time_since_epoch().count()}}));
+            });
+      });
+  router.AddRoute(
+      "DELETE", "/v1/sip/pins/{pin}", [&pin_store](const ApiRequest& request, HttpResponder responder) {
+        pin_store.RevokePin(
+            request.path_parameters.at("pin"), [responder = std::move(responder)](const Status& status) {
+              responder(status ? MakeJsonResponse(json::object()) : MakeErrorResponse(status.GetError()));
+            });
+      });
+  router.AddRoute(
+      "POST", "/v1/sip/credentials",
+      [&scheduler, token_key](const ApiRequest& api_request, const HttpResponder& responder) {
+        const Result<SecretRequest> request =
+            ParseRequest(api_request, /*is_pin=*/false, scheduler.GetWallTime());
+        const Result<SipCredentials> credentials =
+            request ? CreateSipCredentials(request->claims, token_key.GetCurrentKey()) : request.GetError();
+        if (!credentials) return responder(MakeErrorResponse(credentials.GetError()));
+        responder(
+            MakeJsonResponse({{"call_id", request->claims.call_id},
+                              {"username", credentials->username},
+                              {"password", credentials->password},
+                              {"expires_at_us", request->claims.expiry_time.time_since_epoch().count()}}));
+      });
 }
 
 }  // namespace ronde

@@ -6,6 +6,7 @@
 namespace ronde {
 
 // The routes that issue PINs and digest credentials. `scheduler` and `pin_store` must outlive the router.
-void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_store, const KeyRing& token_key);
+void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_store,
+                  const KeyRing& token_key);
 
 }  // namespace ronde

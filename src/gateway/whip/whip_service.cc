@@ -104,7 +104,9 @@ void WhipService::AddEndpoint(HttpRouter& router, const std::string& path,
           {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with a join token"}));
     }
     if (!EqualsIgnoringCase(SplitSdpPair(request.content_type, ";").first, "application/sdp")) {
-      HttpResponse response = MakeErrorResponse({ErrorCode::kInvalidArgument, fmt::format("Content-Type={} must be application/sdp", QuoteSdpText(request.content_type))});
+      HttpResponse response = MakeErrorResponse(
+          {ErrorCode::kInvalidArgument,
+           fmt::format("Content-Type={} must be application/sdp", QuoteSdpText(request.content_type))});
       response.status = 415;  // RFC 9725, section 4.2.
       return responder(std::move(response));
     }

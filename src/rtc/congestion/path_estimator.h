@@ -8,15 +8,16 @@
 
 namespace ronde {
 
-// Estimates the rate of the path to one peer, WebRTC or SIP, from the best feedback that the peer gives, and sends the
-// probes for it.
+// Estimates the rate of the path to one peer, WebRTC or SIP, from the best feedback that the peer gives, and
+// sends the probes for it.
 class PathEstimator {
  public:
   enum class Feedback : uint8_t {
     kTransportWide,  // The estimate starts low.
     kReports,
-    // Reports count until transport-wide feedback has measured the path. For a peer that starts at the full rate,
-    // and that sends none for a while after a takeover, until the new sequence numbers pass the old ones.
+    // Reports count until transport-wide feedback has measured the path. For a peer that starts at the full
+    // rate, and that sends none for a while after a takeover, until the new sequence numbers pass the old
+    // ones.
     kReportsThenTransportWide,
   };
 
@@ -29,7 +30,9 @@ class PathEstimator {
   // In IP bytes, with audio.
   DataRate GetEstimate() const;
   // The rate above which the path drops packets, if the reports show one.
-  std::optional<DataRate> GetReportedCapacity() const { return reports_ ? reports_->GetCapacity() : std::nullopt; }
+  std::optional<DataRate> GetReportedCapacity() const {
+    return reports_ ? reports_->GetCapacity() : std::nullopt;
+  }
   // The rate that the peer would use if the path allowed it. Probing continues while it exceeds the estimate.
   void SetDesiredRate(DataRate rate);
 

@@ -56,36 +56,50 @@ void ReportEstimator::HandleReport(const ReceptionReport& report, Timestamp now)
   window_ = {now};
 }
 
-std::optional<ReportEstimator::Window> ReportEstimator::CloseInterval(const ReceptionReport& report, Timestamp now) {
+std::optional<ReportEstimator::Window> ReportEstimator::CloseInterval(const ReceptionReport& report,
+                                                                      Timestamp now) {
   if (now - report_time_ < kMinInterval) return std::nullopt;
   const ReceptionReport previous = std::exchange(report_, report);
-  const auto subtract = [](uint32_t left, uint32_t right) { return int64_t{static_cast<int32_t>(left - right)}; };
-  Window interval{std::exchange(report_time_, now), subtract(report.reported_packet_count, previous.reported_packet_count),
-                  std::max<int64_t>(subtract(report.lost_packet_count, previous.lost_packet_count), 0), std::exchange(other_byte_count_, 0)};
+  const auto subtract = [](uint32_t left, uint32_t right) {
+    return int64_t{static_cast<int32_t>(left - right)};
+  };
+  Window interval{std::exchange(report_time_, now),
+                  subtract(report.reported_packet_count, previous.reported_packet_count),
+                  std::max<int64_t>(subtract(report.lost_packet_count, previous.lost_packet_count), 0),
+                  std::exchange(other_byte_count_, 0)};
   const int64_t sent_count = subtract(report.sent_packet_count, previous.sent_packet_count);
-  if (sent_count <= 0 || interval.packet_count <= 0 || interval.lost_count >= interval.packet_count) return std::nullopt;
-  interval.sent_byte_count += subtract(report.sent_byte_count, previous.sent_byte_count) * interval.packet_count / sent_count;
-  const int64_t unsettled_count = std::max<int64_t>(subtract(settled_packet_count_, previous.reported_packet_count), 0);
+  if (sent_count <= 0 || interval.packet_count <= 0 || interval.lost_count >= interval.packet_count)
+    return std::nullopt;
+  interval.sent_byte_count +=
+      subtract(report.sent_byte_count, previous.sent_byte_count) * interval.packet_count / sent_count;
+  const int64_t unsettled_count =
+      std::max<int64_t>(subtract(settled_packet_count_, previous.reported_packet_count), 0);
   // After slight loss, few of the unsettled packets are lost. Excusing all of them would hide random loss.
   const double unsettled_loss_share = decrease_ ? 4 * decrease_->loss_share : 1;
-  interval.lost_count -= std::min<int64_t>(interval.lost_count, std::lround(std::ceil(static_cast<double>(unsettled_count) * unsettled_loss_share)));
+  interval.lost_count -=
+      std::min<int64_t>(interval.lost_count,
+                        std::lround(std::ceil(static_cast<double>(unsettled_count) * unsettled_loss_share)));
   if (unsettled_count == 0) settled_packet_count_ = report.reported_packet_count;
   return interval;
 }
 
-bool ReportEstimator::HandleRoundTrip(const std::optional<RoundTripSample>& sample, const std::optional<Window>& interval, Timestamp now) {
+bool ReportEstimator::HandleRoundTrip(const std::optional<RoundTripSample>& sample,
+                                      const std::optional<Window>& interval, Timestamp now) {
   if (sample) min_round_trip_time_ = std::min(min_round_trip_time_, sample->round_trip_time);
   if (!probe_time_) {
     if (!sample) return false;
     is_queue_standing_ = sample->round_trip_time - min_round_trip_time_ >= kStandingQueueDelay;
-    if (prober_ && !next_probe_time_ && !decrease_ && sample->send_time >= drained_time_) next_probe_time_ = std::max(now, drained_time_ + increase_backoff_);
+    if (prober_ && !next_probe_time_ && !decrease_ && sample->send_time >= drained_time_)
+      next_probe_time_ = std::max(now, drained_time_ + increase_backoff_);
     return false;
   }
   const bool is_answered = sample && sample->send_time >= *probe_time_;
   if (!is_answered && now - *probe_time_ < kMaxProbeRoundTripTime) return false;
   const bool has_loss = interval && interval->lost_count > 0 && random_loss_share_ < kToleratedLossShare / 2;
   const bool is_caused_by_probe = has_loss && !is_answered && interval->GetLossShare() < kHeavyLossShare;
-  const std::optional<DataRate> capacity = prober_->HandleResult(is_answered && !has_loss ? std::optional(sample->round_trip_time - min_round_trip_time_) : std::nullopt);
+  const std::optional<DataRate> capacity = prober_->HandleResult(
+      is_answered && !has_loss ? std::optional(sample->round_trip_time - min_round_trip_time_)
+                               : std::nullopt);
   next_probe_time_ = *std::exchange(probe_time_, std::nullopt) + prober_->GetProbeInterval();
   trial_time_ = std::max(now, *next_probe_time_) + kMinIncreaseBackoff;
   if (capacity) RaiseCapacity(*capacity, now);
@@ -95,15 +109,19 @@ bool ReportEstimator::HandleRoundTrip(const std::optional<RoundTripSample>& samp
 bool ReportEstimator::HasExcessLoss(const Window& window) const {
   const double random_count = random_loss_share_ * static_cast<double>(window.packet_count);
   return window.lost_count >= kMinLostCount &&
-         static_cast<double>(window.lost_count) > kToleratedLossShare * static_cast<double>(window.packet_count) + 1.3 * random_count + 3 * std::sqrt(random_count);
+         static_cast<double>(window.lost_count) >
+             kToleratedLossShare * static_cast<double>(window.packet_count) + 1.3 * random_count +
+                 3 * std::sqrt(random_count);
 }
 
 bool ReportEstimator::DetectRandomLoss(Timestamp now) {
   if (!decrease_) return false;
   const Decrease decrease = *std::exchange(decrease_, std::nullopt);
   const double loss_share = window_.GetLossShare();
-  const bool is_rate_lower = DataRate::FromBytes(window_.sent_byte_count, now - window_.start_time) < decrease.send_rate * kMinDecreaseRatio;
-  if (!is_rate_lower || is_queue_standing_ || window_.lost_count < 2 || loss_share < decrease.loss_share / 4 || loss_share >= kHeavyLossShare)
+  const bool is_rate_lower = DataRate::FromBytes(window_.sent_byte_count, now - window_.start_time) <
+                             decrease.send_rate * kMinDecreaseRatio;
+  if (!is_rate_lower || is_queue_standing_ || window_.lost_count < 2 ||
+      loss_share < decrease.loss_share / 4 || loss_share >= kHeavyLossShare)
     return false;
   random_loss_share_ = (loss_share + decrease.loss_share) / 2;
   RaiseCapacity(decrease.previous_capacity.value_or(kMaxCapacity), now);
@@ -120,9 +138,12 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
     // A simple picture needs far less than its rung, and then delivers less than the capacity.
     capacity = std::max(capacity, std::min(capacity_.value_or(kNominalRate), kNominalRate) * 0.5);
   }
-  capacity_ = std::max(std::min(capacity, capacity_.value_or(kMaxCapacity) * kMinDecreaseRatio), kMinCapacity);
+  capacity_ =
+      std::max(std::min(capacity, capacity_.value_or(kMaxCapacity) * kMinDecreaseRatio), kMinCapacity);
   if (const std::optional<Timestamp> increase_time = std::exchange(increase_time_, std::nullopt)) {
-    increase_backoff_ = window.start_time - *increase_time < kTrialDuration ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff) : 0s;
+    increase_backoff_ = window.start_time - *increase_time < kTrialDuration
+                            ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff)
+                            : 0s;
   }
   settled_packet_count_ = report_.sent_packet_count + kSettlingPacketCount;
   prober_.emplace(*capacity_);

@@ -5,12 +5,12 @@
 
 namespace ronde {
 
-// Estimates the capacity of the path to a peer whose only congestion signals are its receiver reports, which may be
-// 5 s apart.
+// Estimates the capacity of the path to a peer whose only congestion signals are its receiver reports, which
+// may be 5 s apart.
 //
-// A path that loses packets delivers its capacity, so one report sets the estimate. Loss that persists at a lower
-// rate is random: the decrease is undone, and that much loss is tolerated. Probes raise the estimate. Without round
-// trips in the reports, it rises on trial instead.
+// A path that loses packets delivers its capacity, so one report sets the estimate. Loss that persists at a
+// lower rate is random: the decrease is undone, and that much loss is tolerated. Probes raise the estimate.
+// Without round trips in the reports, it rises on trial instead.
 class ReportEstimator {
  public:
   // `start_time` is when video started.
@@ -31,7 +31,9 @@ class ReportEstimator {
  private:
   // One or more intervals between reports.
   struct Window {
-    double GetLossShare() const { return packet_count > 0 ? static_cast<double>(lost_count) / packet_count : 0; }
+    double GetLossShare() const {
+      return packet_count > 0 ? static_cast<double>(lost_count) / packet_count : 0;
+    }
 
     Timestamp start_time;
     int64_t packet_count = 0;
@@ -48,7 +50,8 @@ class ReportEstimator {
   // Returns nothing while the interval is too short, or if the report is inconsistent.
   std::optional<Window> CloseInterval(const ReceptionReport& report, Timestamp now);
   // Returns true if the loss of `interval` is due to a probe.
-  bool HandleRoundTrip(const std::optional<RoundTripSample>& sample, const std::optional<Window>& interval, Timestamp now);
+  bool HandleRoundTrip(const std::optional<RoundTripSample>& sample, const std::optional<Window>& interval,
+                       Timestamp now);
   bool HasExcessLoss(const Window& window) const;
   // Returns true if it has undone the latest decrease.
   bool DetectRandomLoss(Timestamp now);

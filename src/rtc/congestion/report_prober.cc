@@ -25,12 +25,16 @@ constexpr TimeDelta kMinSteadyInterval = 1500ms;
 constexpr TimeDelta kFirstLossInterval = 4s;
 constexpr int kMaxLossDoublingCount = 5;
 
-DataRate ComputeRate(int64_t size, TimeDelta delay) { return DataRate::FromBytes(size, std::max<TimeDelta>(delay, 1ms)); }
+DataRate ComputeRate(int64_t size, TimeDelta delay) {
+  return DataRate::FromBytes(size, std::max<TimeDelta>(delay, 1ms));
+}
 
 }  // namespace
 
 ReportProber::ReportProber(DataRate capacity)
-    : capacity_(capacity), min_size_(std::min(kPacketSize + capacity.GetBytesIn(kTargetDelay), kMaxSize / 2)), size_(min_size_) {}
+    : capacity_(capacity),
+      min_size_(std::min(kPacketSize + capacity.GetBytesIn(kTargetDelay), kMaxSize / 2)),
+      size_(min_size_) {}
 
 std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> delay) {
   interval_ = std::max(kMinSteadyInterval, (capacity_ * kCapacityShare).GetTransmissionTime(size_));
@@ -42,7 +46,9 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
     return std::nullopt;
   }
   const Sample sample{size_, *delay};
-  if (const std::optional<DataRate> capacity = MeasureCapacity(sample); capacity > capacity_ * kMinIncreaseRatio) return capacity;
+  if (const std::optional<DataRate> capacity = MeasureCapacity(sample);
+      capacity > capacity_ * kMinIncreaseRatio)
+    return capacity;
   previous_sample_.reset();
   if (*delay >= kTargetDelay) overflowing_size_.reset();
   if (ComputeRate(size_ - kPacketSize, *delay) <= capacity_ * kMinIncreaseRatio) return std::nullopt;
@@ -58,9 +64,13 @@ std::optional<DataRate> ReportProber::MeasureCapacity(Sample sample) const {
   const DataRate rate = ComputeRate(sample.size - kPacketSize, sample.delay);
   if (sample.size == kMaxSize && sample.delay < kMaxUnlimitedDelay) return rate;
   // How full a bucket was would dominate the slope between two similar sizes.
-  if (!previous_sample_ || 2 * sample.size < 3 * previous_sample_->size || previous_sample_->delay < kMinDelay || sample.delay < previous_sample_->delay + kMinDelay) return std::nullopt;
-  const DataRate slope = ComputeRate(sample.size - previous_sample_->size, sample.delay - previous_sample_->delay);
-  // A bucket makes the slope lower than the rate. A higher one shows that the queue dropped part of the probe.
+  if (!previous_sample_ || 2 * sample.size < 3 * previous_sample_->size ||
+      previous_sample_->delay < kMinDelay || sample.delay < previous_sample_->delay + kMinDelay)
+    return std::nullopt;
+  const DataRate slope =
+      ComputeRate(sample.size - previous_sample_->size, sample.delay - previous_sample_->delay);
+  // A bucket makes the slope lower than the rate. A higher one shows that the queue dropped part of the
+  // probe.
   return slope <= rate * kMinIncreaseRatio ? std::optional(std::min(slope, rate)) : std::nullopt;
 }
 

@@ -6,13 +6,13 @@
 
 namespace ronde {
 
-// Finds spare capacity from the delay that a burst of padding adds to a round trip, at one sample per receiver
-// report. See journal/room_rung.md.
+// Finds spare capacity from the delay that a burst of padding adds to a round trip, at one sample per
+// receiver report. See journal/room_rung.md.
 //
-// A token bucket passes the start of a burst at any rate, so one fast sample proves nothing. The burst grows while
-// the path seems faster than its known capacity. Two sizes that both queue then give the capacity as a slope, which
-// depends neither on the bucket nor on the base delay. On an unchanged path, the burst stays at a size that the queue
-// holds.
+// A token bucket passes the start of a burst at any rate, so one fast sample proves nothing. The burst grows
+// while the path seems faster than its known capacity. Two sizes that both queue then give the capacity as a
+// slope, which depends neither on the bucket nor on the base delay. On an unchanged path, the burst stays at
+// a size that the queue holds.
 class ReportProber {
  public:
   explicit ReportProber(DataRate capacity);

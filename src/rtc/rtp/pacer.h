@@ -23,7 +23,9 @@ class Pacer {
     drain_time_ = std::max(drain_time_, now) + rate_.GetTransmissionTime(static_cast<int64_t>(ip_size));
   }
   // When a burst of `kMinBurstDuration` may leave.
-  Timestamp GetNextBurstTime() const { return drain_time_ - (burst_duration_ - std::min(burst_duration_, kMinBurstDuration)); }
+  Timestamp GetNextBurstTime() const {
+    return drain_time_ - (burst_duration_ - std::min(burst_duration_, kMinBurstDuration));
+  }
 
  private:
   static constexpr TimeDelta kMinBurstDuration = 5ms;

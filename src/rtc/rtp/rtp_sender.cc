@@ -243,7 +243,8 @@ std::optional<RoundTripSample> RtpSender::HandleReportBlock(const ReportBlock& b
   // Looking the send time up keeps the result independent of steps of the wall clock.
   const auto report = std::ranges::find(sent_reports_, block.last_sender_report, &SentReport::compact_ntp);
   if (block.last_sender_report == 0 || report == sent_reports_.end()) return std::nullopt;
-  const TimeDelta round_trip_time = now - report->send_time - ConvertFromCompactNtp(block.delay_since_sender_report);
+  const TimeDelta round_trip_time =
+      now - report->send_time - ConvertFromCompactNtp(block.delay_since_sender_report);
   return RoundTripSample{report->send_time, std::max<TimeDelta>(round_trip_time, 1ms)};
 }
 

@@ -252,7 +252,8 @@ void RtpSession::HandleTimeout(Timestamp now) {
   const bool is_report_due = session.report_deadline && now >= *session.report_deadline;
   if (is_report_due) {
     session.report_deadline = now + kReportInterval;
-    if (!session.probe_time || now - *session.probe_time >= kReportProbeTimeout) session.sender.WriteSenderReports(now);
+    if (!session.probe_time || now - *session.probe_time >= kReportProbeTimeout)
+      session.sender.WriteSenderReports(now);
     std::vector<ReportBlock> blocks = session.receiver.CreateReportBlocks(now);
     session.path_meter.AddOwnReports(blocks);
     session.rtcp_writer.AddReportBlocks(std::move(blocks));

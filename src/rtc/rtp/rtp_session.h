@@ -106,9 +106,10 @@ class RtpSession {
   // track is sent, or if the padding would overtake paced packets of its stream.
   size_t SendPadding(int packet_count, size_t ip_size, uint32_t probe_id, Timestamp now);
 
-  // Sends `size` bytes of RTCP that every receiver ignores, and then a sender report, whose round trip includes
-  // the time in which the path drains them. Unlike RTP padding, they cannot disturb a decoder or count as lost
-  // media. A report block answers only the latest sender report, so none follows until one does.
+  // Sends `size` bytes of RTCP that every receiver ignores, and then a sender report, whose round trip
+  // includes the time in which the path drains them. Unlike RTP padding, they cannot disturb a decoder or
+  // count as lost media. A report block answers only the latest sender report, so none follows until one
+  // does.
   void SendReportProbe(size_t size, Timestamp now);
 
   // Ends the retransmission of what a track has sent so far.

@@ -42,7 +42,8 @@ SendStream::SendStream(const TrackParameters& track, int track_index, int layer_
       extension_ids_(track.extension_ids),
       is_video_(track.kind == MediaKind::kVideo),
       has_rtx_ssrc_(layer_.rtx_ssrc.has_value()),
-      next_sequence_number_(layer_.first_sequence_number.value_or(random_seed >> 32 & kInitialSequenceNumberMask)),
+      next_sequence_number_(
+          layer_.first_sequence_number.value_or(random_seed >> 32 & kInitialSequenceNumberMask)),
       next_rtx_sequence_number_(random_seed >> 48 & kInitialSequenceNumberMask),
       last_codec_(track.formats.front().codec) {
   RONDE_CHECK(layer_.ssrc);
@@ -172,7 +173,8 @@ bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_t
 
 void SendStream::RecordReportBlock(const ReportBlock& block) {
   reported_sequence_number_ = block.highest_sequence_number;
-  const uint16_t unreported_count = first_sequence_number_ + sent_packet_count_ - 1 - block.highest_sequence_number;
+  const uint16_t unreported_count =
+      first_sequence_number_ + sent_packet_count_ - 1 - block.highest_sequence_number;
   // Otherwise the block is about the packets of an earlier sender with this SSRC.
   if (unreported_count <= sent_packet_count_) reported_packet_count_ = sent_packet_count_ - unreported_count;
   lost_packet_count_ = block.cumulative_lost;

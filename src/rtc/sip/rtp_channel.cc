@@ -17,11 +17,15 @@ std::optional<SrtpMasterKey> GetKey(const SipStream& stream) {
 
 }  // namespace
 
-std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local, const SipStream& remote) {
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local,
+                                               const SipStream& remote) {
   // A payload type belongs to its receiver, and an answer may renumber the offer's.
   const SipFormat& sent_format = remote.encoding.formats.front();
-  const TrackParameters sent_track{.kind = kind, .direction = TrackDirection::kSend, .formats = {sent_format.payload},
-                                   .extension_ids = remote.encoding.extension_ids, .layers = {{}}};
+  const TrackParameters sent_track{.kind = kind,
+                                   .direction = TrackDirection::kSend,
+                                   .formats = {sent_format.payload},
+                                   .extension_ids = remote.encoding.extension_ids,
+                                   .layers = {{}}};
   // A peer may send any format of this side's description, and some send one that only theirs has.
   TrackParameters received_track = sent_track;
   received_track.direction = TrackDirection::kReceive;
@@ -29,7 +33,8 @@ std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& 
     for (const SipFormat& format : stream->encoding.formats) received_track.formats.push_back(format.payload);
   }
   received_track.h264_parameter_sets = sent_format.parameter_sets;
-  if (local.telephone_event) received_track.telephone_event_payload_type = local.telephone_event->payload_type;
+  if (local.telephone_event)
+    received_track.telephone_event_payload_type = local.telephone_event->payload_type;
   return {sent_track, received_track};
 }
 
@@ -99,7 +104,8 @@ void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
   remote_ = remote;
   rtp_latch_.SetSignalledAddress(remote.rtp_address);
   rtcp_latch_.SetSignalledAddress(remote.rtcp_address);
-  if (session_) session_->SetReceivedFormats(kReceiveTrack, CreateSipTracks(kind_, local, remote)[kReceiveTrack]);
+  if (session_)
+    session_->SetReceivedFormats(kReceiveTrack, CreateSipTracks(kind_, local, remote)[kReceiveTrack]);
 }
 
 void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrtpStream* predecessor) {
@@ -112,7 +118,8 @@ void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrt
   if (predecessor != nullptr && srtp_sender_) {
     layer.ssrc = predecessor->ssrc;
     layer.first_sequence_number = predecessor->last_rtp_index + 1;
-    srtp_sender_->ContinueStream(predecessor->ssrc, {predecessor->last_rtp_index, predecessor->next_rtcp_index});
+    srtp_sender_->ContinueStream(predecessor->ssrc,
+                                 {predecessor->last_rtp_index, predecessor->next_rtcp_index});
     last_timestamp_ = {predecessor->rtp_timestamp, scheduler_.GetNow()};
   }
   RebaseTimestamps();
@@ -125,11 +132,13 @@ void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrt
                     .is_reduced_size_rtcp = false,
                     .sends_nack = encoding.has_nack,
                     .requests_keyframes_by_fir = encoding.has_fir && !encoding.has_pli},
-      RtpSessionOptions{.random_seed = scheduler_.GenerateRandom(),
-                        .get_wall_time = [this] { return scheduler_.GetWallTime(); },
-                        .transport_overhead = kIpAndUdpHeaderSize + (srtp_receiver_ ? srtp_receiver_->GetTagSize() : 0),
-                        .pacing_rate = pacing_rate,
-                        .pacing_burst_duration = options_.pacing_burst_duration, .merges_keyframe_requests = options_.merges_keyframe_requests},
+      RtpSessionOptions{
+          .random_seed = scheduler_.GenerateRandom(),
+          .get_wall_time = [this] { return scheduler_.GetWallTime(); },
+          .transport_overhead = kIpAndUdpHeaderSize + (srtp_receiver_ ? srtp_receiver_->GetTagSize() : 0),
+          .pacing_rate = pacing_rate,
+          .pacing_burst_duration = options_.pacing_burst_duration,
+          .merges_keyframe_requests = options_.merges_keyframe_requests},
       callbacks_, static_cast<PacketSink&>(*this), counters_);
 }
 
@@ -147,19 +156,23 @@ std::optional<SentSrtpStream> RtpChannel::DescribeSentStream() const {
   const uint32_t ssrc = *track.layers.front().ssrc;
   const std::optional<SrtpSender::Indexes> indexes = srtp_sender_->GetIndexes(ssrc);
   if (!indexes) return std::nullopt;
-  return SentSrtpStream{ssrc, indexes->last_rtp_index, indexes->next_rtcp_index, ExtrapolateTimestamp(), static_cast<uint32_t>(GetRtpClockRate(track))};
+  return SentSrtpStream{ssrc, indexes->last_rtp_index, indexes->next_rtcp_index, ExtrapolateTimestamp(),
+                        static_cast<uint32_t>(GetRtpClockRate(track))};
 }
 
 uint32_t RtpChannel::ExtrapolateTimestamp() const {
   const int64_t clock_rate = GetRtpClockRate(GetParameters().tracks[kSendTrack]);
-  return last_timestamp_->first + std::max<int64_t>(ConvertToRtpTicks(scheduler_.GetNow() - last_timestamp_->second, clock_rate), 1);
+  return last_timestamp_->first +
+         std::max<int64_t>(ConvertToRtpTicks(scheduler_.GetNow() - last_timestamp_->second, clock_rate), 1);
 }
 
 bool RtpChannel::SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
   if (!session_ || rtp_latch_.GetAddress().port == 0 || !options_.may_send()) return false;
-  if (std::exchange(needs_timestamp_offset_, false)) timestamp_offset_ = ExtrapolateTimestamp() - rtp_timestamp;
+  if (std::exchange(needs_timestamp_offset_, false))
+    timestamp_offset_ = ExtrapolateTimestamp() - rtp_timestamp;
   last_timestamp_ = {rtp_timestamp + timestamp_offset_, scheduler_.GetNow()};
-  const bool was_sent = session_->SendFrame(kSendTrack, 0, frame, last_timestamp_->first, csrc, last_timestamp_->second);
+  const bool was_sent =
+      session_->SendFrame(kSendTrack, 0, frame, last_timestamp_->first, csrc, last_timestamp_->second);
   ScheduleTimer();
   return was_sent;
 }
@@ -216,8 +229,8 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
   if (!session_ || (kind != DatagramKind::kRtp && kind != DatagramKind::kRtcp)) return;
   std::optional<ByteView> packet = datagram;
   if (srtp_receiver_)
-    packet =
-        kind == DatagramKind::kRtp ? srtp_receiver_->DecryptRtpPacket(datagram, arrival_time) : srtp_receiver_->DecryptRtcpPacket(datagram);
+    packet = kind == DatagramKind::kRtp ? srtp_receiver_->DecryptRtpPacket(datagram, arrival_time)
+                                        : srtp_receiver_->DecryptRtcpPacket(datagram);
   if (!packet) return;
   const std::vector<SocketAddress>& addresses = options_.peer_addresses;
   const bool is_trusted =

@@ -35,12 +35,13 @@ class RemoteAddressLatch {
 };
 
 // Returns the sent and the received track of a media section, without SSRCs.
-std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local, const SipStream& remote);
+std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local,
+                                               const SipStream& remote);
 
 // How far a sent SRTP stream has got. With it, another process can continue the stream under the same key.
 struct SentSrtpStream {
-  // Moves above all that the stream can have sent within `duration`, so that no packet index is used twice. Returns false
-  // if the step is too large for a receiver to follow.
+  // Moves above all that the stream can have sent within `duration`, so that no packet index is used twice.
+  // Returns false if the step is too large for a receiver to follow.
   bool SkipAhead(MediaKind kind, TimeDelta duration);
 
   uint32_t ssrc = 0;
@@ -66,7 +67,8 @@ class RtpChannel : private PacketSink {
     // In IP bytes.
     std::optional<DataRate> pacing_rate;
     TimeDelta pacing_burst_duration = RtpSessionOptions().pacing_burst_duration;
-    // For a SipMediaConnection without `pacing_rate`: it paces video to a peer that gives no transport-wide feedback.
+    // For a SipMediaConnection without `pacing_rate`: it paces video to a peer that gives no transport-wide
+    // feedback.
     bool selects_pacing_rate = false;
     bool merges_keyframe_requests = false;  // See RtpSessionOptions.
     // Checked before each packet, also of RTCP and of retransmissions.

@@ -34,11 +34,13 @@ std::optional<ByteView> SdesReceiver::DecryptRtpPacket(MutableByteView packet, T
   if (packet.size() < kSrtpFixedHeaderSize) return receiver_.DecryptRtpPacket(packet);
   const auto ssrc = LoadBigEndian<uint32_t>(&packet[kSrtpSsrcOffset]);
   const auto stream = last_packet_times_.find(ssrc);
-  const bool may_have_restarted = stream == last_packet_times_.end() ||
+  const bool may_have_restarted =
+      stream == last_packet_times_.end() ||
       (now - negotiation_time_ < kRestartPeriod && now - stream->second >= kMinSilenceDuration);
   // A failed decryption destroys the packet.
   Bytes ciphertext;
-  if (may_have_restarted && searched_packet_count_ < kMaxSearchedPackets) ciphertext.assign(packet.begin(), packet.end());
+  if (may_have_restarted && searched_packet_count_ < kMaxSearchedPackets)
+    ciphertext.assign(packet.begin(), packet.end());
   std::optional<ByteView> plaintext = receiver_.DecryptRtpPacket(packet);
   if (!plaintext && !ciphertext.empty()) plaintext = SearchRolloverCounter(ssrc, ciphertext, packet);
   if (plaintext) last_packet_times_[ssrc] = now;
@@ -52,18 +54,21 @@ std::optional<ByteView> SdesReceiver::DecryptRtcpPacket(MutableByteView packet) 
 MutableByteView SdesReceiver::RemoveKeyIdentifier(MutableByteView packet, size_t tag_size) const {
   const size_t identifier_size = crypto_.key_identifier_size;
   if (identifier_size == 0 || packet.size() < identifier_size + tag_size) return packet;
-  if (!IsAeadProfile(crypto_.key.profile)) std::ranges::copy(packet.last(tag_size), packet.last(identifier_size + tag_size).begin());
+  if (!IsAeadProfile(crypto_.key.profile))
+    std::ranges::copy(packet.last(tag_size), packet.last(identifier_size + tag_size).begin());
   return packet.first(packet.size() - identifier_size);
 }
 
 // Each packet tries zero, the likely counter and its successor, and the next part of all counters.
-std::optional<ByteView> SdesReceiver::SearchRolloverCounter(uint32_t ssrc, ByteView ciphertext, MutableByteView packet) {
+std::optional<ByteView> SdesReceiver::SearchRolloverCounter(uint32_t ssrc, ByteView ciphertext,
+                                                            MutableByteView packet) {
   const auto try_counter = [&](uint32_t counter) {
     std::ranges::copy(ciphertext, packet.begin());
     return receiver_.RestartRtpStream(packet, counter);
   };
   const auto likely_index = likely_indexes_.find(ssrc);
-  const auto likely_counter = static_cast<uint32_t>(likely_index != likely_indexes_.end() ? likely_index->second >> 16 : 0);
+  const auto likely_counter =
+      static_cast<uint32_t>(likely_index != likely_indexes_.end() ? likely_index->second >> 16 : 0);
   std::optional<ByteView> plaintext;
   for (const uint32_t counter : {0U, likely_counter, likely_counter + 1}) {
     if (!plaintext) plaintext = try_counter(counter);

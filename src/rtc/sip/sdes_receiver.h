@@ -9,10 +9,10 @@ namespace ronde {
 
 // Receives the SRTP of a SIP endpoint under one key.
 //
-// No packet reveals its rollover counter (RFC 3711, section 3.3.1). At an offer or answer, some endpoints keep
-// the counter and others reset it or their sequence numbers, with or without a new key, and the counters that a
-// standby inherits may be hours old. So after a negotiation, a packet that fails is tried with other counters.
-// For a few seconds, that lets a replayed packet restart a stream that is silent.
+// No packet reveals its rollover counter (RFC 3711, section 3.3.1). At an offer or answer, some endpoints
+// keep the counter and others reset it or their sequence numbers, with or without a new key, and the counters
+// that a standby inherits may be hours old. So after a negotiation, a packet that fails is tried with other
+// counters. For a few seconds, that lets a replayed packet restart a stream that is silent.
 class SdesReceiver {
  public:
   // The highest packet index of each SSRC.

@@ -17,7 +17,8 @@ class SdesReceiverTest : public testing::Test {
     const auto cipher = SrtpCipher::Create(crypto.key);
     Bytes packet(header.size() + payload.size() + cipher->GetTagSize());
     cipher->EncryptRtp({kSsrc, index}, {header, {}, payload}, packet);
-    packet.insert(packet.end() - (IsAeadProfile(crypto.key.profile) ? 0 : std::ssize(packet) - 172), crypto.key_identifier_size, 9);
+    packet.insert(packet.end() - (IsAeadProfile(crypto.key.profile) ? 0 : std::ssize(packet) - 172),
+                  crypto.key_identifier_size, 9);
     now_ += 20ms;
     const std::optional<ByteView> plaintext = receiver.DecryptRtpPacket(packet, now_);
     return plaintext && std::ranges::equal(plaintext->subspan(header.size()), payload);
@@ -32,7 +33,8 @@ TEST_F(SdesReceiverTest, LosesNoPacketUnderANewKeyWhetherTheCounterIsKeptOrReset
   for (const uint64_t rollover_counter : {0, 700, 701}) {
     SdesReceiver receiver(crypto_, {{kSsrc, 700 << 16 | 65'000}}, counters_);
     receiver.HandleNegotiation(now_);
-    for (uint64_t index = 5; index < 10; ++index) EXPECT_TRUE(ReceivePacket(receiver, crypto_, rollover_counter << 16 | index));
+    for (uint64_t index = 5; index < 10; ++index)
+      EXPECT_TRUE(ReceivePacket(receiver, crypto_, rollover_counter << 16 | index));
   }
 }
 
@@ -50,7 +52,8 @@ TEST_F(SdesReceiverTest, AcceptsARestartOnlyOfASilentStreamSoonAfterANegotiation
 }
 
 TEST_F(SdesReceiverTest, RemovesTheKeyIdentifierOfEachSuite) {
-  for (const SrtpProfile profile : {SrtpProfile::kAes128CmHmacSha1, SrtpProfile::kAes128CmHmacSha1ShortTag, SrtpProfile::kAeadAes256Gcm}) {
+  for (const SrtpProfile profile : {SrtpProfile::kAes128CmHmacSha1, SrtpProfile::kAes128CmHmacSha1ShortTag,
+                                    SrtpProfile::kAeadAes256Gcm}) {
     SipCrypto crypto = GenerateSipCrypto({.key = {profile}});
     crypto.key_identifier_size = 4;
     SdesReceiver receiver(crypto, {}, counters_);

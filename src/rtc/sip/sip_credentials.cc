@@ -161,7 +161,8 @@ Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddr
   const auto [call_id, pin] = SplitSdpPair(invite.request_uri.user, "*");
   // The message must not repeat the user part, which may hold a mistyped PIN.
   if (!ValidateCallId(call_id))
-    return Error{ErrorCode::kNotFound, "expected sip:host, or sip:CALL@host or sip:CALL*PIN@host with a valid call ID"};
+    return Error{ErrorCode::kNotFound,
+                 "expected sip:host, or sip:CALL@host or sip:CALL*PIN@host with a valid call ID"};
   if (!pin.empty()) return VerifyPin(CallId(call_id), pin, token_key, now);
   for (DigestParameters digest : invite.digests) {
     const int64_t issue_seconds =

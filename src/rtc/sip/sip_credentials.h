@@ -33,8 +33,8 @@ std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress&
 std::string CreateDigestResponse(const SipMessage& invite, DigestParameters challenge,
                                  const SipCredentials& credentials);
 
-// Returns the short PIN of sip:*PIN@host, and an empty one for the other addresses of the entry screen: sip:host,
-// sip:*@host and a telephone number with "+". Returns nothing for any other Request-URI.
+// Returns the short PIN of sip:*PIN@host, and an empty one for the other addresses of the entry screen:
+// sip:host, sip:*@host and a telephone number with "+". Returns nothing for any other Request-URI.
 std::optional<std::string> ReadEntryAddress(const SipMessage& invite);
 
 // Accepts the Request-URI sip:CALL@host with digest credentials, or sip:CALL*PIN@host. The identity of a

@@ -16,7 +16,8 @@ SipDialog SipDialog::CreateForCallee(const SipMessage& invite, const SipPeer& pe
                    .remote_sequence_number = invite.sequence_number,
                    .routes = invite.record_routes};
   // RFC 3261, section 12.1.1.
-  dialog.is_secure = invite.request_uri.IsSecure() || (dialog.routes.empty() ? *invite.contact : dialog.routes.front()).IsSecure();
+  dialog.is_secure = invite.request_uri.IsSecure() ||
+                     (dialog.routes.empty() ? *invite.contact : dialog.routes.front()).IsSecure();
   dialog.RefreshTarget(invite, peer);
   return dialog;
 }

@@ -31,8 +31,7 @@ RtpParameters CreateSipRtpParameters(const SipDescription& local, const SipDescr
   RtpParameters parameters;
   for (const MediaKind kind : kMediaKinds) {
     std::array<TrackParameters, 2> tracks = {{{.kind = kind}, {.kind = kind}}};
-    if (remote.streams[kind])
-      tracks = CreateSipTracks(kind, *local.streams[kind], *remote.streams[kind]);
+    if (remote.streams[kind]) tracks = CreateSipTracks(kind, *local.streams[kind], *remote.streams[kind]);
     parameters.tracks.insert(parameters.tracks.end(), tracks.begin(), tracks.end());
   }
   return parameters;
@@ -47,7 +46,8 @@ SipMediaConnection::SipMediaConnection(Scheduler& scheduler, Counters& counters,
       options_(std::move(options)),
       callbacks_(std::move(callbacks)) {}
 
-void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescription& remote, const std::optional<Restart>& restart) {
+void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescription& remote,
+                                   const std::optional<Restart>& restart) {
   const bool is_restart = restart || HasOtherEncoding(remote_, remote);
   remote_ = remote;
   if (is_restart) {
@@ -108,17 +108,20 @@ std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
 
 bool SipMediaConnection::HasTransportFeedback() const {
   const SipEncoding& encoding = remote_.streams[MediaKind::kVideo]->encoding;
-  return encoding.extension_ids.transport_sequence_number != 0 && encoding.formats.front().payload.rtx_payload_type;
+  return encoding.extension_ids.transport_sequence_number != 0 &&
+         encoding.formats.front().payload.rtx_payload_type;
 }
 
 std::optional<DataRate> SipMediaConnection::SelectPacingRate() const {
   if (!options_.selects_pacing_rate || HasTransportFeedback()) return options_.pacing_rate;
   DataRate rate = std::max(kUnmeasuredPacingRate, desired_rate_.value_or(DataRate()));
-  for (const std::optional<DataRate>& limit : {remote_.streams[MediaKind::kVideo]->max_bitrate, tmmbr_limit_}) {
+  for (const std::optional<DataRate>& limit :
+       {remote_.streams[MediaKind::kVideo]->max_bitrate, tmmbr_limit_}) {
     if (limit) rate = std::min(rate, AddVideoOverhead(*limit) * kKeyframeAllowance);
   }
   if (const std::optional<DataRate> capacity = estimator_ ? estimator_->GetReportedCapacity() : std::nullopt)
-    rate = std::min(rate, *capacity * kPacingShare - (channels_[MediaKind::kAudio] ? kTelephonyAudioRate : DataRate()));
+    rate = std::min(
+        rate, *capacity * kPacingShare - (channels_[MediaKind::kAudio] ? kTelephonyAudioRate : DataRate()));
   return std::max(rate, kMinPacingRate);
 }
 
@@ -129,7 +132,9 @@ void SipMediaConnection::SetDesiredRate(DataRate rate) {
 }
 
 void SipMediaConnection::StartEstimator() {
-  estimator_.emplace(HasTransportFeedback() ? PathEstimator::Feedback::kReportsThenTransportWide : PathEstimator::Feedback::kReports, scheduler_.GetNow());
+  estimator_.emplace(HasTransportFeedback() ? PathEstimator::Feedback::kReportsThenTransportWide
+                                            : PathEstimator::Feedback::kReports,
+                     scheduler_.GetNow());
   SetDesiredRate(*desired_rate_);
 }
 
@@ -139,13 +144,15 @@ void SipMediaConnection::ApplyEstimate() {
   const std::optional<Timestamp> deadline = estimator_ ? estimator_->GetNextDeadline() : std::nullopt;
   if (deadline && remote_.streams[MediaKind::kVideo]->is_receiving)
     probe_timer_.StartNoLaterThan(std::max(*deadline, scheduler_.GetNow()));
-  if (const std::optional<DataRate> rate = SelectPacingRate(); rate && options_.selects_pacing_rate) channel->SetPacingRate(*rate);
+  if (const std::optional<DataRate> rate = SelectPacingRate(); rate && options_.selects_pacing_rate)
+    channel->SetPacingRate(*rate);
   const SipPathRates rates = GetPathRates();
   if (std::exchange(reported_rates_, rates) != rates) callbacks_.on_estimate_changed();
 }
 
 void SipMediaConnection::SendDueProbe() {
-  if (remote_.streams[MediaKind::kVideo]->is_receiving) channels_[MediaKind::kVideo]->SendDueProbe(*estimator_);
+  if (remote_.streams[MediaKind::kVideo]->is_receiving)
+    channels_[MediaKind::kVideo]->SendDueProbe(*estimator_);
   ApplyEstimate();
 }
 
@@ -162,7 +169,8 @@ bool SipMediaConnection::SendFrame(int track_index, int /*layer_index*/, const F
   const MediaKind kind = parameters_.tracks[track_index].kind;
   if (!channels_[kind] || !remote_.streams[kind]->is_receiving) return false;
   if (kind == MediaKind::kVideo && !estimator_ && desired_rate_) StartEstimator();
-  if (kind == MediaKind::kAudio && estimator_) estimator_->RecordOtherBytes(std::ssize(frame->payload) + kAudioPacketOverhead);
+  if (kind == MediaKind::kAudio && estimator_)
+    estimator_->RecordOtherBytes(std::ssize(frame->payload) + kAudioPacketOverhead);
   return channels_[kind]->SendFrame(frame, rtp_timestamp, csrc);
 }
 

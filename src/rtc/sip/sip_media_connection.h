@@ -7,14 +7,16 @@ namespace ronde {
 
 // What the peer's feedback says about the path to it.
 struct SipPathRates {
-  std::optional<DataRate> video_limit;  // The payload rate, by TMMBR.
+  std::optional<DataRate> video_limit;                 // The payload rate, by TMMBR.
   DataRate estimate = PathEstimator::kUnmeasuredRate;  // In IP bytes, with audio.
 
   bool operator==(const SipPathRates&) const = default;
 };
 
 // Returns the IP rate of video with `payload_rate`: 30 frames/s in packets of up to 1,200 bytes.
-inline DataRate AddVideoOverhead(DataRate payload_rate) { return payload_rate * 1.06 + DataRate::FromKbps(17); }
+inline DataRate AddVideoOverhead(DataRate payload_rate) {
+  return payload_rate * 1.06 + DataRate::FromKbps(17);
+}
 // G.711 or G.722 with SRTP, and RTCP.
 inline constexpr DataRate kTelephonyAudioRate = DataRate::FromKbps(88);
 
@@ -51,7 +53,8 @@ class SipMediaConnection : public MediaConnection {
   SipMediaConnection(Scheduler& scheduler, Counters& counters, const PerMediaKind<RtpSockets>& sockets,
                      RtpChannel::Options options, Callbacks callbacks);
 
-  void Negotiate(const SipDescription& local, const SipDescription& remote, const std::optional<Restart>& restart = {});
+  void Negotiate(const SipDescription& local, const SipDescription& remote,
+                 const std::optional<Restart>& restart = {});
   // Null for a rejected media section.
   RtpChannel* FindChannel(MediaKind kind) const { return channels_[kind].get(); }
   Timestamp GetLastReceiveTime() const;

@@ -31,10 +31,13 @@ std::string RemoveQuotes(su_home_t* home, const char* text) {
 
 bool IsControlCharacter(unsigned char character) { return character < ' ' || character == 0x7f; }
 
-std::string RemoveBrackets(const std::string& host) { return host.starts_with('[') ? host.substr(1, host.size() - 2) : host; }
+std::string RemoveBrackets(const std::string& host) {
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
 
 SipUri ReadUri(su_home_t* home, const url_t* url) {
-  SipUri uri{CopyText(url_as_string(home, url)), CopyText(url->url_user), RemoveBrackets(CopyText(url->url_host)),
+  SipUri uri{CopyText(url_as_string(home, url)), CopyText(url->url_user),
+             RemoveBrackets(CopyText(url->url_host)),
              ParseSdpInteger<uint16_t>(CopyText(url->url_port)).value_or(0)};
   uri.user.resize(url_unescape_to(uri.user.data(), uri.user.data(), uri.user.size()));
   return uri;
@@ -67,8 +70,8 @@ void ReadVias(su_home_t* home, sip_via_t* top_via, const SocketAddress& source, 
   }
   for (const sip_via_t* via = top_via; via != nullptr; via = via->v_next) {
     message.vias.push_back(CopyText(sip_header_as_string(home, reinterpret_cast<const sip_header_t*>(via))));
-    const auto address =
-        SocketAddress::FromIp(RemoveBrackets(CopyText(via->v_received != nullptr ? via->v_received : via->v_host)), 0);
+    const auto address = SocketAddress::FromIp(
+        RemoveBrackets(CopyText(via->v_received != nullptr ? via->v_received : via->v_host)), 0);
     if (address) message.via_addresses.push_back(*address);
   }
 }
@@ -96,11 +99,14 @@ std::vector<DigestParameters> ReadDigests(su_home_t* home, const msg_auth_t* hea
 }
 
 // Replaces a multipart body by its first session description, if it has one (RFC 5621).
-void SelectSdpPart(su_home_t* home, const sip_content_type_t* type, sip_payload_t* payload, SipMessage& message) {
-  for (const msg_multipart_t* part = msg_multipart_parse(home, type, payload); part != nullptr; part = part->mp_next) {
+void SelectSdpPart(su_home_t* home, const sip_content_type_t* type, sip_payload_t* payload,
+                   SipMessage& message) {
+  for (const msg_multipart_t* part = msg_multipart_parse(home, type, payload); part != nullptr;
+       part = part->mp_next) {
     if (part->mp_content_type == nullptr || part->mp_payload == nullptr || message.HasSdp()) continue;
     const std::string part_type = CopyLowerCase(part->mp_content_type->c_type);
-    if (part_type == kSdpContentType) message.SetBody(part_type, {part->mp_payload->pl_data, part->mp_payload->pl_len});
+    if (part_type == kSdpContentType)
+      message.SetBody(part_type, {part->mp_payload->pl_data, part->mp_payload->pl_len});
   }
 }
 
@@ -112,11 +118,13 @@ std::string_view FindUnusualMethod(std::string_view text) {
   return is_token && !boost::all(word, is_letter) ? word : std::string_view();
 }
 
-// RFC 3261, section 25.1 allows two things that Sofia-SIP does not read: an escaped NUL in a quoted string, and some
-// characters in a method. They are replaced by others.
+// RFC 3261, section 25.1 allows two things that Sofia-SIP does not read: an escaped NUL in a quoted string,
+// and some characters in a method. They are replaced by others.
 std::string ReplaceUnreadableText(std::string_view text, std::string_view unusual_method) {
   std::string copy(text);
-  std::replace(copy.begin(), copy.begin() + static_cast<ptrdiff_t>(std::min(text.find("\r\n\r\n"), text.size())), '\0', '\1');
+  std::replace(copy.begin(),
+               copy.begin() + static_cast<ptrdiff_t>(std::min(text.find("\r\n\r\n"), text.size())), '\0',
+               '\1');
   if (unusual_method.empty()) return copy;
   const auto sequence_header = boost::ifind_first(copy, "\nCSeq", std::locale::classic());
   for (const size_t offset : {size_t{0}, copy.find(unusual_method, sequence_header.end() - copy.begin())}) {
@@ -146,7 +154,8 @@ void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message)
   if (sip.sip_payload != nullptr) message.body.assign(sip.sip_payload->pl_data, sip.sip_payload->pl_len);
   if (message.content_type.starts_with("multipart/") && sip.sip_payload != nullptr)
     SelectSdpPart(home, sip.sip_content_type, sip.sip_payload, message);
-  if (sip.sip_content_encoding != nullptr && ReadTokens(sip.sip_content_encoding) != std::vector<std::string>{"identity"})
+  if (sip.sip_content_encoding != nullptr &&
+      ReadTokens(sip.sip_content_encoding) != std::vector<std::string>{"identity"})
     message.content_type += " (encoded)";
 }
 
@@ -167,7 +176,9 @@ Error MakeSizeError(size_t size) {
 bool SipUri::IsSecure() const { return EqualsIgnoringCase(SplitSdpPair(text, ":").first, "sips"); }
 
 bool SipUri::IsLooseRoute() const {
-  return std::ranges::any_of(SplitSdpFields(text, ";?"), [](std::string_view field) { return EqualsIgnoringCase(SplitSdpPair(field, "=").first, "lr"); });
+  return std::ranges::any_of(SplitSdpFields(text, ";?"), [](std::string_view field) {
+    return EqualsIgnoringCase(SplitSdpPair(field, "=").first, "lr");
+  });
 }
 
 Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress& source) {
@@ -194,9 +205,12 @@ Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress&
                      .display_name = ReadDisplayName(home, *sip->sip_from)};
   if (sip->sip_request != nullptr) {
     if (msg_has_error(parsed.get()) != 0) message.defect = {400, kBodyCause};
-    if (message.method != sip->sip_request->rq_method_name) message.defect = {400, "CSeq names another method than the start line"};
-    if (CopyLowerCase(sip->sip_request->rq_version) != "sip/2.0") message.defect = {505, "the version must be SIP/2.0"};
-    if (const int type = sip->sip_request->rq_url->url_type; type != url_sip && type != url_sips && type != url_tel)
+    if (message.method != sip->sip_request->rq_method_name)
+      message.defect = {400, "CSeq names another method than the start line"};
+    if (CopyLowerCase(sip->sip_request->rq_version) != "sip/2.0")
+      message.defect = {505, "the version must be SIP/2.0"};
+    if (const int type = sip->sip_request->rq_url->url_type;
+        type != url_sip && type != url_sips && type != url_tel)
       message.defect = {416, "the scheme of the Request-URI must be sip, sips or tel"};
     if (!unusual_method.empty() && !message.defect) message.method = unusual_method;
     message.request_uri = ReadUri(home, sip->sip_request->rq_url);

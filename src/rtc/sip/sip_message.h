@@ -23,7 +23,7 @@ struct SipUri {
   std::string host;
   uint16_t port = 0;  // Zero if absent.
 
-  bool IsSecure() const;       // The scheme is "sips".
+  bool IsSecure() const;      // The scheme is "sips".
   bool IsLooseRoute() const;  // It has the parameter "lr".
 
   RONDE_SERIALIZE(text, user, host, port)

@@ -61,7 +61,9 @@ TEST(SipMessageTest, FollowsAStrictRouteAndASecureUri) {
   invite.request_uri.text = "SIPS:call@node";
   SipDialog dialog = SipDialog::CreateForCallee(invite, {SipProtocol::kTls, GetSource()}, "2");
   EXPECT_TRUE(dialog.is_secure);
-  EXPECT_THAT(dialog.CreateRequest("BYE").ToString(), ::testing::AllOf(HasSubstr("BYE sip:10.0.0.1:5080 SIP"), HasSubstr("Route: <sip:room@192.168.0.2>")));
+  EXPECT_THAT(
+      dialog.CreateRequest("BYE").ToString(),
+      ::testing::AllOf(HasSubstr("BYE sip:10.0.0.1:5080 SIP"), HasSubstr("Route: <sip:room@192.168.0.2>")));
 }
 
 TEST(SipMessageTest, ReadsAnyTokenAsAMethod) {

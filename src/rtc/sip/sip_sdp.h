@@ -112,8 +112,8 @@ struct SdpOrigin {
 
 enum class SdpRole : uint8_t { kOffer, kAnswer };
 
-// Fails with kInvalidArgument and the causes unless at least one stream is usable. The audio formats of an offer
-// are sorted by this side's preference, and those of an answer keep their order (RFC 3264, section 7).
+// Fails with kInvalidArgument and the causes unless at least one stream is usable. The audio formats of an
+// offer are sorted by this side's preference, and those of an answer keep their order (RFC 3264, section 7).
 Result<SipDescription> ParseSipDescription(std::string_view sdp, SdpRole role = SdpRole::kOffer);
 
 std::string WriteSipDescription(const SipDescription& description, const SdpOrigin& origin);

@@ -1,9 +1,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <map>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "base/auth/base64.h"
 #include "media/model/rendition.h"
@@ -18,11 +18,15 @@ namespace {
 
 Error MakeCause(std::string cause) { return {ErrorCode::kInvalidArgument, std::move(cause)}; }
 
-// Returns the smallest rung if none fits. Below the lowest frame rate of the ladder, that one counts as fitting.
+// Returns the smallest rung if none fits. Below the lowest frame rate of the ladder, that one counts as
+// fitting.
 VideoFormat SelectLargestRung(const H264Parameters& limits) {
-  const auto get_format = [](Rung rung) { return RenditionKey{kCompositeSource, Codec::kH264, rung}.GetFormat(); };
+  const auto get_format = [](Rung rung) {
+    return RenditionKey{kCompositeSource, Codec::kH264, rung}.GetFormat();
+  };
   VideoFormat largest = get_format(kRungs.front());
-  const double max_frame_rate = std::max<double>(limits.max_frame_rate.value_or(INFINITY), largest.frame_rate);
+  const double max_frame_rate =
+      std::max<double>(limits.max_frame_rate.value_or(INFINITY), largest.frame_rate);
   for (const Rung rung : kRungs) {
     const VideoFormat format = get_format(rung);
     const uint32_t size = ((format.width + 15U) / 16) * ((format.height + 15U) / 16);
@@ -70,7 +74,8 @@ struct FormatTable {
 Result<std::vector<SipFormat>> ParseAudioFormats(const FormatTable& table, SdpRole role) {
   std::vector<SipFormat> formats;
   for (const uint8_t payload_type : table.payload_types) {
-    if (const auto codec = table.FindCodec(payload_type, MediaKind::kAudio)) formats.push_back({{*codec, payload_type}});
+    if (const auto codec = table.FindCodec(payload_type, MediaKind::kAudio))
+      formats.push_back({{*codec, payload_type}});
   }
   if (formats.empty()) return MakeCause("no format is Opus, G.722, PCMU or PCMA");
   if (role == SdpRole::kAnswer) return formats;
@@ -93,9 +98,13 @@ Result<std::vector<SipFormat>> ParseVideoFormats(const FormatTable& table) {
     }
     // An answer must not raise the level (RFC 6184, section 8.2.2).
     const uint32_t level = std::min(h264->profile_level_id & 0xff, kLevelOf720p);
-    ranking.emplace(std::tuple(h264->profile_class == H264ProfileClass::kMainOrHigh, -SelectLargestRung(*h264).height, h264->is_single_unit_mode),
-        SipFormat{{.codec = Codec::kH264, .payload_type = payload_type, .is_single_unit_mode = h264->is_single_unit_mode},
-                  (h264->profile_level_id & ~0xffU) | level, std::move(h264->parameter_sets)});
+    ranking.emplace(std::tuple(h264->profile_class == H264ProfileClass::kMainOrHigh,
+                               -SelectLargestRung(*h264).height, h264->is_single_unit_mode),
+                    SipFormat{{.codec = Codec::kH264,
+                               .payload_type = payload_type,
+                               .is_single_unit_mode = h264->is_single_unit_mode},
+                              (h264->profile_level_id & ~0xffU) | level,
+                              std::move(h264->parameter_sets)});
   }
   if (ranking.empty()) return cause;
   std::vector<SipFormat> formats;
@@ -116,7 +125,8 @@ std::optional<TelephoneEventFormat> FindTelephoneEvent(const FormatTable& table,
   for (const uint8_t payload_type : table.payload_types) {
     const auto [name, suffix] = SplitSdpPair(table.encodings[payload_type], "/");
     const auto clock_rate = ParseSdpInteger<uint32_t>(SplitSdpPair(suffix, "/").first);
-    if (EqualsIgnoringCase(name, kTelephoneEventName) && clock_rate && (!format || *clock_rate == GetRtpClockRate(codec)))
+    if (EqualsIgnoringCase(name, kTelephoneEventName) && clock_rate &&
+        (!format || *clock_rate == GetRtpClockRate(codec)))
       format = {payload_type, *clock_rate};
   }
   return format;
@@ -142,24 +152,28 @@ Result<SipCrypto> ParseCryptoLine(std::span<const std::string_view> fields, Srtp
   const auto tag = ParseSdpInteger<uint32_t>(fields[0]);
   const std::string_view size_text = SplitSdpPair(key_info, ":").second;
   const auto identifier_size = ParseSdpInteger<uint8_t>(size_text.empty() ? "0" : size_text);
-  if (!tag || !EqualsIgnoringCase(method, "inline") || !identifier_size || *identifier_size > kMaxKeyIdentifierSize)
+  if (!tag || !EqualsIgnoringCase(method, "inline") || !identifier_size ||
+      *identifier_size > kMaxKeyIdentifierSize)
     return MakeCause("a=crypto is malformed");
   SipCrypto crypto{*tag, {profile}, *identifier_size};
   const std::string material = DecodeBase64(SplitSdpPair(key_info, "|").first).value_or("");
   const size_t key_size = GetSrtpKeySize(profile);
   if (material.size() != key_size + GetSrtpSaltSize(profile))
-    return MakeCause(fmt::format("the key of a=crypto must have {} bytes", key_size + GetSrtpSaltSize(profile)));
+    return MakeCause(
+        fmt::format("the key of a=crypto must have {} bytes", key_size + GetSrtpSaltSize(profile)));
   std::ranges::copy(AsBytes(material).first(key_size), crypto.key.key.begin());
   std::ranges::copy(AsBytes(material).subspan(key_size), crypto.key.salt.begin());
   for (const std::string_view parameter : fields.subspan(3)) {
     if (!ApplySessionParameter(parameter, crypto.key))
-      return MakeCause(fmt::format("the a=crypto parameter {} is not supported", QuoteSdpText(SplitSdpPair(parameter, "=").first)));
+      return MakeCause(fmt::format("the a=crypto parameter {} is not supported",
+                                   QuoteSdpText(SplitSdpPair(parameter, "=").first)));
   }
   return crypto;
 }
 
 Result<SipCrypto> ParseCrypto(const SdpAttributes& attributes) {
-  Result<SipCrypto> crypto = MakeCause("no a=crypto has an AES-CM or AES-GCM suite with a 128-bit or 256-bit key");
+  Result<SipCrypto> crypto =
+      MakeCause("no a=crypto has an AES-CM or AES-GCM suite with a 128-bit or 256-bit key");
   for (const SipCryptoSuite& suite : kSipCryptoSuites) {
     for (const std::string_view line : attributes.FindValues("crypto")) {
       const std::vector<std::string_view> fields = SplitSdpFields(line);
@@ -267,8 +281,10 @@ void SelectStream(const SdpDocument& document, MediaKind kind, SdpRole role, Sip
   for (size_t index = 0; index < document.sections.size(); ++index) {
     const SdpMediaSection& section = document.sections[index];
     // A presentation stream (RFC 4796) needs BFCP.
-    const bool is_presentation = EqualsIgnoringCase(section.attributes.FindValue("content").value_or(""), "slides");
-    if (!EqualsIgnoringCase(section.media, GetSdpMediaName(kind)) || section.port == 0 || is_presentation) continue;
+    const bool is_presentation =
+        EqualsIgnoringCase(section.attributes.FindValue("content").value_or(""), "slides");
+    if (!EqualsIgnoringCase(section.media, GetSdpMediaName(kind)) || section.port == 0 || is_presentation)
+      continue;
     Result<SipStream> stream = ParseStream(section, document.attributes, kind, role, description.warnings);
     if (stream) {
       description.streams[kind].emplace(*std::move(stream)).section_index = index;

@@ -20,7 +20,8 @@ std::string FormatCrypto(const SipCrypto& crypto) {
   material += AsText(crypto.key.GetSalt());
   return fmt::format("a=crypto:{} {} inline:{}{}\r\n", crypto.tag,
                      std::ranges::find(kSipCryptoSuites, crypto.key.profile, &SipCryptoSuite::profile)->name,
-                     EncodeBase64(material), crypto.key.encrypts_rtcp ? "" : fmt::format(" {}", kUnencryptedRtcpParameter));
+                     EncodeBase64(material),
+                     crypto.key.encrypts_rtcp ? "" : fmt::format(" {}", kUnencryptedRtcpParameter));
 }
 
 // States that this side receives 720p, also at the lower level of a room's offer.
@@ -36,8 +37,9 @@ std::string FormatPayloadAttributes(const SipFormat& format, const SipEncoding& 
   std::string text = fmt::format("a=rtpmap:{} {}\r\n", payload.payload_type,
                                  std::ranges::find(kSipCodecs, payload.codec, &SipCodec::codec)->encoding);
   if (payload.codec != Codec::kH264) return text;
-  text += fmt::format("a=fmtp:{} profile-level-id={:06x};packetization-mode={}{}\r\n", payload.payload_type,
-                      format.profile_level_id, payload.is_single_unit_mode ? 0 : 1, GetLevelExtension(format));
+  text +=
+      fmt::format("a=fmtp:{} profile-level-id={:06x};packetization-mode={}{}\r\n", payload.payload_type,
+                  format.profile_level_id, payload.is_single_unit_mode ? 0 : 1, GetLevelExtension(format));
   for (const SipFeedbackType& type : kSipFeedbackTypes) {
     if (encoding.*type.is_enabled)
       text += fmt::format("a=rtcp-fb:{} {}\r\n", payload.payload_type, type.name);
@@ -67,7 +69,8 @@ std::string FormatStream(const SipSection& section, const SipStream& stream) {
   for (const SipFormat& format : stream.encoding.formats)
     text += FormatPayloadAttributes(format, stream.encoding);
   if (const std::optional<TelephoneEventFormat>& event = stream.telephone_event)
-    text += fmt::format("a=rtpmap:{0} {1}/{2}\r\na=fmtp:{0} 0-15\r\n", event->payload_type, kTelephoneEventName, event->clock_rate);
+    text += fmt::format("a=rtpmap:{0} {1}/{2}\r\na=fmtp:{0} 0-15\r\n", event->payload_type,
+                        kTelephoneEventName, event->clock_rate);
   for (const HeaderExtension& extension : kHeaderExtensions) {
     if (const uint8_t id = stream.encoding.extension_ids.*extension.id; id != 0)
       text += fmt::format("a=extmap:{} {}\r\n", id, extension.uri);
@@ -90,7 +93,8 @@ void AddFormats(const SipStream& source, SipStream& stream) {
   };
   for (SipFormat format : source.encoding.formats) {
     const auto is_equivalent = [&](const SipFormat& other) {
-      return other.payload.codec == format.payload.codec && other.payload.is_single_unit_mode == format.payload.is_single_unit_mode;
+      return other.payload.codec == format.payload.codec &&
+             other.payload.is_single_unit_mode == format.payload.is_single_unit_mode;
     };
     if (std::ranges::any_of(stream.encoding.formats, is_equivalent)) continue;
     const std::optional<uint8_t> payload_type = take_payload_type(format.payload.payload_type);
@@ -152,7 +156,8 @@ SipDescription CreateFullDescription(std::optional<SrtpProfile> srtp_profile) {
 
 void AddMissingFormats(SipDescription& description) {
   const SipStream model = **std::ranges::find_if(description.streams, &std::optional<SipStream>::has_value);
-  const SipDescription full = CreateFullDescription(model.crypto ? std::optional(model.crypto->key.profile) : std::nullopt);
+  const SipDescription full =
+      CreateFullDescription(model.crypto ? std::optional(model.crypto->key.profile) : std::nullopt);
   for (const MediaKind kind : kMediaKinds) {
     std::optional<SipStream>& stream = description.streams[kind];
     if (stream) {
@@ -162,7 +167,8 @@ void AddMissingFormats(SipDescription& description) {
     SipSection section = full.sections[full.streams[kind]->section_index];
     section.protocol = description.sections[model.section_index].protocol;
     stream = full.streams[kind];
-    stream->section_index = std::ranges::find(description.sections, section.media, &SipSection::media) - description.sections.begin();
+    stream->section_index = std::ranges::find(description.sections, section.media, &SipSection::media) -
+                            description.sections.begin();
     description.sections.resize(std::max(description.sections.size(), stream->section_index + 1));
     description.sections[stream->section_index] = std::move(section);
   }

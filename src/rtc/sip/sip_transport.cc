@@ -44,8 +44,11 @@ void SipTransport::SendText(const SipPeer& peer, const std::string& text) const 
   }
 }
 
-void SipTransport::SendResponseText(const SipPeer& peer, std::optional<SipMessage::ResponsePort> response_port, const std::string& text) const {
-  if (peer.protocol != SipProtocol::kUdp || !response_port || response_port->port == peer.address.port || response_port->port == 0)
+void SipTransport::SendResponseText(const SipPeer& peer,
+                                    std::optional<SipMessage::ResponsePort> response_port,
+                                    const std::string& text) const {
+  if (peer.protocol != SipProtocol::kUdp || !response_port || response_port->port == peer.address.port ||
+      response_port->port == 0)
     return SendText(peer, text);
   SipPeer via_peer = peer;
   via_peer.address.port = response_port->port;
@@ -60,7 +63,8 @@ std::string SipTransport::FormatVia(SipProtocol protocol, std::string_view branc
 }
 
 SipUri SipTransport::CreateContact(SipProtocol protocol, std::string_view user, bool is_secure) const {
-  if (is_secure && listeners_.tls != nullptr) return {fmt::format("sips:{}@{}", user, listeners_.tls_address.ToString())};
+  if (is_secure && listeners_.tls != nullptr)
+    return {fmt::format("sips:{}@{}", user, listeners_.tls_address.ToString())};
   return {fmt::format("sip:{}@{}{}", user, GetLocalAddress(protocol).ToString(),
                       kUriParameters[static_cast<size_t>(protocol)])};
 }
@@ -81,7 +85,9 @@ void SipTransport::ReceiveText(std::string_view text, const SipPeer& peer) {
   const Result<SipMessage> message = SipMessage::Parse(text.substr(start), peer.address);
   if (message && !message->defect) return receiver_(*message, peer);
   counters_.Increment("sip_malformed_messages");
-  if (!message) return spdlog::debug("message from address={} dropped: {}", peer.address.ToString(), message.GetError().message);
+  if (!message)
+    return spdlog::debug("message from address={} dropped: {}", peer.address.ToString(),
+                         message.GetError().message);
   if (message->method == "ACK") return;
   SipMessage response = CreateSipResponse(*message, message->defect->status, "invalid");
   response.AddWarning(message->defect->cause);

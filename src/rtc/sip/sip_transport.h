@@ -43,7 +43,8 @@ class SipTransport {
 
   void SendText(const SipPeer& peer, const std::string& text) const;
   // `peer` is the source of the request.
-  void SendResponseText(const SipPeer& peer, std::optional<SipMessage::ResponsePort> response_port, const std::string& text) const;
+  void SendResponseText(const SipPeer& peer, std::optional<SipMessage::ResponsePort> response_port,
+                        const std::string& text) const;
   std::string FormatVia(SipProtocol protocol, std::string_view branch) const;
   SipUri CreateContact(SipProtocol protocol, std::string_view user, bool is_secure) const;
 

@@ -131,8 +131,12 @@ class AesGcmCipher final : public SrtpCipher {
 // RFC 3711, sections 4.1.1 and 4.2.
 class AesCmHmacCipher final : public SrtpCipher {
  public:
-  AesCmHmacCipher(const SessionKeys& rtp_keys, const SessionKeys& rtcp_keys, bool has_short_tag, bool encrypts_rtcp)
-      : SrtpCipher(has_short_tag ? kShortTagSize : kTagSize), rtp_(rtp_keys), rtcp_(rtcp_keys), encrypts_rtcp_(encrypts_rtcp) {}
+  AesCmHmacCipher(const SessionKeys& rtp_keys, const SessionKeys& rtcp_keys, bool has_short_tag,
+                  bool encrypts_rtcp)
+      : SrtpCipher(has_short_tag ? kShortTagSize : kTagSize),
+        rtp_(rtp_keys),
+        rtcp_(rtcp_keys),
+        encrypts_rtcp_(encrypts_rtcp) {}
 
   void EncryptRtp(SrtpPacketId id, const OutgoingPacket& packet, MutableByteView output) override {
     auto position = output.begin();
@@ -147,7 +151,8 @@ class AesCmHmacCipher final : public SrtpCipher {
     Tag received_tag{};
     std::ranges::copy(packet.last(GetTagSize()), received_tag.begin());
     const Tag expected_tag = ComputeRtpTag(id, packet);
-    if (!AreEqualInConstantTime(ByteView(expected_tag).first(GetTagSize()), ByteView(received_tag).first(GetTagSize())))
+    if (!AreEqualInConstantTime(ByteView(expected_tag).first(GetTagSize()),
+                                ByteView(received_tag).first(GetTagSize())))
       return false;
     rtp_.ApplyKeyStream(id, packet.first(packet.size() - GetTagSize()).subspan(header_size));
     return true;
@@ -155,13 +160,15 @@ class AesCmHmacCipher final : public SrtpCipher {
 
   void EncryptRtcp(SrtpPacketId id, MutableByteView packet) override {
     if (encrypts_rtcp_) rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
-    StoreBigEndian<uint32_t>(RemoveTag(packet).last(kSrtcpIndexSize).data(), id.index | (encrypts_rtcp_ ? kSrtcpEncryptedFlag : 0));
+    StoreBigEndian<uint32_t>(RemoveTag(packet).last(kSrtcpIndexSize).data(),
+                             id.index | (encrypts_rtcp_ ? kSrtcpEncryptedFlag : 0));
     std::ranges::copy(rtcp_.ComputeTag(RemoveTag(packet)), packet.last(kTagSize).begin());
   }
 
   bool DecryptRtcp(SrtpPacketId id, MutableByteView packet) override {
     if (!AreEqualInConstantTime(rtcp_.ComputeTag(RemoveTag(packet)), packet.last(kTagSize))) return false;
-    if ((ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) != 0) rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
+    if ((ReadRtcpIndexField(packet) & kSrtcpEncryptedFlag) != 0)
+      rtcp_.ApplyKeyStream(id, GetRtcpPayload(packet));
     return true;
   }
 
@@ -216,8 +223,7 @@ class AesCmHmacCipher final : public SrtpCipher {
 std::unique_ptr<SrtpCipher> SrtpCipher::Create(const SrtpMasterKey& master_key) {
   const SessionKeys rtp_keys = DeriveSessionKeys(master_key, kFirstRtpLabel);
   const SessionKeys rtcp_keys = DeriveSessionKeys(master_key, kFirstRtcpLabel);
-  if (IsAeadProfile(master_key.profile))
-    return std::make_unique<AesGcmCipher>(rtp_keys, rtcp_keys);
+  if (IsAeadProfile(master_key.profile)) return std::make_unique<AesGcmCipher>(rtp_keys, rtcp_keys);
   const bool has_short_tag = master_key.profile == SrtpProfile::kAes128CmHmacSha1ShortTag ||
                              master_key.profile == SrtpProfile::kAes256CmHmacSha1ShortTag;
   return std::make_unique<AesCmHmacCipher>(rtp_keys, rtcp_keys, has_short_tag, master_key.encrypts_rtcp);

@@ -20,7 +20,9 @@ enum class SrtpProfile : uint8_t {
 constexpr bool IsAeadProfile(SrtpProfile profile) {
   return profile == SrtpProfile::kAeadAes128Gcm || profile == SrtpProfile::kAeadAes256Gcm;
 }
-constexpr size_t GetSrtpKeySize(SrtpProfile profile) { return profile >= SrtpProfile::kAeadAes256Gcm ? 32 : 16; }
+constexpr size_t GetSrtpKeySize(SrtpProfile profile) {
+  return profile >= SrtpProfile::kAeadAes256Gcm ? 32 : 16;
+}
 constexpr size_t GetSrtpSaltSize(SrtpProfile profile) { return IsAeadProfile(profile) ? 12 : 14; }
 
 // The master key of one direction.

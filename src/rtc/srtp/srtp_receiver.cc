@@ -91,8 +91,9 @@ std::optional<ByteView> SrtpReceiver::DecryptRtpPacket(MutableByteView packet) {
 std::optional<ByteView> SrtpReceiver::RestartRtpStream(MutableByteView packet, uint32_t rollover_counter) {
   const std::optional<size_t> header_size = ParseRtpHeaderSize(packet, cipher_->GetTagSize());
   if (!header_size || rtp_streams_.ssrcs.size() == kMaxStreamCount) return std::nullopt;
-  const SrtpPacketId id{LoadBigEndian<uint32_t>(&packet[kSrtpSsrcOffset]),
-                        uint64_t{rollover_counter} << 16 | LoadBigEndian<uint16_t>(&packet[kSrtpSequenceNumberOffset])};
+  const SrtpPacketId id{
+      LoadBigEndian<uint32_t>(&packet[kSrtpSsrcOffset]),
+      uint64_t{rollover_counter} << 16 | LoadBigEndian<uint16_t>(&packet[kSrtpSequenceNumberOffset])};
   if (!cipher_->DecryptRtp(id, *header_size, packet)) return std::nullopt;
   ReplayWindow* const window = rtp_streams_.FindWindow(id.ssrc);
   if (window != nullptr) *window = {};

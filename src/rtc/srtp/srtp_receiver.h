@@ -26,8 +26,8 @@ class SrtpReceiver {
   std::optional<ByteView> DecryptRtpPacket(MutableByteView packet);
   std::optional<ByteView> DecryptRtcpPacket(MutableByteView packet);
 
-  // Decrypts the packet with the given rollover counter, whatever its stream has received. If it is authentic,
-  // the stream continues from it, so this accepts a replay. Counts nothing.
+  // Decrypts the packet with the given rollover counter, whatever its stream has received. If it is
+  // authentic, the stream continues from it, so this accepts a replay. Counts nothing.
   std::optional<ByteView> RestartRtpStream(MutableByteView packet, uint32_t rollover_counter);
   void RestartRtcpStreams() { rtcp_streams_ = {}; }
 

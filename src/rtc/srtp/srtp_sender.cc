@@ -49,7 +49,8 @@ void SrtpSender::SendRtcpPacket(DatagramSocket& socket, const SocketAddress& des
 
 std::optional<SrtpSender::Indexes> SrtpSender::GetIndexes(uint32_t ssrc) const {
   const auto stream = std::ranges::find(streams_, ssrc, &Stream::ssrc);
-  return stream != streams_.end() ? std::optional(Indexes{stream->last_index, next_rtcp_index_}) : std::nullopt;
+  return stream != streams_.end() ? std::optional(Indexes{stream->last_index, next_rtcp_index_})
+                                  : std::nullopt;
 }
 
 void SrtpSender::ContinueStream(uint32_t ssrc, Indexes indexes) {

@@ -32,7 +32,8 @@ class ReferenceSession {
     AppendBytes(key, master_key.salt);
     srtp_policy_t policy{.ssrc = {.type = direction}, .key = key.data(), .window_size = 1024};
     // Indexed by SrtpProfile.
-    constexpr std::array kProfiles = {srtp_profile_aead_aes_128_gcm, srtp_profile_aes128_cm_sha1_80, srtp_profile_aes128_cm_sha1_32, srtp_profile_aead_aes_256_gcm};
+    constexpr std::array kProfiles = {srtp_profile_aead_aes_128_gcm, srtp_profile_aes128_cm_sha1_80,
+                                      srtp_profile_aes128_cm_sha1_32, srtp_profile_aead_aes_256_gcm};
     if (const auto index = static_cast<size_t>(master_key.profile); index < kProfiles.size()) {
       srtp_crypto_policy_set_from_profile_for_rtp(&policy.rtp, kProfiles[index]);
       srtp_crypto_policy_set_from_profile_for_rtcp(&policy.rtcp, kProfiles[index]);
@@ -260,15 +261,19 @@ TEST(SdesSuitesTest, EachSuiteAgreesWithTheReferenceImplementation) {
       ReferenceSession reference_sender(key, ssrc_any_outbound);
       ReferenceSession reference_receiver(key, ssrc_any_inbound);
       const Bytes packet = MakeRtpPacket(7, 100);
-      sender.SendRtpPackets({}, std::array{OutgoingPacket{ByteView(packet).first(kHeaderSize), {}, ByteView(packet).subspan(kHeaderSize)}});
+      sender.SendRtpPackets(
+          {}, std::array{OutgoingPacket{
+                  ByteView(packet).first(kHeaderSize), {}, ByteView(packet).subspan(kHeaderSize)}});
       sender.SendRtcpPacket({}, kRtcpPacket);
       const std::vector<Bytes> datagrams = socket.TakeDatagrams();
       EXPECT_EQ(reference_receiver.ApplyTransform(srtp_unprotect, datagrams.at(0)), packet);
       EXPECT_EQ(reference_receiver.ApplyTransform(srtp_unprotect_rtcp, datagrams.at(1)), kRtcpPacket);
       Bytes datagram = reference_sender.ApplyTransform(srtp_protect, packet);
-      EXPECT_THAT(receiver.DecryptRtpPacket(datagram).value_or(ByteView()), testing::ElementsAreArray(packet));
+      EXPECT_THAT(receiver.DecryptRtpPacket(datagram).value_or(ByteView()),
+                  testing::ElementsAreArray(packet));
       datagram = reference_sender.ApplyTransform(srtp_protect_rtcp, kRtcpPacket);
-      EXPECT_THAT(receiver.DecryptRtcpPacket(datagram).value_or(ByteView()), testing::ElementsAreArray(kRtcpPacket));
+      EXPECT_THAT(receiver.DecryptRtcpPacket(datagram).value_or(ByteView()),
+                  testing::ElementsAreArray(kRtcpPacket));
     }
   }
 }

@@ -37,7 +37,8 @@ std::string DescribeHandshakeError(const SSL& ssl) {
 }  // namespace
 
 DtlsTransport::DtlsTransport(const DtlsContext& context, DtlsRole role,
-                             CertificateFingerprint remote_fingerprint, DatagramSender send_datagram, bool exchanges_close_alerts)
+                             CertificateFingerprint remote_fingerprint, DatagramSender send_datagram,
+                             bool exchanges_close_alerts)
     : context_(context),
       role_(role),
       exchanges_close_alerts_(exchanges_close_alerts),
@@ -155,8 +156,7 @@ Result<std::optional<SrtpKeys>> DtlsTransport::ExportKeys() {
   RONDE_CHECK(SSL_export_keying_material(ssl_.get(), material.data(), material.size(), kLabel.data(),
                                          kLabel.size(), nullptr, 0, 0) == 1);
   ByteReader reader(material);
-  for (const MutableByteView field :
-       {client.GetKey(), server.GetKey(), client.GetSalt(), server.GetSalt()}) {
+  for (const MutableByteView field : {client.GetKey(), server.GetKey(), client.GetSalt(), server.GetSalt()}) {
     std::ranges::copy(reader.ReadBytes(field.size()), field.begin());
   }
 

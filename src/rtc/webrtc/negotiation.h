@@ -15,8 +15,8 @@ struct NegotiatedSession {
   CertificateFingerprint remote_fingerprint;
   // False if the peer receives video and sends no transport-wide feedback on it.
   bool has_transport_feedback = true;
-  // For a client without a signalling connection, which only a DTLS alert tells of the session's end (RFC 7675,
-  // section 5.2). The connection then keeps OpenSSL's state of the handshake.
+  // For a client without a signalling connection, which only a DTLS alert tells of the session's end (RFC
+  // 7675, section 5.2). The connection then keeps OpenSSL's state of the handshake.
   bool exchanges_close_alerts = false;
 };
 

@@ -40,9 +40,12 @@ class PeerConnection::Implementation : private PacketSink {
         callbacks_(std::move(callbacks)),
         dropped_datagram_count_(environment.counters.GetCounter("webrtc_dropped_datagrams")),
         ice_agent_(std::move(ice_agent)),
-        dtls_(environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
-              [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); }, session.exchanges_close_alerts),
-        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options), TakeSessionCallbacks(options.estimates_bandwidth && !session.has_transport_feedback),
+        dtls_(
+            environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
+            [this](ByteView datagram) { environment_.socket.SendDatagram(GetRemoteAddress(), datagram); },
+            session.exchanges_close_alerts),
+        rtp_session_(std::move(session.rtp_parameters), MakeSessionOptions(options),
+                     TakeSessionCallbacks(options.estimates_bandwidth && !session.has_transport_feedback),
                      *this, environment.counters),
         last_receive_time_(GetNow()),
         expiry_time_(GetNow() + kConnectTimeout),
@@ -74,8 +77,7 @@ class PeerConnection::Implementation : private PacketSink {
   }
 
   void PrefetchTrack(int track_index, int stage) const {
-    if (stage == 0)
-      return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_);
+    if (stage == 0) return PrefetchObjects(environment_, state_, ice_agent_, srtp_sender_, rtp_session_);
     if (!IsConnected()) return;
     if (stage == 1) {
       PrefetchObject(ice_agent_->GetSelectedAddress());
@@ -139,11 +141,12 @@ class PeerConnection::Implementation : private PacketSink {
   }
 
   RtpSessionCallbacks TakeSessionCallbacks(bool needs_reports) {
-    RtpSessionCallbacks callbacks{.on_frame = std::move(callbacks_.on_frame),
-            .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
-            .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
-            .on_packet_results = std::bind_front(&Implementation::HandlePacketResults, this),
-            .on_frame_sent = std::move(callbacks_.on_frame_sent)};
+    RtpSessionCallbacks callbacks{
+        .on_frame = std::move(callbacks_.on_frame),
+        .on_keyframe_needed = std::move(callbacks_.on_keyframe_needed),
+        .on_keyframe_requested = std::move(callbacks_.on_keyframe_requested),
+        .on_packet_results = std::bind_front(&Implementation::HandlePacketResults, this),
+        .on_frame_sent = std::move(callbacks_.on_frame_sent)};
     if (needs_reports) callbacks.on_reception_report = std::bind_front(&Implementation::HandleReport, this);
     return callbacks;
   }
@@ -255,8 +258,8 @@ class PeerConnection::Implementation : private PacketSink {
 
   Error DescribeExpiry() const {
     if (IsConnected()) {
-      return {ErrorCode::kTimeout,
-              fmt::format("ICE consent expired: no STUN check or media for {} s", ToSeconds(kConsentTimeout))};
+      return {ErrorCode::kTimeout, fmt::format("ICE consent expired: no STUN check or media for {} s",
+                                               ToSeconds(kConsentTimeout))};
     }
     return {ErrorCode::kTimeout,
             fmt::format("{} did not complete in {} s", ice_agent_->GetSelectedAddress() ? "DTLS" : "ICE",

@@ -24,8 +24,8 @@ struct NegotiatedSession;
 struct PeerConnectionCallbacks {
   // ICE and DTLS have completed: frames can be sent from now on.
   std::function<void()> on_connected;
-  // The connection failed, did not complete in time, or the peer fell silent. No callback follows. The code is
-  // kUnavailable if the peer has closed it.
+  // The connection failed, did not complete in time, or the peer fell silent. No callback follows. The code
+  // is kUnavailable if the peer has closed it.
   std::function<void(const Error& cause)> on_closed;
   // As in RtpSessionCallbacks.
   std::function<void(ReceivedFrame frame)> on_frame;
@@ -48,8 +48,8 @@ struct PeerConnectionOptions {
 };
 
 // One bundled WebRTC transport with its media: ICE, DTLS, SRTP and an RtpSession. Created by
-// `WebRtcTransport::CreateConnection` or `ClientOffer::AcceptAnswer`. Destruction calls no callback, and sends
-// nothing but the alert of `NegotiatedSession::exchanges_close_alerts`.
+// `WebRtcTransport::CreateConnection` or `ClientOffer::AcceptAnswer`. Destruction calls no callback, and
+// sends nothing but the alert of `NegotiatedSession::exchanges_close_alerts`.
 class PeerConnection final : public MediaConnection {
  public:
   static constexpr TimeDelta kConnectTimeout = 15s;

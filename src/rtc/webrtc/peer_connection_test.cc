@@ -1,4 +1,3 @@
-#include "rtc/ice/datagram_kind.h"
 #include "rtc/webrtc/peer_connection.h"
 
 #include <gmock/gmock.h>
@@ -177,7 +176,8 @@ TEST_F(PeerConnectionTest, KeepsAPeerThatSendsMediaButNoStunChecks) {
   ASSERT_TRUE(WaitUntilConnected());
   client_socket->SetReceiver([](const SocketAddress&, MutableByteView, Timestamp) {});
   server_socket->SetReceiver([&](const SocketAddress& source, MutableByteView datagram, Timestamp time) {
-    if (node.connection && ClassifyDatagram(datagram) != DatagramKind::kStun) node.connection->ReceiveDatagram(source, datagram, time);
+    if (node.connection && ClassifyDatagram(datagram) != DatagramKind::kStun)
+      node.connection->ReceiveDatagram(source, datagram, time);
   });
   SendVideo(client, kCameraTrack, 0, Codec::kVp8, 30 * 20);
   world.RunFor(15s);

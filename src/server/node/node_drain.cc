@@ -15,7 +15,8 @@ constexpr TimeDelta kFinishDelay = 3ms;
 
 NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
                      RecordingService& recording_service, MetadataStore& metadata_store,
-                     std::function<size_t()> move_rooms, std::function<void()> on_finishing, std::function<void(bool)> on_finished)
+                     std::function<size_t()> move_rooms, std::function<void()> on_finishing,
+                     std::function<void(bool)> on_finished)
     : context_(edge.GetContext()),
       rendition_host_(rendition_host),
       recording_service_(recording_service),

@@ -102,13 +102,15 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
           edge_, rendition_host_, recording_service_, membership.GetMetadataStore(),
-          [this] { return rooms_ ? rooms_->MoveRooms() : 0; }, [this] {
+          [this] { return rooms_ ? rooms_->MoveRooms() : 0; },
+          [this] {
             if (rooms_) rooms_->HangUpRooms();
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {
   if (environment.room_network != nullptr)
-    rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key, pin_store_, environment.worker_pool);
+    rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
+                   pin_store_, environment.worker_pool);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());

@@ -1,4 +1,4 @@
-#include "gateway/sip/room_archive.h"
+#include "gateway/sip/room_record_store.h"
 
 #include <fmt/format.h>
 
@@ -16,7 +16,8 @@ using RoomLayout = AdmissionLayout<Fields<RoomRecord, 14>, Fields<SipDialog, 8>,
                                    Fields<SipUri, 4>, Fields<SipPeer, 3>, Fields<SocketAddress, 2>,
                                    Fields<SdpOrigin, 3>, Fields<SessionTimer, 2>, Fields<CameraClock, 2>>;
 constexpr size_t kHeaderSize = 1 + AesGcm::kNonceSize;
-// Between a node's transactions. A longer interval saves writes, and leaves a new room unarchived for longer.
+// Between a node's transactions. A longer interval saves writes, and leaves a new room unpersisted for
+// longer.
 constexpr TimeDelta kBatchInterval = 100ms;
 // A deletion takes two of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
 constexpr size_t kMaxBatchRoomCount = 60;
@@ -24,8 +25,8 @@ constexpr size_t kMaxBatchSize = 256 << 10;
 // Reached only by calls that start and end while the metadata store is down.
 constexpr size_t kMaxPendingWrites = 20'000;
 
-std::string GetArchiveKey(const NodeIdentity& owner, ParticipantId participant_id) {
-  return fmt::format("{}{}", GetArchivePrefix(owner), ToInteger(participant_id));
+std::string GetRecordKey(const NodeIdentity& owner, ParticipantId participant_id) {
+  return fmt::format("{}{}", GetRecordPrefix(owner), ToInteger(participant_id));
 }
 
 AesGcm CreateCipher(std::string_view token_key) {
@@ -41,11 +42,11 @@ AesGcm::Nonce ReadNonce(ByteView value) {
 
 }  // namespace
 
-std::string GetArchiveOwnerKey(const NodeIdentity& owner) {
-  return fmt::format("{}{}/{}", kArchiveOwnerPrefix, ToInteger(owner.id), ToInteger(owner.incarnation));
+std::string GetRecordOwnerKey(const NodeIdentity& owner) {
+  return fmt::format("{}{}/{}", kRecordOwnerPrefix, ToInteger(owner.id), ToInteger(owner.incarnation));
 }
 
-std::string GetArchivePrefix(const NodeIdentity& owner) {
+std::string GetRecordPrefix(const NodeIdentity& owner) {
   return fmt::format("/ronde/room-records/v1/{}/{}/", ToInteger(owner.id), ToInteger(owner.incarnation));
 }
 
@@ -72,25 +73,27 @@ Result<RoomRecord> DecryptRoomRecord(const MetadataEntry& entry, const KeyRing& 
                                          : RoomLayout::Deserialize<RoomRecord>(fields);
 }
 
-RoomArchive::RoomArchive(const RoomContext& context, KeyRing token_key)
+RoomRecordStore::RoomRecordStore(const RoomContext& context, KeyRing token_key)
     : context_(context),
       self_(context.membership.GetSelf().identity),
       token_key_(std::move(token_key)),
       batch_timer_(context.scheduler, [this] { SendBatch(); }) {}
 
-void RoomArchive::StoreRecord(const RoomRecord& record) {
+void RoomRecordStore::StoreRecord(const RoomRecord& record) {
   QueueWrite(record.GetId(), CreateRecordWrite(record).value);
 }
 
-void RoomArchive::DeleteRecord(ParticipantId participant_id, bool deletes_claim) { QueueWrite(participant_id, std::nullopt, deletes_claim); }
-
-std::vector<MetadataWrite> RoomArchive::CreateMoveWrites(const RoomRecord& record,
-                                                         const NodeIdentity& previous_owner) const {
-  return {{GetArchiveKey(previous_owner, record.GetId())}, CreateRecordWrite(record), CreateOwnerWrite()};
+void RoomRecordStore::DeleteRecord(ParticipantId participant_id, bool deletes_claim) {
+  QueueWrite(participant_id, std::nullopt, deletes_claim);
 }
 
-MetadataWrite RoomArchive::CreateRecordWrite(const RoomRecord& record) const {
-  const std::string key = GetArchiveKey(self_, record.GetId());
+std::vector<MetadataWrite> RoomRecordStore::CreateMoveWrites(const RoomRecord& record,
+                                                             const NodeIdentity& previous_owner) const {
+  return {{GetRecordKey(previous_owner, record.GetId())}, CreateRecordWrite(record), CreateOwnerWrite()};
+}
+
+MetadataWrite RoomRecordStore::CreateRecordWrite(const RoomRecord& record) const {
+  const std::string key = GetRecordKey(self_, record.GetId());
   Bytes value = GenerateSecureBytes(kHeaderSize);
   value.front() = kFormatVersion;
   AppendBytes(value, Serialize(record));
@@ -100,24 +103,25 @@ MetadataWrite RoomArchive::CreateRecordWrite(const RoomRecord& record) const {
   return {key, std::string(AsText(value))};
 }
 
-MetadataWrite RoomArchive::CreateOwnerWrite() const {
-  return {GetArchiveOwnerKey(self_), std::string(AsText(OwnerLayout::Serialize(self_)))};
+MetadataWrite RoomRecordStore::CreateOwnerWrite() const {
+  return {GetRecordOwnerKey(self_), std::string(AsText(OwnerLayout::Serialize(self_)))};
 }
 
-Result<RoomRecord> RoomArchive::DecryptRecord(const MetadataEntry& entry) const {
+Result<RoomRecord> RoomRecordStore::DecryptRecord(const MetadataEntry& entry) const {
   return DecryptRoomRecord(entry, token_key_);
 }
 
-void RoomArchive::QueueWrite(ParticipantId participant_id, std::optional<std::string> value, bool deletes_claim) {
+void RoomRecordStore::QueueWrite(ParticipantId participant_id, std::optional<std::string> value,
+                                 bool deletes_claim) {
   if (pending_writes_.size() >= kMaxPendingWrites && !pending_writes_.contains(participant_id))
     return context_.counters.Increment("sip_archive_dropped_writes");
   pending_writes_[participant_id] = {std::move(value), ++last_sequence_number_, deletes_claim};
   if (!is_batch_in_flight_ && !batch_timer_.IsRunning()) batch_timer_.StartAfter({});
 }
 
-void RoomArchive::SendBatch() {
+void RoomRecordStore::SendBatch() {
   if (pending_writes_.empty()) return;
-  const std::string owner_key = GetArchiveOwnerKey(self_);
+  const std::string owner_key = GetRecordOwnerKey(self_);
   MetadataTransaction transaction{
       .conditions = {MakeRegisteredCondition(self_), {owner_key, owner_key_revision_}},
       .writes = {CreateOwnerWrite()},
@@ -128,7 +132,7 @@ void RoomArchive::SendBatch() {
   for (const auto& [participant_id, write] : pending_writes_) {
     if (sent_writes.size() == kMaxBatchRoomCount || batch_size >= kMaxBatchSize) break;
     sent_writes[participant_id] = write.sequence_number;
-    transaction.writes.push_back({GetArchiveKey(self_, participant_id), write.value});
+    transaction.writes.push_back({GetRecordKey(self_, participant_id), write.value});
     if (write.value) batch_size += write.value->size();
     if (write.deletes_claim) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
   }

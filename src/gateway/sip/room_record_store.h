@@ -8,13 +8,13 @@
 
 namespace ronde {
 
-// One key per incarnation that has archived a record. Its value is the NodeIdentity.
-inline constexpr std::string_view kArchiveOwnerPrefix = "/ronde/room-owners/v1/";
+// One key per incarnation that has persisted a record. Its value is the NodeIdentity.
+inline constexpr std::string_view kRecordOwnerPrefix = "/ronde/room-owners/v1/";
 using OwnerLayout = FixedLayout<Fields<NodeIdentity, 2>>;
 
-std::string GetArchiveOwnerKey(const NodeIdentity& owner);
-// The prefix of the records that `owner` has archived.
-std::string GetArchivePrefix(const NodeIdentity& owner);
+std::string GetRecordOwnerKey(const NodeIdentity& owner);
+// The prefix of the records that `owner` has persisted.
+std::string GetRecordPrefix(const NodeIdentity& owner);
 // The key that names the owner of a room after a takeover. Its first owner has no claim.
 std::string GetRoomClaimKey(ParticipantId participant_id);
 
@@ -30,11 +30,11 @@ using ClaimLayout = FixedLayout<Fields<RoomClaim, 2>, Fields<NodeIdentity, 2>>;
 Result<RoomRecord> DecryptRoomRecord(const MetadataEntry& entry, const KeyRing& token_key);
 
 // Keeps an encrypted copy of each local room's record in the metadata store, for the case that the owner and
-// both standbys fail together. A room has one archived record, under the prefix of its current owner. Writes
+// both standbys fail together. A room has one persisted record, under the prefix of its current owner. Writes
 // are batched, retried in the background, and never delay an answer.
-class RoomArchive {
+class RoomRecordStore {
  public:
-  RoomArchive(const RoomContext& context, KeyRing token_key);
+  RoomRecordStore(const RoomContext& context, KeyRing token_key);
 
   void StoreRecord(const RoomRecord& record);
   void DeleteRecord(ParticipantId participant_id, bool deletes_claim);
