@@ -33,7 +33,18 @@ export class BaresipRoom {
     site,
     nodeId,
     color,
-    { transport = "udp", audioCodec, usesPin, usesSrtp, offersAllVideoCodecs, certificateFile, user, downlinkKbps, videoFilter },
+    {
+      transport = "udp",
+      audioCodec,
+      usesPin,
+      usesSrtp,
+      offersAllVideoCodecs,
+      certificateFile,
+      user,
+      downlinkKbps,
+      videoFilter,
+      hasFirewall,
+    },
   ) {
     const room = new BaresipRoom();
     room.directory = join(site.cluster.directory, color);
@@ -57,6 +68,7 @@ export class BaresipRoom {
     });
     site.cluster.browsers.push(room);
     await room.#connectControlSocket();
+    if (hasFirewall) room.#enableFirewall();
     if (downlinkKbps) room.limitDownlink(downlinkKbps);
     user ??= usesPin ? `demo*${runSipCommand("pin")}` : "demo";
     await room.runCommand(
@@ -151,6 +163,15 @@ export class BaresipRoom {
       tc filter add dev lo parent 1: protocol ip u32 match ip dport ${this.#firstRtpPort} 0x${(0x10000 - RTP_PORT_COUNT).toString(16)} flowid 1:${id}`);
   }
 
+  /** The room receives only from addresses to which it has sent. */
+  #enableFirewall() {
+    const ports = `${this.#port}, ${this.#firstRtpPort}-${this.#firstRtpPort + RTP_PORT_COUNT - 1}`;
+    runShell(`nft '
+      add table ip room${this.#port}
+      add chain ip room${this.#port} input { type filter hook input priority 0; }
+      add rule ip room${this.#port} input udp dport { ${ports} } ct state new drop'`);
+  }
+
   /** Returns the totals `{ bytes, packets, drops }` of the queue of `limitDownlink`. */
   readDownlinkCounters() {
     const queues = JSON.parse(execFileSync("tc", "-json -statistics qdisc show dev lo".split(" ")));
@@ -161,9 +182,11 @@ export class BaresipRoom {
   async saveSnapshot() {
     for (const path of this.#listFiles(/^snapshot/)) rmSync(path);
     await this.runCommand("snapshot");
-    await waitUntilPasses(() => assert.equal(this.#listFiles(/^snapshot-recv/).length, 1));
-    await setTimeout(200);
-    return this.#listFiles(/^snapshot-recv/)[0];
+    return waitUntilPasses(() => {
+      const [path] = this.#listFiles(/^snapshot-recv/);
+      assert.ok(readFileSync(path).subarray(-8).includes("IEND"), "the file is incomplete");
+      return path;
+    });
   }
 
   /** Returns the colours in the next decoded picture. */

@@ -1,7 +1,5 @@
 // Records what Chromium, Firefox, baresip, a reader of the recording and a webhook receiver get while nodes fail
-// under load, and checks that record against docs/operate/guarantees.md. It takes 3 minutes and about 8 idle cores:
-//   unshare --map-root-user --net node --test --test-reporter=spec tests/sip/fault_sequence.js
-// The room with SRTP fails it if it is taken over eight times (docs/integrate/sip.md), which depends on the placement.
+// under load, and checks that record against docs/operate/guarantees.md. It takes 3 minutes and about 8 idle cores.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";

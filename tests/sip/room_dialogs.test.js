@@ -19,6 +19,14 @@ function waitForVideo(room) {
   });
 }
 
+function waitForEachOther(redRoom, limeRoom) {
+  return waitUntilPasses(async () => {
+    assert.ok((await limeRoom.findColors()).includes("red"));
+    assert.ok((await redRoom.findColors()).includes("lime"));
+    assert.deepEqual([await limeRoom.findTones(), await redRoom.findTones()], [["red"], ["lime"]]);
+  });
+}
+
 async function pressKeys(room, keys) {
   for (const key of keys) {
     await room.runCommand("sndcode", key);
@@ -47,11 +55,7 @@ test("a room enters a short PIN on its keypad, after a wrong one", async (contex
   assert.equal(await site.sumNodeField((node) => node.participant_count), 1);
 
   await pressKeys(guest, `${pin}#`);
-  await waitUntilPasses(async () => {
-    assert.ok((await guest.findColors()).includes("red"));
-    assert.ok((await host.findColors()).includes("lime"));
-    assert.deepEqual([await guest.findTones(), await host.findTones()], [["red"], ["lime"]]);
-  });
+  await waitForEachOther(host, guest);
 });
 
 test(`a room with SRTP keeps its media through ${TAKEOVER_COUNT} takeovers`, async (context) => {
@@ -71,9 +75,19 @@ test(`a room with SRTP keeps its media through ${TAKEOVER_COUNT} takeovers`, asy
     await waitForVideo(room);
   }
   const listener = await BaresipRoom.dial(site, await site.findRoomNodeId(), "lime", { audioCodec: "PCMU" });
-  await waitUntilPasses(async () => {
-    assert.ok((await listener.findColors()).includes("red"));
-    assert.ok((await room.findColors()).includes("lime"));
-    assert.deepEqual([await listener.findTones(), await room.findTones()], [["red"], ["lime"]]);
-  });
+  await waitForEachOther(room, listener);
+});
+
+test("a room behind a stateful firewall keeps its media when its node drains", async (context) => {
+  const site = await Site.start(context);
+  const room = await BaresipRoom.dial(site, 0, "red", { audioCodec: "PCMU", hasFirewall: true });
+  const listener = await BaresipRoom.dial(site, 1, "lime", { audioCodec: "PCMU" });
+  await waitForEachOther(room, listener);
+  site.failNode(0, "SIGTERM");
+  await waitUntilPasses(async () =>
+    assert.equal(await site.sumNodeField((node) => node.sip_dialog_count), 2),
+  );
+  await setTimeout(1000);
+  await waitForVideo(room);
+  await waitForEachOther(room, listener);
 });

@@ -183,7 +183,7 @@ TEST(ReleasedFormatsTest, ReadsRoomDialogClaimAndOwner) {
       .srtp_indexes = {{MediaKind::kVideo, {{35, 36}}}},
       .composite_time = MakeCaptureTime(37),
       .camera_clock = {.rtp_timestamp = 38, .arrival_time = MakeWallTime(39)}};
-  const MetadataEntry entry{GetArchivePrefix(MakeNode(3)) + "1", ReadFixture("room_dialog.bin")};
+  const MetadataEntry entry{GetRecordPrefix(MakeNode(3)) + "1", ReadFixture("room_dialog.bin")};
   EXPECT_EQ(Serialize(*DecryptRoomRecord(entry, "token key")), Serialize(expected));
   EXPECT_EQ(Serialize(*ClaimLayout::Deserialize<RoomClaim>(AsBytes(ReadFixture("room_claim.bin")))),
             Serialize(RoomClaim{.owner = MakeNode(1), .term = 2}));

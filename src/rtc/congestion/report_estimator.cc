@@ -16,6 +16,10 @@ constexpr double kToleratedLossShare = 0.008;
 constexpr int64_t kMinLostCount = 3;
 // More loss than this is never taken as random, nor as caused by a probe.
 constexpr double kHeavyLossShare = 0.12;
+// A queue that is always full admits mostly small packets, so it drops a larger share of the bytes than of
+// the packets.
+constexpr double kMinBiasedLossShare = 0.6;
+constexpr double kSizeBiasSlope = 0.8;
 // Above the highest rung. It is also the capacity from which slight loss can take at most half.
 constexpr DataRate kMaxCapacity = DataRate::FromKbps(4'000);
 constexpr DataRate kNominalRate = DataRate::FromKbps(1'800);
@@ -133,6 +137,7 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   const double loss_share = window.GetLossShare();
   const DataRate send_rate = DataRate::FromBytes(window.sent_byte_count, now - window.start_time);
   DataRate capacity = send_rate * std::min(1 - loss_share + random_loss_share_, 1.0);
+  capacity = capacity * (1 - kSizeBiasSlope * std::max(loss_share - kMinBiasedLossShare, 0.0));
   if (loss_share < kHeavyLossShare) {
     decrease_ = {capacity_, send_rate, loss_share};
     // A simple picture needs far less than its rung, and then delivers less than the capacity.

@@ -51,8 +51,12 @@ class PeerConnection::Implementation : private PacketSink {
         expiry_time_(GetNow() + kConnectTimeout),
         timer_(environment.scheduler, [this] { HandleTimeout(); }) {
     if (options.estimates_bandwidth) {
-      estimator_ = std::make_unique<PathEstimator>(session.has_transport_feedback ? PathEstimator::Feedback::kTransportWide : PathEstimator::Feedback::kReports, GetNow());
-      if (session.has_transport_feedback && AcceptsRed(rtp_session_.GetParameters())) redundancy_controller_.emplace();
+      estimator_ = std::make_unique<PathEstimator>(session.has_transport_feedback
+                                                       ? PathEstimator::Feedback::kTransportWide
+                                                       : PathEstimator::Feedback::kReports,
+                                                   GetNow());
+      if (session.has_transport_feedback && AcceptsRed(rtp_session_.GetParameters()))
+        redundancy_controller_.emplace();
     }
     if (options.estimates_bandwidth) rtp_session_.SetLinkRate(link_rate_);
     ScheduleTimer();

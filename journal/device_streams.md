@@ -1,0 +1,20 @@
+# Streams that browsers never send
+
+## Problem
+
+The RTP and SIP code had met only browsers, baresip and its own load generator. Scripted peers that follow the RFCs in other ways lost their media.
+
+| Input | Before | Now |
+|---|---|---|
+| Sequence numbers restart under one SSRC | Dropped as late | Accepted after two consecutive packets, as in RFC 3550, A.1 |
+| A lost packet, from a sender without NACK | Keyframe request after 0.57 s | After 0.03 s; the freeze is 0.1 s |
+| Parameter sets only in `sprop-parameter-sets` | No video | Inserted into keyframes |
+| An answer that prefers another audio codec | No audio | Every negotiated payload type is received |
+| `max-br` of 500 kbps | Ignored | 494 kbps |
+| Nobody speaks | No RTP, so an SBC ends the call | One packet of silence a second |
+| A WHIP client without consent checks | Closed after 30 s | Any authenticated packet counts |
+| A WHIP client closes its DTLS session | Stayed in the roster until the timeout | Leaves at once |
+
+Accepting a sequence jump at its first packet would save 20 ms, but one stray packet would then discard the stream's state.
+
+Keyframe requests to a sender stay limited to about one a second. Steady loss without NACK therefore still costs frames; that was not measured.
