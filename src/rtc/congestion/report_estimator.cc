@@ -124,6 +124,8 @@ bool ReportEstimator::DetectRandomLoss(Timestamp now) {
   const double loss_share = window_.GetLossShare();
   const bool is_rate_lower = DataRate::FromBytes(window_.sent_byte_count, now - window_.start_time) <
                              decrease.send_rate * kMinDecreaseRatio;
+  // A decrease that did not change the rung has tested nothing, so it is undone together with the next one.
+  if (!is_rate_lower && HasExcessLoss(window_)) decrease_ = decrease;
   if (!is_rate_lower || is_queue_standing_ || window_.lost_count < 2 ||
       loss_share < decrease.loss_share / 4 || loss_share >= kHeavyLossShare)
     return false;
@@ -138,8 +140,9 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   const DataRate send_rate = DataRate::FromBytes(window.sent_byte_count, now - window.start_time);
   DataRate capacity = send_rate * std::min(1 - loss_share + random_loss_share_, 1.0);
   capacity = capacity * (1 - kSizeBiasSlope * std::max(loss_share - kMinBiasedLossShare, 0.0));
+  const std::optional<Decrease> untested_decrease = std::exchange(decrease_, std::nullopt);
   if (loss_share < kHeavyLossShare) {
-    decrease_ = {capacity_, send_rate, loss_share};
+    decrease_ = {untested_decrease ? untested_decrease->previous_capacity : capacity_, send_rate, loss_share};
     // A simple picture needs far less than its rung, and then delivers less than the capacity.
     capacity = std::max(capacity, std::min(capacity_.value_or(kNominalRate), kNominalRate) * 0.5);
   }
