@@ -116,7 +116,7 @@ bool RtpSender::NeedsPacing(const Track& track, const Frame& frame) const {
 
 bool RtpSender::QueueFrame(Track& track, SendStream& stream, const FramePointer& frame,
                            uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now) {
-  if (!pacer_) pacer_.emplace(*link_rate_);
+  if (!pacer_) pacer_.emplace(*link_rate_, options_.pacing_burst_duration);
   if (frame->is_keyframe && !options_.pacing_rate) DiscardQueuedPackets(track, stream, *frame);
   if (IsQueueFull()) {
     ++counters_.pacer_overflows;
@@ -200,7 +200,7 @@ void RtpSender::SetLinkRate(DataRate rate) {
 
 void RtpSender::SetAudioRedundancy(int packet_count, DataRate max_rate) {
   if (packet_count > 0) {
-    if (!redundancy_) redundancy_ = {.rate_limiter = Pacer(max_rate)};
+    if (!redundancy_) redundancy_ = {.rate_limiter = Pacer(max_rate, options_.pacing_burst_duration)};
     redundancy_->packet_count = std::min(packet_count, RedEncoder::kMaxRedundantPacketCount);
     redundancy_->rate_limiter.SetRate(max_rate);
   }
