@@ -388,7 +388,8 @@ TEST_F(SipRoomTest, KeepsACameraWithJitterFlaggedAfterATakeoverUntilItIsSteady) 
   world_.RunFor(5s);
   const auto count_recent_late_frames = [&] {
     return std::count_if(room.frames.end() - 30, room.frames.end(), [](const auto& received) {
-      return ReadFrameStamp(Codec::kH264, received.frame->payload)->tiles.at(0).is_late;
+      return !IsAudioCodec(received.frame->codec) &&
+             ReadFrameStamp(Codec::kH264, received.frame->payload)->tiles.at(0).is_late;
     });
   };
   ASSERT_EQ(SumCounter("sip_takeovers"), 1);

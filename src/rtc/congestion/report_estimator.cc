@@ -20,6 +20,8 @@ constexpr double kHeavyLossShare = 0.12;
 // the packets.
 constexpr double kMinBiasedLossShare = 0.6;
 constexpr double kSizeBiasSlope = 0.8;
+// Packets of equal size need no correction, so it must not cost them the 180p rung.
+constexpr DataRate kMinCorrectedCapacity = DataRate::FromKbps(300);
 // Above the highest rung. It is also the capacity from which slight loss can take at most half.
 constexpr DataRate kMaxCapacity = DataRate::FromKbps(4'000);
 constexpr DataRate kNominalRate = DataRate::FromKbps(1'800);
@@ -139,7 +141,8 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   const double loss_share = window.GetLossShare();
   const DataRate send_rate = DataRate::FromBytes(window.sent_byte_count, now - window.start_time);
   DataRate capacity = send_rate * std::min(1 - loss_share + random_loss_share_, 1.0);
-  capacity = capacity * (1 - kSizeBiasSlope * std::max(loss_share - kMinBiasedLossShare, 0.0));
+  capacity = std::max(capacity * (1 - kSizeBiasSlope * std::max(loss_share - kMinBiasedLossShare, 0.0)),
+                      std::min(capacity, kMinCorrectedCapacity));
   const std::optional<Decrease> untested_decrease = std::exchange(decrease_, std::nullopt);
   if (loss_share < kHeavyLossShare) {
     decrease_ = {untested_decrease ? untested_decrease->previous_capacity : capacity_, send_rate, loss_share};
