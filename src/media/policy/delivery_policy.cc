@@ -100,7 +100,11 @@ class DeliveryPlanner {
               {},
               requested_option.rate};
     }
-    return SelectRendition(std::move(composite), budget, true);
+    composite = SelectRendition(std::move(composite), budget, true);
+    if (composite.decision.mode == DeliveryMode::kTranscode &&
+        composite.options.back().height < requested_option.height)
+      composite.decision.reason = DeliveryReason::kBandwidthLimited;
+    return composite;
   }
 
   // Reduces `candidate.options` to those of the best running rendition that fits, and demands the best
