@@ -27,3 +27,31 @@ Loss alone says nothing about spare capacity, so the limit could only expire, af
 
 Only the last was built. In simulation, 720p returns 1.3 s after a 700 kbps limit ends and 2.0 s after one of 300 kbps, and the room keeps
 its rung without a freeze for 15 s under either. It was not measured with a real room.
+
+## Rooms that send only receiver reports
+
+The two designs above lowered the rung only at 15% loss, and had no rung between 500 and 1,500 kbps. baresip, which reports every 5 s, kept a smeared
+720p behind 1,400 kbps. Three changes followed, and were measured only together:
+
+- `ReportEstimator` replaces the loss limit for browsers and rooms. It reacts from 0.8% loss, and takes the delivered rate as the capacity. If the loss
+  persists at the lower rate, it is random, and the decrease is undone.
+- 540p at 900 kbps and 270p at 250 kbps are new rungs, for composites only.
+- Video to these rooms is paced, so that a keyframe fits a queue of 100 ms.
+
+`tests/sip/room_links.test.js`: seconds 10 to 40 of a call behind `tbf`, one run each on a busy machine.
+
+| Link, kbps | Before: loss | Before: heights | After: loss | After: height |
+|---|---|---|---|---|
+| 300 | 15.4% | 720, 180, 720, 180 | 0.04% | 180 |
+| 500 | 3.7% | 720, 360, 180, 360, 180 | 0.10% | 270 |
+| 1,000 | 0.1% | 720, 360 | 0 | 360 |
+| 1,400 | 4.4% | 720, 360, 720 | 0 | 540 |
+| 2,000 | 0.6% | 720 | 0 | 720 |
+
+What failed:
+
+- One probe's delay cannot tell a token bucket from a fast link. The rate now comes from the slope between two sizes, at least 1.5 times apart.
+- A fixed 12 s after an increase took a later drop of the link for a wrong increase. The start of the lossy window decides now.
+- Excusing every packet in flight after a decrease hid 3% random loss, and kept 540p for 20 s.
+- In simulation one report sufficed at 300 kbps, but baresip needed two: the estimate was about 23% too high. The likely cause is that a full queue admits
+  mostly small packets. Above 60% loss, the estimate is now reduced further.
