@@ -5,7 +5,7 @@ de98b73 and cloned, so both builds read the same files and keys. Each figure is 
 
 | | de98b73 | Now |
 |---|---|---|
-| Export of 30 min (370 MB) | 32–40 MB/s | 110–120 MB/s |
+| Export of 30 min (370 MB) | 32–40 MB/s | 110–187 MB/s |
 | Export of 300 min | 34 MB/s | 126–151 MB/s |
 | Playlist of 30 / 300 min | 8–12 / 28 ms | 8–12 / 17 ms |
 | Control hosts' CPU during a node's restart, 6,000 recordings | 40.8 s | 7.8 s, of which 6.5 s is their idle load |
@@ -17,9 +17,10 @@ de98b73 and cloned, so both builds read the same files and keys. Each figure is 
 **Export** fetched one segment at a time. The command now keeps 8 requests in flight.
 
 **Start-up** was the worst: each recording on the restarted node was checked with its own etcd requests. One paced transaction now reads 64.
+The script stops when the load falls to 0.45 cores, which is about the idle load. So a second run with 6,000 took 96 s, at 0.46 cores on average.
 
 **Repair** became slower at first: 33–34 to 29–30 MB/s for one long recording, and 200–217 to 143–194 small recordings a second. It now
-runs 8 jobs with 3 segments in flight each, which has not been measured.
+runs 8 jobs with 3 segments in flight each: 85 MB/s, and 360 recordings a second.
 
 **Upload** to SeaweedFS on the same VM stored 2,328 MB in 75 s and 2,395 MB in 64 s, including the read that verifies it. A live call's
 99th percentile of forwarding delay was 1.28–1.57 ms during uploads and 1.26 ms without; the maximum was 5–8 ms against 3 ms. Export from
