@@ -16,7 +16,9 @@ constexpr TimeDelta kMaxUnsavedDuration = 2500ms;
 // A recording outlasts its call by 10 s, or by 125 s if a fault hides that the participants have left.
 constexpr TimeDelta kAutomaticStopDeadline = 20s;
 constexpr TimeDelta kStopDeadlineAfterFault = 140s;
-// A longer interval without a frame is a hole, which needs a gap marker.
+// A longer interval between two saved frames needs a gap marker.
+constexpr TimeDelta kMaxUnmarkedInterval = 150ms + GetFrameInterval(kCompositeFrameRate);
+// A longer interval without video needs a cause too.
 constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
 
 // A node hands its renditions over when it drains, and when it cannot reach etcd while a monitor can.
@@ -175,7 +177,7 @@ class RecordingInspector {
       check_frame(recorded_frames_.emplace(frame.epoch, frame.frame_number).second, "is a duplicate");
       if (previous) {
         check_frame(frame.capture_time > previous->capture_time, "does not advance the capture time");
-        check_frame(frame.capture_time - previous->capture_time <= kMaxFrameInterval,
+        check_frame(frame.capture_time - previous->capture_time <= kMaxUnmarkedInterval,
                     "follows a hole without a gap marker");
       }
       previous = &frame;
@@ -224,7 +226,7 @@ class RecordingInspector {
     });
     const bool is_continuous =
         (is_same_epoch ? first.frame_number == last.frame_number + 1 : IsLosslessHandover(last, first)) &&
-        interval <= kMaxFrameInterval;
+        interval <= kMaxUnmarkedInterval;
     CheckFact(is_continuous || HasGapWithin(previous.listing.end, segment.listing.start), &segment, [&] {
       return fmt::format("epoch={} frame_number={} follows epoch={} frame_number={} without a gap marker",
                          ToInteger(first.epoch), first.frame_number, ToInteger(last.epoch),

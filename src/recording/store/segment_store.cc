@@ -102,7 +102,9 @@ Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
   if (local_copy) {
     const Result<std::vector<SegmentInfo>> listed =
         co_await files_.ListSegments(request.ledger_id, index, index + 1);
-    if (listed && !listed->empty()) co_return kOk;
+    // Overwriting the copy on a disk whose syncs fail could destroy it.
+    if (!listed) co_return listed.GetError();
+    if (!listed->empty()) co_return kOk;
   }
   const Status status = co_await WriteSegment(request.ledger_id, std::move(request.segment));
   // Only now, because a check may have removed the ledger during the write.
