@@ -143,7 +143,6 @@ class WorkloadGenerator {
     const bool can_remove_camera =
         action == EventAction::kRemoveParticipant || action == EventAction::kMuteParticipant;
     if (can_remove_camera && ++moderated_client_count_ > kMaxModeratedClientCount) return;
-    if (has_basic_rooms_ && action <= EventAction::kDropLink) return;
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
