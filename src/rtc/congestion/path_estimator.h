@@ -27,6 +27,11 @@ class PathEstimator {
   // `now` is when the peer can start to receive video.
   PathEstimator(Feedback feedback, Timestamp now);
 
+  // As `BandwidthEstimator::Start`.
+  void Start(Timestamp now) {
+    if (transport_wide_) transport_wide_->Start(now);
+  }
+
   // In IP bytes, with audio.
   DataRate GetEstimate() const;
   // The rate above which the path drops packets, if the reports show one.
