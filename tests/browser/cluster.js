@@ -33,7 +33,9 @@ export class Cluster {
   async runUp(upArguments = []) {
     // Without redirects, each client stays on the node that its test chose.
     const hasPlacement = upArguments.some((argument) => argument.startsWith("--placement"));
-    this.#process = spawn(RONDE, ["up", ...upArguments, ...(hasPlacement ? [] : ["--placement=spread"])], {
+    // The browsers take the nodes' cores, which would make the nodes refuse joins and shed video.
+    const fixedArguments = ["--no-overload-control", ...(hasPlacement ? [] : ["--placement=spread"])];
+    this.#process = spawn(RONDE, ["up", ...upArguments, ...fixedArguments], {
       cwd: this.directory,
       stdio: ["ignore", "pipe", "inherit"],
     });

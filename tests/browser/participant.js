@@ -137,8 +137,9 @@ export class Participant {
     return this.page.evaluate(describeTiles);
   }
 
-  async verifyControlsAreReachable() {
-    assert.deepEqual(await this.page.evaluate(listCoveredControls), []);
+  verifyControlsAreReachable() {
+    // The tiles follow a resize in the next frame.
+    return waitUntilPasses(async () => assert.deepEqual(await this.page.evaluate(listCoveredControls), []));
   }
 
   /** Saves the page at each size, if SCREENSHOT_DIRECTORY is set. */

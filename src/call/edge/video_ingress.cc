@@ -174,6 +174,8 @@ void VideoIngress::HandleScreenFrame(int layer_index, const Frame& frame) {
   layers_[layer_index].lag_start_time.reset();
   if (layer_index > 0) return;
   screen_meter_->AddFrame(frame);
+  // A keyframe may answer a request for this layer alone.
+  if (frame.is_keyframe) return;
   const Timestamp now = context_.scheduler.GetNow();
   for (int index = 1; index < std::ssize(layers_); ++index) {
     std::optional<Timestamp>& lag_start_time = layers_[index].lag_start_time;

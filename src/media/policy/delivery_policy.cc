@@ -52,14 +52,14 @@ class DeliveryPlanner {
   }
 
   // The speaker's camera may take the encoder slot that a forwarded screen saves. One without temporal layers
-  // cannot make room for a slide, so a smaller rendition is preferred if there is one.
+  // cannot make room for a slide, so a smaller rendition replaces it, or none if that is refused.
   Candidate SelectCameraBesideScreen(const SubscriptionRequest& request, DataRate budget,
                                      DataRate burst_rate) const {
     Candidate camera = SelectMode(request, budget, true);
     if (camera.options.empty() || camera.options.front().max_temporal_layer == 0 || !link_.is_budget_measured)
       return camera;
     Candidate smaller = SelectMode(request, budget - std::min(burst_rate, kMinSlideRate), true);
-    if (!smaller.options.empty()) return smaller;
+    if (!smaller.options.empty() || smaller.decision.mode == DeliveryMode::kRefuse) return smaller;
     camera.decision.demanded_rendition = smaller.decision.demanded_rendition;
     return camera;
   }

@@ -58,6 +58,8 @@ TEST_F(DeliveryPolicyTest, PhoneGetsMeasuredSlidesBesideSpeakerAndNoFurtherCamer
   EXPECT_EQ(waiting.mode, DeliveryMode::kForward);
   renditions = {{waiting.demanded_rendition.value(), location}};
   EXPECT_EQ(Plan(ViewLayout::kSpeaker, 200).decisions.at(1).mode, DeliveryMode::kTranscode);
+  renditions[0].location.reset();
+  EXPECT_EQ(Plan(ViewLayout::kSpeaker, 200).decisions.at(1).mode, DeliveryMode::kRefuse);
 }
 
 TEST_F(DeliveryPolicyTest, LowRateScreenLayerServesOnlySlowLinksAndSmallViews) {
