@@ -80,7 +80,35 @@ while it is short. No picture stands still, and few frames are late.
 
 `join_ms.p99` is 180 to 340 ms higher than with the keyframe alone, and now measures moving video.
 
+## Third round: an allowance for long replays, and a keyframe at speech onset
+
+Splitting the samples again showed two causes of a join above 750 ms. 155 were browsers that met the keyframe limit after the three cached frames had
+expired, and 36 were phones. `peak_mix`, simulated, seed 11, one run each with one binary:
+
+| Change | `join_ms.p99` | `switch_ms.p99` | Keyframe requests | Forwarding delay p99 / p99.9 |
+|---|---|---|---|---|
+| None | 937 | 852 | 2,055 | 2.47 / 3.5 |
+| 1. A keyframe at speech onset, alone | 941 | 637 | 2,071 | 2.48 / 4.2 |
+| 2. Up to 20 replayed frames within an allowance, alone | 799 | 847 | 1,518 | 2.48 / 3.7 |
+| 3. A phone's first probe after its first keyframe, alone | 945 | 852 | 2,055 | 2.47 / 3.5 |
+| 1, 2 and 3 | 797 | 633 | 1,535 | 2.49 / 4.1 |
+| 1, 2, and 4: a first replay of 300 ms on a slow link | 704 | 635 | 1,531 | 2.49 / 4.1 |
+| All four. **Chosen.** | 627 | 633 | 1,531 | 2.49 / 4.1 |
+| All four, seed 12, which I had not looked at | 630 | 656 | 1,631 | 2.13 / 3.0 |
+
+Change 3 takes 140 ms off every phone's join, which shows in p99 only once the others are below it.
+
+The allowance answers the first reversal above: it grows by 40 frames when a call reaches a new size, and turnover adds nothing. With 40% phones and two
+replaced members per member and minute, the forwarding delay's p99 stays at 1.5 ms, `join_ms.p99` falls from 926 to 803 and `switch_ms.p99` from 935 to 729.
+**The cost is p99.9, which rises from 1.5 to 493 ms there.** Those frames catch a new viewer up, who would otherwise see nothing.
+
+**Wrong guess: prefetching the larger layer for the speaker view.** I requested it about 120 ms before the predicted change. Upgrades went from 460 to 655 ms, because
+a keyframe must be captured after the last frame that the viewer was shown, and the wasted one delayed the next request by 330 ms. Only cameras that a viewer
+does not receive yet are prefetched. Onsets that lead to no change are limited to four a minute per participant.
+
 ## Not solved: `switch_ms.p99`
+
+Before the third round:
 
 | Switch on `peak_mix` | Share | Median |
 |---|---|---|
@@ -91,5 +119,5 @@ while it is short. No picture stands still, and few frames are late.
 
 The first row alone is above 1%, and cannot meet 500 ms with a fresh keyframe. By calculation, the speech, the request and the keyframe each
 cross a 40 ms link, the sender needs a frame interval (67 ms), and 6 kB take 200 ms up and 160 + 40 ms down: 587 ms without any speaker
-detection, which takes about 250 ms. Requesting a keyframe at the first syllable would hide most of the detection, but every interjection would
-then occupy a phone's uplink for 200 ms. It was not built.
+detection, which takes about 250 ms. The request at speech onset hides the detection, and that row is now 637 ms. The rest is the keyframe crossing two 300 kbps links
+one after the other. Forwarding its packets before the frame is complete would save about 150 ms, and would end whole-frame routing. It was not built.

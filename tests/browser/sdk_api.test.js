@@ -105,7 +105,8 @@ test("a hidden element stops its video, and a camera with another format keeps i
       const layers = await sender.evaluate(() => app.getStats("outbound-rtp", "video"));
       assert.deepEqual(
         layers.filter((layer) => layer.rid).map((layer) => layer.active),
-        [false, false, false],
+        // Three of the camera, and two of the screen.
+        [false, false, false, false, false],
         style,
       );
     });

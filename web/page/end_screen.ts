@@ -48,6 +48,6 @@ export function showEndScreen(error: RondeError | undefined): void {
   showText("ended-advice", advice);
   showText("rejoin", rejoinLabel ?? "");
   getElement("rejoin").hidden = !rejoinLabel;
-  showText("ended-cause", error?.message ?? "");
+  showText("ended-cause", error && !error.reason ? error.message : "");
   getElement("ended-details").hidden = !error || error.reason !== undefined;
 }

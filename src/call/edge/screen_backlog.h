@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "base/units.h"
 
@@ -20,16 +19,21 @@ class ScreenBacklog {
     kOverflow,
   };
 
-  // `rate` is what the link has for screens while the level is not kLow. Without one, nothing is tracked.
-  void SetRate(std::optional<DataRate> rate) { rate_ = rate; }
+  // `rate` is the payload rate that the link has for all video.
+  void SetRate(DataRate rate) { rate_ = rate; }
+
+  // For a camera's frame, which overtakes the backlog. Its real size counts, since a camera's temporal layers
+  // may exceed their budget.
+  void AddOtherFrame(size_t size, Timestamp now) {
+    if (now < drain_time_) drain_time_ += rate_.GetTransmissionTime(static_cast<int64_t>(size));
+  }
 
   // Returns true if the level has risen.
   bool AddFrame(size_t size, Timestamp now) {
-    if (!rate_) return false;
     const Level previous_level = GetLevel(now);
     // A single frame is no overflow, however large: its replacement would be as large.
     const bool is_overflow = drain_time_ - now > kMaxBacklog && size > kMaxIgnoredSize;
-    drain_time_ = std::max(drain_time_, now) + rate_->GetTransmissionTime(static_cast<int64_t>(size));
+    drain_time_ = std::max(drain_time_, now) + rate_.GetTransmissionTime(static_cast<int64_t>(size));
     if (is_overflow || previous_level == Level::kOverflow) {
       level_ = Level::kOverflow;
     } else {
@@ -49,7 +53,7 @@ class ScreenBacklog {
   // Of a frame that repeats a still picture.
   static constexpr size_t kMaxIgnoredSize = 2000;
 
-  std::optional<DataRate> rate_;
+  DataRate rate_;
   Timestamp drain_time_;
   Level level_ = Level::kLow;
 };

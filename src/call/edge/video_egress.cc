@@ -33,8 +33,8 @@ constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
 constexpr TimeDelta kHandoverSuspension = 1500ms;
 // Above this, a slide takes so little time that cameras need not give up frames for it.
 constexpr DataRate kMaxBacklogLinkRate = DataRate::FromKbps(1000);
-// Of a camera's rate, in its base temporal layer.
-constexpr double kBaseLayerShare = 0.45;
+// Of a frame's bytes on the link; the rest is packet headers.
+constexpr double kPayloadShare = 0.9;
 constexpr DataRate kMinScreenRate = DataRate::FromKbps(30);
 // Probing must not stop at an estimate that rounds to just below the desired budget.
 constexpr double kProbingMargin = 1.01;
@@ -73,7 +73,9 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
             if (composite_time_observer_) composite_time_observer_(frame->position.capture_time);
             HandleSentTiles(call_.GetTiles(frame));
           },
-          [this](const Frame& frame) {
+          [this](const Frame& frame, SourceKind kind) {
+            if (kind != SourceKind::kScreen)
+              return screen_backlog_.AddOtherFrame(frame.payload.size(), context_.scheduler.GetNow());
             if (screen_backlog_.AddFrame(frame.payload.size(), context_.scheduler.GetNow()))
               update_timer_.StartAfter({});
           },
@@ -235,16 +237,12 @@ std::optional<StreamLocation> VideoEgress::PredictSpeakerStream(const VideoSourc
 }
 
 ScreenBacklog::Level VideoEgress::UpdateScreenBacklog(const DeliveryPlan& plan) {
-  DataRate rate = GetAvailableRate();
-  has_screen_ = false;
-  for (const DeliveryDecision& decision : plan.decisions) {
-    has_screen_ |= decision.request.source.kind == SourceKind::kScreen;
-    if (decision.option && decision.option->source.kind != SourceKind::kScreen)
-      rate -= decision.option->rate * (decision.option->max_temporal_layer > 0 ? kBaseLayerShare : 1);
-  }
-  const bool is_slow =
-      (has_estimate_ || link_.is_budget_measured) && GetAvailableRate() < kMaxBacklogLinkRate;
-  screen_backlog_.SetRate(is_slow ? std::optional(std::max(rate, kMinScreenRate)) : std::nullopt);
+  has_screen_ = std::ranges::any_of(plan.decisions, [](const DeliveryDecision& decision) {
+    return decision.request.source.kind == SourceKind::kScreen;
+  });
+  client_.reports_frames =
+      has_screen_ && (has_estimate_ || link_.is_budget_measured) && GetAvailableRate() < kMaxBacklogLinkRate;
+  screen_backlog_.SetRate(std::max(GetAvailableRate() * kPayloadShare, kMinScreenRate));
   const ScreenBacklog::Level level = screen_backlog_.GetLevel(context_.scheduler.GetNow());
   const bool is_low = level == ScreenBacklog::Level::kLow;
   client_.max_camera_temporal_layer = is_low ? kMaxTemporalLayers - 1 : 0;

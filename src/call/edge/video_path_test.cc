@@ -54,10 +54,7 @@ struct RecordingObserver : ParticipantObserver {
 
 struct Viewer {
   Viewer(const EdgeContext& context, uint16_t height)
-      : client{.connection = connection,
-               .observer = observer,
-               .on_screen_frame = [](const Frame&) {},
-               .meter = {context, [](auto&&...) {}}},
+      : client{.connection = connection, .observer = observer, .meter = {context, [](auto&&...) {}}},
         slot(context, client, 0),
         requested_height(height) {}
   int GetHeight() const {

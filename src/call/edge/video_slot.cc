@@ -28,6 +28,7 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
                               bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
   position_ = nullptr;
+  reports_frames_ = client_.reports_frames;
   if (previous && previous->option &&
       !(decision && decision->option && decision->option->source == source_)) {
     client_.meter.EndPause(meter_, *previous->option, /*has_frame=*/false);
@@ -129,7 +130,7 @@ void VideoSlot::SendFrame(const FramePointer& frame) {
   const Timestamp now = context_.scheduler.GetNow();
   MeasureFrame(*frame, now);
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);
-  if (source_.kind == SourceKind::kScreen) client_.on_screen_frame(*frame);
+  if (reports_frames_) client_.on_frame(*frame, source_.kind);
   const FramePosition playback_position{frame->position.generation,
                                         frame->position.capture_time + switcher_->GetReplayShift()};
   const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, now);

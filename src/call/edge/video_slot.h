@@ -23,7 +23,8 @@ class VideoSlot {
     // an entry must be followed by `ApplyDecision` on each slot.
     SourcePositions positions;
     std::function<void(const FramePointer&)> on_composite_frame;
-    std::function<void(const Frame&)> on_screen_frame;
+    // Runs for each frame while `reports_frames`.
+    std::function<void(const Frame&, SourceKind)> on_frame;
     CallId call_id;
     QualityMeter meter;
     ShownTiles shown_tiles;
@@ -38,7 +39,8 @@ class VideoSlot {
 
     // See `StreamSwitcher::SetTarget`.
     size_t* replay_allowance = nullptr;
-    // Takes effect with the next `ApplyDecision`.
+    // Both take effect with the next `ApplyDecision`.
+    bool reports_frames = false;
     int max_camera_temporal_layer = kMaxTemporalLayers - 1;
 
     TimeDelta GetMaxReplayAge(Timestamp now) const {
@@ -75,6 +77,7 @@ class VideoSlot {
   Client& client_;
   MediaConnection& connection_ = client_.connection;
   const int track_index_;
+  bool reports_frames_ = false;
   // The entry of `source_` in `Client::positions`, or null if it has not been looked up since
   // `ApplyDecision`.
   FramePosition* position_ = nullptr;
