@@ -19,6 +19,9 @@ namespace {
 constexpr TimeDelta kMaxClipDuration = 20s;
 constexpr int kGeneratedCameraCount = 3;
 constexpr int kCameraFrameRate = 30;
+// A screen is updated one band of rows per frame. A whole new slide would take up to 30 times the mean frame
+// size, which the workloads' clients do not send, and which would stall the sender's camera.
+constexpr int kScreenBandCount = 12;
 
 using Clip = std::vector<ImagePointer>;
 
@@ -30,8 +33,11 @@ Result<Clip> LoadClip(const std::filesystem::path& path) {
 }
 
 // The clip plays forwards and backwards, so that it has no cut.
-Result<EncodedClip> EncodeClip(const Clip& clip, int image_step, Codec codec, const VideoFormat& format,
+Result<EncodedClip> EncodeClip(const Clip& clip, SourceKind kind, Codec codec, const VideoFormat& format,
                                TimeDelta duration) {
+  const bool is_screen = kind == SourceKind::kScreen;
+  const int image_step = is_screen ? 1 : kCameraFrameRate / format.frame_rate;
+  const Image scaled(format.width, format.height);
   const Image image(format.width, format.height);
   const std::unique_ptr<CodecEncoder> encoder = codec == Codec::kVp8
                                                     ? CreateVp8Encoder(ExcludeStampRate(format))
@@ -41,7 +47,14 @@ Result<EncodedClip> EncodeClip(const Clip& clip, int image_step, Codec codec, co
   EncodedClip frames;
   while (std::ssize(frames) * 1s < duration * format.frame_rate) {
     const size_t phase = frames.size() * image_step % period;
-    ScaleImage(clip[std::min(phase, period - phase)]->GetView(), image.GetView());
+    ScaleImage(clip[std::min(phase, period - phase)]->GetView(), scaled.GetView());
+    const int band_count = is_screen && !frames.empty() ? kScreenBandCount : 1;
+    const auto get_band_top = [&](size_t band) {
+      return RoundDownToEven(static_cast<int>(band) * format.height / band_count);
+    };
+    const int top = get_band_top(frames.size() % band_count);
+    const Rectangle band{0, top, format.width, get_band_top(frames.size() % band_count + 1) - top};
+    ScaleImage(scaled.GetView().Crop(band), image.GetView().Crop(band));
     FrameStamp stamp;
     sequencer.CompleteStamp(stamp, false);
     const Result<ByteView> payload = encoder->EncodeImage(image.GetView(), stamp);
@@ -99,8 +112,7 @@ Result<Footage> Footage::Create(const RunPlan& plan, const FootageOptions& optio
     auto& [key, encoded_clip] = *std::next(footage.clips_.begin(), static_cast<ptrdiff_t>(index));
     const auto& [kind, clip_index, codec, format] = key;
     const bool is_camera = kind == SourceKind::kCamera;
-    Result<EncodedClip> frames = EncodeClip(is_camera ? camera_clips[clip_index] : *screen_clip,
-                                            is_camera ? kCameraFrameRate / format.frame_rate : 1, codec,
+    Result<EncodedClip> frames = EncodeClip(is_camera ? camera_clips[clip_index] : *screen_clip, kind, codec,
                                             format, std::min(kMaxClipDuration, plan.workload.duration));
     if (frames) {
       encoded_clip = *std::move(frames);
