@@ -32,6 +32,7 @@ find_package(spdlog REQUIRED)
 find_package(GTest REQUIRED)
 
 enable_testing()
+include(cmake/libavcodec.cmake)
 include(cmake/modules.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt testing/*/CMakeLists.txt

@@ -26,7 +26,6 @@ constexpr std::string_view kStartCode("\0\0\1", 3);
 // The width of frame_num and of pic_order_cnt_lsb.
 constexpr int kCounterBitCount = 16;
 constexpr uint32_t kMacroblockSize = 16;
-constexpr uint32_t kLevel31MaxMacroblockCount = 3600;
 // A grey intra macroblock takes one byte.
 constexpr uint32_t kMaxIntraSliceMacroblockCount = kMaxH264NalUnitSize - 20;
 // With its start code. It leaves room for the frame's P slice in the packet of the last SEI.
@@ -41,9 +40,29 @@ uint32_t CountMacroblocks(const FrameStamp& stamp) {
   return CountMacroblocks(stamp.width) * CountMacroblocks(stamp.height);
 }
 
-// Section E.1.1: the frame rate, and that a decoder need not delay output for reordering.
+// Table A-1.
+uint8_t SelectLevel(const VideoFormat& format) {
+  struct Level {
+    uint8_t value;
+    uint32_t max_macroblock_rate;
+    uint32_t max_macroblock_count;
+    int max_kbps;
+  };
+  const uint32_t count = CountMacroblocks(format.width) * CountMacroblocks(format.height);
+  for (const Level& level : {Level{10, 1485, 99, 64}, {11, 3000, 396, 192}, {12, 6000, 396, 384}, {13, 11'880, 396, 768},
+                             {21, 19'800, 792, 4000}, {22, 20'250, 1620, 4000}, {30, 40'500, 1620, 10'000}, {31, 108'000, 3600, 14'000}}) {
+    if (count <= level.max_macroblock_count && count * format.frame_rate <= level.max_macroblock_rate && format.bitrate.GetKbps() <= level.max_kbps)
+      return level.value;
+  }
+  return 40;
+}
+
+// Section E.1.1: the colours, without which players assume BT.709 at 720p, the frame rate, and that a decoder need not delay output for reordering.
 void WriteVideoUsabilityInformation(NalUnitWriter& writer, uint32_t frame_rate) {
-  writer.WriteBits(0, 4);                // No aspect ratio, overscan, signal type or chroma location.
+  writer.WriteBits(0, 2);                // No aspect ratio or overscan.
+  writer.WriteBits(0b1'101'0'1, 6);  // An unspecified video format with limited range and a colour description.
+  writer.WriteBits(0x060606, 24);  // The primaries, transfer function and matrix of BT.601.
+  writer.WriteFlag(false);  // chroma_loc_info_present_flag
   writer.WriteFlag(true);                // timing_info_present_flag
   writer.WriteBits(1, 32);               // num_units_in_tick
   writer.WriteBits(2 * frame_rate, 32);  // time_scale
@@ -59,25 +78,25 @@ void WriteVideoUsabilityInformation(NalUnitWriter& writer, uint32_t frame_rate) 
 }
 
 // Section 7.3.2.1.1.
-void AppendSequenceParameterSet(Bytes& output, const FrameStamp& stamp, uint32_t frame_rate) {
+void AppendSequenceParameterSet(Bytes& output, const VideoFormat& format) {
   NalUnitWriter writer(output, kSps, true);
   writer.WriteBits(0x42e0, 16);  // Constrained Baseline.
-  writer.WriteBits(CountMacroblocks(stamp) <= kLevel31MaxMacroblockCount ? 31 : 40, 8);
+  writer.WriteBits(SelectLevel(format), 8);
   writer.WriteExpGolomb(0);                     // seq_parameter_set_id
   writer.WriteExpGolomb(kCounterBitCount - 4);  // log2_max_frame_num_minus4
   writer.WriteExpGolomb(0);  // pic_order_cnt_type: type 2 forbids consecutive non-reference pictures.
   writer.WriteExpGolomb(kCounterBitCount - 4);  // log2_max_pic_order_cnt_lsb_minus4
   writer.WriteExpGolomb(1);                     // max_num_ref_frames
   writer.WriteFlag(false);                      // gaps_in_frame_num_value_allowed_flag
-  writer.WriteExpGolomb(CountMacroblocks(stamp.width) - 1);
-  writer.WriteExpGolomb(CountMacroblocks(stamp.height) - 1);
+  writer.WriteExpGolomb(CountMacroblocks(format.width) - 1);
+  writer.WriteExpGolomb(CountMacroblocks(format.height) - 1);
   writer.WriteBits(0b111, 3);  // frame_mbs_only_flag, direct_8x8_inference_flag, frame_cropping_flag
-  for (const uint32_t pixel_count : {stamp.width, stamp.height}) {
+  for (const uint32_t pixel_count : {format.width, format.height}) {
     writer.WriteExpGolomb(0);
     writer.WriteExpGolomb((CountMacroblocks(pixel_count) * kMacroblockSize - pixel_count) / 2);
   }
   writer.WriteFlag(true);  // vui_parameters_present_flag
-  WriteVideoUsabilityInformation(writer, frame_rate);
+  WriteVideoUsabilityInformation(writer, format.frame_rate);
   writer.WriteTrailingBits();
 }
 
@@ -205,10 +224,7 @@ Bytes WriteH264AccessUnit(const FrameStamp& stamp, size_t target_size, const Str
   const Bytes slices = WriteSlices(stamp, context);
   Bytes payload;
   payload.reserve(target_size + sizeof(uint64_t));
-  if (stamp.is_keyframe) {
-    AppendSequenceParameterSet(payload, stamp, context.frame_rate);
-    AppendPictureParameterSet(payload);
-  }
+  if (stamp.is_keyframe) AppendH264ParameterSets(payload, {stamp.width, stamp.height, context.frame_rate});
   const size_t end_offset = target_size - std::min(target_size, slices.size());
   Bytes user_data = EncodeStampBlock(stamp, ComputeUserDataSize(payload, end_offset));
   const size_t block_offset = AppendSei(payload, user_data);
@@ -221,6 +237,16 @@ Bytes WriteH264AccessUnit(const FrameStamp& stamp, size_t target_size, const Str
   AppendBytes(payload, slices);
   WriteStampChecksum(payload, block_offset);
   return payload;
+}
+
+void AppendH264ParameterSets(Bytes& output, const VideoFormat& format) {
+  AppendSequenceParameterSet(output, format);
+  AppendPictureParameterSet(output);
+}
+
+size_t ComputeH264StampSize(const FrameStamp& stamp) {
+  const size_t block_size = EncodeStampBlock(stamp, 0).size();
+  return block_size + block_size / kSeiSizeContinuation + kSeiOverhead;
 }
 
 Bytes AddH264Stamp(ByteView access_unit, const FrameStamp& stamp) {

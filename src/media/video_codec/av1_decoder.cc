@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "media/video_codec/image_decoder.h"
+#include "media/video_codec/image_pool.h"
 
 namespace ronde {
 namespace {
@@ -27,13 +28,13 @@ class Av1Decoder : public ImageDecoder {
     dav1d_close(&context_);
   }
 
-  Result<std::optional<ImageView>> DecodeFrame(ByteView payload) override {
+  Result<ImagePointer> DecodeFrame(ByteView payload) override {
     dav1d_picture_unref(&picture_);
     if (const int status = payload.empty() ? DAV1D_ERR(EINVAL) : DecodeTemporalUnit(payload); status != 0) {
       return Error{ErrorCode::kDataCorrupted,
                    fmt::format("dav1d rejected payload_size={} with errno={}", payload.size(), -status)};
     }
-    if (picture_.data[0] == nullptr) return std::optional<ImageView>();
+    if (picture_.data[0] == nullptr) return ImagePointer();
     if (picture_.p.layout != DAV1D_PIXEL_LAYOUT_I420 || picture_.p.bpc != 8) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("AV1 pixel_layout={} bit_depth={} is not 8-bit 4:2:0",
@@ -44,7 +45,8 @@ class Av1Decoder : public ImageDecoder {
       view.planes[plane] = static_cast<uint8_t*>(picture_.data[plane]);
       view.strides[plane] = static_cast<int>(picture_.stride[std::min(plane, 1)]);
     }
-    return std::optional(view);
+    const Dav1dSequenceHeader& header = *picture_.seq_hdr;
+    return pool_.CopyImage(view, 0, {header.mtrx == DAV1D_MC_BT709 ? kBt709 : (header.mtrx == DAV1D_MC_BT2020_NCL ? kBt2020 : kBt601), header.color_range != 0});
   }
 
  private:
@@ -65,6 +67,7 @@ class Av1Decoder : public ImageDecoder {
 
   Dav1dContext* context_ = nullptr;
   Dav1dPicture picture_{};
+  ImagePool pool_;
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "media/video_codec/canvas.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "media/video_codec/color_conversion.h"
 #include "media/video_codec/label.h"
 
 namespace ronde {
@@ -12,6 +14,11 @@ constexpr int kMinLabelHeight = 10;
 
 int ComputeLabelHeight(int canvas_height) {
   return std::max(kMinLabelHeight, RoundDownToEven(canvas_height / 30));
+}
+
+// With square samples. The limits keep the arithmetic in range, whatever a stream declares.
+int ComputeDisplayWidth(const Image& image) {
+  return std::max(1, static_cast<int>(std::lround(image.GetView().width * std::clamp(image.GetProperties().sample_aspect_ratio, 0.1, 10.0))));
 }
 
 }  // namespace
@@ -30,10 +37,12 @@ Canvas::Canvas(int width, int height) : image_(width, height) { FillImage(image_
 
 const ImageView& Canvas::DrawScene(const Scene& scene) {
   const ImageView& view = image_.GetView();
+  changed_areas_.clear();
   const bool has_same_cells = std::ranges::equal(scene.tiles, tiles_, {}, &SceneTile::cell,
                                                  [](const DrawnTile& drawn) { return drawn.content.cell; });
   if (!has_same_cells || (recording_indicator_ && !scene.is_recording)) {
     FillImage(view, kBlack);
+    changed_areas_.push_back({0, 0, view.width, view.height});
     tiles_.assign(scene.tiles.size(), {});
     recording_indicator_.reset();
   }
@@ -44,6 +53,7 @@ const ImageView& Canvas::DrawScene(const Scene& scene) {
     if (!recording_indicator_) {
       recording_indicator_ =
           RenderLabel("\u25cf REC", ComputeLabelHeight(view.height), view.width, kRecordingIndicatorColor);
+      changed_areas_.push_back({0, 0, view.width, recording_indicator_->GetView().height});
     }
     DrawLabel(*recording_indicator_, view.width - recording_indicator_->GetView().width, 0);
   }
@@ -53,14 +63,20 @@ const ImageView& Canvas::DrawScene(const Scene& scene) {
 void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
   const ImageView& view = image_.GetView();
   const Rectangle& cell = tile.cell;
+  changed_areas_.push_back(cell);
+  if (!tile.has_video) {
+    drawn = {tile};
+    return DrawName(tile);
+  }
   const ImageView* source = tile.image ? &tile.image->GetView() : nullptr;
-  const Rectangle area = source != nullptr ? FitRectangle(cell, source->width, source->height) : cell;
+  const Rectangle area = source != nullptr ? FitRectangle(cell, ComputeDisplayWidth(*tile.image), source->height) : cell;
   // Labels are anchored to the cell, so they may cover its margins too.
   if (area != drawn.area || tile.name != drawn.content.name || tile.is_frozen != drawn.content.is_frozen) {
     FillImage(view.Crop(cell), kBlack);
   }
   if (source != nullptr) {
     scaler_.DrawScaled(*source, view.Crop(area));
+    ConvertToBt601(view.Crop(area), tile.image->GetProperties());
   } else {
     FillImage(view.Crop(area), kEmptyTileColor);
   }
@@ -78,6 +94,18 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
       drawn.frozen_badge = RenderLabel("FROZEN", label_height, cell.width, kFrozenBadgeColor);
     DrawLabel(*drawn.frozen_badge, cell.x, cell.y);
   }
+}
+
+// A margin keeps neighbouring tiles of this kind apart.
+void Canvas::DrawName(const SceneTile& tile) {
+  const Rectangle& cell = tile.cell;
+  const int margin = std::max(2, RoundDownToEven(cell.height / 60));
+  const Rectangle area{cell.x + margin, cell.y + margin, cell.width - 2 * margin, cell.height - 2 * margin};
+  FillImage(image_.GetView().Crop(cell), kBlack);
+  FillImage(image_.GetView().Crop(area), kEmptyTileColor);
+  const int height = std::min(area.height, std::max(kMinLabelHeight, RoundDownToEven(cell.height / 6)));
+  const ImagePointer label = RenderLabel(tile.name, height, area.width, kEmptyTileColor);
+  DrawLabel(*label, area.x + RoundDownToEven((area.width - label->GetView().width) / 2), area.y + RoundDownToEven((area.height - height) / 2));
 }
 
 void Canvas::DrawLabel(const Image& label, int x, int y) {

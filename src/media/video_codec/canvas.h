@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "media/video_codec/image_scaler.h"
 #include "media/video_codec/scene.h"
 
@@ -20,6 +22,8 @@ class Canvas {
 
   // The view is valid until the next call.
   const ImageView& DrawScene(const Scene& scene);
+  // What the latest call changed.
+  std::span<const Rectangle> GetChangedAreas() const { return changed_areas_; }
 
  private:
   struct DrawnTile {
@@ -31,12 +35,14 @@ class Canvas {
   };
 
   void DrawTile(const SceneTile& tile, DrawnTile& drawn);
+  void DrawName(const SceneTile& tile);
   void DrawLabel(const Image& label, int x, int y);
 
   Image image_;
   ImageScaler scaler_;
   std::vector<DrawnTile> tiles_;
   ImagePointer recording_indicator_;
+  std::vector<Rectangle> changed_areas_;
 };
 
 }  // namespace ronde

@@ -29,10 +29,12 @@ Image::Image(int width, int height) {
   const int chroma_stride = ComputeStride((width + 1) / 2);
   const int luma_size = luma_stride * height;
   const int chroma_size = chroma_stride * ((height + 1) / 2);
-  storage_ = std::make_unique_for_overwrite<uint8_t[]>(luma_size + 2 * chroma_size + kStrideAlignment);
+  constexpr std::align_val_t kCacheLineSize{64};
+  auto* samples = static_cast<uint8_t*>(operator new(luma_size + 2 * chroma_size + kStrideAlignment, kCacheLineSize));
+  owner_ = std::shared_ptr<void>(samples, [](void* storage) { operator delete(storage, kCacheLineSize); });
   view_ = {width,
            height,
-           {&storage_[0], &storage_[luma_size], &storage_[luma_size + chroma_size]},
+           {&samples[0], &samples[luma_size], &samples[luma_size + chroma_size]},
            {luma_stride, chroma_stride, chroma_stride}};
 }
 

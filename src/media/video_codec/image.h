@@ -29,16 +29,42 @@ struct ImageView {
   Color GetPixel(int x, int y) const;
 };
 
+// The shares of red and blue in the luma.
+struct ColorMatrix {
+  double red_weight = 0;
+  double blue_weight = 0;
+
+  bool operator==(const ColorMatrix&) const = default;
+};
+
+inline constexpr ColorMatrix kBt601{0.299, 0.114};
+inline constexpr ColorMatrix kBt709{0.2126, 0.0722};
+inline constexpr ColorMatrix kBt2020{0.2627, 0.0593};
+inline constexpr ColorMatrix kSmpte240{0.212, 0.087};
+
+// What a stream says about the meaning of its samples.
+struct DisplayProperties {
+  ColorMatrix matrix = kBt601;
+  bool is_full_range = false;
+  // A sample's width over its height.
+  double sample_aspect_ratio = 1;
+};
+
 class Image {
  public:
   // The pixels are uninitialized.
   Image(int width, int height);
+  // `owner` keeps the pixels of `view` alive.
+  Image(const ImageView& view, const DisplayProperties& properties, std::shared_ptr<const void> owner)
+      : owner_(std::move(owner)), view_(view), properties_(properties) {}
 
   const ImageView& GetView() const { return view_; }
+  const DisplayProperties& GetProperties() const { return properties_; }
 
  private:
-  std::unique_ptr<uint8_t[]> storage_;
+  std::shared_ptr<const void> owner_;
   ImageView view_;
+  DisplayProperties properties_;
 };
 
 // Nobody writes to such an image, so threads share it.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 
 #include "base/result.h"
 #include "media/model/frame.h"
@@ -20,9 +19,9 @@ class ImageDecoder {
   ImageDecoder& operator=(const ImageDecoder&) = delete;
   virtual ~ImageDecoder() = default;
 
-  // The view is valid until the next call. It is absent if the frame only updates references. After an
-  // error, continue with a new decoder and a keyframe. Only 8-bit 4:2:0 is supported.
-  virtual Result<std::optional<ImageView>> DecodeFrame(ByteView payload) = 0;
+  // Returns the newest image in display order, or null if the frame completes none. After an error, continue
+  // with a new decoder and a keyframe. VP9 and AV1 must be 8-bit 4:2:0.
+  virtual Result<ImagePointer> DecodeFrame(ByteView payload) = 0;
 };
 
 std::unique_ptr<ImageDecoder> CreateVp8Decoder();

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "media/stamp/h264_bitstream.h"
+#include "media/video_codec/canvas.h"
 #include "media/video_codec/image_pool.h"
 
 namespace ronde {
@@ -61,9 +62,9 @@ TEST_P(ImageDecoderTest, OutputsEachFrameWithoutDelayAcrossSizeChanges) {
       SCOPED_TRACE(fmt::format("width={} index={}", width, index));
       const auto image = decoder->DecodeFrame(frames[index]);
       ASSERT_TRUE(image) << image.GetError().message;
-      ASSERT_TRUE(image->has_value());
-      ASSERT_EQ(std::pair((*image)->width, (*image)->height), std::pair(width, height));
-      const Color color = (*image)->GetPixel(width - 1, height - 1);
+      ASSERT_TRUE(*image);
+      ASSERT_EQ(std::pair((*image)->GetView().width, (*image)->GetView().height), std::pair(width, height));
+      const Color color = (*image)->GetView().GetPixel(width - 1, height - 1);
       EXPECT_NEAR(color.y, 50 + 20 * (index % 8), 6);
       EXPECT_NEAR(color.u, 100, 6);
       EXPECT_NEAR(color.v, 160, 6);
@@ -85,7 +86,7 @@ TEST_P(ImageDecoderTest, ReportsCorruptFramesOrReturnsReadableImages) {
         ++error_count;
         break;
       }
-      if (*image) ImagePool().CopyImage(**image, 90);
+      if (*image) ImagePool().CopyImage((*image)->GetView(), 90);
     }
   }
   EXPECT_GT(error_count, 0);
@@ -102,6 +103,64 @@ INSTANTIATE_TEST_SUITE_P(
                               "-c:v libx264 -tune zerolatency -profile:v baseline -slices 3"},
                     TestCodec{Codec::kH264, "H264High", "-c:v libx264 -tune zerolatency -profile:v high"}));
 
+TestCodec CreateX264(const std::string& options) { return {Codec::kH264, options, "-c:v libx264 " + options}; }
+
+// Returns the index in its cycle of each image.
+std::vector<int> DecodeIndexes(std::span<const Bytes> frames) {
+  const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
+  std::vector<int> indexes;
+  for (const Bytes& frame : frames) {
+    const Result<ImagePointer> image = decoder->DecodeFrame(frame);
+    EXPECT_TRUE(image) << image.GetError().message;
+    if (!image || !*image) continue;
+    const ImageView& view = (*image)->GetView();
+    const Color color = view.GetPixel(view.width - 1, view.height - 1);
+    EXPECT_NEAR(color.u, 100, 6);
+    EXPECT_NEAR(view.width * (*image)->GetProperties().sample_aspect_ratio / view.height, 4.0 / 3, 0.01);
+    indexes.push_back((color.y - 40) / 20);
+  }
+  return indexes;
+}
+
+TEST(H264DecoderTest, OutputsDisplayOrderWhateverToolsTheStreamUses) {
+  for (const auto& [options, pixel_format] :
+       {std::pair("-x264-params bframes=3:b-adapt=0:scenecut=0", "yuv420p"), {"-x264-params interlaced=1", "yuv420p"},
+        {"", "yuv422p"}, {"", "yuv444p"}, {"", "yuv420p10le"}, {"", "yuv422p10le"}}) {
+    SCOPED_TRACE(fmt::format("{} {}", options, pixel_format));
+    const std::vector<int> indexes = DecodeIndexes(EncodeWithFfmpeg(CreateX264(options), 128, 96, pixel_format));
+    EXPECT_GE(indexes.size(), kFrameCount - 2);
+    for (size_t index = 0; index < indexes.size(); ++index) EXPECT_EQ(indexes[index], index % 8);
+  }
+}
+
+TEST(H264DecoderTest, StartsAtRecoveryPointAndShowsOnlyRefreshedImages) {
+  const std::vector<Bytes> frames =
+      EncodeWithFfmpeg(CreateX264("-tune zerolatency -x264-params intra-refresh=1:keyint=16:scenecut=0"), 384, 288);
+  const std::vector<int> indexes = DecodeIndexes(std::span(frames).subspan(16));
+  ASSERT_GE(indexes.size(), 8);
+  for (size_t index = 0; index < indexes.size(); ++index) EXPECT_EQ(indexes[index], (kFrameCount - indexes.size() + index) % 8);
+}
+
+TEST(H264DecoderTest, GivesTheCanvasTheColorsAndAspectRatioOfTheStream) {
+  for (const std::string_view conversion : {"out_color_matrix=bt709,setsar=2 -colorspace bt709",
+                                            "out_color_matrix=bt2020,setsar=2 -colorspace bt2020nc",
+                                            "out_color_matrix=bt709:out_range=full,setsar=2 -colorspace bt709 -color_range pc",
+                                            "out_range=full,setsar=2 -color_range pc"}) {
+    SCOPED_TRACE(conversion);
+    const auto frames = EncodeWithFfmpeg(CreateX264(fmt::format("-tune zerolatency -qp 1 -vf format=rgb48,scale={}", conversion)), 64, 64);
+    const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
+    ImagePointer image;
+    for (const Bytes& frame : std::span(frames).first(4)) image = *decoder->DecodeFrame(frame);
+    Canvas canvas(160, 160);
+    const ImageView& view = canvas.DrawScene({{{{0, 0, 160, 160}, image}}});
+    EXPECT_EQ(view.GetPixel(80, 38).y, kBlack.y);
+    const Color color = view.GetPixel(0, 40);
+    EXPECT_NEAR(color.y, 110, 1);
+    EXPECT_NEAR(color.u, 100, 1);
+    EXPECT_NEAR(color.v, 160, 1);
+  }
+}
+
 TEST(ImageDecoderLimitTest, RejectsOtherPixelFormats) {
   for (const TestCodec& codec : {kVp9, kAv1}) {
     for (const std::string_view pixel_format : {"yuv444p", "yuv420p10le"}) {
@@ -116,7 +175,7 @@ TEST(ImageDecoderLimitTest, RejectsOtherPixelFormats) {
 TEST(ImageDecoderLimitTest, RejectsOversizedKeyframeBeforeAllocating) {
   Bytes keyframe = EncodeWithFfmpeg(kVp8, 64, 48)[0];
   for (const size_t offset : {6, 8}) boost::endian::store_little_u16(&keyframe[offset], 16000);
-  EXPECT_EQ(CreateVp8Decoder()->DecodeFrame(keyframe).GetError().code, ErrorCode::kResourceExhausted);
+  EXPECT_THAT(CreateVp8Decoder()->DecodeFrame(keyframe).GetError().message, testing::HasSubstr("16000x16000"));
 }
 
 }  // namespace

@@ -9,7 +9,6 @@
 
 #include "media/stamp/h264_bitstream.h"
 #include "media/video_codec/image_decoder.h"
-#include "media/video_codec/image_pool.h"
 #include "media/video_codec/test_pattern.h"
 
 namespace ronde {
@@ -67,10 +66,10 @@ TEST_P(ImageEncoderTest, DecodesEachTemporalSubsetToTheSameImages) {
       EXPECT_EQ(ReadFrameStamp(codec, frame.payload)->capture_time, index * 1ms);
       const auto image = decoder->DecodeFrame(frame.payload);
       ASSERT_TRUE(image) << image.GetError().message;
-      ASSERT_TRUE(image->has_value());
-      if (expected_images.size() == index) expected_images.push_back(ImagePool().CopyImage(**image));
-      EXPECT_GT(ComputeLumaPsnr(**image, clip.images[index]->GetView()), 25);
-      EXPECT_EQ(ComputeLumaPsnr(**image, expected_images[index]->GetView()), libyuv::kMaxPsnr);
+      ASSERT_TRUE(*image);
+      if (expected_images.size() == index) expected_images.push_back(*image);
+      EXPECT_GT(ComputeLumaPsnr((*image)->GetView(), clip.images[index]->GetView()), 25);
+      EXPECT_EQ(ComputeLumaPsnr((*image)->GetView(), expected_images[index]->GetView()), libyuv::kMaxPsnr);
     }
   }
 }

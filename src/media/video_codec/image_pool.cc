@@ -17,7 +17,7 @@ struct ImagePool::FreeList {
 
 ImagePool::ImagePool() : free_list_(std::make_shared<FreeList>()) {}
 
-ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees) {
+ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees, DisplayProperties properties) {
   RONDE_CHECK(rotation_degrees % 90 == 0 && rotation_degrees < 360);
   ImagePointer image = rotation_degrees % 180 == 0 ? AcquireImage(source.width, source.height)
                                                    : AcquireImage(source.height, source.width);
@@ -26,7 +26,8 @@ ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees)
                      source.planes[2], source.strides[2], copy.planes[0], copy.strides[0], copy.planes[1],
                      copy.strides[1], copy.planes[2], copy.strides[2], source.width, source.height,
                      static_cast<libyuv::RotationMode>(rotation_degrees));
-  return image;
+  if (rotation_degrees % 180 != 0) properties.sample_aspect_ratio = 1 / properties.sample_aspect_ratio;
+  return std::make_shared<const Image>(copy, properties, image);
 }
 
 ImagePointer ImagePool::AcquireImage(int width, int height) {

@@ -15,6 +15,8 @@ struct SceneTile {
   // Empty for no label.
   std::string name;
   bool is_frozen = false;
+  // False for a participant without a camera, whose tile shows only the name.
+  bool has_video = true;
 
   bool operator==(const SceneTile&) const = default;
 };

@@ -25,10 +25,10 @@ class DecoderState {
       decoder_ = CreateImageDecoder(codec_);
     }
     if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
-    const Result<std::optional<ImageView>> view = decoder_->DecodeFrame(frame.payload);
-    if (view) return *view ? image_pool_.CopyImage(**view, frame.rotation) : nullptr;
-    decoder_.reset();
-    return view.GetError();
+    Result<ImagePointer> image = decoder_->DecodeFrame(frame.payload);
+    if (!image) decoder_.reset();
+    if (!image || !*image || frame.rotation == 0) return image;
+    return image_pool_.CopyImage((*image)->GetView(), frame.rotation, (*image)->GetProperties());
   }
 
  private:

@@ -4,6 +4,7 @@
 #include "media/video_codec/canvas.h"
 #include "media/video_codec/image_encoder.h"
 #include "media/video_codec/label.h"
+#include "pipeline/encoding/output_rate_limiter.h"
 
 namespace ronde {
 namespace {
@@ -15,8 +16,8 @@ class EncoderState {
 
   Result<FramePointer> EncodePicture(const Picture& picture, bool force_keyframe) {
     if (!canvas_) canvas_.emplace(format_.width, format_.height);
-    Result<Frame> frame =
-        encoder_.EncodeImage(canvas_->DrawScene(picture.scene), picture.stamp, force_keyframe);
+    const ImageView& image = canvas_->DrawScene(picture.scene);
+    Result<Frame> frame = encoder_.EncodeImage(image, picture.stamp, force_keyframe, canvas_->GetChangedAreas());
     if (!frame) return frame.GetError();
     frame->position = picture.position;
     return std::make_shared<const Frame>(std::move(*frame));
@@ -31,19 +32,29 @@ class EncoderState {
 
 class SoftwareEncoder : public VideoEncoder {
  public:
-  SoftwareEncoder(WorkerPool& worker_pool, const RenditionKey& key)
-      : worker_pool_(worker_pool), state_(std::make_shared<EncoderState>(key)) {}
+  SoftwareEncoder(const CodecEnvironment& environment, const RenditionKey& key)
+      : environment_(environment), rate_limiter_(key.GetFormat().bitrate), state_(std::make_shared<EncoderState>(key)) {}
 
   void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) override {
     const auto frame = std::make_shared<Result<FramePointer>>(nullptr);
-    worker_pool_.SubmitWork(
+    environment_.worker_pool.SubmitWork(
         {.work = [state = state_, frame, picture,
                   force_keyframe] { *frame = state->EncodePicture(picture, force_keyframe); },
-         .on_complete = guard_.Bind([frame, on_frame = std::move(on_frame)] { on_frame(*frame); })});
+         .on_complete = guard_.Bind([this, frame, on_frame = std::move(on_frame)] { DeliverFrame(*frame, on_frame); })});
   }
 
  private:
-  WorkerPool& worker_pool_;
+  // While a frame waits, the encoder counts as busy, so pictures are dropped before they are encoded.
+  void DeliverFrame(const Result<FramePointer>& frame, const FrameCallback& on_frame) {
+    const Timestamp now = environment_.scheduler.GetNow();
+    const Timestamp time = frame ? rate_limiter_.ScheduleFrame((*frame)->payload.size(), now) : now;
+    if (time == now) return on_frame(frame);
+    environment_.counters.Increment("encoding_frames_held_for_rate");
+    environment_.scheduler.ScheduleTask(time, guard_.Bind([frame, on_frame] { on_frame(frame); }));
+  }
+
+  const CodecEnvironment environment_;
+  OutputRateLimiter rate_limiter_;
   const std::shared_ptr<EncoderState> state_;
   CallbackGuard guard_;
 };
@@ -51,11 +62,10 @@ class SoftwareEncoder : public VideoEncoder {
 }  // namespace
 
 EncoderBackend CreateSoftwareBackend(const CodecEnvironment& environment) {
-  WorkerPool& worker_pool = environment.worker_pool;
   // Loads the fonts now, and not during the first picture of a failover.
-  worker_pool.SubmitWork({.work = [] { RenderLabel("A", 24, 24, kBlack); }});
-  return {CreateDecodingReaderFactory(environment), [&worker_pool](const CallId&, const RenditionKey& key) {
-            return std::make_unique<SoftwareEncoder>(worker_pool, key);
+  environment.worker_pool.SubmitWork({.work = [] { RenderLabel("A", 24, 24, kBlack); }});
+  return {CreateDecodingReaderFactory(environment), [environment](const CallId&, const RenditionKey& key) {
+            return std::make_unique<SoftwareEncoder>(environment, key);
           }};
 }
 

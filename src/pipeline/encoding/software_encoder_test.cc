@@ -129,13 +129,13 @@ class SoftwareEncoderTest : public testing::Test {
   // Runs for `duration`, decodes all frames of `viewer`, and returns the last.
   ImageView DecodeAfter(TimeDelta duration, const TestViewer& viewer) {
     cluster.world.RunFor(duration);
-    ImageView image;
+    ImagePointer image;
     std::unique_ptr<ImageDecoder> decoder;
     for (const ViewedFrame& viewed : viewer.frames) {
       if (!decoder && viewed.frame->is_keyframe) decoder = CreateImageDecoder(viewed.frame->codec);
-      if (decoder) image = (*decoder->DecodeFrame(viewed.frame->payload)).value();
+      if (decoder) image = (*decoder->DecodeFrame(viewed.frame->payload));
     }
-    return images_.emplace_back(ImagePool().CopyImage(image))->GetView();
+    return images_.emplace_back(image)->GetView();
   }
 
   int64_t GetCounter(std::string_view name) { return cluster.nodes.GetNode(1).counters.GetCounter(name); }
@@ -214,7 +214,8 @@ TEST_F(SoftwareEncoderTest, KeepsTileUprightAndUndistortedWhenItsSourceResizesAn
   ASSERT_EQ(cluster.recordings.size(), 1);
   const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
   for (const FramePointer& frame : cluster.recordings[0].frames) {
-    const ImageView image = (*decoder->DecodeFrame(frame->payload)).value();
+    const ImagePointer decoded = *decoder->DecodeFrame(frame->payload);
+    const ImageView& image = decoded->GetView();
     EXPECT_EQ(std::pair(image.width, image.height), std::pair(640, 360));
   }
   EXPECT_GE(cluster.recordings[0].frames.size(), 100);

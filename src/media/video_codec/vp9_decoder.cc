@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "media/video_codec/image_decoder.h"
+#include "media/video_codec/image_pool.h"
 
 namespace ronde {
 namespace {
@@ -25,19 +26,17 @@ int FreeFrameBuffer(void* /*context*/, vpx_codec_frame_buffer_t* buffer) {
   return 0;
 }
 
-class VpxDecoder : public ImageDecoder {
+class Vp9Decoder : public ImageDecoder {
  public:
-  explicit VpxDecoder(vpx_codec_iface_t* interface) : interface_(interface) {
-    RONDE_CHECK(vpx_codec_dec_init(&context_, interface, nullptr, 0) == VPX_CODEC_OK);
-    if ((vpx_codec_get_caps(interface) & VPX_CODEC_CAP_EXTERNAL_FRAME_BUFFER) != 0) {
-      vpx_codec_set_frame_buffer_functions(&context_, AllocateFrameBuffer, FreeFrameBuffer, nullptr);
-    }
+  Vp9Decoder() {
+    RONDE_CHECK(vpx_codec_dec_init(&context_, vpx_codec_vp9_dx(), nullptr, 0) == VPX_CODEC_OK);
+    vpx_codec_set_frame_buffer_functions(&context_, AllocateFrameBuffer, FreeFrameBuffer, nullptr);
   }
-  ~VpxDecoder() override { vpx_codec_destroy(&context_); }
+  ~Vp9Decoder() override { vpx_codec_destroy(&context_); }
 
-  Result<std::optional<ImageView>> DecodeFrame(ByteView payload) override {
+  Result<ImagePointer> DecodeFrame(ByteView payload) override {
     vpx_codec_stream_info_t header{.sz = sizeof(header)};
-    vpx_codec_peek_stream_info(interface_, payload.data(), payload.size(), &header);
+    vpx_codec_peek_stream_info(vpx_codec_vp9_dx(), payload.data(), payload.size(), &header);
     if (int64_t{header.w} * header.h > kMaxDecodedPixelCount) {
       return Error{ErrorCode::kResourceExhausted, fmt::format("width={} height={} exceeds max_pixel_count={}",
                                                               header.w, header.h, kMaxDecodedPixelCount)};
@@ -48,25 +47,25 @@ class VpxDecoder : public ImageDecoder {
     }
     vpx_codec_iter_t iterator = nullptr;
     const vpx_image_t* image = vpx_codec_get_frame(&context_, &iterator);
-    if (image == nullptr) return std::optional<ImageView>();
+    if (image == nullptr) return ImagePointer();
     if (image->fmt != VPX_IMG_FMT_I420) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("VP9 pixel_format={:#x} is not 8-bit 4:2:0", static_cast<int>(image->fmt))};
     }
-    return std::optional(ImageView{static_cast<int>(image->d_w),
+    return pool_.CopyImage({static_cast<int>(image->d_w),
                                    static_cast<int>(image->d_h),
                                    {image->planes[0], image->planes[1], image->planes[2]},
-                                   {image->stride[0], image->stride[1], image->stride[2]}});
+                                   {image->stride[0], image->stride[1], image->stride[2]}}, 0,
+ {image->cs == VPX_CS_BT_709 ? kBt709 : (image->cs == VPX_CS_BT_2020 ? kBt2020 : kBt601), image->range == VPX_CR_FULL_RANGE});
   }
 
  private:
-  vpx_codec_iface_t* const interface_;
+  ImagePool pool_;
   vpx_codec_ctx_t context_{};
 };
 
 }  // namespace
 
-std::unique_ptr<ImageDecoder> CreateVp8Decoder() { return std::make_unique<VpxDecoder>(vpx_codec_vp8_dx()); }
-std::unique_ptr<ImageDecoder> CreateVp9Decoder() { return std::make_unique<VpxDecoder>(vpx_codec_vp9_dx()); }
+std::unique_ptr<ImageDecoder> CreateVp9Decoder() { return std::make_unique<Vp9Decoder>(); }
 
 }  // namespace ronde

@@ -1,0 +1,151 @@
+#include "media/h264/slice_writer.h"
+
+#include <utility>
+
+#include "media/h264/cavlc.h"
+
+namespace ronde::h264 {
+namespace {
+
+constexpr uint8_t kEmulationPreventionByte = 3;
+constexpr int kInitialQp = 26;
+// Tables 7-6, 7-11 and 7-13.
+constexpr int kPredictedSliceType = 5;
+constexpr int kIntraSliceType = 7;
+constexpr int kFirstIntra16x16Type = 1;
+constexpr int kPredictedTypeCount = 5;
+
+// Table 9-4: the code of an inter macroblock's coded_block_pattern.
+constexpr std::array<uint8_t, 48> kPatternCodes = [] {
+  constexpr uint8_t kPatterns[48] = {0,  16, 1,  2,  4,  8,  32, 3,  5,  10, 12, 15, 47, 7,  11, 13, 14, 6,  9,  31, 35, 37, 42, 44,
+                                     33, 34, 36, 40, 39, 43, 45, 46, 17, 18, 20, 24, 19, 21, 26, 28, 23, 27, 29, 30, 22, 25, 38, 41};
+  std::array<uint8_t, 48> codes{};
+  for (uint8_t code = 0; code < 48; ++code) codes[kPatterns[code]] = code;
+  return codes;
+}();
+
+int ComputeBlockPattern(const CodedMacroblock& macroblock) {
+  const Residual& residual = macroblock.residual;
+  int pattern = 0;
+  for (int quadrant = 0; quadrant < 4; ++quadrant)
+    pattern |= ((residual.coded_blocks & kQuadrantBlocks[quadrant]) != 0 ? 1 : 0) << quadrant;
+  if (macroblock.intra_modes && pattern != 0) pattern = 15;
+  return pattern | (residual.coded_blocks > kLumaBlocks ? 32 : (residual.HasChromaDc() ? 16 : 0));
+}
+
+// The level counts around a plane's blocks, which are filled in as they are written (section 9.2.1).
+class CountGrid {
+ public:
+  // The plane has `size` x `size` blocks from `first_block` on.
+  CountGrid(int first_block, int size, const LevelCounts* left, const LevelCounts* top) {
+    for (int index = 0; index < size; ++index) {
+      counts_[index + 1][0] = left != nullptr ? (*left)[first_block + 4 * index + size - 1] : kUnavailable;
+      counts_[0][index + 1] = top != nullptr ? (*top)[first_block + 4 * (size - 1) + index] : kUnavailable;
+    }
+  }
+
+  int GetContext(int x, int y) const {
+    const int sum = counts_[y + 1][x] + counts_[y][x + 1];
+    return sum < kUnavailable ? (sum + 1) / 2 : sum % kUnavailable;
+  }
+  void SetCount(int x, int y, uint8_t count) { counts_[y + 1][x + 1] = count; }
+
+ private:
+  static constexpr uint8_t kUnavailable = 64;
+
+  uint8_t counts_[5][8]{};
+};
+
+}  // namespace
+
+void SliceWriter::StartSlice(const PictureHeader& header, int first_macroblock, int qp) {
+  is_keyframe_ = header.is_keyframe;
+  state_ = {.writer = BitWriter(buffer_.data()), .qp = qp};
+  BitWriter& writer = state_.writer;
+  writer.WriteBits(header.is_keyframe ? 0x65 : 0x61, 8);  // The NAL unit header of a reference picture.
+  writer.WriteGolomb(first_macroblock);
+  writer.WriteGolomb(header.is_keyframe ? kIntraSliceType : kPredictedSliceType);
+  writer.WriteGolomb(0);  // pic_parameter_set_id
+  writer.WriteBits(header.frame_num, 16);
+  if (header.is_keyframe) writer.WriteGolomb(header.keyframe_id);
+  writer.WriteBits(2 * header.frame_num & 0xffff, 16);  // pic_order_cnt_lsb
+  // No change to the list of reference pictures, and the default marking.
+  writer.WriteBits(0, header.is_keyframe ? 2 : 3);
+  writer.WriteSignedGolomb(qp - kInitialQp);
+}
+
+void SliceWriter::WriteMacroblock(const CodedMacroblock& macroblock, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts) {
+  BitWriter& writer = state_.writer;
+  if (!is_keyframe_) writer.WriteGolomb(std::exchange(state_.skip_count, 0));
+  const int pattern = ComputeBlockPattern(macroblock);
+  if (const std::optional<IntraModes>& modes = macroblock.intra_modes) {
+    writer.WriteGolomb((is_keyframe_ ? 0 : kPredictedTypeCount) + kFirstIntra16x16Type + modes->luma + 4 * (pattern / 16) + (pattern % 16 != 0 ? 12 : 0));
+    writer.WriteGolomb(modes->chroma);
+  } else {
+    writer.WriteGolomb(0);  // P_L0_16x16
+    writer.WriteSignedGolomb(macroblock.motion_difference.x);
+    writer.WriteSignedGolomb(macroblock.motion_difference.y);
+    writer.WriteGolomb(kPatternCodes[pattern]);
+  }
+  if (macroblock.HasResidual()) {
+    // The difference wraps around, in the range -26 to 25.
+    writer.WriteSignedGolomb((macroblock.qp - std::exchange(state_.qp, macroblock.qp) + 78) % 52 - 26);
+    WriteResidual(macroblock, pattern, left, top, counts);
+  }
+  for (; state_.scanned_size < writer.GetBitCount() / 8; ++state_.scanned_size)
+    state_.escape_count += NeedsEscape(buffer_[state_.scanned_size], state_.zero_count) ? 1 : 0;
+}
+
+void SliceWriter::WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts) {
+  BitWriter& writer = state_.writer;
+  const Residual& residual = macroblock.residual;
+  counts = {};
+  // Writes the 2 x 2 blocks at (x, y) of the plane.
+  const auto write_square = [&](CountGrid& grid, int first_block, int x, int y, int first_level) {
+#pragma GCC unroll 4
+    for (int index = 0; index < 4; ++index) {
+      const int block = first_block + 4 * (y + index / 2) + x + index % 2;
+      const int context = grid.GetContext(x + index % 2, y + index / 2);
+      if ((residual.coded_blocks >> block & 1) == 0) {
+        WriteEmptyBlock(writer, context);
+        continue;
+      }
+      const BlockLevels& levels = residual.blocks[block];
+      counts[block] = WriteResidualBlock(writer, levels.levels + first_level, levels.mask >> first_level, 16 - first_level, context);
+      grid.SetCount(x + index % 2, y + index / 2, counts[block]);
+    }
+  };
+  CountGrid luma_grid(0, 4, left, top);
+  if (macroblock.intra_modes) WriteResidualBlock(writer, residual.luma_dc.levels, residual.luma_dc.mask, 16, luma_grid.GetContext(0, 0));
+  for (uint32_t quadrants = pattern % 16; quadrants != 0; quadrants &= quadrants - 1) {
+    const int quadrant = std::countr_zero(quadrants);
+    write_square(luma_grid, 0, quadrant % 2 * 2, quadrant / 2 * 2, macroblock.intra_modes ? 1 : 0);
+  }
+  if (pattern < 16) return;
+  for (const BlockLevels& levels : residual.chroma_dc) WriteResidualBlock(writer, levels.levels, levels.mask, 4, kChromaDcContext);
+  if (pattern < 32) return;
+  for (const int first_block : {kLumaBlockCount, kLumaBlockCount + 2}) {
+    CountGrid grid(first_block, 2, left, top);
+    write_square(grid, first_block, 0, 0, 1);
+  }
+}
+
+bool SliceWriter::NeedsEscape(uint8_t byte, int& zero_count) {
+  const bool needs_escape = zero_count == 2 && byte <= kEmulationPreventionByte;
+  zero_count = byte != 0 ? 0 : (needs_escape ? 1 : zero_count + 1);
+  return needs_escape;
+}
+
+void SliceWriter::FinishSlice(Bytes& output) {
+  BitWriter& writer = state_.writer;
+  if (state_.skip_count > 0) writer.WriteGolomb(state_.skip_count);
+  writer.WriteBits(1, 1);  // The stop bit, after which the writer leaves zeros.
+  AppendBigEndian<uint32_t>(output, 1);
+  int zero_count = 0;
+  for (const uint8_t byte : std::span(buffer_).first((writer.GetBitCount() + 7) / 8)) {
+    if (NeedsEscape(byte, zero_count)) output.push_back(kEmulationPreventionByte);
+    output.push_back(byte);
+  }
+}
+
+}  // namespace ronde::h264
