@@ -1,8 +1,8 @@
 #include "call/edge/video_ingress.h"
 
-#include <algorithm>
+#include <spdlog/spdlog.h>
 
-#include "rtc/rtp/h264_syntax.h"
+#include <algorithm>
 
 namespace ronde {
 namespace {
@@ -33,18 +33,8 @@ constexpr TimeDelta kLayerCheckInterval = 250ms;
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
 // A screen's first keyframe follows those of the camera, and a second one would stall it for as long again.
 constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
-
-// The byte after the header of a sequence parameter set is its profile_idc (ITU-T H.264, section 7.3.2.1.1).
-bool ExceedsBaselineProfile(ByteView access_unit) {
-  constexpr std::array<uint8_t, 3> kStartCode = {0, 0, 1};
-  constexpr uint8_t kBaselineProfile = 66;
-  while (const auto start_code = std::ranges::search(access_unit, kStartCode)) {
-    access_unit = {start_code.end(), access_unit.end()};
-    if (access_unit.size() >= 2 && GetH264UnitType(access_unit[0]) == H264UnitType::kSequenceParameterSet)
-      return access_unit[1] != kBaselineProfile;
-  }
-  return false;
-}
+// A sender that answers requests only with recovery points for this long is transcoded for all viewers.
+constexpr TimeDelta kInstantRefreshTimeout = 1500ms;
 
 }  // namespace
 
@@ -60,10 +50,15 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       on_source_changed_(std::move(on_source_changed)),
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
-      layer_timer_(context.scheduler, [this] { UpdateLayerStates(); }) {
+      layer_timer_(context.scheduler, [this] {
+ UpdateLayerStates();
+ ReplayStaticPictures();
+ }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
     layers_[index].declared_temporal_layer_count = source_.layers[index].format.temporal_layer_count;
+    if (source_.id.kind == SourceKind::kScreen)
+      layers_[index].static_picture = std::make_unique<StaticPictureCache>();
     const StreamLocation location = source_.GetLayerLocation(index);
     layers_[index].publication =
         context.router.Publish(location.stream_id, location.epoch,
@@ -88,10 +83,10 @@ void VideoIngress::ApplyTemporalLayerCounts() {
 }
 
 void VideoIngress::UpdateCodec(const Frame& keyframe) {
-  const bool exceeds_baseline = keyframe.codec == Codec::kH264 && ExceedsBaselineProfile(keyframe.payload);
-  const bool has_new_profile =
-      std::exchange(source_.exceeds_baseline_profile, exceeds_baseline) != exceeds_baseline;
   const bool has_new_codec = std::exchange(source_.codec, keyframe.codec) != keyframe.codec;
+  // A keyframe does not show whether B-frames follow, or how the sender answers requests.
+  const bool has_new_profile = keyframe.profile < source_.profile && (has_new_codec || source_.profile != StreamProfile::kDecodeOnly);
+  if (has_new_profile) source_.profile = keyframe.profile;
   if (has_new_codec) ApplyTemporalLayerCounts();
   if (has_new_codec || has_new_profile) on_source_changed_();
 }
@@ -143,17 +138,45 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   if (screen_meter_) HandleScreenFrame(layer_index, *frame);
   if (layer.meter && layer.meter->UpdateFormat(*frame, source_.layers[layer_index].format))
     on_source_changed_();
-  if (frame->is_keyframe) {
-    layers_[GetEncodingIndex(layer_index)].limiter.ClearRequest();
-    requested_keyframe_layers_ &= ~(1 << layer_index);
-    UpdateCodec(*frame);
-  }
+  if (frame->is_keyframe) HandleKeyframe(layer_index, *frame);
+  if (frame->profile > source_.profile) RaiseProfile(frame->profile);
   frame->requested_keyframe_layers = requested_keyframe_layers_;
   frame->publish_time = context_.scheduler.GetWallTime();
   if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
   layer.publication->SendFrame(frame);
+  if (layer.static_picture) layer.static_picture->AddFrame(frame);
+}
+
+void VideoIngress::HandleKeyframe(int layer_index, const Frame& frame) {
+  Layer& layer = layers_[GetEncodingIndex(layer_index)];
+  requested_keyframe_layers_ &= ~(1 << layer_index);
+  if (frame.refresh == Refresh::kInstant) {
+    layer.limiter.ClearRequest();
+    layer.unanswered_request_time.reset();
+  } else if (layer.unanswered_request_time && context_.scheduler.GetNow() - *layer.unanswered_request_time >= kInstantRefreshTimeout) {
+    RaiseProfile(StreamProfile::kDecodeOnly);
+  }
+  UpdateCodec(frame);
+}
+
+void VideoIngress::RaiseProfile(StreamProfile profile) {
+  if (std::exchange(source_.profile, profile) == profile) return;
+  if (profile == StreamProfile::kDecodeOnly) {
+    spdlog::info("source={} is transcoded for all viewers: its H.264 has B-frames, interlacing, another format than 8-bit 4:2:0, or no IDR picture on request", source_.id.ToString());
+  }
+  on_source_changed_();
+}
+
+void VideoIngress::ReplayStaticPictures() {
+  for (const Layer& layer : layers_) {
+    if (!layer.static_picture) continue;
+    for (const std::shared_ptr<Frame>& frame : layer.static_picture->PollReplay(context_.scheduler.GetNow())) {
+      context_.counters.Increment("edge_replayed_screen_frames");
+      layer.publication->SendFrame(frame);
+    }
+  }
 }
 
 // Firefox sends no temporal layers without simulcast, whatever it is asked for. Its viewers would be budgeted
@@ -226,8 +249,13 @@ void VideoIngress::SendDueKeyframeRequests() {
   for (int index = 0; index < std::ssize(layers_); ++index) {
     KeyframeRequestLimiter& limiter = layers_[index].limiter;
     if (!NeedsKeyframes(index)) limiter.ClearRequest();
-    if (limiter.PollDueRequest(context_.scheduler.GetNow()) &&
-        connection_.RequestKeyframe(track_index_, index)) {
+    const Timestamp now = context_.scheduler.GetNow();
+    const bool is_due = limiter.PollDueRequest(now);
+    if (Layer& layer = layers_[index]; is_due) {
+      layer.unanswered_request_time = layer.unanswered_request_time.value_or(now);
+      if (layer.static_picture) layer.static_picture->RecordKeyframeRequest(now);
+    }
+    if (is_due && connection_.RequestKeyframe(track_index_, index)) {
       if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
       context_.counters.Increment("edge_keyframe_requests_sent");
     }

@@ -5,6 +5,7 @@
 #include "base/io/timer.h"
 #include "call/edge/edge_context.h"
 #include "call/edge/participant_observer.h"
+#include "call/edge/static_picture_cache.h"
 #include "media/model/transit_window.h"
 #include "pipeline/forwarding/format_meter.h"
 #include "pipeline/forwarding/screen_rate_meter.h"
@@ -44,6 +45,9 @@ class VideoIngress {
     std::unique_ptr<Publication> publication;
     KeyframeRequestLimiter limiter;
     TransitWindow transit_window;
+    std::unique_ptr<StaticPictureCache> static_picture;  // Of a screen only.
+    // Of the first request that no instant refresh has answered yet.
+    std::optional<Timestamp> unanswered_request_time;
     std::optional<FormatMeter> meter;
     bool is_active = true;
     // Consecutive delta frames of the base temporal layer, up to a limit.
@@ -61,7 +65,10 @@ class VideoIngress {
   bool NeedsKeyframes(int encoding_index) const;
   void UpdateCodec(const Frame& keyframe);
   void ApplyTemporalLayerCounts();
+  void HandleKeyframe(int layer_index, const Frame& frame);
+  void RaiseProfile(StreamProfile profile);
   void SendDueKeyframeRequests();
+  void ReplayStaticPictures();
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();

@@ -27,6 +27,24 @@ inline constexpr size_t kMaxFrameSize = 2 << 20;
 // RFC 6464 level in -dBov: 0 is the loudest.
 inline constexpr uint8_t kSilentAudioLevel = 127;
 
+// Which receivers can take a stream as it is. Only H.264 streams differ. In ascending order.
+enum class StreamProfile : uint8_t {
+  kBaseline,    // All that support its codec.
+  kHigh,        // Browsers: Main or High profile, progressive and without B-frames.
+  kDecodeOnly,  // Only a node's decoder.
+};
+
+// How a decoder that starts at a keyframe gets its picture.
+enum class Refresh : uint8_t {
+  kInstant,
+  // Over the following frames, from an H.264 recovery point. Only a node's decoder can start there.
+  kGradual,
+  // The same, and frames before it were lost, so no decoder can simply continue.
+  kGradualAfterLoss,
+};
+
+inline constexpr size_t kMaxReplayedFrameCount = 300;
+
 // The timeline of one source, shared by its simulcast layers. It starts near the wall time of the node
 // that first received the source, and advances by the source's RTP clock.
 struct CaptureTimeline {
@@ -91,9 +109,14 @@ struct Frame {
   // transcoded from, or at which it was composed. Of a rendition, only keyframes have it.
   std::optional<WallTime> publish_time;
 
+  StreamProfile profile = StreamProfile::kBaseline;
+  Refresh refresh = Refresh::kInstant;
+  // Sent again, for new subscribers of a static screen. At most `kMaxReplayedFrameCount` come in a row.
+  bool is_replayed = false;
+
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
-                  is_delayed, audio_level, payload, ingress_time, publish_time)
+                  is_delayed, audio_level, payload, ingress_time, publish_time, profile, refresh, is_replayed)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;

@@ -21,6 +21,11 @@ class ReferenceChain {
 // Models the decoder of one consumer of one stream.
 class DecodabilityTracker {
  public:
+  // By default the consumer can start only at an instant refresh.
+  void AllowGradualRefresh() { allows_gradual_refresh_ = true; }
+  bool CanStartAt(const Frame& frame) const {
+    return frame.is_keyframe && (frame.refresh == Refresh::kInstant || allows_gradual_refresh_);
+  }
   bool IsDecodable(const Frame& frame) const;
   // Records that the consumer received `frame`, which must be decodable.
   void AcceptFrame(const Frame& frame);
@@ -28,6 +33,7 @@ class DecodabilityTracker {
  private:
   Epoch epoch_{};
   uint32_t last_sequence_ = 0;
+  bool allows_gradual_refresh_ = false;
   std::array<uint32_t, kMaxTemporalLayers> newest_sequences_{};
 };
 

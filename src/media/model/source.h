@@ -78,8 +78,7 @@ struct VideoSource {
   NodeIdentity ingress_node;
   uint32_t generation = 0;
   std::vector<SimulcastLayer> layers;  // 1 to kMaxSimulcastLayers, smallest first.
-  // The last H.264 keyframe had another profile than Baseline.
-  bool exceeds_baseline_profile = false;
+  StreamProfile profile = StreamProfile::kBaseline;
 
   StreamLocation GetLayerLocation(int layer_index) const;
   // Returns the most lines at which a layer looks as good as a larger one. A screen share's low-rate layer,
@@ -87,7 +86,7 @@ struct VideoSource {
   int GetEffectiveHeight(int layer_index) const;
 
   auto operator<=>(const VideoSource&) const = default;
-  RONDE_SERIALIZE(id, codec, ingress_node, generation, layers, exceeds_baseline_profile)
+  RONDE_SERIALIZE(id, codec, ingress_node, generation, layers, profile)
 };
 
 }  // namespace ronde

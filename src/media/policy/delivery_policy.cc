@@ -36,7 +36,7 @@ class DeliveryPlanner {
     if (HasFittingOption(forward, budget)) return forward;
     if (!link_.supports_h264 && !link_.supports_vp8) return forward;
 
-    const bool is_supported = link_.SupportsCodec(source->codec);
+    const bool is_supported = link_.CanReceive(*source);
     Candidate transcode{{request, DeliveryMode::kTranscode,
                          is_supported ? DeliveryReason::kNoLayerFits : DeliveryReason::kCodecUnsupported},
                         ListRenditionOptions(request, link_.supports_h264 ? Codec::kH264 : Codec::kVp8)};
@@ -75,7 +75,7 @@ class DeliveryPlanner {
   }
 
   Candidate SelectForward(const SubscriptionRequest& request, const VideoSource& source) const {
-    if (!link_.SupportsCodec(source.codec))
+    if (!link_.CanReceive(source))
       return {{request, DeliveryMode::kPause, DeliveryReason::kCodecUnsupported}};
     Candidate candidate{{request, DeliveryMode::kForward, DeliveryReason::kLayerFits},
                         ListForwardOptions(source, request)};

@@ -22,7 +22,9 @@ struct SubscriberLink {
   // since.
   std::optional<SourceId> held_substitute;
 
-  bool SupportsCodec(Codec codec) const {
+  bool CanReceive(const VideoSource& source) const {
+    const Codec codec = source.codec;
+    if (source.profile == StreamProfile::kDecodeOnly) return false;
     if (HasSpatialLayers(codec)) return codec == Codec::kVp9 ? supports_vp9 : supports_av1;
     return codec == Codec::kH264 ? supports_h264 : supports_vp8;
   }

@@ -50,7 +50,7 @@ TEST_F(SubstituteSelectionTest, RoomGetsNothingBeyondItsLevelProfileOrPacketizat
   EXPECT_EQ(DecideWithoutSlots({composite}, 4000).mode, DeliveryMode::kRefuse);
   EXPECT_FALSE(DecideWithoutSlots({composite}, 4000).needs_h264_cameras);
   link.supports_fragments = true;
-  sources[0].exceeds_baseline_profile = true;
+  sources[0].profile = StreamProfile::kHigh;
   EXPECT_EQ(DecideWithoutSlots({composite}, 4000).mode, DeliveryMode::kRefuse);
 }
 

@@ -20,7 +20,9 @@ class DecoderState {
  public:
   // Returns null if the frame shows no image.
   Result<ImagePointer> DecodeFrame(const Frame& frame) {
-    if (frame.is_keyframe && (!decoder_ || frame.codec != codec_)) {
+    // Only a new decoder holds its images back until a gradual refresh is complete.
+    const bool follows_gap = std::exchange(sequence_, frame.sequence) + 1 != frame.sequence || frame.refresh == Refresh::kGradualAfterLoss;
+    if (frame.is_keyframe && (!decoder_ || frame.codec != codec_ || (follows_gap && frame.refresh != Refresh::kInstant))) {
       codec_ = frame.codec;
       decoder_ = CreateImageDecoder(codec_);
     }
@@ -33,6 +35,7 @@ class DecoderState {
 
  private:
   Codec codec_{};
+  uint32_t sequence_ = 0;
   std::unique_ptr<ImageDecoder> decoder_;
   ImagePool image_pool_;
 };
@@ -49,7 +52,7 @@ class SharedDecoder {
       : environment_(environment),
         source_(source),
         switcher_(environment.scheduler, environment.router, std::nullopt,
-                  [this](const FramePointer& frame) { QueueFrame(frame); }) {}
+                  [this](const FramePointer& frame) { QueueFrame(frame); }) { switcher_.AllowGradualRefresh(); }
 
   // `consumer` must be removed before it is destroyed.
   void UpdateConsumer(const Consumer& consumer) {
@@ -78,7 +81,7 @@ class SharedDecoder {
   }
 
   void QueueFrame(const FramePointer& frame) {
-    if (queue_.size() == kMaxQueuedFrames) {
+    if (queue_.size() >= kMaxQueuedFrames + (!queue_.empty() && queue_.front()->is_replayed ? kMaxReplayedFrameCount : 0)) {
       environment_.counters.Increment("encoding_decoder_overflows");
       queue_.clear();
       needs_keyframe_ = true;

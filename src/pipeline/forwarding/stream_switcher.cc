@@ -124,11 +124,13 @@ bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margi
 bool StreamSwitcher::CanStartAt(const Frame& keyframe) const {
   const WallTime wall_time = scheduler_.GetWallTime();
   const TimeDelta age = wall_time - keyframe.publish_time.value_or(wall_time);
-  return IsAfterLastPosition(keyframe.position, kSamePictureMargin) &&
+  return decodability_.CanStartAt(keyframe) && IsAfterLastPosition(keyframe.position, kSamePictureMargin) &&
          scheduler_.GetNow() - age >= min_publish_time_;
 }
 
 void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) {
+  // Asking for a keyframe would only cause the next replay.
+  if (frame->is_replayed && !IsAfterLastPosition(frame->position, {})) return;
   if (pending_ && pending_->target.location.stream_id == stream_id) {
     HandlePendingFrame(frame);
   } else {
@@ -162,7 +164,7 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
     pending_lag_ =
         std::clamp(newest_position_.capture_time - frame->position.capture_time, pending_lag_, kMaxLag);
   }
-  if (!frame->is_keyframe) {
+  if (!decodability_.CanStartAt(*frame)) {
     if (scheduler_.GetNow() < keyframe_retry_time_) return;
     keyframe_retry_time_ = scheduler_.GetNow() + kKeyframeRetryInterval;
     return pending_->subscription->RequestKeyframe();

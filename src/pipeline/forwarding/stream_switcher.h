@@ -33,6 +33,8 @@ class StreamSwitcher {
   // A stream, or another writer's part of it, starts only at a keyframe for which `filter` returns true. It
   // judges by the frames delivered so far, so frames that are still held at the switch are dropped.
   void SetKeyframeFilter(std::function<bool(const Frame&)> filter) { keyframe_filter_ = std::move(filter); }
+  // For a consumer that decodes on this node.
+  void AllowGradualRefresh() { decodability_.AllowGradualRefresh(); }
   // The memory to prefetch for each frame of later targets, instead of this object alone.
   void SetPrefetchedState(std::span<const std::byte> state) { prefetched_state_ = state; }
   // A new stream starts at once from cached frames if they have at most `max_replay_size` bytes and

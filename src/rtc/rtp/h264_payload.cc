@@ -1,11 +1,11 @@
 #include "rtc/rtp/h264_payload.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ronde {
 namespace {
 
-constexpr std::array<uint8_t, 4> kStartCode = {0, 0, 0, 1};
 constexpr uint8_t kPriorityMask = 0x60;
 constexpr uint8_t kFragmentStartBit = 0x80;
 constexpr uint8_t kFragmentEndBit = 0x40;
@@ -17,9 +17,19 @@ constexpr uint8_t ReplaceUnitType(uint8_t header, H264UnitType type) {
   return (header & ~kH264UnitTypeMask) | static_cast<uint8_t>(type);
 }
 
-void AppendUnit(Bytes& stream, ByteView unit) {
-  AppendBytes(stream, kStartCode);
-  AppendBytes(stream, unit);
+// RFC 6184, section 5.4. Some senders use these types as keep-alives.
+bool IsReservedType(H264UnitType type) { return ToInteger(type) == 0 || ToInteger(type) >= 30; }
+
+// Puts `sets` in the place of the access unit's own parameter sets, after its delimiter.
+void ReplaceParameterSets(Bytes& access_unit, Bytes sets) {
+  Bytes result;
+  NalUnitReader reader(access_unit);
+  for (ByteView unit = reader.ReadUnit(); !unit.empty(); unit = reader.ReadUnit()) {
+    const H264UnitType type = GetH264UnitType(unit[0]);
+    if (type != H264UnitType::kAccessUnitDelimiter) AppendBytes(result, std::exchange(sets, {}));
+    if (type != H264UnitType::kSequenceParameterSet && type != H264UnitType::kPictureParameterSet) AppendH264Unit(result, unit);
+  }
+  access_unit = std::move(result);
 }
 
 // Calls `visit` for each unit of a single-unit payload or a STAP-A. Returns false if it is malformed.
@@ -30,7 +40,7 @@ bool VisitUnits(ByteView payload, const Visitor& visit) {
     visit(payload);
     return true;
   }
-  if (type != H264UnitType::kAggregate) return false;
+  if (type != H264UnitType::kAggregate) return IsReservedType(type);
   ByteReader reader(payload.subspan(kAggregateHeaderSize));
   do {
     const ByteView unit = reader.ReadBytes(reader.ReadInteger<uint16_t>());
@@ -110,7 +120,7 @@ std::optional<PayloadDescriptor> H264Depacketizer::ParsePayload(ByteView payload
     const H264UnitType type = GetH264UnitType(unit[0]);
     // The first bit of a slice header is set if first_mb_in_slice is zero.
     const bool is_first_slice = unit.size() > 1 && (unit[1] & 0x80) != 0;
-    descriptor.is_frame_start |= type == H264UnitType::kIdrSlice && is_first_slice && picture_size_ &&
+    descriptor.is_frame_start |= type == H264UnitType::kIdrSlice && is_first_slice && has_parameter_sets_ &&
                                  !do_keyframes_have_parameter_sets_;
     descriptor.is_keyframe |= type == H264UnitType::kIdrSlice;
     descriptor.is_frame_start |=
@@ -131,10 +141,10 @@ bool H264Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& 
   const bool is_continuation = is_fragment && (payload[1] & kFragmentStartBit) == 0;
   if (is_continuation != (is_inside_fragmented_unit_ && !bitstream.empty())) return false;
   is_inside_fragmented_unit_ = is_fragment && (payload[1] & kFragmentEndBit) == 0;
-  if (!is_fragment) return VisitUnits(payload, [&](ByteView unit) { AppendUnit(bitstream, unit); });
+  if (!is_fragment) return VisitUnits(payload, [&](ByteView unit) { AppendH264Unit(bitstream, unit); });
   if (!is_continuation) {
     const uint8_t header = ReplaceUnitType(payload[0], GetH264UnitType(payload[1]));
-    AppendUnit(bitstream, {&header, 1});
+    AppendH264Unit(bitstream, {&header, 1});
   }
   AppendBytes(bitstream, payload.subspan(kFragmentHeaderSize));
   return true;
@@ -142,36 +152,37 @@ bool H264Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& 
 
 FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   if (is_inside_fragmented_unit_) return FrameStatus::kMalformed;
-  Bytes sequence_sets;
-  Bytes picture_sets;
-  Bytes delimiter;
-  bool has_picture = false;
+  std::optional<H264SliceHeader> slice;
+  bool is_instant_refresh = false;
+  bool has_recovery_point = false;
   NalUnitReader reader(frame.payload);
   for (ByteView unit = reader.ReadUnit(); !unit.empty(); unit = reader.ReadUnit()) {
     const H264UnitType type = GetH264UnitType(unit[0]);
-    has_picture |= type >= H264UnitType::kSlice && type <= H264UnitType::kIdrSlice;
-    frame.is_keyframe |= type == H264UnitType::kIdrSlice;
-    if (type == H264UnitType::kPictureParameterSet) AppendUnit(picture_sets, unit);
-    if (type == H264UnitType::kSequenceParameterSet) {
-      AppendUnit(sequence_sets, unit);
-      picture_size_ = ParseH264PictureSize(unit);
+    if (type == H264UnitType::kSequenceParameterSet || type == H264UnitType::kPictureParameterSet) {
+      if (!parameter_sets_.AddUnit(unit)) return FrameStatus::kMalformed;
+      has_parameter_sets_ = true;
+    } else if (type == H264UnitType::kSupplementalInformation) {
+      has_recovery_point |= HasH264RecoveryPoint(unit);
+    } else if (type == H264UnitType::kSlice || type == H264UnitType::kIdrSlice) {
+      slice = ParseH264SliceHeader(unit);
+      if (!slice) return FrameStatus::kMalformed;
+      is_instant_refresh |= type == H264UnitType::kIdrSlice;
+      if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }
-    if (type == H264UnitType::kAccessUnitDelimiter && unit.data() == frame.payload.data() + kStartCode.size())
-      AppendUnit(delimiter, unit);
   }
-  const bool has_parameter_sets = !sequence_sets.empty() && !picture_sets.empty();
-  if (!sequence_sets.empty()) sequence_parameter_sets_ = std::move(sequence_sets);
-  if (!picture_sets.empty()) picture_parameter_sets_ = std::move(picture_sets);
-  if (!has_picture) return FrameStatus::kNoPicture;
-  if (!picture_size_ || picture_parameter_sets_.empty()) return FrameStatus::kMalformed;
-
-  if (frame.is_keyframe) do_keyframes_have_parameter_sets_ = has_parameter_sets;
-  if (frame.is_keyframe && !has_parameter_sets) {
-    for (const Bytes* sets : {&picture_parameter_sets_, &sequence_parameter_sets_})
-      frame.payload.insert(frame.payload.begin() + std::ssize(delimiter), sets->begin(), sets->end());
+  const H264SequenceParameters* sequence = slice ? parameter_sets_.FindSequence(slice->picture_set_id) : nullptr;
+  if (sequence == nullptr) {
+    parameter_sets_.DeferAddedSets();
+    return slice ? FrameStatus::kMalformed : FrameStatus::kNoPicture;
   }
-  frame.width = picture_size_->width;
-  frame.height = picture_size_->height;
+  frame.is_keyframe = is_instant_refresh || has_recovery_point;
+  if (frame.is_keyframe && !is_instant_refresh) frame.refresh = Refresh::kGradual;
+  frame.profile = std::max(frame.profile, sequence->profile);
+  frame.width = sequence->size.width;
+  frame.height = sequence->size.height;
+  Bytes missing_sets = parameter_sets_.TakeMissingSets(slice->picture_set_id, frame.is_keyframe);
+  if (frame.is_keyframe) do_keyframes_have_parameter_sets_ = missing_sets.empty();
+  if (!missing_sets.empty()) ReplaceParameterSets(frame.payload, std::move(missing_sets));
   return FrameStatus::kComplete;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rtc/rtp/h264_syntax.h"
+#include "rtc/rtp/h264_parameter_sets.h"
 #include "rtc/rtp/payload_format.h"
 
 namespace ronde {
@@ -24,8 +24,8 @@ class H264SingleUnitPacketizer : public Packetizer {
   void SplitFrame(const Frame& frame, size_t max_size, std::vector<PayloadFragment>& fragments) override;
 };
 
-// Produces access units with four-byte start codes. Parameter sets that were sent before an IDR picture, and
-// not with it, are inserted.
+// Produces access units with four-byte start codes. Parameter sets that were sent apart from the picture
+// that needs them are inserted. A picture with a recovery point is a keyframe with a gradual refresh.
 class H264Depacketizer : public Depacketizer {
  public:
   std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const override;
@@ -35,10 +35,8 @@ class H264Depacketizer : public Depacketizer {
  private:
   bool is_inside_fragmented_unit_ = false;
   bool do_keyframes_have_parameter_sets_ = false;
-  // In Annex B format, from the latest access unit that had any of the type.
-  Bytes sequence_parameter_sets_;
-  Bytes picture_parameter_sets_;
-  std::optional<PictureSize> picture_size_;
+  H264ParameterSets parameter_sets_;
+  bool has_parameter_sets_ = false;
 };
 
 }  // namespace ronde

@@ -11,6 +11,11 @@ namespace {
 constexpr std::array<uint8_t, 13> kHighProfiles = {44,  83,  86,  100, 110, 118, 122,
                                                    128, 134, 135, 138, 139, 244};
 constexpr int64_t kMacroblockSize = 16;
+constexpr int kBaselineProfile = 66;
+// constraint_set0_flag: the stream also obeys the Baseline profile.
+constexpr int kBaselineConstraint = 0x8000;
+constexpr int kMaxSequenceSetId = 31;
+constexpr int kMaxPictureSetId = 255;
 
 // Reads the bits of a NAL unit, skipping emulation prevention bytes. A failure is sticky and reads zeros.
 class RbspReader {
@@ -66,11 +71,11 @@ void SkipScalingList(RbspReader& reader, int size) {
   for (int index = 0; index < size && scale != 0; ++index) scale = (scale + reader.ReadSignedGolomb()) & 0xff;
 }
 
-// Returns chroma_format_idc, and skips the other fields of the high profiles.
-int64_t ReadChromaFormat(RbspReader& reader) {
+// Returns chroma_format_idc, and reads past the other fields of the high profiles.
+int64_t ReadChromaFormat(RbspReader& reader, bool& has_8_bits) {
   const int64_t chroma_format = reader.ReadUnsignedGolomb();
   if (chroma_format == 3) reader.ReadFlag();  // separate_colour_plane_flag
-  reader.SkipGolombCodes(2);                  // Bit depths.
+  for (int component = 0; component < 2; ++component) has_8_bits &= reader.ReadUnsignedGolomb() == 0;
   reader.ReadFlag();                          // qpprime_y_zero_transform_bypass_flag
   if (reader.ReadFlag()) {
     for (int index = 0; index < (chroma_format == 3 ? 12 : 8); ++index) {
@@ -114,14 +119,20 @@ ByteView NalUnitReader::ReadUnit() {
   return {};
 }
 
-std::optional<PictureSize> ParseH264PictureSize(ByteView unit) {
+void AppendH264Unit(Bytes& stream, ByteView unit) {
+  AppendBigEndian<uint32_t>(stream, 1);
+  AppendBytes(stream, unit);
+}
+
+std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit) {
   RbspReader reader(unit);
   reader.ReadBits(8);  // The NAL unit header.
   const int64_t profile = reader.ReadBits(8);
-  reader.ReadBits(16);        // Constraint flags and level.
-  reader.SkipGolombCodes(1);  // seq_parameter_set_id
+  const int64_t constraints_and_level = reader.ReadBits(16);
+  const int64_t id = reader.ReadUnsignedGolomb();
+  bool has_8_bits = true;
   const int64_t chroma_format =
-      std::ranges::binary_search(kHighProfiles, profile) ? ReadChromaFormat(reader) : 1;
+      std::ranges::binary_search(kHighProfiles, profile) ? ReadChromaFormat(reader, has_8_bits) : 1;
   reader.SkipGolombCodes(1);  // log2_max_frame_num_minus4
   SkipPictureOrderFields(reader);
   reader.SkipGolombCodes(1);  // max_num_ref_frames
@@ -138,9 +149,57 @@ std::optional<PictureSize> ParseH264PictureSize(ByteView unit) {
     for (int side = 0; side < 2; ++side) width -= horizontal_unit * reader.ReadUnsignedGolomb();
     for (int side = 0; side < 2; ++side) height -= vertical_unit * reader.ReadUnsignedGolomb();
   }
-  if (reader.HasFailed() || std::min(width, height) <= 0 || std::max(width, height) > UINT16_MAX)
+  if (reader.HasFailed() || id > kMaxSequenceSetId || std::min(width, height) <= 0 || std::max(width, height) > UINT16_MAX)
     return std::nullopt;
-  return PictureSize{static_cast<uint16_t>(width), static_cast<uint16_t>(height)};
+  H264SequenceParameters parameters{static_cast<int>(id), {static_cast<uint16_t>(width), static_cast<uint16_t>(height)}};
+  if (profile != kBaselineProfile && (constraints_and_level & kBaselineConstraint) == 0) parameters.profile = StreamProfile::kHigh;
+  if (field_count == 2 || chroma_format != 1 || !has_8_bits) parameters.profile = StreamProfile::kDecodeOnly;
+  return parameters;
+}
+
+std::optional<PictureSize> ParseH264PictureSize(ByteView unit) {
+  const std::optional<H264SequenceParameters> parameters = ParseH264SequenceParameters(unit);
+  return parameters ? std::optional(parameters->size) : std::nullopt;
+}
+
+// Section 7.3.2.2.
+std::optional<H264PictureParameters> ParseH264PictureParameters(ByteView unit) {
+  RbspReader reader(unit.subspan(1));
+  const int64_t id = reader.ReadUnsignedGolomb();
+  const int64_t sequence_set_id = reader.ReadUnsignedGolomb();
+  if (reader.HasFailed() || id > kMaxPictureSetId || sequence_set_id > kMaxSequenceSetId) return std::nullopt;
+  return H264PictureParameters{static_cast<int>(id), static_cast<int>(sequence_set_id)};
+}
+
+// Section 7.3.3.
+std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit) {
+  RbspReader reader(unit.subspan(1));
+  reader.SkipGolombCodes(1);  // first_mb_in_slice
+  const int64_t slice_type = reader.ReadUnsignedGolomb();
+  const int64_t picture_set_id = reader.ReadUnsignedGolomb();
+  if (reader.HasFailed() || picture_set_id > kMaxPictureSetId) return std::nullopt;
+  return H264SliceHeader{static_cast<int>(picture_set_id), slice_type % 5 == 1};
+}
+
+// Section 7.3.2.3.1.
+bool HasH264RecoveryPoint(ByteView unit) {
+  constexpr int kUserDataType = 5;
+  constexpr int kRecoveryPointType = 6;
+  RbspReader reader(unit.subspan(1));
+  const auto read_number = [&] {
+    int64_t number = 0;
+    for (int64_t byte = 255; byte == 255; number += byte) byte = reader.ReadBits(8);
+    return number;
+  };
+  while (true) {
+    const int64_t type = read_number();
+    int64_t size = read_number();
+    if (reader.HasFailed()) return false;
+    if (type == kRecoveryPointType) return true;
+    // A message that leaves no room for another, such as a stamp, is not read through.
+    if (type == kUserDataType && size + size / 255 + 4 >= std::ssize(unit)) return false;
+    while (size-- > 0 && !reader.HasFailed()) reader.ReadBits(8);
+  }
 }
 
 }  // namespace ronde

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "media/model/frame.h"
 #include "rtc/rtp/picture_size.h"
 
 namespace ronde {
@@ -11,6 +12,7 @@ namespace ronde {
 enum class H264UnitType : uint8_t {
   kSlice = 1,
   kIdrSlice = 5,
+  kSupplementalInformation = 6,
   kSequenceParameterSet = 7,
   kPictureParameterSet = 8,
   kAccessUnitDelimiter = 9,
@@ -37,7 +39,32 @@ class NalUnitReader {
   ByteView remaining_;
 };
 
-// Returns the cropped size in a sequence parameter set, or nothing if `unit` is malformed.
+// Appends `unit` with a four-byte start code.
+void AppendH264Unit(Bytes& stream, ByteView unit);
+
+struct H264SequenceParameters {
+  int id = 0;
+  PictureSize size;  // After cropping.
+  // B-frames show only in the slices.
+  StreamProfile profile = StreamProfile::kBaseline;
+};
+
+struct H264PictureParameters {
+  int id = 0;
+  int sequence_set_id = 0;
+};
+
+struct H264SliceHeader {
+  int picture_set_id = 0;
+  bool is_bidirectional = false;
+};
+
+// Each returns nothing if `unit` is malformed.
+std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit);
 std::optional<PictureSize> ParseH264PictureSize(ByteView unit);
+std::optional<H264PictureParameters> ParseH264PictureParameters(ByteView unit);
+std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit);
+// Returns true if an SEI unit has a recovery point message (section D.2.8).
+bool HasH264RecoveryPoint(ByteView unit);
 
 }  // namespace ronde

@@ -245,6 +245,8 @@ void ReceiveTrack::DeliverSpatialLayers(int layer_index, const AssembledFrame& p
 void ReceiveTrack::DeliverFrame(int layer_index, ReceivedFrame received) {
   received.track_index = track_index_;
   received.layer_index = layer_index;
+  if (received.frame->profile != StreamProfile::kBaseline)
+    received.rtp_timestamp = layers_[layer_index].decoding_clock.AddFrame(received.rtp_timestamp);
   received.frame->position.capture_time =
       capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
   if (callbacks_.on_frame) callbacks_.on_frame(std::move(received));

@@ -2,6 +2,7 @@
 
 #include "media/model/frame_dependencies.h"
 #include "rtc/rtp/capture_clock.h"
+#include "rtc/rtp/decoding_clock.h"
 #include "rtc/rtp/receive_statistics.h"
 #include "rtc/rtp/rtcp_writer.h"
 #include "rtc/rtp/rtp_session.h"
@@ -48,6 +49,7 @@ class ReceiveTrack {
     ReferenceChain reference_chain;
     std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
     std::unique_ptr<HeldPacket> held_packet;
+    DecodingClock decoding_clock;
   };
 
   // Restarts the layer once two consecutive packets are out of sequence (RFC 3550, appendix A.1).
