@@ -24,6 +24,10 @@ using ResumeFormat = RecordFormat<Admission, 4, AdmissionLayout<>>;
 constexpr uint8_t kViewerResumeTokenVersion = 0x83;
 // The most that one resumed session can move a composite's timeline. A token is renewed after half of it.
 constexpr TimeDelta kCompositeTimeAllowance = 10s;
+// Between the nodes' views of the cluster clock.
+constexpr TimeDelta kMaxClusterClockError = 100ms;
+// Less than a resume takes. A lower value sends more tokens.
+constexpr TimeDelta kLeadTolerance = 5ms;
 
 Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
   const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
@@ -137,16 +141,25 @@ std::string SelectStandbyGroup(const Membership& membership, const CallId& call_
   return fmt::format("{}/{}/{}", call_id, ToInteger(self.id), group_index);
 }
 
-SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit) {
+SourcePositions LimitPositions(SourcePositions positions, const Admission& admission, WallTime now) {
+  const CaptureTime present(now.time_since_epoch());
+  const CaptureTime sent_time = admission.composite_time_limit - kCompositeTimeAllowance;
+  CaptureTime limit = std::max(present, admission.composite_time_limit);
+  // Unless the cluster clock has stepped back since the token was issued, the composite has kept its lead.
+  if (sent_time <= present + admission.composite_time_lead + kMaxClusterClockError)
+    limit = std::min(limit, present + admission.composite_time_lead);
   for (auto& [source, position] : positions) {
     if (source == kCompositeSource) position = {.capture_time = std::min(position.capture_time, limit)};
   }
   return positions;
 }
 
-bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time) {
-  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit) return false;
-  admission.composite_time_limit = capture_time + kCompositeTimeAllowance;
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time, WallTime now) {
+  const TimeDelta lead = capture_time.time_since_epoch() - now.time_since_epoch();
+  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit && lead <= admission.composite_time_lead + kLeadTolerance)
+    return false;
+  admission.composite_time_limit = std::max(admission.composite_time_limit, capture_time + kCompositeTimeAllowance);
+  admission.composite_time_lead = std::max(admission.composite_time_lead, lead);
   return true;
 }
 

@@ -16,8 +16,10 @@ struct Admission {
   CaptureTime composite_time_limit;
   bool can_record = false;
   bool can_publish = true;
+  // How far those frames were ahead of the cluster clock, which they are only after that clock has stepped back.
+  TimeDelta composite_time_lead{};
 
-  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish)
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead)
 };
 
 // A format of release 0.1.0 that contains an Admission.
@@ -44,10 +46,10 @@ std::string SelectStandbyGroup(const Membership& membership, const CallId& call_
 std::string GetSignallingUrl(const NodeRecord& node);
 
 // A client's composite position moves the timeline that all viewers and the recording share, so it counts
-// only up to `limit`.
-SourcePositions LimitPositions(SourcePositions positions, CaptureTime limit);
+// only up to the present of the timeline that the client was sent, by the cluster time `now`.
+SourcePositions LimitPositions(SourcePositions positions, const Admission& admission, WallTime now);
 // Call for each composite frame that the client is sent. Returns true if the client needs a new token.
-bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time);
+bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time, WallTime now);
 
 // Decodes the payload of a verified resume token.
 Result<Admission> DecodeResumePayload(ByteView payload);

@@ -7,24 +7,30 @@ namespace {
 
 constexpr CaptureTime kCaptureNow(1000h);
 
-FramePosition LimitCompositePosition(FramePosition position, const Admission& admission) {
-  return LimitPositions({{kCompositeSource, position}}, admission.composite_time_limit).at(kCompositeSource);
+constexpr WallTime kNow(kCaptureNow.time_since_epoch());
+
+FramePosition LimitCompositePosition(FramePosition position, const Admission& admission, WallTime now) {
+  return LimitPositions({{kCompositeSource, position}}, admission, now).at(kCompositeSource);
 }
 
-TEST(AdmissionTest, LimitsCompositePositionThatNoNodeHasSent) {
-  EXPECT_EQ(LimitCompositePosition({7, kCaptureNow + 23h}, {.composite_time_limit = kCaptureNow}),
-            (FramePosition{0, kCaptureNow}));
+TEST(AdmissionTest, LimitsCompositePositionToThePresent) {
+  Admission admission;
+  RaiseCompositeTimeLimit(admission, kCaptureNow - 10ms, kNow);
+  EXPECT_EQ(LimitCompositePosition({7, kCaptureNow + 23h}, admission, kNow + 1s), (FramePosition{0, kCaptureNow + 1s}));
 }
 
 TEST(AdmissionTest, AcceptsEachSentCompositePositionWhateverTheClocks) {
   Admission admission;
   int token_count = 0;
-  for (CaptureTime time = kCaptureNow + 48h; time < kCaptureNow + 48h + 60s; time += 33ms) {
-    token_count += RaiseCompositeTimeLimit(admission, time) ? 1 : 0;
-    ASSERT_EQ(LimitCompositePosition({0, time}, admission).capture_time, time);
-    ASSERT_LE(LimitCompositePosition({0, time + 1h}, admission).capture_time, time + 10s);
+  for (TimeDelta elapsed = 0s; elapsed < 60s; elapsed += 33ms) {
+    const CaptureTime time = kCaptureNow + 48h + elapsed;
+    const WallTime now = kNow + elapsed - (elapsed < 32s ? 0s : 1s);
+    token_count += RaiseCompositeTimeLimit(admission, time, now) ? 1 : 0;
+    ASSERT_EQ(LimitCompositePosition({0, time}, admission, now).capture_time, time);
+    ASSERT_EQ(LimitCompositePosition({0, time}, admission, now - 1h).capture_time, time);
+    ASSERT_EQ(LimitCompositePosition({0, time + 1h}, admission, now).capture_time, time);
   }
-  EXPECT_EQ(token_count, 12);
+  EXPECT_EQ(token_count, 13);
 }
 
 }  // namespace

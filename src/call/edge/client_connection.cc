@@ -144,8 +144,6 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
   const EdgeContext& context = host_.context;
   standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
                                       host_.get_call(admission_.call_id).CountMembers());
-  resumed_time_limit_ = std::max(admission_.composite_time_limit,
-                                 CaptureTime(context.scheduler.GetWallTime().time_since_epoch()));
 
   EdgeCall& call = host_.get_call(admission_.call_id);
   if (const std::optional<DepartureReason> reason = call.FindEviction(admission_.participant)) {
@@ -258,11 +256,11 @@ void ClientConnection::SetRecording(bool is_enabled, std::function<void(const St
 }
 
 void ClientConnection::AdvancePositions(const SourcePositions& positions) {
-  session_->GetEgress().AdvancePositions(LimitPositions(positions, resumed_time_limit_));
+  session_->GetEgress().AdvancePositions(LimitPositions(positions, admission_, host_.context.scheduler.GetWallTime()));
 }
 
 void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
-  if (!RaiseCompositeTimeLimit(admission_, capture_time)) return;
+  if (!RaiseCompositeTimeLimit(admission_, capture_time, host_.context.scheduler.GetWallTime())) return;
   observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
 }
 

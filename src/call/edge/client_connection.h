@@ -69,9 +69,6 @@ class ClientConnection {
 
   const Host& host_;
   Admission admission_;
-  // Of the frames of earlier connections. It is fixed, so that repeated reports cannot move a timeline
-  // further.
-  CaptureTime resumed_time_limit_;
   bool is_placing_ = false;
   // Known once the controller has been asked.
   std::optional<bool> is_call_running_;

@@ -43,7 +43,10 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
         output_.WriteRecordingAudio(GetCaptureTime(time), packet);
       }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
-                       .on_position_reported = [this](FramePosition position) { AdvanceClock(position); }});
+                       .on_position_reported = [this](FramePosition position) {
+// Any client can report the present, which must not move the timeline.
+ if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow())) AdvanceClock(position);
+ }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
