@@ -18,6 +18,7 @@ struct RenditionFrame {
   const ReceivedFrameRecord* record = nullptr;
   // For each on-time tile whose frame no earlier composite frame showed: when that frame entered the cluster.
   std::vector<RunTime> new_tile_entry_times;
+  bool has_several_viewers = false;
 };
 
 // The output of one rendition in one epoch, merged over all its viewers.

@@ -85,11 +85,14 @@ class CompositeInspector {
       return !call_.links.IsImpaired(index, LinkSide::kUplink, time - kAnswerDeadline, time) &&
              !call_.links.IsImpaired(index, LinkSide::kDownlink, time - kAnswerDeadline, time);
     };
-    const size_t source_count = state.cameras.size() + (state.screen ? 1 : 0);
+    std::vector<ClientIndex> cameras = state.cameras;
+    // A composite's only consumer gets no tile of itself.
+    if (!current_->has_several_viewers) std::erase(cameras, current_->viewer_index);
+    const size_t source_count = cameras.size() + (state.screen ? 1 : 0);
     const bool has_main_tile =
         state.screen || call_.plan.GetGroup(call_.call).view == CompositeLayout::kSpeaker;
     const size_t tile_count = std::min(source_count, has_main_tile ? 1 + kMaxThumbnails : kMaxGridCameras);
-    const size_t impaired_count = source_count - std::ranges::count_if(state.cameras, is_unimpaired) -
+    const size_t impaired_count = source_count - std::ranges::count_if(cameras, is_unimpaired) -
                                   (state.screen && is_unimpaired(*state.screen) ? 1 : 0);
     return tile_count - std::min(tile_count, impaired_count);
   }

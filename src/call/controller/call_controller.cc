@@ -109,6 +109,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.participant_count = static_cast<int>(report.participants.size() + evicted_count);
     edge.settings_version = report.settings_version;
     if (report.needs_h264_cameras) h264_end_time_ = now + kH264Hold;
+    edge.composite_viewers = std::move(report.composite_viewers);
     confirmations_.CheckEdges();
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
@@ -284,12 +285,22 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
                          .is_recovering = has_resumed_participant_ && IsYoung()};
-  for (const auto& [node, edge] : edges_)
+  for (const auto& [node, edge] : edges_) {
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
-  for (const Participant& publisher : state.publishers) {
-    demand.names[publisher.id] = publisher.name.empty() ? publisher.identity : publisher.name;
+    for (const auto& [key, viewer] : edge.composite_viewers) demand.AddConsumer(key, viewer);
   }
-  if (demand.recording_id) demand.keys.insert(kMainComposite);
+  const auto add_name = [&](const Participant& participant) {
+    demand.names[participant.id] = participant.name.empty() ? participant.identity : participant.name;
+  };
+  for (const Participant& publisher : state.publishers) add_name(publisher);
+  if (demand.recording_id) {
+    demand.keys.insert(kMainComposite);
+    demand.AddConsumer(kMainComposite, ParticipantId{});
+  }
+  for (const Participant* voice : demand.sole_viewers.empty() ? std::vector<const Participant*>() : roster_.ListVoices()) {
+    add_name(*voice);
+    demand.voices.push_back(voice->id);
+  }
   if (const Participant* earliest = roster_.FindEarliestParticipant()) {
     demand.layout = earliest->composite_layout;
     demand.preferred_node = earliest->encoder_node_hint;

@@ -54,6 +54,7 @@ class CallController {
     bool has_adopted_audio = false;
     int participant_count = 0;
     Epoch settings_version{};
+    std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
   };
 
   bool IsYoung() const;

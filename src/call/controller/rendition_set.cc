@@ -11,19 +11,20 @@ namespace {
 // returns, and holds a slot meanwhile.
 TimeDelta GetLingerTime(const RenditionKey& key) { return key == kMainComposite ? 1s : 200ms; }
 
-std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const RenditionDemand& demand) {
-  if (key.IsComposite()) return SelectCompositeTiles(demand.layout, demand.sources);
+std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const RenditionDemand& demand, ParticipantId sole_viewer = {}) {
+  if (key.IsComposite()) return SelectCompositeTiles(demand.layout, demand.sources, demand.voices, sole_viewer);
   const auto source = std::ranges::find(demand.sources, key.source, &VideoSource::id);
   if (source == demand.sources.end()) return std::nullopt;
   return CompositeTiles{.tiles = {*source}};
 }
 
 CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDemand& demand) {
-  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value()};
-  for (const VideoSource& tile : content.tiles) {
-    const auto name = demand.names.find(tile.id.participant_id);
-    if (name != demand.names.end()) overlay.names.insert(*name);
-  }
+  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value(), .name_tiles = content.name_tiles};
+  const auto add_name = [&](ParticipantId participant_id) {
+    if (const auto name = demand.names.find(participant_id); name != demand.names.end()) overlay.names.insert(*name);
+  };
+  for (const VideoSource& tile : content.tiles) add_name(tile.id.participant_id);
+  std::ranges::for_each(content.name_tiles, add_name);
   return overlay;
 }
 
@@ -82,8 +83,9 @@ void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
       keys_over_cap_.push_back(key);
     }
   }
-  for (const auto& [key, entry] : entries_) {
-    const CompositeTiles content = *SelectContent(key, demand);
+  for (auto& [key, entry] : entries_) {
+    if (const auto viewer = demand.sole_viewers.find(key); viewer != demand.sole_viewers.end()) entry.sole_viewer = viewer->second;
+    const CompositeTiles content = *SelectContent(key, demand, entry.sole_viewer);
     const bool is_recorded = key == kMainComposite && demand.recording_id;
     entry.supervisor->SetSpecification(
         {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),

@@ -20,6 +20,14 @@ struct RenditionDemand {
   size_t audience_size = 0;
   // The call is recovering from the loss of a node, so a rendition that is unknown here probably ran before.
   bool is_recovering = false;
+  // Participants without video, the most recent speaker first. `names` has theirs too.
+  std::vector<ParticipantId> voices;
+  // For each composite that has a consumer: the only one, or zero for a recording or several.
+  std::map<RenditionKey, ParticipantId> sole_viewers;
+
+  void AddConsumer(const RenditionKey& key, ParticipantId viewer) {
+    if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second; sole_viewer != viewer) sole_viewer = {};
+  }
 };
 
 // The renditions of one call. Starts those in demand, up to the call's cap, and stops the others.
@@ -43,6 +51,8 @@ class RenditionSet {
     std::unique_ptr<RenditionSupervisor> supervisor;
     // Set while nobody demands the rendition.
     std::optional<Timestamp> stop_time;
+    // It stays while the composite has no consumer, because the last one may still be switching or resuming.
+    ParticipantId sole_viewer{};
   };
 
   void AddRendition(const RenditionKey& key, std::optional<StreamLocation> location, bool is_failover);

@@ -191,6 +191,18 @@ void EdgeCall::ChangeH264Demand(int count_change) {
   if (count_change != 0) controller_link_.ScheduleReport();
 }
 
+void EdgeCall::AddCompositeViewer(const RenditionKey& key, ParticipantId viewer) {
+  std::map<ParticipantId, int>& viewers = composite_viewers_[key];
+  if (++viewers[viewer] == 1 && viewers.size() <= 2) controller_link_.ScheduleReport();
+}
+
+void EdgeCall::RemoveCompositeViewer(const RenditionKey& key, ParticipantId viewer) {
+  std::map<ParticipantId, int>& viewers = composite_viewers_[key];
+  if (--viewers[viewer] > 0) return;
+  viewers.erase(viewer);
+  if (viewers.size() < 2) controller_link_.ScheduleReport();
+}
+
 void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)>& callback) {
   const Status status = data_limiter_.AdmitMessage(message, controller_link_.GetState().participant_count,
                                                    context_.scheduler.GetNow());
@@ -220,6 +232,9 @@ void EdgeCall::FillReport(EdgeReport& report) {
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
   report.needs_h264_cameras = h264_demand_count_ > 0;
+  for (const auto& [key, viewers] : composite_viewers_) {
+    if (!viewers.empty()) report.composite_viewers.insert({{key, viewers.begin()->first}, {key, viewers.rbegin()->first}});
+  }
 }
 
 void EdgeCall::HandleStateChange(const CallState& previous_state) {

@@ -68,6 +68,9 @@ class EdgeCall {
   void RemoveRenditionDemand(const RenditionKey& key);
   // Counts the subscriptions that need the call's cameras in H.264.
   void ChangeH264Demand(int count_change);
+  // The controller leaves a composite's only viewer out of it. Each addition needs a removal.
+  void AddCompositeViewer(const RenditionKey& key, ParticipantId viewer);
+  void RemoveCompositeViewer(const RenditionKey& key, ParticipantId viewer);
 
   // `callback` gets the controller's answer, or runs at once if this node refuses the message.
   void PublishData(DataMessage message, const std::function<void(Status)>& callback);
@@ -117,6 +120,8 @@ class EdgeCall {
   std::map<ParticipantId, LocalParticipant> participants_;
   std::map<RenditionKey, int> rendition_demand_counts_;
   int h264_demand_count_ = 0;
+  // How often each was added.
+  std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
   CallAudio audio_;
   std::vector<VideoSource> sources_;

@@ -52,6 +52,15 @@ int GetCompositeHeight(const DeliveryDecision& decision) {
   return decision.option && decision.option->source == kCompositeSource ? decision.option->height : 0;
 }
 
+// Those that the decision sends or waits for.
+std::vector<RenditionKey> ListComposites(const std::optional<DeliveryDecision>& decision) {
+  std::vector<RenditionKey> keys;
+  if (!decision || decision->request.source != kCompositeSource) return keys;
+  if (decision->demanded_rendition) keys.push_back(*decision->demanded_rendition);
+  if (decision->option && decision->option->rendition) keys.push_back(*decision->option->rendition);
+  return keys;
+}
+
 bool IsDegraded(const DeliveryDecision& decision) {
   // The node logs its overload once. An event for each subscription would add to it.
   return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kNodeOverloaded &&
@@ -334,6 +343,8 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
                          int{previous && previous->needs_h264_cameras});
   if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
   if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
+  for (const RenditionKey& key : ListComposites(next)) call_.AddCompositeViewer(key, viewer_);
+  for (const RenditionKey& key : ListComposites(previous)) call_.RemoveCompositeViewer(key, viewer_);
   if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason &&
                 GetCompositeHeight(*previous) == GetCompositeHeight(*next)))
     return;

@@ -50,9 +50,11 @@ struct EdgeReport {
   bool has_pending_handover = false;
   // See DeliveryDecision.
   bool needs_h264_cameras = false;
+  // For each composite that local participants receive or wait for: one of them, or two if there are more.
+  std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras)
+                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras, composite_viewers)
 };
 
 struct CallStateUpdate {

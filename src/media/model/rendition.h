@@ -29,9 +29,11 @@ struct CompositeOverlay {
   // The label of each tile's participant.
   std::map<ParticipantId, std::string> names;
   bool is_recording = false;
+  // Participants without video, whose tiles follow the others and show only their names.
+  std::vector<ParticipantId> name_tiles;
 
   bool operator==(const CompositeOverlay&) const = default;
-  RONDE_SERIALIZE(names, is_recording)
+  RONDE_SERIALIZE(names, is_recording, name_tiles)
 };
 
 // Identifies a shared encode within a call: the call's composite, or a transcode of one source.

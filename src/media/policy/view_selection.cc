@@ -66,6 +66,28 @@ std::vector<SubscriptionRequest> SelectExistingSources(std::span<const Subscript
   return requests;
 }
 
+CompositeTiles SelectVideoTiles(CompositeLayout layout, std::span<const VideoSource> sources, ParticipantId excluded) {
+  // A participant who shares a screen sees it as the others do.
+  const auto screen = std::ranges::find_if(sources, IsScreenShare);
+  const VideoSource* main_source = screen != sources.end() ? &*screen : FindMainSource(sources, excluded);
+  if (main_source == nullptr) return {CompositeLayout::kGrid, {}};
+  CompositeTiles result{screen != sources.end() ? CompositeLayout::kSpeaker : layout};
+  const bool has_main_tile = result.layout == CompositeLayout::kSpeaker;
+  auto cameras = has_main_tile ? ListCameras(sources, excluded, main_source, kMaxThumbnails)
+                               : ListCameras(sources, excluded, nullptr, kMaxCompositeTiles);
+  std::ranges::sort(cameras, {}, &VideoSource::id);
+  if (has_main_tile) result.tiles.push_back(*main_source);
+  for (const VideoSource* camera : cameras) result.tiles.push_back(*camera);
+  return result;
+}
+
+// Returns how many tiles can be added without making a video tile smaller.
+size_t CountFreeCells(CompositeLayout layout, size_t video_count) {
+  if (video_count == 1) return 0;
+  if (layout == CompositeLayout::kSpeaker) return 1 + kMaxThumbnails - video_count;
+  return (video_count == 0 || video_count > 4 ? kMaxCompositeTiles : 4) - video_count;
+}
+
 }  // namespace
 
 std::optional<ViewLayout> ParseViewLayout(std::string_view name) {
@@ -105,16 +127,16 @@ std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span
   return requests;
 }
 
-CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources) {
-  const VideoSource* main_source = FindMainSource(sources, ParticipantId{});
-  if (main_source == nullptr) return {layout, {}};
-  CompositeTiles result{main_source->id.kind == SourceKind::kScreen ? CompositeLayout::kSpeaker : layout};
-  const bool has_main_tile = result.layout == CompositeLayout::kSpeaker;
-  auto cameras = has_main_tile ? ListCameras(sources, ParticipantId{}, main_source, kMaxThumbnails)
-                               : ListCameras(sources, ParticipantId{}, nullptr, kMaxCompositeTiles);
-  std::ranges::sort(cameras, {}, &VideoSource::id);
-  if (has_main_tile) result.tiles.push_back(*main_source);
-  for (const VideoSource* camera : cameras) result.tiles.push_back(*camera);
+CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources,
+                                    std::span<const ParticipantId> voices, ParticipantId sole_viewer) {
+  CompositeTiles result = SelectVideoTiles(layout, sources, sole_viewer);
+  const size_t free_count = CountFreeCells(result.layout, result.tiles.size());
+  for (const ParticipantId voice : voices) {
+    if (voice != sole_viewer && result.name_tiles.size() < free_count) result.name_tiles.push_back(voice);
+  }
+  std::ranges::sort(result.name_tiles);
+  if (result.tiles.empty() && result.name_tiles.empty() && sole_viewer != ParticipantId{})
+    return SelectCompositeTiles(layout, sources, voices);
   return result;
 }
 

@@ -45,12 +45,16 @@ std::vector<SubscriptionRequest> SelectSubscriptions(const View& view, std::span
 struct CompositeTiles {
   CompositeLayout layout = CompositeLayout::kGrid;
   std::vector<VideoSource> tiles;
+  // Participants without video, in the cells that `tiles` leave free.
+  std::vector<ParticipantId> name_tiles;
 
   bool operator==(const CompositeTiles&) const = default;
 };
 
 // A screen share forces the speaker layout, whose first tile is the main view. Other tiles are sorted by
 // source, so that they do not move when the speaker changes.
-CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources);
+// `voices` are participants without video, the most important first. A composite's only consumer gets no tile of
+// itself, unless nobody else has one.
+CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources, std::span<const ParticipantId> voices = {}, ParticipantId sole_viewer = {});
 
 }  // namespace ronde

@@ -56,5 +56,32 @@ TEST(ViewSelectionTest, CompositeGridKeepsTileOrderAcrossSpeakerChanges) {
   EXPECT_EQ(SelectCompositeTiles(CompositeLayout::kSpeaker, sources).tiles.front(), sources[0]);
 }
 
+std::vector<ParticipantId> ListTileParticipants(const CompositeTiles& content) {
+  std::vector<ParticipantId> ids;
+  for (const VideoSource& tile : content.tiles) ids.push_back(tile.id.participant_id);
+  ids.insert(ids.end(), content.name_tiles.begin(), content.name_tiles.end());
+  return ids;
+}
+
+TEST(CompositeTilesTest, LeavesOutTheOnlyViewerAndNamesVoicesInFreeCells) {
+  const auto select = [](CompositeLayout layout, uint64_t camera_count, uint64_t viewer) {
+    std::vector<VideoSource> sources;
+    for (uint64_t id = 1; id <= camera_count; ++id) sources.push_back({{ParticipantId{id}, SourceKind::kCamera}});
+    const std::array voices = {ParticipantId{9}, ParticipantId{8}};
+    std::string ids;
+    for (const ParticipantId id : ListTileParticipants(SelectCompositeTiles(layout, sources, voices, ParticipantId{viewer})))
+      ids += std::to_string(ToInteger(id));
+    return ids;
+  };
+  EXPECT_EQ(select(CompositeLayout::kSpeaker, 3, 1), "2389");
+  EXPECT_EQ(select(CompositeLayout::kGrid, 3, 0), "1239");
+  EXPECT_EQ(select(CompositeLayout::kGrid, 5, 2), "1345");
+  EXPECT_EQ(select(CompositeLayout::kGrid, 2, 1), "2");
+  EXPECT_EQ(select(CompositeLayout::kSpeaker, 1, 1), "89");
+  EXPECT_EQ(select(CompositeLayout::kGrid, 0, 9), "8");
+  const std::vector<VideoSource> own_camera = {{{ParticipantId{1}, SourceKind::kCamera}}};
+  EXPECT_EQ(SelectCompositeTiles(CompositeLayout::kGrid, own_camera, {}, ParticipantId{1}).tiles, own_camera);
+}
+
 }  // namespace
 }  // namespace ronde

@@ -53,13 +53,19 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
   recording_audio_.SetLocations(request.audio_locations);
-  const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_);
+  const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
+  const auto get_name = [&](ParticipantId participant_id) {
+    const auto name = request.overlay.names.find(participant_id);
+    return name != request.overlay.names.end() ? name->second : "";
+  };
+  name_tiles_.clear();
+  for (const ParticipantId participant_id : request.overlay.name_tiles)
+    name_tiles_.push_back({.cell = cells[request.tiles.size() + name_tiles_.size()], .name = get_name(participant_id), .has_video = false});
   const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
   for (const VideoSource& source : request.tiles) {
     Tile& tile = tiles_.try_emplace(source.id, source.id).first->second;
     tile.cell = cells[visible_tiles_.size()];
-    const auto name = request.overlay.names.find(source.id.participant_id);
-    tile.name = name != request.overlay.names.end() ? name->second : "";
+    tile.name = get_name(source.id.participant_id);
     if (!tile.reader) {
       tile.reader = environment_.backend.create_reader(
           source.id, std::bind_front(&Compositor::HandleFrame, this, std::ref(tile)));
@@ -159,6 +165,7 @@ void Compositor::ComposeDuePicture() {
     const bool is_frozen = tile->state.IsHidden() || (stamp && stamp->is_late);
     picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
+  picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
   output_.EncodePicture(std::move(picture));
 }
 

@@ -59,6 +59,7 @@ class Compositor : public PictureProducer {
   const VideoFormat format_;
   std::map<SourceId, Tile> tiles_;
   std::vector<Tile*> visible_tiles_;
+  std::vector<SceneTile> name_tiles_;
   Timestamp last_input_time_;
   // From the monotonic clock to the composite's timeline. It never decreases.
   TimeDelta clock_offset_;
