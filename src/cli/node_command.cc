@@ -31,6 +31,7 @@
 #include "server/node/node.h"
 #include "server/node/node_drain.h"
 #include "server/transport_threads/threaded_transport.h"
+#include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde {
 namespace {
@@ -184,7 +185,9 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
                               std::bind_front(InjectFaults, fault_injector->get())};
   environment.measure_resources = [&] { return resource_meter.MeasureUsage(); };
   if (object_store) environment.object_store = &*object_store;
-  Node node(config->node, key_watcher.GetKeyRings(), std::move(environment));
+  NodeConfig node_config = config->node;
+  if (config->enable_speech_stamps) node_config.mix_observer = tools::CopySpeechStamps;
+  Node node(node_config, key_watcher.GetKeyRings(), std::move(environment));
   return ServeUntilSignal(loop, *config, node);
 }
 

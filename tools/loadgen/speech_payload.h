@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pipeline/audio/speech_stamp.h"
+#include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde::tools {
 

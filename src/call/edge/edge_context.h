@@ -2,6 +2,7 @@
 
 #include "cluster/membership/messenger.h"
 #include "media/policy/placement_strategy.h"
+#include "pipeline/audio/mix_observer.h"
 #include "pipeline/relay/stream_router.h"
 
 namespace ronde {
@@ -17,6 +18,7 @@ struct EdgeContext {
   Counters& counters;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
+  MixObserver mix_observer = nullptr;
 };
 
 }  // namespace ronde

@@ -10,11 +10,11 @@ constexpr int kPeakDecay = 1;
 
 }  // namespace
 
-AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec)
+AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer)
     : scheduler_(scheduler),
       counters_(counters),
-      codec_(codec),
-      shared_bus_(scheduler, counters, codec, [this](const MixOutput& output) {
+      codec_(codec), observer_(observer),
+      shared_bus_(scheduler, counters, codec, observer, [this](const MixOutput& output) {
         for (auto& [participant_id, listener] : listeners_) {
           if (!HasOwnBus(participant_id)) DeliverOutput(output, listener);
         }
@@ -62,7 +62,7 @@ void AudioMixer::UpdateOwnBus(size_t speaker_index) {
   if (!speaker.decoder || !listeners_.contains(speaker.participant_id)) return speaker.own_bus.reset();
   if (speaker.own_bus) return;
   speaker.own_bus = std::make_unique<MixBus>(
-      scheduler_, counters_, codec_,
+      scheduler_, counters_, codec_, observer_,
       [this, participant_id = speaker.participant_id](const MixOutput& output) {
         for (auto [entry, end] = listeners_.equal_range(participant_id); entry != end; ++entry)
           DeliverOutput(output, entry->second);

@@ -15,7 +15,7 @@ class AudioMixer {
   // It must not add or remove listeners.
   using OutputCallback = std::function<void(const MixOutput&)>;
 
-  AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec);
+  AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer = nullptr);
 
   // The mixer must outlive the registration. A recording listens as `ParticipantId{}`.
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
@@ -44,6 +44,7 @@ class AudioMixer {
   Scheduler& scheduler_;
   Counters& counters_;
   const Codec codec_;
+  const MixObserver observer_;
   AudioSelector selector_{kMaxMixedSpeakers};
   std::array<Speaker, kMaxMixedSpeakers> speakers_;
   // A participant is listed twice while it reconnects.

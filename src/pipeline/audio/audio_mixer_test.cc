@@ -7,11 +7,14 @@
 
 #include "media/model/source.h"
 #include "pipeline/audio/audio_test_support.h"
-#include "pipeline/audio/speech_stamp.h"
+#include "tools/speech_stamp/speech_stamp.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde {
 namespace {
+
+using tools::ReadSpeechStamps;
+using tools::SpeechStamp;
 
 constexpr double kInaudibleLevel = -50;
 
@@ -26,7 +29,7 @@ class MixerHarness {
     Registration registration;
   };
 
-  explicit MixerHarness(Codec codec = Codec::kOpus) : codec_(codec), mixer_(host_, counters, codec) {}
+  explicit MixerHarness(Codec codec = Codec::kOpus) : codec_(codec), mixer_(host_, counters, codec, tools::CopySpeechStamps) {}
 
   Listener& AddListener(uint64_t participant_number) {
     Listener& listener = listeners_.emplace_back();
@@ -55,7 +58,7 @@ class MixerHarness {
                                         .payload = encoder->EncodePacket(GenerateTone(
                                             kToneFrequencies.at(speaker_number - 1), level, 48'000))});
       sent_stamps.push_back({participant_id, static_cast<uint32_t>(sent_stamps.size())});
-      AddSpeechStamps({&sent_stamps.back(), 1}, packet->payload);
+      tools::AddSpeechStamps({&sent_stamps.back(), 1}, packet->payload);
       arrival_times_.push_back(origin + time);
       host_.ScheduleTask(origin + time, [this, packet] { mixer_.AddPacket(packet); });
     }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "pipeline/audio/speech_stamp.h"
-
 namespace ronde {
 namespace {
 
@@ -32,9 +30,9 @@ SampleView GetSamples(MixInput& input, int sample_rate) {
 
 }  // namespace
 
-MixBus::MixBus(Scheduler& scheduler, Counters& counters, Codec codec,
+MixBus::MixBus(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
                std::function<void(const MixOutput&)> on_output)
-    : codec_(codec),
+    : codec_(codec), observer_(observer),
       on_output_(std::move(on_output)),
       passed_packet_count_(counters.GetCounter("audio_mix_packets_passed")),
       encoded_packet_count_(counters.GetCounter("audio_mix_packets_encoded")),
@@ -127,10 +125,10 @@ void MixBus::EmitPacket(size_t channel_index, const std::shared_ptr<MixInput>& i
 FramePointer MixBus::EncodeMix(const InputList& inputs) {
   const int sample_rate = GetSampleRate(codec_);
   std::vector<int> sums(GetPacketSampleCount(sample_rate));
-  std::vector<SpeechStamp> stamps;
+  boost::container::static_vector<FramePointer, kMaxMixedSpeakers> packets;
   for (const std::shared_ptr<MixInput>& input : inputs) {
     std::ranges::transform(sums, GetSamples(*input, sample_rate), sums.begin(), std::plus());
-    std::ranges::copy(ReadSpeechStamps(input->packet->payload), std::back_inserter(stamps));
+    packets.push_back(input->packet);
   }
   Samples samples(sums.size());
   std::ranges::transform(sums, samples.begin(),
@@ -141,7 +139,7 @@ FramePointer MixBus::EncodeMix(const InputList& inputs) {
   mix->codec = codec_;
   mix->audio_level = ComputeAudioLevel(samples);
   mix->payload = encoder_->EncodePacket(samples);
-  if (codec_ == Codec::kOpus && !stamps.empty()) AddSpeechStamps(stamps, mix->payload);
+  if (observer_ != nullptr) observer_({packets.data(), packets.size()}, *mix);
   return mix;
 }
 

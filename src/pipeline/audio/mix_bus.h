@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/io/timer.h"
 #include "pipeline/audio/audio_codec.h"
+#include "pipeline/audio/mix_observer.h"
 
 namespace ronde {
 
@@ -37,7 +38,7 @@ struct MixOutput {
 class MixBus {
  public:
   // `on_output` must not call or destroy the bus.
-  MixBus(Scheduler& scheduler, Counters& counters, Codec codec,
+  MixBus(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
          std::function<void(const MixOutput&)> on_output);
 
   // Continues from the queues, the timeline and the encoder of `other`.
@@ -75,6 +76,7 @@ class MixBus {
   FramePointer EncodeMix(const InputList& inputs);
 
   const Codec codec_;
+  const MixObserver observer_;
   const std::function<void(const MixOutput&)> on_output_;
   uint64_t& passed_packet_count_;
   uint64_t& encoded_packet_count_;

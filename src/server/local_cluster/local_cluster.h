@@ -41,6 +41,7 @@ struct LocalClusterOptions {
   std::optional<int> encoder_slots;  // Per node. By default, from its share of the machine's cores.
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  bool enable_speech_stamps = false;  // See NodeProcessConfig.
   PlacementStrategy placement = PlacementStrategy::kTogether;
   std::optional<int> media_threads;  // Per node. By default, from the machine's core count.
   bool enable_overload_control = true;

@@ -86,6 +86,7 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
                       options.media_threads.value_or(GetDefaultMediaThreadCount(core_count / 2)));
   if (!options.enable_overload_control) text += "overload_control = false\n";
   if (!options.settings_by_node.empty()) text += options.settings_by_node.at(node_index);
+  if (options.enable_speech_stamps) text += "enable_speech_stamps = true\n";
   if (options.enable_thinned_calls) text += "enable_thinned_calls = true\n";
   if (!options.webhook_url.empty()) {
     text += fmt::format("webhook_url = {}\nwebhook_secret_file = {}\n", QuoteText(options.webhook_url),

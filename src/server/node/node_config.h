@@ -10,6 +10,7 @@
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
 #include "recording/model/upload_config.h"
+#include "pipeline/audio/mix_observer.h"
 
 namespace ronde {
 
@@ -23,6 +24,7 @@ struct NodeConfig {
   int encoder_slots = 24;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
+  MixObserver mix_observer = nullptr;
   PlacementStrategy placement = PlacementStrategy::kTogether;
   TurnConfig turn;
   std::string webhook_secret;

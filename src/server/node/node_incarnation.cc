@@ -88,7 +88,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                           recording_service_, membership.GetMetadataStore(), webhooks_.get()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
-             &call_history_},
+             &call_history_, config.mix_observer},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},

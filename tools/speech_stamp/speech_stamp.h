@@ -3,10 +3,9 @@
 #include <span>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/identifiers.h"
+#include "media/model/frame.h"
 
-namespace ronde {
+namespace ronde::tools {
 
 // Identifies one speech packet of a synthetic client. A mix carries the stamps of the packets in it, so that
 // a listener can account for each. Real clients write none.
@@ -26,5 +25,7 @@ size_t GetSpeechStampOverhead(size_t stamp_count);
 void AddSpeechStamps(std::span<const SpeechStamp> stamps, Bytes& payload);
 // Returns none if `payload` has no stamps or its checksum is wrong.
 std::vector<SpeechStamp> ReadSpeechStamps(ByteView payload);
+// A `MixObserver` that gives an Opus mix the stamps of its inputs.
+void CopySpeechStamps(std::span<const FramePointer> inputs, Frame& mix);
 
-}  // namespace ronde
+}  // namespace ronde::tools

@@ -1,11 +1,13 @@
-#include "pipeline/audio/speech_stamp.h"
+#include "tools/speech_stamp/speech_stamp.h"
 
 #include <opus.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "base/hash.h"
 
-namespace ronde {
+namespace ronde::tools {
 namespace {
 
 constexpr size_t kStampSize = 12;
@@ -53,4 +55,10 @@ std::vector<SpeechStamp> ReadSpeechStamps(ByteView payload) {
   return stamps;
 }
 
-}  // namespace ronde
+void CopySpeechStamps(std::span<const FramePointer> inputs, Frame& mix) {
+  std::vector<SpeechStamp> stamps;
+  for (const FramePointer& input : inputs) std::ranges::copy(ReadSpeechStamps(input->payload), std::back_inserter(stamps));
+  if (mix.codec == Codec::kOpus && !stamps.empty()) AddSpeechStamps(stamps, mix.payload);
+}
+
+}  // namespace ronde::tools

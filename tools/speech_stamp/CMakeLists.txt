@@ -1,0 +1,1 @@
+ronde_add_module(speech_stamp DEPENDS ronde_audio)
