@@ -2,8 +2,13 @@
 install(TARGETS ronde COMPONENT program)
 # Shared libraries, so that a user can replace them, as the LGPL requires.
 set_target_properties(ronde PROPERTIES INSTALL_RPATH $ORIGIN/../lib/ronde)
-install(DIRECTORY ${RONDE_LIBAVCODEC_PREFIX}/lib/ DESTINATION lib/ronde COMPONENT program FILES_MATCHING
-        PATTERN *.so.* PATTERN pkgconfig EXCLUDE)
+install(
+  DIRECTORY ${RONDE_LIBAVCODEC_PREFIX}/lib/
+  DESTINATION lib/ronde
+  COMPONENT program
+  FILES_MATCHING
+  PATTERN *.so.*
+  PATTERN pkgconfig EXCLUDE)
 install(FILES ${RONDE_LIBAVCODEC_PREFIX}/COPYING.LGPLv2.1 DESTINATION lib/ronde COMPONENT program)
 install(DIRECTORY ../workloads DESTINATION share/ronde COMPONENT program)
 install(FILES alerts.yml DESTINATION share/ronde COMPONENT program)

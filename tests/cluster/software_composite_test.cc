@@ -47,7 +47,8 @@ class SoftwareCompositeTest : public testing::Test {
     ASSERT_TRUE(image && *image);
     visible_patterns_.clear();
     for (int y = 20; y < (*image)->GetView().height; y += 40) {
-      for (int x = 20; x < (*image)->GetView().width; x += 40) AddVisiblePattern((*image)->GetView().GetPixel(x, y));
+      for (int x = 20; x < (*image)->GetView().width; x += 40)
+        AddVisiblePattern((*image)->GetView().GetPixel(x, y));
     }
     if (std::ranges::any_of(stamp->tiles, &TileStamp::is_late)) visible_patterns_.clear();
   }

@@ -380,6 +380,23 @@ TEST_F(SipRoomTest, DeletesThePersistedRecordOfARoomThatHasVanished) {
   EXPECT_THAT(ListRoomKeys(), SizeIs(1));
 }
 
+TEST_F(SipRoomTest, LeavesOutItsOwnTileWhileItIsTheCompositesOnlyConsumer) {
+  const ScriptedRoom& room = DialRoom();
+  const auto get_tiles = [&] {
+    return ReadFrameStamp(Codec::kH264, room.frames.back().frame->payload)->tiles;
+  };
+  const SourceId own_camera = get_tiles().at(0).source;
+  std::string sdp = CreateSdp();
+  ScriptedRoom& sender = AddRoom(sdp + "a=sendonly\n");
+  ASSERT_EQ(sender.Dial(1, "call").status, 200);
+  sender.StartCamera();
+  world_.RunFor(2s);
+  EXPECT_THAT(get_tiles(), ElementsAre(Field(&TileStamp::source, testing::Ne(own_camera))));
+  ASSERT_EQ(AddRoom(sdp).Dial(2, "call").status, 200);
+  world_.RunFor(2s);
+  EXPECT_THAT(get_tiles(), SizeIs(2));
+}
+
 TEST_F(SipRoomTest, KeepsACameraWithJitterFlaggedAfterATakeoverUntilItIsSteady) {
   ScriptedRoom& room = DialRoomBehindLink();
   link_->uplink.SetConditions({DataRate::FromKbps(4000), 15ms, 400ms});

@@ -60,7 +60,7 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
           .encoder_kind = workload.cluster.encoder == WorkloadEncoder::kSoftware ? EncoderKind::kSoftware
                                                                                  : EncoderKind::kSynthetic,
           .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
- .enable_speech_stamps = true,
+          .enable_speech_stamps = true,
           .placement = workload.cluster.GetNodePlacement(),
           .media_threads = options.media_threads,
           .should_kill_watchdogs = options.should_kill_watchdogs,

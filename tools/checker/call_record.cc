@@ -42,7 +42,8 @@ void CallRecord::MergeRenditionFrames(ClientIndex viewer_index) {
       output.writer = stream.writer;
     }
     RenditionFrame& frame = output.frames[record.frame_number];
-    const bool has_several_viewers = frame.has_several_viewers || (frame.record && frame.viewer_index != viewer_index);
+    const bool has_several_viewers =
+        frame.has_several_viewers || (frame.record && frame.viewer_index != viewer_index);
     if (!frame.record || record.exit_time < frame.record->exit_time) frame = {viewer_index, &record};
     frame.has_several_viewers = has_several_viewers;
   }

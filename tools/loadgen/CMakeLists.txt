@@ -1,3 +1,3 @@
 ronde_add_module(
-  loadgen DEPENDS ronde_speech_stamp ronde_auth ronde_video_codec ronde_history ronde_signalling_client ronde_sip
-                  ronde_webrtc Boost::json TEST_DEPENDS ronde_simulated_io)
+  loadgen DEPENDS ronde_speech_stamp ronde_auth ronde_video_codec ronde_history ronde_signalling_client
+                  ronde_sip ronde_webrtc Boost::json TEST_DEPENDS ronde_simulated_io)

@@ -57,7 +57,8 @@ Result<EncodedClip> EncodeClip(const Clip& clip, SourceKind kind, Codec codec, c
     ScaleImage(scaled.GetView().Crop(band), image.GetView().Crop(band));
     FrameStamp stamp;
     sequencer.CompleteStamp(stamp, false);
-    const Result<ByteView> payload = encoder->EncodeImage(image.GetView(), {{{0, 0, format.width, format.height}}}, stamp);
+    const Result<ByteView> payload =
+        encoder->EncodeImage(image.GetView(), {{{0, 0, format.width, format.height}}}, stamp);
     if (!payload) return payload.GetError();
     frames.emplace_back(payload->begin(), payload->end());
   }

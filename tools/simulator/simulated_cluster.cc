@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+
 #include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde::tools {
@@ -133,7 +134,7 @@ void SimulatedCluster::StartNode(int node_index) {
                                   .encoder_slots = config_.encoder_slots,
                                   .encoder_kind = EncoderKind::kSynthetic,
                                   .burn_ns_per_pixel = config_.burn_ns_per_pixel,
- .mix_observer = CopySpeechStamps,
+                                  .mix_observer = CopySpeechStamps,
                                   .placement = config_.GetNodePlacement(),
                                   .webhook_secret = std::string(kWebhookSecret)},
                        node.keys,

@@ -57,7 +57,8 @@ std::vector<SpeechStamp> ReadSpeechStamps(ByteView payload) {
 
 void CopySpeechStamps(std::span<const FramePointer> inputs, Frame& mix) {
   std::vector<SpeechStamp> stamps;
-  for (const FramePointer& input : inputs) std::ranges::copy(ReadSpeechStamps(input->payload), std::back_inserter(stamps));
+  for (const FramePointer& input : inputs)
+    std::ranges::copy(ReadSpeechStamps(input->payload), std::back_inserter(stamps));
   if (mix.codec == Codec::kOpus && !stamps.empty()) AddSpeechStamps(stamps, mix.payload);
 }
 

@@ -297,7 +297,8 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
     demand.keys.insert(kMainComposite);
     demand.AddConsumer(kMainComposite, ParticipantId{});
   }
-  for (const Participant* voice : demand.sole_viewers.empty() ? std::vector<const Participant*>() : roster_.ListVoices()) {
+  for (const Participant* voice :
+       demand.sole_viewers.empty() ? std::vector<const Participant*>() : roster_.ListVoices()) {
     add_name(*voice);
     demand.voices.push_back(voice->id);
   }

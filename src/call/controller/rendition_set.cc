@@ -11,8 +11,10 @@ namespace {
 // returns, and holds a slot meanwhile.
 TimeDelta GetLingerTime(const RenditionKey& key) { return key == kMainComposite ? 1s : 200ms; }
 
-std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const RenditionDemand& demand, ParticipantId sole_viewer = {}) {
-  if (key.IsComposite()) return SelectCompositeTiles(demand.layout, demand.sources, demand.voices, sole_viewer);
+std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const RenditionDemand& demand,
+                                            ParticipantId sole_viewer = {}) {
+  if (key.IsComposite())
+    return SelectCompositeTiles(demand.layout, demand.sources, demand.voices, sole_viewer);
   const auto source = std::ranges::find(demand.sources, key.source, &VideoSource::id);
   if (source == demand.sources.end()) return std::nullopt;
   return CompositeTiles{.tiles = {*source}};
@@ -21,7 +23,8 @@ std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const Rendi
 CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDemand& demand) {
   CompositeOverlay overlay{.is_recording = demand.recording_id.has_value(), .name_tiles = content.name_tiles};
   const auto add_name = [&](ParticipantId participant_id) {
-    if (const auto name = demand.names.find(participant_id); name != demand.names.end()) overlay.names.insert(*name);
+    if (const auto name = demand.names.find(participant_id); name != demand.names.end())
+      overlay.names.insert(*name);
   };
   for (const VideoSource& tile : content.tiles) add_name(tile.id.participant_id);
   std::ranges::for_each(content.name_tiles, add_name);
@@ -84,7 +87,8 @@ void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
     }
   }
   for (auto& [key, entry] : entries_) {
-    if (const auto viewer = demand.sole_viewers.find(key); viewer != demand.sole_viewers.end()) entry.sole_viewer = viewer->second;
+    if (const auto viewer = demand.sole_viewers.find(key); viewer != demand.sole_viewers.end())
+      entry.sole_viewer = viewer->second;
     const CompositeTiles content = *SelectContent(key, demand, entry.sole_viewer);
     const bool is_recorded = key == kMainComposite && demand.recording_id;
     entry.supervisor->SetSpecification(

@@ -26,7 +26,9 @@ struct RenditionDemand {
   std::map<RenditionKey, ParticipantId> sole_viewers;
 
   void AddConsumer(const RenditionKey& key, ParticipantId viewer) {
-    if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second; sole_viewer != viewer) sole_viewer = {};
+    if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second;
+        sole_viewer != viewer)
+      sole_viewer = {};
   }
 };
 

@@ -178,7 +178,8 @@ std::vector<const Participant*> Roster::ListVoices() const {
   std::vector<const Participant*> voices;
   const auto add_voice = [&](ParticipantId participant_id) {
     const auto& [participant, speaker_rank] = entries_.at(participant_id);
-    if (participant.sources.empty() && (participant.has_microphone || speaker_rank > 0)) voices.push_back(&participant);
+    if (participant.sources.empty() && (participant.has_microphone || speaker_rank > 0))
+      voices.push_back(&participant);
   };
   if (active_speaker_) add_voice(*active_speaker_);
   size_t visited_count = 0;
@@ -186,7 +187,8 @@ std::vector<const Participant*> Roster::ListVoices() const {
     if (++visited_count > kMaxListedParticipants) break;
     if (participant_id != active_speaker_) add_voice(participant_id);
   }
-  std::ranges::stable_sort(voices, std::greater(), [this](const Participant* voice) { return entries_.at(voice->id).speaker_rank; });
+  std::ranges::stable_sort(voices, std::greater(),
+                           [this](const Participant* voice) { return entries_.at(voice->id).speaker_rank; });
   return voices;
 }
 

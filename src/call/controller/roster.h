@@ -37,8 +37,8 @@ class Roster {
   bool HasIdentity(const std::string& identity) const {
     return participant_ids_by_identity_.contains(identity);
   }
-  // Returns participants without video who have a microphone on or have spoken: the most recent speakers first.
-  // It considers the active speaker and the earliest kMaxListedParticipants.
+  // Returns participants without video who have a microphone on or have spoken: the most recent speakers
+  // first. It considers the active speaker and the earliest kMaxListedParticipants.
   std::vector<const Participant*> ListVoices() const;
   // Sets the active speaker, the publishers, the attendees and the audio nodes.
   void FillState(CallState& state) const;

@@ -156,9 +156,11 @@ SourcePositions LimitPositions(SourcePositions positions, const Admission& admis
 
 bool RaiseCompositeTimeLimit(Admission& admission, CaptureTime capture_time, WallTime now) {
   const TimeDelta lead = capture_time.time_since_epoch() - now.time_since_epoch();
-  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit && lead <= admission.composite_time_lead + kLeadTolerance)
+  if (capture_time + kCompositeTimeAllowance / 2 <= admission.composite_time_limit &&
+      lead <= admission.composite_time_lead + kLeadTolerance)
     return false;
-  admission.composite_time_limit = std::max(admission.composite_time_limit, capture_time + kCompositeTimeAllowance);
+  admission.composite_time_limit =
+      std::max(admission.composite_time_limit, capture_time + kCompositeTimeAllowance);
   admission.composite_time_lead = std::max(admission.composite_time_lead, lead);
   return true;
 }

@@ -16,7 +16,8 @@ struct Admission {
   CaptureTime composite_time_limit;
   bool can_record = false;
   bool can_publish = true;
-  // How far those frames were ahead of the cluster clock, which they are only after that clock has stepped back.
+  // How far those frames were ahead of the cluster clock, which they are only after that clock has stepped
+  // back.
   TimeDelta composite_time_lead{};
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead)

@@ -16,7 +16,8 @@ FramePosition LimitCompositePosition(FramePosition position, const Admission& ad
 TEST(AdmissionTest, LimitsCompositePositionToThePresent) {
   Admission admission;
   RaiseCompositeTimeLimit(admission, kCaptureNow - 10ms, kNow);
-  EXPECT_EQ(LimitCompositePosition({7, kCaptureNow + 23h}, admission, kNow + 1s), (FramePosition{0, kCaptureNow + 1s}));
+  EXPECT_EQ(LimitCompositePosition({7, kCaptureNow + 23h}, admission, kNow + 1s),
+            (FramePosition{0, kCaptureNow + 1s}));
 }
 
 TEST(AdmissionTest, AcceptsEachSentCompositePositionWhateverTheClocks) {

@@ -65,7 +65,9 @@ Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnectio
 Registration CallAudio::AddMixListener(const Listener& listener) {
   const int track_index = listener.track_indexes.front();
   const Codec codec = listener.connection.GetParameters().tracks[track_index].formats.front().codec;
-  AudioMixer& mixer = mixers_.try_emplace(codec, context_.scheduler, context_.counters, codec, context_.mix_observer).first->second;
+  AudioMixer& mixer =
+      mixers_.try_emplace(codec, context_.scheduler, context_.counters, codec, context_.mix_observer)
+          .first->second;
   return mixer.AddListener(listener.participant_id, [&connection = listener.connection, track_index,
                                                      codec](const MixOutput& output) {
     const int64_t ticks = ConvertToRtpTicks(output.time.time_since_epoch(), GetRtpClockRate(codec));

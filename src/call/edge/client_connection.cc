@@ -256,7 +256,8 @@ void ClientConnection::SetRecording(bool is_enabled, std::function<void(const St
 }
 
 void ClientConnection::AdvancePositions(const SourcePositions& positions) {
-  session_->GetEgress().AdvancePositions(LimitPositions(positions, admission_, host_.context.scheduler.GetWallTime()));
+  session_->GetEgress().AdvancePositions(
+      LimitPositions(positions, admission_, host_.context.scheduler.GetWallTime()));
 }
 
 void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {

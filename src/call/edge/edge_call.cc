@@ -233,7 +233,8 @@ void EdgeCall::FillReport(EdgeReport& report) {
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
   report.needs_h264_cameras = h264_demand_count_ > 0;
   for (const auto& [key, viewers] : composite_viewers_) {
-    if (!viewers.empty()) report.composite_viewers.insert({{key, viewers.begin()->first}, {key, viewers.rbegin()->first}});
+    if (!viewers.empty())
+      report.composite_viewers.insert({{key, viewers.begin()->first}, {key, viewers.rbegin()->first}});
   }
 }
 

@@ -6,14 +6,14 @@
 
 namespace ronde {
 
-// The frames of a screen since its last keyframe. Some senders ignore keyframe requests and send nothing while
-// the screen is static, so a new subscriber can get the picture only from here.
+// The frames of a screen since its last keyframe. Some senders ignore keyframe requests and send nothing
+// while the screen is static, so a new subscriber can get the picture only from here.
 class StaticPictureCache {
  public:
   void AddFrame(const FramePointer& frame);
   void RecordKeyframeRequest(Timestamp now) { request_time_ = request_time_.value_or(now); }
-  // Once the sender has left a request without any frame for longer than a keyframe takes, this returns copies
-  // of the frames, which are marked as replayed.
+  // Once the sender has left a request without any frame for longer than a keyframe takes, this returns
+  // copies of the frames, which are marked as replayed.
   std::vector<std::shared_ptr<Frame>> PollReplay(Timestamp now);
 
  private:

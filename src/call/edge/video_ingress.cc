@@ -155,7 +155,8 @@ void VideoIngress::HandleKeyframe(int layer_index, const Frame& frame) {
   if (frame.refresh == Refresh::kInstant) {
     layer.limiter.ClearRequest();
     layer.unanswered_request_time.reset();
-  } else if (layer.unanswered_request_time && context_.scheduler.GetNow() - *layer.unanswered_request_time >= kInstantRefreshTimeout) {
+  } else if (layer.unanswered_request_time &&
+             context_.scheduler.GetNow() - *layer.unanswered_request_time >= kInstantRefreshTimeout) {
     RaiseProfile(StreamProfile::kDecodeOnly);
   }
   UpdateCodec(frame);
@@ -164,7 +165,10 @@ void VideoIngress::HandleKeyframe(int layer_index, const Frame& frame) {
 void VideoIngress::RaiseProfile(StreamProfile profile) {
   if (std::exchange(source_.profile, profile) == profile) return;
   if (profile == StreamProfile::kDecodeOnly) {
-    spdlog::info("source={} is transcoded for all viewers: its H.264 has B-frames, interlacing, another format than 8-bit 4:2:0, or no IDR picture on request", source_.id.ToString());
+    spdlog::info(
+        "source={} is transcoded for all viewers: its H.264 has B-frames, interlacing, another format than "
+        "8-bit 4:2:0, or no IDR picture on request",
+        source_.id.ToString());
   }
   on_source_changed_();
 }
@@ -172,7 +176,8 @@ void VideoIngress::RaiseProfile(StreamProfile profile) {
 void VideoIngress::ReplayStaticPictures() {
   for (const Layer& layer : layers_) {
     if (!layer.static_picture) continue;
-    for (const std::shared_ptr<Frame>& frame : layer.static_picture->PollReplay(context_.scheduler.GetNow())) {
+    for (const std::shared_ptr<Frame>& frame :
+         layer.static_picture->PollReplay(context_.scheduler.GetNow())) {
       context_.counters.Increment("edge_replayed_screen_frames");
       layer.publication->SendFrame(frame);
     }

@@ -156,6 +156,41 @@ class VideoPathTest : public testing::Test {
   int source_change_count_ = 0;
 };
 
+TEST_F(VideoPathTest, ReplaysStaticScreenWhoseSenderIgnoresKeyframeRequests) {
+  StartSender(SourceKind::kScreen);
+  const Viewer& first_viewer = AddViewer(720);
+  SendPictures(50);
+  world_.RunFor(5s);
+  const size_t frame_count = first_viewer.connection.sent_frames.size();
+  const Viewer& late_viewer = AddViewer(720);
+  world_.RunFor(2s);
+  ASSERT_FALSE(late_viewer.connection.sent_frames.empty());
+  EXPECT_EQ(late_viewer.connection.sent_frames.back().frame->position,
+            first_viewer.connection.sent_frames.back().frame->position);
+  EXPECT_EQ(first_viewer.connection.sent_frames.size(), frame_count);
+  const int request_count = sender_.keyframe_request_count;
+  world_.RunFor(5s);
+  EXPECT_EQ(sender_.keyframe_request_count, request_count);
+}
+
+TEST_F(VideoPathTest, StartsNoViewerAtRecoveryPointAndHasItsSourceTranscoded) {
+  StartSender(SourceKind::kCamera);
+  const Viewer& viewer = AddViewer(180);
+  ReferenceChain chain;
+  for (int index = 0; index < 90; ++index) {
+    world_.RunFor(kFrameInterval);
+    const auto frame =
+        std::make_shared<Frame>(Frame{.epoch = Epoch{1},
+                                      .position = {1, CaptureTime(world_.GetNow().time_since_epoch())},
+                                      .is_keyframe = index % 15 == 0,
+                                      .refresh = index % 15 == 0 ? Refresh::kGradual : Refresh::kInstant});
+    chain.LinkFrame(*frame, false);
+    ingress_->HandleFrame(0, frame, world_.GetNow());
+  }
+  EXPECT_THAT(viewer.connection.sent_frames, testing::IsEmpty());
+  EXPECT_EQ(viewer.slot.GetDecision()->reason, DeliveryReason::kRenditionStarting);
+}
+
 TEST_F(VideoPathTest, KeepsTimestampsExactAcross100LayerSwitches) {
   StartSender(SourceKind::kCamera);
   Viewer& viewer = AddViewer(180);

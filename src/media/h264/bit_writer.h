@@ -24,7 +24,9 @@ class BitWriter {
     bit_count_ += bit_count;
   }
   // `value` is below 65535.
-  void WriteGolomb(uint32_t value) { WriteBits(value + 1, 2 * static_cast<int>(std::bit_width(value + 1)) - 1); }
+  void WriteGolomb(uint32_t value) {
+    WriteBits(value + 1, 2 * static_cast<int>(std::bit_width(value + 1)) - 1);
+  }
   void WriteSignedGolomb(int value) { WriteGolomb(MapSignedValue(value)); }
   int GetBitCount() const { return static_cast<int>(bit_count_); }
 

@@ -41,25 +41,63 @@ constexpr uint8_t kTokenValues[4][4][17] = {
 // Tables 9-7 and 9-8 by TotalCoeff from 1, then table 9-9 for chroma DC; each by total_zeros.
 constexpr int kChromaDcZerosIndex = 15;
 constexpr uint8_t kZerosLengths[18][16] = {{1, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8, 8, 9, 9, 9},
-    {3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6, 6, 6, 6}, {4, 3, 3, 3, 4, 4, 3, 3, 4, 5, 5, 6, 5, 6},
-    {5, 3, 4, 4, 3, 3, 3, 4, 3, 4, 5, 5, 5}, {4, 4, 4, 3, 3, 3, 3, 3, 4, 5, 4, 5}, {6, 5, 3, 3, 3, 3, 3, 3, 4, 3, 6},
-    {6, 5, 3, 3, 3, 2, 3, 4, 3, 6}, {6, 4, 5, 3, 2, 2, 3, 3, 6}, {6, 6, 4, 2, 2, 3, 2, 5}, {5, 5, 3, 2, 2, 2, 4},
-    {4, 4, 3, 3, 1, 3}, {4, 4, 2, 1, 3}, {3, 3, 1, 2}, {2, 2, 1}, {1, 1}, {1, 2, 3, 3}, {1, 2, 2}, {1, 1}};
+                                           {3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6, 6, 6, 6},
+                                           {4, 3, 3, 3, 4, 4, 3, 3, 4, 5, 5, 6, 5, 6},
+                                           {5, 3, 4, 4, 3, 3, 3, 4, 3, 4, 5, 5, 5},
+                                           {4, 4, 4, 3, 3, 3, 3, 3, 4, 5, 4, 5},
+                                           {6, 5, 3, 3, 3, 3, 3, 3, 4, 3, 6},
+                                           {6, 5, 3, 3, 3, 2, 3, 4, 3, 6},
+                                           {6, 4, 5, 3, 2, 2, 3, 3, 6},
+                                           {6, 6, 4, 2, 2, 3, 2, 5},
+                                           {5, 5, 3, 2, 2, 2, 4},
+                                           {4, 4, 3, 3, 1, 3},
+                                           {4, 4, 2, 1, 3},
+                                           {3, 3, 1, 2},
+                                           {2, 2, 1},
+                                           {1, 1},
+                                           {1, 2, 3, 3},
+                                           {1, 2, 2},
+                                           {1, 1}};
 constexpr uint8_t kZerosValues[18][16] = {{1, 3, 2, 3, 2, 3, 2, 3, 2, 3, 2, 3, 2, 3, 2, 1},
-    {7, 6, 5, 4, 3, 5, 4, 3, 2, 3, 2, 3, 2, 1, 0}, {5, 7, 6, 5, 4, 3, 4, 3, 2, 3, 2, 1, 1, 0},
-    {3, 7, 5, 4, 6, 5, 4, 3, 3, 2, 2, 1, 0}, {5, 4, 3, 7, 6, 5, 4, 3, 2, 1, 1, 0}, {1, 1, 7, 6, 5, 4, 3, 2, 1, 1, 0},
-    {1, 1, 5, 4, 3, 3, 2, 1, 1, 0}, {1, 1, 1, 3, 3, 2, 2, 1, 0}, {1, 0, 1, 3, 2, 1, 1, 1}, {1, 0, 1, 3, 2, 1, 1},
-    {0, 1, 1, 2, 1, 3}, {0, 1, 1, 1, 1}, {0, 1, 1, 1}, {0, 1, 1}, {0, 1}, {1, 1, 1, 0}, {1, 1, 0}, {1, 0}};
+                                          {7, 6, 5, 4, 3, 5, 4, 3, 2, 3, 2, 3, 2, 1, 0},
+                                          {5, 7, 6, 5, 4, 3, 4, 3, 2, 3, 2, 1, 1, 0},
+                                          {3, 7, 5, 4, 6, 5, 4, 3, 3, 2, 2, 1, 0},
+                                          {5, 4, 3, 7, 6, 5, 4, 3, 2, 1, 1, 0},
+                                          {1, 1, 7, 6, 5, 4, 3, 2, 1, 1, 0},
+                                          {1, 1, 5, 4, 3, 3, 2, 1, 1, 0},
+                                          {1, 1, 1, 3, 3, 2, 2, 1, 0},
+                                          {1, 0, 1, 3, 2, 1, 1, 1},
+                                          {1, 0, 1, 3, 2, 1, 1},
+                                          {0, 1, 1, 2, 1, 3},
+                                          {0, 1, 1, 1, 1},
+                                          {0, 1, 1, 1},
+                                          {0, 1, 1},
+                                          {0, 1},
+                                          {1, 1, 1, 0},
+                                          {1, 1, 0},
+                                          {1, 0}};
 
 // Table 9-10, by zerosLeft from 1, and run_before.
-constexpr uint8_t kRunLengths[7][15] = {{1, 1}, {1, 2, 2}, {2, 2, 2, 2}, {2, 2, 2, 3, 3}, {2, 2, 3, 3, 3, 3},
-    {2, 3, 3, 3, 3, 3, 3}, {3, 3, 3, 3, 3, 3, 3, 4, 5, 6, 7, 8, 9, 10, 11}};
-constexpr uint8_t kRunValues[7][15] = {{1, 0}, {1, 1, 0}, {3, 2, 1, 0}, {3, 2, 1, 1, 0}, {3, 2, 3, 2, 1, 0},
-    {3, 0, 1, 3, 2, 5, 4}, {7, 6, 5, 4, 3, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1}};
+constexpr uint8_t kRunLengths[7][15] = {{1, 1},
+                                        {1, 2, 2},
+                                        {2, 2, 2, 2},
+                                        {2, 2, 2, 3, 3},
+                                        {2, 2, 3, 3, 3, 3},
+                                        {2, 3, 3, 3, 3, 3, 3},
+                                        {3, 3, 3, 3, 3, 3, 3, 4, 5, 6, 7, 8, 9, 10, 11}};
+constexpr uint8_t kRunValues[7][15] = {{1, 0},
+                                       {1, 1, 0},
+                                       {3, 2, 1, 0},
+                                       {3, 2, 1, 1, 0},
+                                       {3, 2, 3, 2, 1, 0},
+                                       {3, 0, 1, 3, 2, 5, 4},
+                                       {7, 6, 5, 4, 3, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1}};
 
 // Writes coeff_token and the `signs` of the trailing ones.
 void WriteToken(BitWriter& writer, int context, int one_count, int total_count, uint32_t signs) {
-  if (context >= 8) return writer.WriteBits((total_count == 0 ? 3 : (total_count - 1) * 4 + one_count) << one_count | signs, 6 + one_count);
+  if (context >= 8)
+    return writer.WriteBits((total_count == 0 ? 3 : (total_count - 1) * 4 + one_count) << one_count | signs,
+                            6 + one_count);
   const int table = context == kChromaDcContext ? 3 : std::min(context / 2, 2);
   writer.WriteBits(kTokenValues[table][one_count][total_count] << one_count | signs,
                    kTokenLengths[table][one_count][total_count] + one_count);
@@ -71,12 +109,14 @@ void WriteLevelCode(BitWriter& writer, int code, int suffix_length) {
   const int escape_code = kEscapePrefix << std::max(suffix_length, 1);
   if (code >= escape_code) return writer.WriteBits(1 << 12 | (code - escape_code), kEscapePrefix + 13);
   if (suffix_length == 0 && code >= 14) return writer.WriteBits(1 << 4 | (code - 14), 19);
-  writer.WriteBits(1 << suffix_length | (code & ((1 << suffix_length) - 1)), (code >> suffix_length) + 1 + suffix_length);
+  writer.WriteBits(1 << suffix_length | (code & ((1 << suffix_length) - 1)),
+                   (code >> suffix_length) + 1 + suffix_length);
 }
 
 }  // namespace
 
-int WriteResidualBlock(BitWriter& output, const int16_t* levels, uint32_t mask, int level_count, int context) {
+int WriteResidualBlock(BitWriter& output, const int16_t* levels, uint32_t mask, int level_count,
+                       int context) {
   // A local copy stays in registers.
   BitWriter writer = output;
   // The indexes of the levels, the last one first.
@@ -87,7 +127,8 @@ int WriteResidualBlock(BitWriter& output, const int16_t* levels, uint32_t mask, 
   for (; mask != 0; ++total_count) {
     const int index = indexes[total_count] = static_cast<int>(std::bit_width(mask)) - 1;
     mask ^= 1U << index;
-    const int is_trailing_one = static_cast<int>(one_count == total_count) & static_cast<int>(one_count < 3) & static_cast<int>(std::abs(levels[index]) == 1);
+    const int is_trailing_one = static_cast<int>(one_count == total_count) & static_cast<int>(one_count < 3) &
+                                static_cast<int>(std::abs(levels[index]) == 1);
     one_count += is_trailing_one;
     signs = signs << is_trailing_one | (is_trailing_one & static_cast<int>(levels[index] < 0));
   }
@@ -97,7 +138,9 @@ int WriteResidualBlock(BitWriter& output, const int16_t* levels, uint32_t mask, 
   for (int index = one_count; index < total_count; ++index) {
     const int level = levels[indexes[index]];
     const int magnitude = std::abs(level);
-    WriteLevelCode(writer, 2 * magnitude - (level < 0 ? 1 : 2) - (index == one_count && one_count < 3 ? 2 : 0), suffix_length);
+    WriteLevelCode(writer,
+                   2 * magnitude - (level < 0 ? 1 : 2) - (index == one_count && one_count < 3 ? 2 : 0),
+                   suffix_length);
     suffix_length = std::max(suffix_length, 1);
     if (magnitude > 3 << (suffix_length - 1) && suffix_length < 6) ++suffix_length;
   }

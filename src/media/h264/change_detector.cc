@@ -40,24 +40,31 @@ void ChangeDetector::MarkAreas(std::span<const Rectangle> areas) {
   }
 }
 
-int ChangeDetector::GetQpOffset(int index) const { return change_rates_[index] * (2 * kMaxQpOffset + 1) / 256 - kMaxQpOffset; }
+int ChangeDetector::GetQpOffset(int index) const {
+  return change_rates_[index] * (2 * kMaxQpOffset + 1) / 256 - kMaxQpOffset;
+}
 
-int ChangeDetector::MeasureChange(int index, const PlanePointers& source, const PlanePointers& reference, int qp) {
+int ChangeDetector::MeasureChange(int index, const PlanePointers& source, const PlanePointers& reference,
+                                  int qp) {
   change_rates_[index] -= (change_rates_[index] + kChangeRateFrameCount - 1) / kChangeRateFrameCount;
   qp = std::clamp(qp + GetQpOffset(index), kMinQp, kMaxQp);
-  const int stagger = static_cast<int>((static_cast<unsigned>(index) * 0x9e3779b9U >> 16) % kRefinementQpStepCount);
+  const int stagger =
+      static_cast<int>((static_cast<unsigned>(index) * 0x9e3779b9U >> 16) % kRefinementQpStepCount);
   const bool is_refinement_due = qp + kMinRefinementQpStep + stagger <= accepted_qps_[index];
   if (is_settled_[index] != 0 && !is_refinement_due) return 0;
   State& state = states_[index];
   state.sads = ComputeBlockSads(source, reference);
   const int step = GetStep(qp);
-  const bool is_static = AreSadsWithin(state.sads, is_refinement_due ? BlockSads() : state.accepted_sads, step * kSadMargin / 16, step * kSadFloor / 16);
+  const bool is_static = AreSadsWithin(state.sads, is_refinement_due ? BlockSads() : state.accepted_sads,
+                                       step * kSadMargin / 16, step * kSadFloor / 16);
   is_settled_[index] = is_static ? 1 : 0;
   if (is_static && is_refinement_due) AcceptMacroblock(index, qp);
   return is_static ? 0 : state.sads.GetTotal();
 }
 
-void ChangeDetector::CountChange(int index) { change_rates_[index] = std::min(255, change_rates_[index] + 256 / kChangeRateFrameCount); }
+void ChangeDetector::CountChange(int index) {
+  change_rates_[index] = std::min(255, change_rates_[index] + 256 / kChangeRateFrameCount);
+}
 
 void ChangeDetector::AcceptMacroblock(int index, int qp) { AcceptMacroblock(index, qp, states_[index].sads); }
 

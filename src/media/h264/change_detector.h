@@ -23,7 +23,8 @@ class ChangeDetector {
   int GetQpOffset(int index) const;
   // Returns zero for a static macroblock, and else its SAD.
   int MeasureChange(int index, const PlanePointers& source, const PlanePointers& reference, int qp);
-  // Records that the macroblock is as good as `qp` allows: with the difference that `MeasureChange` saw, or `sads`.
+  // Records that the macroblock is as good as `qp` allows: with the difference that `MeasureChange` saw, or
+  // `sads`.
   void AcceptMacroblock(int index, int qp);
   void AcceptMacroblock(int index, int qp, const BlockSads& sads);
   void CountChange(int index);

@@ -1,5 +1,4 @@
 #include "media/h264/deblocking_filter.h"
-
 #include "media/h264/vector_operations.h"
 
 namespace ronde::h264 {
@@ -12,14 +11,15 @@ struct Thresholds {
   uint8_t limits[3];
 };
 constexpr Thresholds kThresholds[kMaxQp - kMinQp + 1] = {
-    {4, 2, {0, 0, 0}},      {4, 2, {0, 0, 1}},      {5, 2, {0, 0, 1}},       {6, 3, {0, 0, 1}},       {7, 3, {0, 0, 1}},
-    {8, 3, {0, 1, 1}},      {9, 3, {0, 1, 1}},      {10, 4, {1, 1, 1}},      {12, 4, {1, 1, 1}},      {13, 4, {1, 1, 1}},
-    {15, 6, {1, 1, 1}},     {17, 6, {1, 1, 2}},     {20, 7, {1, 1, 2}},      {22, 7, {1, 1, 2}},      {25, 8, {1, 1, 2}},
-    {28, 8, {1, 2, 3}},     {32, 9, {1, 2, 3}},     {36, 9, {2, 2, 3}},      {40, 10, {2, 2, 4}},     {45, 10, {2, 3, 4}},
-    {50, 11, {2, 3, 4}},    {56, 11, {3, 3, 5}},    {63, 12, {3, 4, 6}},     {71, 12, {3, 4, 6}},     {80, 13, {4, 5, 7}},
-    {90, 13, {4, 5, 8}},    {101, 14, {4, 6, 9}},   {113, 14, {5, 7, 10}},   {127, 15, {6, 8, 11}},   {144, 15, {6, 8, 13}},
-    {162, 16, {7, 10, 14}}, {182, 16, {8, 11, 16}}, {203, 17, {9, 12, 18}},  {226, 17, {10, 13, 20}}, {255, 18, {11, 15, 23}},
-    {255, 18, {13, 17, 25}}};
+    {4, 2, {0, 0, 0}},      {4, 2, {0, 0, 1}},       {5, 2, {0, 0, 1}},       {6, 3, {0, 0, 1}},
+    {7, 3, {0, 0, 1}},      {8, 3, {0, 1, 1}},       {9, 3, {0, 1, 1}},       {10, 4, {1, 1, 1}},
+    {12, 4, {1, 1, 1}},     {13, 4, {1, 1, 1}},      {15, 6, {1, 1, 1}},      {17, 6, {1, 1, 2}},
+    {20, 7, {1, 1, 2}},     {22, 7, {1, 1, 2}},      {25, 8, {1, 1, 2}},      {28, 8, {1, 2, 3}},
+    {32, 9, {1, 2, 3}},     {36, 9, {2, 2, 3}},      {40, 10, {2, 2, 4}},     {45, 10, {2, 3, 4}},
+    {50, 11, {2, 3, 4}},    {56, 11, {3, 3, 5}},     {63, 12, {3, 4, 6}},     {71, 12, {3, 4, 6}},
+    {80, 13, {4, 5, 7}},    {90, 13, {4, 5, 8}},     {101, 14, {4, 6, 9}},    {113, 14, {5, 7, 10}},
+    {127, 15, {6, 8, 11}},  {144, 15, {6, 8, 13}},   {162, 16, {7, 10, 14}},  {182, 16, {8, 11, 16}},
+    {203, 17, {9, 12, 18}}, {226, 17, {10, 13, 20}}, {255, 18, {11, 15, 23}}, {255, 18, {13, 17, 25}}};
 constexpr int kIntraEdgeStrength = 4;
 
 // The boundary strengths of an edge's four segments: 2 for the bits of `coded_segments`, or else `strength`.
@@ -38,7 +38,8 @@ struct EdgeSamples {
 };
 
 // Section 8.7.2.4, for the side of `near`. `step` leads away from the edge.
-void FilterIntraSide(Vector* near, ptrdiff_t step, Vector far_0, Vector far_1, Vector is_filtered, Vector is_smooth) {
+void FilterIntraSide(Vector* near, ptrdiff_t step, Vector far_0, Vector far_1, Vector is_filtered,
+                     Vector is_smooth) {
   const Vector near_0 = near[0];
   const Vector near_1 = near[step];
   const Vector near_2 = near[2 * step];
@@ -51,14 +52,16 @@ void FilterIntraSide(Vector* near, ptrdiff_t step, Vector far_0, Vector far_1, V
 
 // Sections 8.7.2.2 and 8.7.2.3.
 template <bool kIsLuma>
-[[gnu::always_inline]] inline void FilterSamples(EdgeSamples& samples, EdgeStrength edge, const Thresholds& thresholds) {
+[[gnu::always_inline]] inline void FilterSamples(EdgeSamples& samples, EdgeStrength edge,
+                                                 const Thresholds& thresholds) {
   const Vector p1 = samples.GetP(1);
   const Vector p0 = samples.GetP(0);
   const Vector q0 = samples.GetQ(0);
   const Vector q1 = samples.GetQ(1);
   const Vector beta = Broadcast(thresholds.beta);
   const Vector step = ComputeAbsolute(p0 - q0);
-  Vector is_filtered = (step < Broadcast(thresholds.alpha)) & (ComputeMaximum(ComputeAbsolute(p1 - p0), ComputeAbsolute(q1 - q0)) < beta);
+  Vector is_filtered = (step < Broadcast(thresholds.alpha)) &
+                       (ComputeMaximum(ComputeAbsolute(p1 - p0), ComputeAbsolute(q1 - q0)) < beta);
   Vector is_p_smooth = kIsLuma ? ComputeAbsolute(samples.GetP(2) - p0) < beta : Vector{};
   Vector is_q_smooth = kIsLuma ? ComputeAbsolute(samples.GetQ(2) - q0) < beta : Vector{};
   if (edge.strength == kIntraEdgeStrength) {
@@ -85,16 +88,19 @@ template <bool kIsLuma>
 
 // `first` and `second` are the first q0 samples of the edge's halves.
 template <bool kIsLuma>
-void FilterHorizontalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, EdgeStrength edge, const Thresholds& thresholds) {
+void FilterHorizontalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, EdgeStrength edge,
+                          const Thresholds& thresholds) {
   EdgeSamples samples{};
   constexpr int kReadCount = kIsLuma ? 4 : 2;
 #pragma GCC unroll 8
   for (ptrdiff_t line = -kReadCount; line < kReadCount; ++line)
-    samples.lines[4 + line] = WidenSamples(kIsLuma ? Load16(first + line * stride) : LoadHalves(first + line * stride, second + line * stride));
+    samples.lines[4 + line] = WidenSamples(
+        kIsLuma ? Load16(first + line * stride) : LoadHalves(first + line * stride, second + line * stride));
   FilterSamples<kIsLuma>(samples, edge, thresholds);
   const auto store_line = [&](ptrdiff_t line) {
     const __m128i bytes = NarrowSamples(samples.lines[4 + line]);
-    kIsLuma ? Store16(first + line * stride, bytes) : StoreHalves(first + line * stride, second + line * stride, bytes);
+    kIsLuma ? Store16(first + line * stride, bytes)
+            : StoreHalves(first + line * stride, second + line * stride, bytes);
   };
   store_line(-1);
   store_line(0);
@@ -106,8 +112,8 @@ void FilterHorizontalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, Edg
   store_line(2);
 }
 
-// Transposes the 8 x 8 bytes in each 128-bit half. Each input holds two lines interleaved, and each output two
-// lines in a row.
+// Transposes the 8 x 8 bytes in each 128-bit half. Each input holds two lines interleaved, and each output
+// two lines in a row.
 void TransposeInterleavedLines(__m256i (&pairs)[4]) {
   const __m256i top_left = _mm256_unpacklo_epi16(pairs[0], pairs[1]);
   const __m256i top_right = _mm256_unpackhi_epi16(pairs[0], pairs[1]);
@@ -120,13 +126,17 @@ void TransposeInterleavedLines(__m256i (&pairs)[4]) {
 }
 
 template <bool kIsLuma>
-void FilterVerticalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, EdgeStrength edge, const Thresholds& thresholds) {
+void FilterVerticalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, EdgeStrength edge,
+                        const Thresholds& thresholds) {
   first -= 4;
   second -= 4;
-  const auto load_row = [&](ptrdiff_t row) { return _mm256_set_m128i(Load8(second + row * stride), Load8(first + row * stride)); };
+  const auto load_row = [&](ptrdiff_t row) {
+    return _mm256_set_m128i(Load8(second + row * stride), Load8(first + row * stride));
+  };
   __m256i pairs[4];
 #pragma GCC unroll 4
-  for (ptrdiff_t pair = 0; pair < 4; ++pair) pairs[pair] = _mm256_unpacklo_epi8(load_row(2 * pair), load_row(2 * pair + 1));
+  for (ptrdiff_t pair = 0; pair < 4; ++pair)
+    pairs[pair] = _mm256_unpacklo_epi8(load_row(2 * pair), load_row(2 * pair + 1));
   TransposeInterleavedLines(pairs);
   EdgeSamples samples;
 #pragma GCC unroll 4
@@ -135,10 +145,13 @@ void FilterVerticalEdge(uint8_t* first, uint8_t* second, ptrdiff_t stride, EdgeS
     samples.lines[2 * pair + 1] = AsVector(_mm256_unpackhi_epi8(pairs[pair], __m256i{}));
   }
   FilterSamples<kIsLuma>(samples, edge, thresholds);
-  const __m256i interleaving = _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15));
+  const __m256i interleaving =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15));
 #pragma GCC unroll 4
   for (ptrdiff_t pair = 0; pair < 4; ++pair)
-    pairs[pair] = _mm256_shuffle_epi8(_mm256_packus_epi16(AsBits(samples.lines[2 * pair]), AsBits(samples.lines[2 * pair + 1])), interleaving);
+    pairs[pair] = _mm256_shuffle_epi8(
+        _mm256_packus_epi16(AsBits(samples.lines[2 * pair]), AsBits(samples.lines[2 * pair + 1])),
+        interleaving);
   TransposeInterleavedLines(pairs);
 #pragma GCC unroll 4
   for (ptrdiff_t pair = 0; pair < 4; ++pair) {
@@ -157,12 +170,14 @@ uint32_t GetCodedSegments(const MacroblockInfo& info, int index) {
 
 // Section 8.7.2.1. `before` is the macroblock on the other side of the edge, which is `info` for inner ones.
 template <bool kIsVertical>
-void FilterEdge(const PlanePointers& planes, int index, const MacroblockInfo& info, const MacroblockInfo& before) {
+void FilterEdge(const PlanePointers& planes, int index, const MacroblockInfo& info,
+                const MacroblockInfo& before) {
   EdgeStrength edge{index == 0 ? kIntraEdgeStrength : 3};
   if (!info.is_intra && !before.is_intra) {
     const auto differs = [](int first, int second) { return first - second >= 4 || second - first >= 4; };
-    edge = {differs(info.motion.x, before.motion.x) || differs(info.motion.y, before.motion.y) ? 1 : 0,
-            GetCodedSegments<kIsVertical>(info, index) | GetCodedSegments<kIsVertical>(before, (index + 3) % 4)};
+    edge = {
+        differs(info.motion.x, before.motion.x) || differs(info.motion.y, before.motion.y) ? 1 : 0,
+        GetCodedSegments<kIsVertical>(info, index) | GetCodedSegments<kIsVertical>(before, (index + 3) % 4)};
     if (edge.strength == 0 && edge.coded_segments == 0) return;
   }
   const auto get_thresholds = [](int first_qp, int second_qp) -> const Thresholds& {
@@ -170,11 +185,14 @@ void FilterEdge(const PlanePointers& planes, int index, const MacroblockInfo& in
   };
   const ptrdiff_t stride = planes.luma_stride;
   uint8_t* luma = planes.luma + 4 * (kIsVertical ? index : index * stride);
-  (kIsVertical ? FilterVerticalEdge<true> : FilterHorizontalEdge<true>)(luma, luma + 8 * stride, stride, edge, get_thresholds(info.qp, before.qp));
+  (kIsVertical ? FilterVerticalEdge<true> : FilterHorizontalEdge<true>)(luma, luma + 8 * stride, stride, edge,
+                                                                        get_thresholds(info.qp, before.qp));
   if (index % 2 != 0) return;
   const ptrdiff_t offset = 2 * (kIsVertical ? index : index * planes.chroma_stride);
-  (kIsVertical ? FilterVerticalEdge<false> : FilterHorizontalEdge<false>)(
-      planes.blue + offset, planes.red + offset, planes.chroma_stride, edge, get_thresholds(GetChromaQp(info.qp), GetChromaQp(before.qp)));
+  (kIsVertical ? FilterVerticalEdge<false>
+               : FilterHorizontalEdge<false>)(planes.blue + offset, planes.red + offset, planes.chroma_stride,
+                                              edge,
+                                              get_thresholds(GetChromaQp(info.qp), GetChromaQp(before.qp)));
 }
 
 template <bool kIsVertical>

@@ -27,7 +27,8 @@ struct Border {
     if (!uses_top && !uses_left) return 128;
     const int total_count = uses_top && uses_left ? 2 * count : count;
     return ((uses_top ? std::reduce(top + x, top + x + count, 0) : 0) +
-            (uses_left ? std::reduce(left + y, left + y + count, 0) : 0) + total_count / 2) / total_count;
+            (uses_left ? std::reduce(left + y, left + y + count, 0) : 0) + total_count / 2) /
+           total_count;
   }
 
   const bool has_left;
@@ -42,7 +43,8 @@ Border<16> ReadLumaBorder(const IntraNeighbours& neighbours) {
 
 std::array<Border<8>, 2> ReadChromaBorders(const IntraNeighbours& neighbours) {
   const auto& [left, top, top_left] = neighbours;
-  return {{{left.blue, left.chroma_stride, top.blue, top.chroma_stride}, {left.red, left.chroma_stride, top.red, top.chroma_stride}}};
+  return {{{left.blue, left.chroma_stride, top.blue, top.chroma_stride},
+           {left.red, left.chroma_stride, top.red, top.chroma_stride}}};
 }
 
 void PredictLumaPlane(const Border<16>& border, int corner, uint8_t* samples) {
@@ -57,12 +59,14 @@ void PredictLumaPlane(const Border<16>& border, int corner, uint8_t* samples) {
   for (int y = 0; y < 16; ++y, samples += 16) {
     const int first = 16 * (border.left[15] + border.top[15]) - 7 * column_step + (y - 7) * row_step + 16;
     for (int x = 0; x < 16; ++x)
-      samples[x] = std::clamp<int16_t>(static_cast<int16_t>(static_cast<int16_t>(first + x * column_step) >> 5), 0, 255);
+      samples[x] = std::clamp<int16_t>(
+          static_cast<int16_t>(static_cast<int16_t>(first + x * column_step) >> 5), 0, 255);
   }
 }
 
 void PredictLuma(const Border<16>& border, LumaMode mode, const PlanePointers& top_left, uint8_t* samples) {
-  if (mode == kLumaPlane) return PredictLumaPlane(border, top_left.luma[15 * top_left.luma_stride + 15], samples);
+  if (mode == kLumaPlane)
+    return PredictLumaPlane(border, top_left.luma[15 * top_left.luma_stride + 15], samples);
   const int mean = mode == kLumaDc ? border.ComputeMean(0, 0, 16, border.has_top, border.has_left) : 0;
   for (int row = 0; row < 16; ++row, samples += 16) {
     if (mode == kLumaVertical) {
@@ -99,9 +103,11 @@ void PredictChroma(const std::array<Border<8>, 2>& borders, ChromaMode mode, Mac
 
 }  // namespace
 
-int PredictIntraLuma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes, MacroblockSamples& prediction) {
+int PredictIntraLuma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes,
+                     MacroblockSamples& prediction) {
   const Border<16> border = ReadLumaBorder(neighbours);
-  const bool is_available[] = {border.has_top, border.has_left, true, border.has_left && neighbours.top_left.luma != nullptr};
+  const bool is_available[] = {border.has_top, border.has_left, true,
+                               border.has_left && neighbours.top_left.luma != nullptr};
   int best_satd = INT_MAX;
   MacroblockSamples candidate;
   for (const LumaMode mode : {kLumaVertical, kLumaHorizontal, kLumaDc, kLumaPlane}) {
@@ -116,7 +122,8 @@ int PredictIntraLuma(const MacroblockSamples& source, const IntraNeighbours& nei
   return best_satd;
 }
 
-void PredictIntraChroma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes, MacroblockSamples& prediction) {
+void PredictIntraChroma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes,
+                        MacroblockSamples& prediction) {
   // The other modes have longer codes.
   constexpr int kModePenalty = 24;
   const std::array<Border<8>, 2> borders = ReadChromaBorders(neighbours);

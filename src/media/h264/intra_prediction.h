@@ -19,8 +19,10 @@ struct IntraModes {
 
 // Both write the best prediction of `source` (sections 8.3.3 and 8.3.4) and set its mode. The first returns
 // the SATD.
-int PredictIntraLuma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes, MacroblockSamples& prediction);
-void PredictIntraChroma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes, MacroblockSamples& prediction);
+int PredictIntraLuma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes,
+                     MacroblockSamples& prediction);
+void PredictIntraChroma(const MacroblockSamples& source, const IntraNeighbours& neighbours, IntraModes& modes,
+                        MacroblockSamples& prediction);
 // The DC prediction of all planes, which needs no residual to be plausible and has the shortest codes.
 IntraModes PredictIntraDc(const IntraNeighbours& neighbours, MacroblockSamples& prediction);
 

@@ -15,7 +15,8 @@ inline constexpr int kMaxQp = 51;
 
 // Table 8-15.
 constexpr int GetChromaQp(int qp) {
-  constexpr uint8_t kHighValues[] = {29, 30, 31, 32, 32, 33, 34, 34, 35, 35, 36, 36, 37, 37, 37, 38, 38, 38, 39, 39, 39, 39};
+  constexpr uint8_t kHighValues[] = {29, 30, 31, 32, 32, 33, 34, 34, 35, 35, 36,
+                                     36, 37, 37, 37, 38, 38, 38, 39, 39, 39, 39};
   return qp < 30 ? qp : kHighValues[qp - 30];
 }
 

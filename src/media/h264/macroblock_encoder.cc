@@ -36,8 +36,10 @@ int16_t SelectMedian(int16_t first, int16_t second, int16_t third) {
 
 }  // namespace
 
-MacroblockEncoder::MacroblockEncoder(int column_count, int row_count, SliceWriter& writer, ChangeDetector& change_detector)
-    : column_count_(column_count), row_count_(row_count),
+MacroblockEncoder::MacroblockEncoder(int column_count, int row_count, SliceWriter& writer,
+                                     ChangeDetector& change_detector)
+    : column_count_(column_count),
+      row_count_(row_count),
       writer_(writer),
       change_detector_(change_detector),
       reference_(column_count, row_count),
@@ -52,36 +54,45 @@ void MacroblockEncoder::FinishRow(int row) {
 }
 
 MacroblockEncoder::Neighbours MacroblockEncoder::FindNeighbours() const {
-  const auto select = [this](bool exists, int index) { return exists && index >= task_->slice_start ? index : -1; };
+  const auto select = [this](bool exists, int index) {
+    return exists && index >= task_->slice_start ? index : -1;
+  };
   const int top = index_ - column_count_;
   const bool has_left = task_->column > 0;
-  return {select(has_left, index_ - 1), select(true, top), select(has_left, top - 1), select(task_->column + 1 < column_count_, top + 1)};
+  return {select(has_left, index_ - 1), select(true, top), select(has_left, top - 1),
+          select(task_->column + 1 < column_count_, top + 1)};
 }
 
 // Section 8.4.1.3.1. An intra macroblock has the zero vector.
 MotionVector MacroblockEncoder::PredictMotion() const {
   std::array<MotionVector, 3> motions{};
   int inter_count = 0;
-  for (const int index : {neighbours_.left, neighbours_.top, neighbours_.top_right >= 0 ? neighbours_.top_right : neighbours_.top_left}) {
+  for (const int index : {neighbours_.left, neighbours_.top,
+                          neighbours_.top_right >= 0 ? neighbours_.top_right : neighbours_.top_left}) {
     if (index >= 0 && !infos_[index].is_intra) motions[inter_count++] = infos_[index].motion;
   }
   if (inter_count == 1) return motions[0];
-  return {SelectMedian(motions[0].x, motions[1].x, motions[2].x), SelectMedian(motions[0].y, motions[1].y, motions[2].y)};
+  return {SelectMedian(motions[0].x, motions[1].x, motions[2].x),
+          SelectMedian(motions[0].y, motions[1].y, motions[2].y)};
 }
 
 // Section 8.4.1.1.
 MotionVector MacroblockEncoder::PredictSkipMotion() const {
-  const auto forces_zero = [this](int index) { return index < 0 || (!infos_[index].is_intra && infos_[index].motion == MotionVector()); };
+  const auto forces_zero = [this](int index) {
+    return index < 0 || (!infos_[index].is_intra && infos_[index].motion == MotionVector());
+  };
   return forces_zero(neighbours_.left) || forces_zero(neighbours_.top) ? MotionVector() : PredictMotion();
 }
 
 IntraNeighbours MacroblockEncoder::GetIntraNeighbours() {
   const auto get_planes = [this](int index, int column_offset, int row_offset) {
     if (index < 0) return PlanePointers();
-    return infos_[index].is_changed ? GetSamples(task_->column + column_offset, task_->row + row_offset).GetPlanes()
-                                    : GetReference().GetMacroblock(task_->column + column_offset, task_->row + row_offset);
+    return infos_[index].is_changed
+               ? GetSamples(task_->column + column_offset, task_->row + row_offset).GetPlanes()
+               : GetReference().GetMacroblock(task_->column + column_offset, task_->row + row_offset);
   };
-  return {get_planes(neighbours_.left, -1, 0), get_planes(neighbours_.top, 0, -1), get_planes(neighbours_.top_left, -1, -1)};
+  return {get_planes(neighbours_.left, -1, 0), get_planes(neighbours_.top, 0, -1),
+          get_planes(neighbours_.top_left, -1, -1)};
 }
 
 bool MacroblockEncoder::SkipStaticMacroblock(const MacroblockTask& task) {
@@ -109,7 +120,8 @@ void MacroblockEncoder::EncodeMacroblock(const MacroblockTask& task) {
     change_detector_.ForgetMacroblock(index_);
   } else if (info.is_changed) {
     if (!task.is_keyframe) change_detector_.CountChange(index_);
-    change_detector_.AcceptMacroblock(index_, task.qp, ComputeBlockSads(source_.GetPlanes(), GetSamples().GetPlanes()));
+    change_detector_.AcceptMacroblock(index_, task.qp,
+                                      ComputeBlockSads(source_.GetPlanes(), GetSamples().GetPlanes()));
   } else if (task.effort == Effort::kFull) {
     change_detector_.AcceptMacroblock(index_, task.qp);
   }
@@ -131,7 +143,9 @@ void MacroblockEncoder::EncodeIntraResidual(IntraModes modes, const IntraNeighbo
   PredictIntraChroma(source_, neighbours, modes, GetSamples());
   coded_.intra_modes = modes;
   coded_.qp = task_->qp;
-  EncodeResidual(source_, task_->qp, task_->effort == Effort::kDcOnly ? ResidualKind::kIntraDc : ResidualKind::kIntra, GetSamples(), coded_.residual);
+  EncodeResidual(source_, task_->qp,
+                 task_->effort == Effort::kDcOnly ? ResidualKind::kIntraDc : ResidualKind::kIntra,
+                 GetSamples(), coded_.residual);
   WriteMacroblock({});
 }
 
@@ -141,7 +155,8 @@ void MacroblockEncoder::EncodeInterMacroblock() {
   const MotionVector predicted_motion = PredictMotion();
   const MotionVector skip_motion = PredictSkipMotion();
   MacroblockSamples& samples = GetSamples();
-  MotionSearch search(source_, GetReference().GetMacroblock(task_->column, task_->row), predicted_motion, bit_cost.sad);
+  MotionSearch search(source_, GetReference().GetMacroblock(task_->column, task_->row), predicted_motion,
+                      bit_cost.sad);
   search.PredictMacroblock(skip_motion, samples);
   if (task_->effort == Effort::kMinimal) return SkipMacroblock(skip_motion);
 
@@ -153,7 +168,8 @@ void MacroblockEncoder::EncodeInterMacroblock() {
   coded_.qp = qp;
 
   const auto get_motion = [this](int index) { return index < 0 ? MotionVector() : infos_[index].motion; };
-  const std::array candidates = {MotionVector(), get_motion(neighbours_.left), get_motion(neighbours_.top), infos_[index_].motion};
+  const std::array candidates = {MotionVector(), get_motion(neighbours_.left), get_motion(neighbours_.top),
+                                 infos_[index_].motion};
   const MotionVector motion = search.FindMotion(candidates);
   if (motion != skip_motion) search.PredictMacroblock(motion, samples);
   if (search.GetBestCost() > kMinIntraBitCount * bit_cost.sad) {
@@ -161,14 +177,16 @@ void MacroblockEncoder::EncodeInterMacroblock() {
     const IntraNeighbours neighbours = GetIntraNeighbours();
     IntraModes modes;
     MacroblockSamples prediction;
-    if (PredictIntraLuma(source_, neighbours, modes, prediction) + kIntraPenaltyBitCount * bit_cost.sad < inter_cost) {
+    if (PredictIntraLuma(source_, neighbours, modes, prediction) + kIntraPenaltyBitCount * bit_cost.sad <
+        inter_cost) {
       CopyLuma(prediction.GetLuma(), samples);
       return EncodeIntraResidual(modes, neighbours);
     }
   }
   EncodeResidual(source_, qp, ResidualKind::kInter, samples, coded_.residual);
   if (motion == skip_motion && !coded_.HasResidual()) return SkipMacroblock(skip_motion);
-  coded_.motion_difference = {static_cast<int16_t>(motion.x - predicted_motion.x), static_cast<int16_t>(motion.y - predicted_motion.y)};
+  coded_.motion_difference = {static_cast<int16_t>(motion.x - predicted_motion.x),
+                              static_cast<int16_t>(motion.y - predicted_motion.y)};
   const SliceWriter::State initial_state = writer_.GetState();
   WriteMacroblock(motion);
   const int bit_count = writer_.GetState().writer.GetBitCount() - initial_state.writer.GetBitCount();
@@ -180,7 +198,9 @@ void MacroblockEncoder::EncodeInterMacroblock() {
 
 void MacroblockEncoder::SkipMacroblock(MotionVector motion) {
   writer_.SkipMacroblock();
-  infos_[index_] = {.motion = motion, .qp = static_cast<uint8_t>(writer_.GetState().qp), .is_changed = motion != MotionVector()};
+  infos_[index_] = {.motion = motion,
+                    .qp = static_cast<uint8_t>(writer_.GetState().qp),
+                    .is_changed = motion != MotionVector()};
 }
 
 void MacroblockEncoder::WriteMacroblock(MotionVector motion) {
@@ -188,7 +208,8 @@ void MacroblockEncoder::WriteMacroblock(MotionVector motion) {
     if (index < 0) return nullptr;
     return infos_[index].has_residual ? &level_counts_[index] : &kNoLevels;
   };
-  writer_.WriteMacroblock(coded_, get_counts(neighbours_.left), get_counts(neighbours_.top), level_counts_[index_]);
+  writer_.WriteMacroblock(coded_, get_counts(neighbours_.left), get_counts(neighbours_.top),
+                          level_counts_[index_]);
   infos_[index_] = {.motion = motion,
                     .coded_luma_blocks = static_cast<uint16_t>(coded_.residual.coded_blocks),
                     .qp = static_cast<uint8_t>(writer_.GetState().qp),

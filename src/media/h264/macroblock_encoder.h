@@ -36,8 +36,8 @@ class MacroblockEncoder {
   const PlanePointers& GetReference() const { return reference_.GetPlanes(); }
   // Takes the macroblocks in order. Once the writer has been restored, the last one can be encoded again.
   void EncodeMacroblock(const MacroblockTask& task);
-  // The fast path for a static macroblock, which reads only the position and the slice of `task`. Returns false,
-  // and does nothing, if skipping would move it.
+  // The fast path for a static macroblock, which reads only the position and the slice of `task`. Returns
+  // false, and does nothing, if skipping would move it.
   bool SkipStaticMacroblock(const MacroblockTask& task);
   // Call after the last macroblock of each row.
   void FinishRow(int row);
@@ -58,7 +58,9 @@ class MacroblockEncoder {
   MotionVector PredictMotion() const;
   MotionVector PredictSkipMotion() const;
   IntraNeighbours GetIntraNeighbours();
-  MacroblockSamples& GetSamples(int column, int row) { return samples_[row % kPendingRowCount * column_count_ + column]; }
+  MacroblockSamples& GetSamples(int column, int row) {
+    return samples_[row % kPendingRowCount * column_count_ + column];
+  }
   MacroblockSamples& GetSamples() { return GetSamples(task_->column, task_->row); }
 
   void EncodeKeyframeMacroblock();

@@ -15,7 +15,8 @@ class MotionSearch {
  public:
   // `reference` is the macroblock at the position of `source`. A vector costs `bit_cost` for each bit of its
   // difference from `predicted_motion`.
-  MotionSearch(const MacroblockSamples& source, const PlanePointers& reference, MotionVector predicted_motion, int bit_cost);
+  MotionSearch(const MacroblockSamples& source, const PlanePointers& reference, MotionVector predicted_motion,
+               int bit_cost);
 
   // Descends from the best of the predicted vector and `candidates`.
   MotionVector FindMotion(std::span<const MotionVector> candidates);
@@ -39,7 +40,8 @@ class MotionSearch {
   const int bit_cost_;
   MotionVector best_motion_;
   int best_cost_;
-  // A direct-mapped cache of interpolated blocks. The zero vector, which is never interpolated, marks a free entry.
+  // A direct-mapped cache of interpolated blocks. The zero vector, which is never interpolated, marks a free
+  // entry.
   std::array<MotionVector, 16> cached_positions_{};
   alignas(32) uint8_t cached_blocks_[16][256];
 };

@@ -12,12 +12,13 @@ class PictureEncoder {
   // True if this processor has AVX2.
   static bool IsSupported();
 
-  // `width` is a multiple of 16, and `height` of 2. No NAL unit exceeds `max_slice_size`, which is 600 to 2,000.
+  // `width` is a multiple of 16, and `height` of 2. No NAL unit exceeds `max_slice_size`, which is 600 to
+  // 2,000.
   PictureEncoder(int width, int height, int max_slice_size);
 
-  // Appends the slices of the next picture to `output`. The first must be a keyframe. Outside `changed_areas`,
-  // `source` equals the previous picture. The slices fit `budget.max_size`, unless it is below the least size
-  // of a frame: about 20 bytes, and on a keyframe one more for each macroblock.
+  // Appends the slices of the next picture to `output`. The first must be a keyframe. Outside
+  // `changed_areas`, `source` equals the previous picture. The slices fit `budget.max_size`, unless it is
+  // below the least size of a frame: about 20 bytes, and on a keyframe one more for each macroblock.
   void EncodePicture(const PlanePointers& source, std::span<const Rectangle> changed_areas, bool is_keyframe,
                      FrameBudget budget, Bytes& output);
   // What a decoder shows for the latest picture.

@@ -14,7 +14,8 @@ namespace {
 constexpr double kMaxSizeShare = 0.93;
 // A finer keyframe takes more from the frames after it than it saves them.
 constexpr int kKeyframeQpOffset = 4;
-// The base value moves by this much for a frame of twice the target size, and falls no faster than the second.
+// The base value moves by this much for a frame of twice the target size, and falls no faster than the
+// second.
 constexpr double kQpGain = 0.5;
 constexpr double kMaxQpDecrease = 1.2;
 // The earlier frames count like this share of `max_size` in the model of the current one.
@@ -44,8 +45,9 @@ int RateControl::StartRow(int row, int size, std::optional<int> complexity) {
   const double row_complexity = complexity.value_or(expected[0]);
   excess_complexity_ += (row_complexity - expected[0] - excess_complexity_) / std::min(row + 1, 4);
   expected[0] = static_cast<int>(row_complexity);
-  const double remaining_complexity = std::reduce(expected.begin(), expected.end(), 0.0) +
-                                      std::max(0.0, excess_complexity_) * static_cast<double>(expected.size() - 1);
+  const double remaining_complexity =
+      std::reduce(expected.begin(), expected.end(), 0.0) +
+      std::max(0.0, excess_complexity_) * static_cast<double>(expected.size() - 1);
   const double size_at_unit_step = GetSizePerLoad(size) * remaining_complexity;
   const double remaining_size = kMaxSizeShare * budget_.max_size - size;
   // The quantizer falls by at most 1 from row to row, so that no band is visible.
@@ -66,7 +68,8 @@ void RateControl::FinishFrame(int size) {
     return;
   }
   const double step = kQpGain * std::log2(static_cast<double>(size) / std::max(budget_.target_size, 1));
-  base_qp_ = std::clamp<double>(base_qp_ + std::max(step, -kMaxQpDecrease) + std::max(0.0, used_qp - GetBaseQp()) / 2, kMinQp, kMaxQp);
+  base_qp_ = std::clamp<double>(
+      base_qp_ + std::max(step, -kMaxQpDecrease) + std::max(0.0, used_qp - GetBaseQp()) / 2, kMinQp, kMaxQp);
 }
 
 }  // namespace ronde::h264

@@ -12,10 +12,12 @@ namespace ronde::h264 {
 // in which a row's size is its complexity over the quantizer's step, raises it as far as `max_size` requires.
 class RateControl {
  public:
-  // A row's quantizer exceeds kMaxQp until no macroblock's offset lowers it. At this value, only the DC levels fit.
+  // A row's quantizer exceeds kMaxQp until no macroblock's offset lowers it. At this value, only the DC
+  // levels fit.
   static constexpr int kDcOnlyQp = kMaxQp + 5;
 
-  explicit RateControl(int row_count) : expected_complexities_{std::vector<int>(row_count), std::vector<int>(row_count)} {}
+  explicit RateControl(int row_count)
+      : expected_complexities_{std::vector<int>(row_count), std::vector<int>(row_count)} {}
 
   void StartFrame(bool is_keyframe, FrameBudget budget);
   // Otherwise a row is expected to be like that of the previous frame of its type.

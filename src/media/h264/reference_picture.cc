@@ -30,25 +30,31 @@ void ExtendBlock(uint8_t* block, ptrdiff_t stride, Sides sides) {
   for (ptrdiff_t x = sides.is_left ? -kBorder : 0; x < kSize + (sides.is_right ? kBorder : 0); x += kSize) {
     uint8_t* top = block + x;
     uint8_t* bottom = top + (kSize - 1) * stride;
-    for (ptrdiff_t row = 1; sides.is_top && row <= kBorder; ++row) std::memcpy(top - row * stride, top, kSize);
-    for (ptrdiff_t row = 1; sides.is_bottom && row <= kBorder; ++row) std::memcpy(bottom + row * stride, bottom, kSize);
+    for (ptrdiff_t row = 1; sides.is_top && row <= kBorder; ++row)
+      std::memcpy(top - row * stride, top, kSize);
+    for (ptrdiff_t row = 1; sides.is_bottom && row <= kBorder; ++row)
+      std::memcpy(bottom + row * stride, bottom, kSize);
   }
 }
 
 }  // namespace
 
-ReferencePicture::ReferencePicture(int column_count, int row_count) : column_count_(column_count), row_count_(row_count) {
+ReferencePicture::ReferencePicture(int column_count, int row_count)
+    : column_count_(column_count), row_count_(row_count) {
   const ptrdiff_t stride = ptrdiff_t{column_count + 2 * kBorderCount} * kMacroblockSize;
   const ptrdiff_t luma_size = stride * (row_count + 2 * kBorderCount) * kMacroblockSize;
   // A vector load reaches beyond the last sample.
   storage_.resize(luma_size * 3 / 2 + 32);
-  planes_ = PlanePointers{&storage_[0], &storage_[luma_size], &storage_[luma_size * 5 / 4], stride, stride / 2}.GetMacroblock(kBorderCount, kBorderCount);
+  planes_ =
+      PlanePointers{&storage_[0], &storage_[luma_size], &storage_[luma_size * 5 / 4], stride, stride / 2}
+          .GetMacroblock(kBorderCount, kBorderCount);
 }
 
 void ReferencePicture::ApplyRow(int row, std::span<const MacroblockInfo> infos, MacroblockSamples* samples) {
   const MacroblockInfo* row_infos = &infos[static_cast<size_t>(row) * column_count_];
   for (int column = 0; column < column_count_; ++column) {
-    if (row_infos[column].is_changed) CopyMacroblock(samples[column].GetPlanes(), planes_.GetMacroblock(column, row));
+    if (row_infos[column].is_changed)
+      CopyMacroblock(samples[column].GetPlanes(), planes_.GetMacroblock(column, row));
   }
   for (int column = 0; column < column_count_; ++column) {
     const MacroblockInfo* info = row_infos + column;

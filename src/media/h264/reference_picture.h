@@ -19,8 +19,8 @@ class ReferencePicture {
   ReferencePicture& operator=(const ReferencePicture&) = delete;
 
   const PlanePointers& GetPlanes() const { return planes_; }
-  // Replaces the rows, in order, with those of the next decoded picture. `infos` are of the whole picture, and
-  // `samples` of the row, before the deblocking filter. No later row or its border changes.
+  // Replaces the rows, in order, with those of the next decoded picture. `infos` are of the whole picture,
+  // and `samples` of the row, before the deblocking filter. No later row or its border changes.
   void ApplyRow(int row, std::span<const MacroblockInfo> infos, MacroblockSamples* samples);
 
  private:

@@ -17,7 +17,8 @@ template <typename LoadPair>
 int SumAbsoluteDifferences(const uint8_t* source, int row_count, LoadPair load_pair) {
   __m256i sum{};
 #pragma GCC unroll 8
-  for (ptrdiff_t row = 0; row < row_count; row += 2) sum += _mm256_sad_epu8(Load32(source + 16 * row), load_pair(row));
+  for (ptrdiff_t row = 0; row < row_count; row += 2)
+    sum += _mm256_sad_epu8(Load32(source + 16 * row), load_pair(row));
   return SumLanes(sum);
 }
 
@@ -34,10 +35,12 @@ Strip ApplyHadamard(const Strip& strip) {
 // The filter (1, -5, 20, 20, -5, 1) for the 16 positions to the right of `samples`, without its division.
 Vector FilterRow(const uint8_t* samples) {
   const __m256i window = LoadRows(samples - 2, samples + 6);
-  const __m256i pairs = _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8));
+  const __m256i pairs =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8));
   const auto multiply_pairs = [&](char offset, int first_tap, int second_tap) {
-    return AsVector(_mm256_maddubs_epi16(_mm256_shuffle_epi8(window, _mm256_add_epi8(pairs, _mm256_set1_epi8(offset))),
-                                         AsBits(Broadcast(second_tap * 256 + (first_tap & 0xff)))));
+    return AsVector(
+        _mm256_maddubs_epi16(_mm256_shuffle_epi8(window, _mm256_add_epi8(pairs, _mm256_set1_epi8(offset))),
+                             AsBits(Broadcast(second_tap * 256 + (first_tap & 0xff)))));
   };
   return multiply_pairs(0, 1, -5) + multiply_pairs(2, 20, 20) + multiply_pairs(4, -5, 1);
 }
@@ -65,7 +68,8 @@ void CopyMacroblock(const PlanePointers& source, const PlanePointers& destinatio
   const PlanePointers from = source;
   const PlanePointers to = destination;
 #pragma GCC unroll 16
-  for (ptrdiff_t row = 0; row < 16; ++row) Store16(to.luma + row * to.luma_stride, Load16(from.luma + row * from.luma_stride));
+  for (ptrdiff_t row = 0; row < 16; ++row)
+    Store16(to.luma + row * to.luma_stride, Load16(from.luma + row * from.luma_stride));
 #pragma GCC unroll 8
   for (ptrdiff_t row = 0; row < 8; ++row)
     StoreHalves(to.blue + row * to.chroma_stride, to.red + row * to.chroma_stride, LoadChromaRow(from, row));
@@ -81,7 +85,8 @@ BlockSads ComputeBlockSads(const PlanePointers& first, const PlanePointers& seco
   __m128i bottom{};
   __m128i chroma{};
   const auto compare_luma = [&](ptrdiff_t row) {
-    return _mm_sad_epu8(Load16(first.luma + row * first.luma_stride), Load16(second.luma + row * second.luma_stride));
+    return _mm_sad_epu8(Load16(first.luma + row * first.luma_stride),
+                        Load16(second.luma + row * second.luma_stride));
   };
 #pragma GCC unroll 8
   for (ptrdiff_t row = 0; row < 8; ++row) {
@@ -95,8 +100,9 @@ BlockSads ComputeBlockSads(const PlanePointers& first, const PlanePointers& seco
 }
 
 bool AreSadsWithin(const BlockSads& sads, const BlockSads& limits, int margin, int floor) {
-  const __m128i maximums = _mm_max_epu16(_mm_add_epi16(Load16(limits.values), _mm_set1_epi16(static_cast<int16_t>(margin))),
-                                         _mm_set1_epi16(static_cast<int16_t>(floor)));
+  const __m128i maximums =
+      _mm_max_epu16(_mm_add_epi16(Load16(limits.values), _mm_set1_epi16(static_cast<int16_t>(margin))),
+                    _mm_set1_epi16(static_cast<int16_t>(floor)));
   return _mm_movemask_epi8(_mm_cmpgt_epi16(Load16(sads.values), maximums)) == 0;
 }
 
@@ -112,13 +118,15 @@ int ComputeAverageLumaSad(const MacroblockSamples& source, BlockPointer first, B
 
 int ComputeChromaSad(const MacroblockSamples& source, const MacroblockSamples& prediction) {
   constexpr int kOffset = MacroblockSamples::kChromaOffset;
-  return SumAbsoluteDifferences(source.data + kOffset, 8, [&](ptrdiff_t row) { return Load32(prediction.data + kOffset + 16 * row); });
+  return SumAbsoluteDifferences(source.data + kOffset, 8,
+                                [&](ptrdiff_t row) { return Load32(prediction.data + kOffset + 16 * row); });
 }
 
 int ComputeLumaSatd(const MacroblockSamples& source, const MacroblockSamples& prediction) {
   __m256i sum{};
   for (int offset = 0; offset < MacroblockSamples::kChromaOffset; offset += 64) {
-    const Strip strip = TransposeBlocks(ApplyHadamard(SubtractStrips(source.data + offset, prediction.data + offset)));
+    const Strip strip =
+        TransposeBlocks(ApplyHadamard(SubtractStrips(source.data + offset, prediction.data + offset)));
     const auto& [row_0, row_1, row_2, row_3] = strip.rows;
     // |a + b| + |a - b| is twice the larger of |a| and |b|, which saves the last stage.
     const Vector magnitudes = ComputeMaximum(ComputeAbsolute(row_0 + row_1), ComputeAbsolute(row_2 + row_3)) +
@@ -132,18 +140,21 @@ int ComputeSquaredError(const MacroblockSamples& first, const MacroblockSamples&
   __m256i sum{};
 #pragma GCC unroll 4
   for (size_t offset = 0; offset < sizeof(first.data); offset += 16) {
-    const __m256i error = AsBits(WidenSamples(Load16(first.data + offset)) - WidenSamples(Load16(second.data + offset)));
+    const __m256i error =
+        AsBits(WidenSamples(Load16(first.data + offset)) - WidenSamples(Load16(second.data + offset)));
     sum = _mm256_add_epi32(sum, _mm256_madd_epi16(error, error));
   }
   return SumLanes(sum);
 }
 
 int ComputeActivity(BlockPointer luma) {
-  const __m256i next_columns = _mm256_broadcastsi128_si256(_mm_setr_epi8(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 15));
+  const __m256i next_columns =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 15));
   __m256i sum{};
   for (ptrdiff_t row = 0; row < 16; row += 2) {
     const __m256i pair = LoadRowPair(luma, row);
-    sum += _mm256_sad_epu8(pair, _mm256_shuffle_epi8(pair, next_columns)) + _mm256_sad_epu8(pair, _mm256_permute4x64_epi64(pair, 0x4e));
+    sum += _mm256_sad_epu8(pair, _mm256_shuffle_epi8(pair, next_columns)) +
+           _mm256_sad_epu8(pair, _mm256_permute4x64_epi64(pair, 0x4e));
   }
   return SumLanes(sum);
 }
@@ -152,19 +163,25 @@ void InterpolateHalfSamples(BlockPointer reference, bool is_right, bool is_below
   const auto filter_row = [&](ptrdiff_t row) { return FilterRow(reference.data + row * reference.stride); };
   if (!is_below) {
     for (ptrdiff_t row = 0; row < 16; row += 2)
-      Store32(destination + 16 * row, NarrowSamples((filter_row(row) + 16) >> 5, (filter_row(row + 1) + 16) >> 5));
+      Store32(destination + 16 * row,
+              NarrowSamples((filter_row(row) + 16) >> 5, (filter_row(row + 1) + 16) >> 5));
   } else if (!is_right) {
-    FilterColumns([&](ptrdiff_t row) { return WidenSamples(Load16(reference.data + row * reference.stride)); },
-                  [](Vector outer, Vector middle, Vector inner) { return (outer + ((inner << 2) - middle) * 5 + 16) >> 5; },
-                  destination);
+    FilterColumns(
+        [&](ptrdiff_t row) { return WidenSamples(Load16(reference.data + row * reference.stride)); },
+        [](Vector outer, Vector middle, Vector inner) {
+          return (outer + ((inner << 2) - middle) * 5 + 16) >> 5;
+        },
+        destination);
   } else {
-    // (outer - 5 middle + 20 inner) / 16 in steps that fit 16 bits. One sum can saturate, if the result clips.
-    FilterColumns(filter_row,
-                  [](Vector outer, Vector middle, Vector inner) {
-                    const __m256i quarter = _mm256_adds_epi16(AsBits(((outer - middle) >> 2) - middle), AsBits(inner));
-                    return ((AsVector(quarter) >> 2) + inner + 32) >> 6;
-                  },
-                  destination);
+    // (outer - 5 middle + 20 inner) / 16 in steps that fit 16 bits. One sum can saturate, if the result
+    // clips.
+    FilterColumns(
+        filter_row,
+        [](Vector outer, Vector middle, Vector inner) {
+          const __m256i quarter = _mm256_adds_epi16(AsBits(((outer - middle) >> 2) - middle), AsBits(inner));
+          return ((AsVector(quarter) >> 2) + inner + 32) >> 6;
+        },
+        destination);
   }
 }
 
@@ -178,13 +195,15 @@ void PredictChroma(const PlanePointers& reference, MotionVector motion, Macroblo
   const int right_weight = motion.x & 7;
   const int bottom_weight = motion.y & 7;
   const __m256i weights = AsBits(Broadcast(right_weight * 256 + 8 - right_weight));
-  const __m256i pairs = _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8));
+  const __m256i pairs =
+      _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8));
   const ptrdiff_t stride = reference.chroma_stride;
   const ptrdiff_t offset = (motion.y >> 3) * stride + (motion.x >> 3);
   const uint8_t* blue = reference.blue + offset;
   const uint8_t* red = reference.red + offset;
   const auto filter_row = [&](ptrdiff_t row) {
-    return AsVector(_mm256_maddubs_epi16(_mm256_shuffle_epi8(LoadRows(blue + row * stride, red + row * stride), pairs), weights));
+    return AsVector(_mm256_maddubs_epi16(
+        _mm256_shuffle_epi8(LoadRows(blue + row * stride, red + row * stride), pairs), weights));
   };
   const auto blend_rows = [&](Vector top, Vector bottom) {
     return (top * Broadcast(8 - bottom_weight) + bottom * Broadcast(bottom_weight) + 32) >> 6;
@@ -193,7 +212,8 @@ void PredictChroma(const PlanePointers& reference, MotionVector motion, Macroblo
   for (ptrdiff_t row = 0; row < 8; row += 2) {
     const Vector middle = filter_row(row + 1);
     const Vector bottom = filter_row(row + 2);
-    Store32(destination.data + MacroblockSamples::kChromaOffset + 16 * row, NarrowSamples(blend_rows(top, middle), blend_rows(middle, bottom)));
+    Store32(destination.data + MacroblockSamples::kChromaOffset + 16 * row,
+            NarrowSamples(blend_rows(top, middle), blend_rows(middle, bottom)));
     top = bottom;
   }
 }

@@ -17,8 +17,9 @@ constexpr int kPredictedTypeCount = 5;
 
 // Table 9-4: the code of an inter macroblock's coded_block_pattern.
 constexpr std::array<uint8_t, 48> kPatternCodes = [] {
-  constexpr uint8_t kPatterns[48] = {0,  16, 1,  2,  4,  8,  32, 3,  5,  10, 12, 15, 47, 7,  11, 13, 14, 6,  9,  31, 35, 37, 42, 44,
-                                     33, 34, 36, 40, 39, 43, 45, 46, 17, 18, 20, 24, 19, 21, 26, 28, 23, 27, 29, 30, 22, 25, 38, 41};
+  constexpr uint8_t kPatterns[48] = {0,  16, 1,  2,  4,  8,  32, 3,  5,  10, 12, 15, 47, 7,  11, 13,
+                                     14, 6,  9,  31, 35, 37, 42, 44, 33, 34, 36, 40, 39, 43, 45, 46,
+                                     17, 18, 20, 24, 19, 21, 26, 28, 23, 27, 29, 30, 22, 25, 38, 41};
   std::array<uint8_t, 48> codes{};
   for (uint8_t code = 0; code < 48; ++code) codes[kPatterns[code]] = code;
   return codes;
@@ -74,12 +75,14 @@ void SliceWriter::StartSlice(const PictureHeader& header, int first_macroblock, 
   writer.WriteSignedGolomb(qp - kInitialQp);
 }
 
-void SliceWriter::WriteMacroblock(const CodedMacroblock& macroblock, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts) {
+void SliceWriter::WriteMacroblock(const CodedMacroblock& macroblock, const LevelCounts* left,
+                                  const LevelCounts* top, LevelCounts& counts) {
   BitWriter& writer = state_.writer;
   if (!is_keyframe_) writer.WriteGolomb(std::exchange(state_.skip_count, 0));
   const int pattern = ComputeBlockPattern(macroblock);
   if (const std::optional<IntraModes>& modes = macroblock.intra_modes) {
-    writer.WriteGolomb((is_keyframe_ ? 0 : kPredictedTypeCount) + kFirstIntra16x16Type + modes->luma + 4 * (pattern / 16) + (pattern % 16 != 0 ? 12 : 0));
+    writer.WriteGolomb((is_keyframe_ ? 0 : kPredictedTypeCount) + kFirstIntra16x16Type + modes->luma +
+                       4 * (pattern / 16) + (pattern % 16 != 0 ? 12 : 0));
     writer.WriteGolomb(modes->chroma);
   } else {
     writer.WriteGolomb(0);  // P_L0_16x16
@@ -96,7 +99,8 @@ void SliceWriter::WriteMacroblock(const CodedMacroblock& macroblock, const Level
     state_.escape_count += NeedsEscape(buffer_[state_.scanned_size], state_.zero_count) ? 1 : 0;
 }
 
-void SliceWriter::WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts) {
+void SliceWriter::WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left,
+                                const LevelCounts* top, LevelCounts& counts) {
   BitWriter& writer = state_.writer;
   const Residual& residual = macroblock.residual;
   counts = {};
@@ -111,18 +115,22 @@ void SliceWriter::WriteResidual(const CodedMacroblock& macroblock, int pattern, 
         continue;
       }
       const BlockLevels& levels = residual.blocks[block];
-      counts[block] = WriteResidualBlock(writer, levels.levels + first_level, levels.mask >> first_level, 16 - first_level, context);
+      counts[block] = WriteResidualBlock(writer, levels.levels + first_level, levels.mask >> first_level,
+                                         16 - first_level, context);
       grid.SetCount(x + index % 2, y + index / 2, counts[block]);
     }
   };
   CountGrid luma_grid(0, 4, left, top);
-  if (macroblock.intra_modes) WriteResidualBlock(writer, residual.luma_dc.levels, residual.luma_dc.mask, 16, luma_grid.GetContext(0, 0));
+  if (macroblock.intra_modes)
+    WriteResidualBlock(writer, residual.luma_dc.levels, residual.luma_dc.mask, 16,
+                       luma_grid.GetContext(0, 0));
   for (uint32_t quadrants = pattern % 16; quadrants != 0; quadrants &= quadrants - 1) {
     const int quadrant = std::countr_zero(quadrants);
     write_square(luma_grid, 0, quadrant % 2 * 2, quadrant / 2 * 2, macroblock.intra_modes ? 1 : 0);
   }
   if (pattern < 16) return;
-  for (const BlockLevels& levels : residual.chroma_dc) WriteResidualBlock(writer, levels.levels, levels.mask, 4, kChromaDcContext);
+  for (const BlockLevels& levels : residual.chroma_dc)
+    WriteResidualBlock(writer, levels.levels, levels.mask, 4, kChromaDcContext);
   if (pattern < 32) return;
   for (const int first_block : {kLumaBlockCount, kLumaBlockCount + 2}) {
     CountGrid grid(first_block, 2, left, top);

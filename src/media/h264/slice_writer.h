@@ -9,7 +9,8 @@
 
 namespace ronde::h264 {
 
-// The slice header's fields that describe the picture. The parameter sets are those of `AppendH264ParameterSets`.
+// The slice header's fields that describe the picture. The parameter sets are those of
+// `AppendH264ParameterSets`.
 struct PictureHeader {
   bool is_keyframe = true;
   uint16_t frame_num = 0;
@@ -46,7 +47,8 @@ class SliceWriter {
   void StartSlice(const PictureHeader& header, int first_macroblock, int qp);
   void SkipMacroblock() { ++state_.skip_count; }
   // `left` and `top` are null for a neighbour outside the slice.
-  void WriteMacroblock(const CodedMacroblock& macroblock, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts);
+  void WriteMacroblock(const CodedMacroblock& macroblock, const LevelCounts* left, const LevelCounts* top,
+                       LevelCounts& counts);
   // Appends the NAL unit with its start code.
   void FinishSlice(Bytes& output);
 
@@ -59,7 +61,8 @@ class SliceWriter {
   // The last bits, a run of skipped macroblocks and the trailing bits, with emulation prevention.
   static constexpr int kMaxTailSize = 8;
 
-  void WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left, const LevelCounts* top, LevelCounts& counts);
+  void WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left,
+                     const LevelCounts* top, LevelCounts& counts);
   // Returns true if an emulation prevention byte precedes `byte` (section 7.4.1).
   static bool NeedsEscape(uint8_t byte, int& zero_count);
 

@@ -1,7 +1,6 @@
-#include "media/h264/transform.h"
-
 #include <bit>
 
+#include "media/h264/transform.h"
 #include "media/h264/vector_operations.h"
 
 namespace ronde::h264 {
@@ -27,7 +26,8 @@ struct Quantizer {
 
 // Section 8.5.9, and its reciprocals. A coefficient rounds up from `1 - 1 / rounding_divisor` of a step.
 constexpr Quantizer CreateQuantizer(int qp, int rounding_divisor) {
-  constexpr int kScales[6][3] = {{10, 13, 16}, {11, 14, 18}, {13, 16, 20}, {14, 18, 23}, {16, 20, 25}, {18, 23, 29}};
+  constexpr int kScales[6][3] = {{10, 13, 16}, {11, 14, 18}, {13, 16, 20},
+                                 {14, 18, 23}, {16, 20, 25}, {18, 23, 29}};
   constexpr int kTransformGains[3] = {16, 20, 25};
   Quantizer quantizer{};
   for (int row = 0; row < 2; ++row) {
@@ -36,7 +36,8 @@ constexpr Quantizer CreateQuantizer(int qp, int rounding_divisor) {
       const int scale = kScales[qp % 6][odd_count] << qp / 6;
       const int step_times_64 = scale * kTransformGains[odd_count];
       quantizer.scales[row][lane] = static_cast<int16_t>(scale);
-      quantizer.multipliers[row][lane] = static_cast<int16_t>(((1 << 22) + step_times_64 / 2) / step_times_64);
+      quantizer.multipliers[row][lane] =
+          static_cast<int16_t>(((1 << 22) + step_times_64 / 2) / step_times_64);
       quantizer.roundings[row][lane] = static_cast<int16_t>((step_times_64 / rounding_divisor + 32) / 64);
     }
   }
@@ -64,8 +65,8 @@ Strip TransformForward(const Strip& strip) {
   const Vector outer_difference = row_0 - row_3;
   const Vector inner_sum = row_1 + row_2;
   const Vector inner_difference = row_1 - row_2;
-  return {outer_sum + inner_sum, outer_difference + outer_difference + inner_difference, outer_sum - inner_sum,
-          outer_difference - inner_difference - inner_difference};
+  return {outer_sum + inner_sum, outer_difference + outer_difference + inner_difference,
+          outer_sum - inner_sum, outer_difference - inner_difference - inner_difference};
 }
 
 Strip TransformInverse(const Strip& strip) {
@@ -74,7 +75,8 @@ Strip TransformInverse(const Strip& strip) {
   const Vector even_difference = row_0 - row_2;
   const Vector odd_difference = (row_1 >> 1) - row_3;
   const Vector odd_sum = row_1 + (row_3 >> 1);
-  return {even_sum + odd_sum, even_difference + odd_difference, even_difference - odd_difference, even_sum - odd_sum};
+  return {even_sum + odd_sum, even_difference + odd_difference, even_difference - odd_difference,
+          even_sum - odd_sum};
 }
 
 // Returns a bit for each block that has a level. If `dc_values` is set, the DC coefficients go there instead.
@@ -88,9 +90,9 @@ uint32_t QuantizeStrip(const Strip& difference, const Quantizer& quantizer, int*
 #pragma GCC unroll 4
   for (int row = 0; row < 4; ++row) {
     const __m256i values = AsBits(coefficients.rows[row]);
-    const __m256i magnitudes =
-        _mm256_mulhi_epu16(_mm256_add_epi16(_mm256_abs_epi16(values), RepeatForBlocks(quantizer.roundings[row % 2])),
-                           RepeatForBlocks(quantizer.multipliers[row % 2]));
+    const __m256i magnitudes = _mm256_mulhi_epu16(
+        _mm256_add_epi16(_mm256_abs_epi16(values), RepeatForBlocks(quantizer.roundings[row % 2])),
+        RepeatForBlocks(quantizer.multipliers[row % 2]));
     levels.rows[row] = AsVector(_mm256_sign_epi16(magnitudes, values));
     any_level |= magnitudes;
   }
@@ -103,10 +105,12 @@ int ScanBlock(const Strip& levels, ptrdiff_t block, BlockLevels& output) {
   const __m128i left = LoadHalves(columns, columns + 16);
   const __m128i right = LoadHalves(columns + 32, columns + 48);
   // The scan is 0 4 1 2 5 8 12 9, 6 3 7 10 13 14 11 15 in the transposed block.
-  const __m128i first = _mm_shuffle_epi8(left, _mm_setr_epi8(0, 1, 8, 9, 2, 3, 4, 5, 10, 11, -1, -1, -1, -1, -1, -1)) |
-                        _mm_shuffle_epi8(right, _mm_setr_epi8(-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, 0, 1, 8, 9, 2, 3));
-  const __m128i second = _mm_shuffle_epi8(left, _mm_setr_epi8(12, 13, 6, 7, 14, 15, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1)) |
-                         _mm_shuffle_epi8(right, _mm_setr_epi8(-1, -1, -1, -1, -1, -1, 4, 5, 10, 11, 12, 13, 6, 7, 14, 15));
+  const __m128i first =
+      _mm_shuffle_epi8(left, _mm_setr_epi8(0, 1, 8, 9, 2, 3, 4, 5, 10, 11, -1, -1, -1, -1, -1, -1)) |
+      _mm_shuffle_epi8(right, _mm_setr_epi8(-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, 0, 1, 8, 9, 2, 3));
+  const __m128i second =
+      _mm_shuffle_epi8(left, _mm_setr_epi8(12, 13, 6, 7, 14, 15, -1, -1, -1, -1, -1, -1, -1, -1, -1, -1)) |
+      _mm_shuffle_epi8(right, _mm_setr_epi8(-1, -1, -1, -1, -1, -1, 4, 5, 10, 11, 12, 13, 6, 7, 14, 15));
   Store16(output.levels, first);
   Store16(output.levels + 8, second);
   const __m128i magnitudes = _mm_abs_epi8(_mm_packs_epi16(first, second));
@@ -115,10 +119,12 @@ int ScanBlock(const Strip& levels, ptrdiff_t block, BlockLevels& output) {
   // A level scores 3 after no zero, 2 after one or two, and 1 after up to five.
   const uint32_t within_1 = mask << 1 | 1;
   const uint32_t within_3 = within_1 | within_1 << 1 | within_1 << 2;
-  return has_large_level * kMinChromaScore + std::popcount(mask & within_1) + std::popcount(mask & within_3) + std::popcount(mask & (within_3 | within_3 << 3));
+  return has_large_level * kMinChromaScore + std::popcount(mask & within_1) + std::popcount(mask & within_3) +
+         std::popcount(mask & (within_3 | within_3 << 3));
 }
 
-// Scans the coded blocks, and adds their scores to those of their groups: the luma quadrants, then the chroma planes.
+// Scans the coded blocks, and adds their scores to those of their groups: the luma quadrants, then the chroma
+// planes.
 void ScanBlocks(const Strip* levels, Residual& residual, int (&scores)[6]) {
   for (uint32_t blocks = residual.coded_blocks; blocks != 0; blocks &= blocks - 1) {
     const unsigned index = std::countr_zero(blocks);
@@ -128,23 +134,28 @@ void ScanBlocks(const Strip* levels, Residual& residual, int (&scores)[6]) {
 
 uint32_t FindDroppedBlocks(const int (&scores)[6]) {
   uint32_t blocks = scores[0] + scores[1] + scores[2] + scores[3] < kMinLumaScore ? kLumaBlocks : 0;
-  for (int quadrant = 0; quadrant < 4; ++quadrant) blocks |= scores[quadrant] < kMinQuadrantScore ? kQuadrantBlocks[quadrant] : 0;
-  for (int plane = 0; plane < 2; ++plane) blocks |= scores[4 + plane] < kMinChromaScore ? kChromaPlaneBlocks[plane] : 0;
+  for (int quadrant = 0; quadrant < 4; ++quadrant)
+    blocks |= scores[quadrant] < kMinQuadrantScore ? kQuadrantBlocks[quadrant] : 0;
+  for (int plane = 0; plane < 2; ++plane)
+    blocks |= scores[4 + plane] < kMinChromaScore ? kChromaPlaneBlocks[plane] : 0;
   return blocks;
 }
 
 // Adds the strip's `coded_blocks`, and its scaled `dc_values` if they are set, to `samples`.
-void ReconstructStrip(const Strip& levels, uint32_t coded_blocks, const Quantizer& quantizer, const int* dc_values,
-                      uint8_t* samples) {
+void ReconstructStrip(const Strip& levels, uint32_t coded_blocks, const Quantizer& quantizer,
+                      const int* dc_values, uint8_t* samples) {
   const __m256i block_bits = _mm256_setr_epi64x(1, 2, 4, 8);
   const __m256i is_coded = _mm256_cmpeq_epi64(_mm256_set1_epi64x(coded_blocks) & block_bits, block_bits);
   Strip strip;
 #pragma GCC unroll 4
-  for (int row = 0; row < 4; ++row) strip.rows[row] = levels.rows[row] * AsVector(RepeatForBlocks(quantizer.scales[row % 2]) & is_coded);
+  for (int row = 0; row < 4; ++row)
+    strip.rows[row] = levels.rows[row] * AsVector(RepeatForBlocks(quantizer.scales[row % 2]) & is_coded);
   if (dc_values != nullptr)
     strip.rows[0] += AsVector(_mm256_cvtepu32_epi64(Load16(dc_values)) & _mm256_set1_epi64x(0xffff));
   strip = TransformInverse(TransposeBlocks(TransformInverse(strip)));
-  const auto add_row = [&](ptrdiff_t row) { return WidenSamples(Load16(samples + 16 * row)) + ((strip.rows[row] + 32) >> 6); };
+  const auto add_row = [&](ptrdiff_t row) {
+    return WidenSamples(Load16(samples + 16 * row)) + ((strip.rows[row] + 32) >> 6);
+  };
   Store32(samples, NarrowSamples(add_row(0), add_row(1)));
   Store32(samples + 32, NarrowSamples(add_row(2), add_row(3)));
 }
@@ -164,7 +175,8 @@ void ApplyHadamard(int* values, ptrdiff_t step) {
 // Replaces `value` with its level, which also becomes level `index` of `output`.
 void QuantizeDc(int& value, const Quantizer& quantizer, int shift, int index, BlockLevels& output) {
   const int magnitude =
-      ((value < 0 ? -value : value) + (quantizer.roundings[0][0] << shift)) * quantizer.multipliers[0][0] >> (16 + shift);
+      ((value < 0 ? -value : value) + (quantizer.roundings[0][0] << shift)) * quantizer.multipliers[0][0] >>
+      (16 + shift);
   value = output.levels[index] = static_cast<int16_t>(value < 0 ? -magnitude : magnitude);
   output.mask |= (magnitude != 0 ? 1U : 0U) << index;
 }
@@ -205,7 +217,8 @@ void EncodeChromaDc(int* values, const Quantizer& quantizer, BlockLevels& output
 
 }  // namespace
 
-void EncodeResidual(const MacroblockSamples& source, int qp, ResidualKind kind, MacroblockSamples& samples, Residual& residual) {
+void EncodeResidual(const MacroblockSamples& source, int qp, ResidualKind kind, MacroblockSamples& samples,
+                    Residual& residual) {
   const bool is_intra = kind != ResidualKind::kInter;
   const Quantizer* quantizers = is_intra ? kQuantizers.intra : kQuantizers.inter;
   const Quantizer& chroma_quantizer = quantizers[GetChromaQp(qp)];
@@ -215,10 +228,11 @@ void EncodeResidual(const MacroblockSamples& source, int qp, ResidualKind kind, 
 #pragma GCC unroll 6
   for (ptrdiff_t strip = 0; strip < kStripCount; ++strip) {
     const bool is_chroma = strip >= kLumaStripCount;
-    coded_blocks |= QuantizeStrip(SubtractStrips(source.data + strip * kStripSize, samples.data + strip * kStripSize),
-                                  is_chroma ? chroma_quantizer : quantizers[qp],
-                                  is_chroma || is_intra ? dc_values + 4 * strip : nullptr, levels[strip])
-                    << 4 * strip;
+    coded_blocks |=
+        QuantizeStrip(SubtractStrips(source.data + strip * kStripSize, samples.data + strip * kStripSize),
+                      is_chroma ? chroma_quantizer : quantizers[qp],
+                      is_chroma || is_intra ? dc_values + 4 * strip : nullptr, levels[strip])
+        << 4 * strip;
   }
   residual.coded_blocks = kind == ResidualKind::kIntraDc ? 0 : coded_blocks;
   int scores[6]{};

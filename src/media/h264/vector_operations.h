@@ -22,8 +22,12 @@ inline Vector ClampMagnitude(Vector vector, Vector limit) {
 inline __m128i Load8(const void* data) { return _mm_loadl_epi64(static_cast<const __m128i*>(data)); }
 inline __m128i Load16(const void* data) { return _mm_loadu_si128(static_cast<const __m128i*>(data)); }
 inline __m256i Load32(const void* data) { return _mm256_loadu_si256(static_cast<const __m256i*>(data)); }
-inline __m128i LoadHalves(const void* low, const void* high) { return _mm_unpacklo_epi64(Load8(low), Load8(high)); }
-inline __m256i LoadRows(const void* low, const void* high) { return _mm256_set_m128i(Load16(high), Load16(low)); }
+inline __m128i LoadHalves(const void* low, const void* high) {
+  return _mm_unpacklo_epi64(Load8(low), Load8(high));
+}
+inline __m256i LoadRows(const void* low, const void* high) {
+  return _mm256_set_m128i(Load16(high), Load16(low));
+}
 inline void Store16(void* data, __m128i bytes) { _mm_storeu_si128(static_cast<__m128i*>(data), bytes); }
 inline void Store32(void* data, __m256i bytes) { _mm256_storeu_si256(static_cast<__m256i*>(data), bytes); }
 inline void StoreHalves(void* low, void* high, __m128i bytes) {
@@ -63,8 +67,10 @@ inline Strip TransposeBlocks(const Strip& strip) {
   const __m256i even_right = _mm256_unpackhi_epi32(even_top, even_bottom);
   const __m256i odd_left = _mm256_unpacklo_epi32(odd_top, odd_bottom);
   const __m256i odd_right = _mm256_unpackhi_epi32(odd_top, odd_bottom);
-  return {AsVector(_mm256_unpacklo_epi64(even_left, odd_left)), AsVector(_mm256_unpackhi_epi64(even_left, odd_left)),
-          AsVector(_mm256_unpacklo_epi64(even_right, odd_right)), AsVector(_mm256_unpackhi_epi64(even_right, odd_right))};
+  return {AsVector(_mm256_unpacklo_epi64(even_left, odd_left)),
+          AsVector(_mm256_unpackhi_epi64(even_left, odd_left)),
+          AsVector(_mm256_unpacklo_epi64(even_right, odd_right)),
+          AsVector(_mm256_unpackhi_epi64(even_right, odd_right))};
 }
 
 // Of the strips at two addresses whose rows are 16 samples apart.

@@ -21,7 +21,8 @@ bool DecodabilityTracker::IsDecodable(const Frame& frame) const {
   if (frame.temporal_layer >= kMaxTemporalLayers) return false;
   if (CanStartAt(frame)) return true;
   if (frame.is_keyframe)
-    return frame.refresh == Refresh::kGradual && last_sequence_ != 0 && frame.epoch == epoch_ && frame.sequence == last_sequence_ + 1;
+    return frame.refresh == Refresh::kGradual && last_sequence_ != 0 && frame.epoch == epoch_ &&
+           frame.sequence == last_sequence_ + 1;
   if (last_sequence_ == 0 || frame.epoch != epoch_ || frame.sequence <= last_sequence_ ||
       frame.references[0] == 0) {
     return false;

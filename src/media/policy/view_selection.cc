@@ -66,7 +66,8 @@ std::vector<SubscriptionRequest> SelectExistingSources(std::span<const Subscript
   return requests;
 }
 
-CompositeTiles SelectVideoTiles(CompositeLayout layout, std::span<const VideoSource> sources, ParticipantId excluded) {
+CompositeTiles SelectVideoTiles(CompositeLayout layout, std::span<const VideoSource> sources,
+                                ParticipantId excluded) {
   // A participant who shares a screen sees it as the others do.
   const auto screen = std::ranges::find_if(sources, IsScreenShare);
   const VideoSource* main_source = screen != sources.end() ? &*screen : FindMainSource(sources, excluded);

@@ -53,8 +53,10 @@ struct CompositeTiles {
 
 // A screen share forces the speaker layout, whose first tile is the main view. Other tiles are sorted by
 // source, so that they do not move when the speaker changes.
-// `voices` are participants without video, the most important first. A composite's only consumer gets no tile of
-// itself, unless nobody else has one.
-CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources, std::span<const ParticipantId> voices = {}, ParticipantId sole_viewer = {});
+// `voices` are participants without video, the most important first. A composite's only consumer gets no tile
+// of itself, unless nobody else has one.
+CompositeTiles SelectCompositeTiles(CompositeLayout layout, std::span<const VideoSource> sources,
+                                    std::span<const ParticipantId> voices = {},
+                                    ParticipantId sole_viewer = {});
 
 }  // namespace ronde

@@ -66,10 +66,12 @@ std::vector<ParticipantId> ListTileParticipants(const CompositeTiles& content) {
 TEST(CompositeTilesTest, LeavesOutTheOnlyViewerAndNamesVoicesInFreeCells) {
   const auto select = [](CompositeLayout layout, uint64_t camera_count, uint64_t viewer) {
     std::vector<VideoSource> sources;
-    for (uint64_t id = 1; id <= camera_count; ++id) sources.push_back({{ParticipantId{id}, SourceKind::kCamera}});
+    for (uint64_t id = 1; id <= camera_count; ++id)
+      sources.push_back({{ParticipantId{id}, SourceKind::kCamera}});
     const std::array voices = {ParticipantId{9}, ParticipantId{8}};
     std::string ids;
-    for (const ParticipantId id : ListTileParticipants(SelectCompositeTiles(layout, sources, voices, ParticipantId{viewer})))
+    for (const ParticipantId id :
+         ListTileParticipants(SelectCompositeTiles(layout, sources, voices, ParticipantId{viewer})))
       ids += std::to_string(ToInteger(id));
     return ids;
   };

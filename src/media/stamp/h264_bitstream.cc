@@ -49,22 +49,31 @@ uint8_t SelectLevel(const VideoFormat& format) {
     int max_kbps;
   };
   const uint32_t count = CountMacroblocks(format.width) * CountMacroblocks(format.height);
-  for (const Level& level : {Level{10, 1485, 99, 64}, {11, 3000, 396, 192}, {12, 6000, 396, 384}, {13, 11'880, 396, 768},
-                             {21, 19'800, 792, 4000}, {22, 20'250, 1620, 4000}, {30, 40'500, 1620, 10'000}, {31, 108'000, 3600, 14'000}}) {
-    if (count <= level.max_macroblock_count && count * format.frame_rate <= level.max_macroblock_rate && format.bitrate.GetKbps() <= level.max_kbps)
+  for (const Level& level : {Level{10, 1485, 99, 64},
+                             {11, 3000, 396, 192},
+                             {12, 6000, 396, 384},
+                             {13, 11'880, 396, 768},
+                             {21, 19'800, 792, 4000},
+                             {22, 20'250, 1620, 4000},
+                             {30, 40'500, 1620, 10'000},
+                             {31, 108'000, 3600, 14'000}}) {
+    if (count <= level.max_macroblock_count && count * format.frame_rate <= level.max_macroblock_rate &&
+        format.bitrate.GetKbps() <= level.max_kbps)
       return level.value;
   }
   return 40;
 }
 
-// Section E.1.1: the colours, without which players assume BT.709 at 720p, the frame rate, and that a decoder need not delay output for reordering.
+// Section E.1.1: the colours, without which players assume BT.709 at 720p, the frame rate, and that a decoder
+// need not delay output for reordering.
 void WriteVideoUsabilityInformation(NalUnitWriter& writer, uint32_t frame_rate) {
-  writer.WriteBits(0, 2);                // No aspect ratio or overscan.
-  writer.WriteBits(0b1'101'0'1, 6);  // An unspecified video format with limited range and a colour description.
+  writer.WriteBits(0, 2);  // No aspect ratio or overscan.
+  writer.WriteBits(0b1'101'0'1,
+                   6);             // An unspecified video format with limited range and a colour description.
   writer.WriteBits(0x060606, 24);  // The primaries, transfer function and matrix of BT.601.
-  writer.WriteFlag(false);  // chroma_loc_info_present_flag
-  writer.WriteFlag(true);                // timing_info_present_flag
-  writer.WriteBits(1, 32);               // num_units_in_tick
+  writer.WriteFlag(false);         // chroma_loc_info_present_flag
+  writer.WriteFlag(true);          // timing_info_present_flag
+  writer.WriteBits(1, 32);         // num_units_in_tick
   writer.WriteBits(2 * frame_rate, 32);  // time_scale
   writer.WriteBits(0, 4);                // No fixed frame rate, HRD parameters or picture structure.
   writer.WriteFlag(true);                // bitstream_restriction_flag

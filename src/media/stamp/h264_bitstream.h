@@ -14,8 +14,8 @@ inline constexpr size_t kMaxH264NalUnitSize = 1198;
 //
 //   | [ SPS | PPS ] | SEI with the stamp block | SEIs with filler | ( [ prefix ] | slice ) ... |
 Bytes WriteH264AccessUnit(const FrameStamp& stamp, size_t target_size, const StreamContext& context);
-// The SPS and the PPS of the project's own encoders: Constrained Baseline at the lowest level that holds `format`,
-// BT.601, one reference picture, and 16 bits each for frame_num and pic_order_cnt_lsb.
+// The SPS and the PPS of the project's own encoders: Constrained Baseline at the lowest level that holds
+// `format`, BT.601, one reference picture, and 16 bits each for frame_num and pic_order_cnt_lsb.
 void AppendH264ParameterSets(Bytes& output, const VideoFormat& format);
 // The bytes that `AddH264Stamp` adds.
 size_t ComputeH264StampSize(const FrameStamp& stamp);

@@ -46,7 +46,10 @@ class Av1Decoder : public ImageDecoder {
       view.strides[plane] = static_cast<int>(picture_.stride[std::min(plane, 1)]);
     }
     const Dav1dSequenceHeader& header = *picture_.seq_hdr;
-    return pool_.CopyImage(view, 0, {header.mtrx == DAV1D_MC_BT709 ? kBt709 : (header.mtrx == DAV1D_MC_BT2020_NCL ? kBt2020 : kBt601), header.color_range != 0});
+    return pool_.CopyImage(
+        view, 0,
+        {header.mtrx == DAV1D_MC_BT709 ? kBt709 : (header.mtrx == DAV1D_MC_BT2020_NCL ? kBt2020 : kBt601),
+         header.color_range != 0});
   }
 
  private:

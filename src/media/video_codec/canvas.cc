@@ -18,7 +18,9 @@ int ComputeLabelHeight(int canvas_height) {
 
 // With square samples. The limits keep the arithmetic in range, whatever a stream declares.
 int ComputeDisplayWidth(const Image& image) {
-  return std::max(1, static_cast<int>(std::lround(image.GetView().width * std::clamp(image.GetProperties().sample_aspect_ratio, 0.1, 10.0))));
+  return std::max(
+      1, static_cast<int>(std::lround(image.GetView().width *
+                                      std::clamp(image.GetProperties().sample_aspect_ratio, 0.1, 10.0))));
 }
 
 }  // namespace
@@ -69,7 +71,8 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
     return DrawName(tile);
   }
   const ImageView* source = tile.image ? &tile.image->GetView() : nullptr;
-  const Rectangle area = source != nullptr ? FitRectangle(cell, ComputeDisplayWidth(*tile.image), source->height) : cell;
+  const Rectangle area =
+      source != nullptr ? FitRectangle(cell, ComputeDisplayWidth(*tile.image), source->height) : cell;
   // Labels are anchored to the cell, so they may cover its margins too.
   if (area != drawn.area || tile.name != drawn.content.name || tile.is_frozen != drawn.content.is_frozen) {
     FillImage(view.Crop(cell), kBlack);
@@ -105,7 +108,8 @@ void Canvas::DrawName(const SceneTile& tile) {
   FillImage(image_.GetView().Crop(area), kEmptyTileColor);
   const int height = std::min(area.height, std::max(kMinLabelHeight, RoundDownToEven(cell.height / 6)));
   const ImagePointer label = RenderLabel(tile.name, height, area.width, kEmptyTileColor);
-  DrawLabel(*label, area.x + RoundDownToEven((area.width - label->GetView().width) / 2), area.y + RoundDownToEven((area.height - height) / 2));
+  DrawLabel(*label, area.x + RoundDownToEven((area.width - label->GetView().width) / 2),
+            area.y + RoundDownToEven((area.height - height) / 2));
 }
 
 void Canvas::DrawLabel(const Image& label, int x, int y) {

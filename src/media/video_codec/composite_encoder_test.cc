@@ -15,8 +15,9 @@ namespace {
 
 uint64_t ComputeSquaredError(const ImageView& first, const ImageView& second, int plane) {
   const int shift = plane == 0 ? 0 : 1;
-  return libyuv::ComputeSumSquareErrorPlane(first.planes[plane], first.strides[plane], second.planes[plane], second.strides[plane],
-                                            first.width >> shift, first.height >> shift);
+  return libyuv::ComputeSumSquareErrorPlane(first.planes[plane], first.strides[plane], second.planes[plane],
+                                            second.strides[plane], first.width >> shift,
+                                            first.height >> shift);
 }
 
 void AddNoise(const ImageView& view, unsigned amplitude, std::minstd_rand& random) {
@@ -32,10 +33,15 @@ void AddNoise(const ImageView& view, unsigned amplitude, std::minstd_rand& rando
 // Changes an area to a pattern, to noise, or to a moved and stretched copy of another area.
 Rectangle ChangeRandomArea(const ImageView& view, std::minstd_rand& random) {
   const auto draw_even = [&](int limit) { return 2 * static_cast<int>(random() % (limit / 2 + 1)); };
-  const auto draw_area = [&](int width, int height) { return Rectangle{draw_even(view.width - width), draw_even(view.height - height), width, height}; };
-  const Rectangle area = random() % 3 == 0 ? Rectangle{0, 0, view.width, view.height} : draw_area(16 + draw_even(view.width - 16), 16 + draw_even(view.height - 16));
+  const auto draw_area = [&](int width, int height) {
+    return Rectangle{draw_even(view.width - width), draw_even(view.height - height), width, height};
+  };
+  const Rectangle area = random() % 3 == 0
+                             ? Rectangle{0, 0, view.width, view.height}
+                             : draw_area(16 + draw_even(view.width - 16), 16 + draw_even(view.height - 16));
   if (const unsigned choice = random() % 5; choice == 0) {
-    DrawTestPattern(view.Crop(area), static_cast<int>(random() % 9), static_cast<double>(random() % 100) / 10);
+    DrawTestPattern(view.Crop(area), static_cast<int>(random() % 9),
+                    static_cast<double>(random() % 100) / 10);
   } else if (choice == 1) {
     AddNoise(view.Crop(area), 2 << random() % 9, random);
   } else {
@@ -52,7 +58,8 @@ TEST(CompositeEncoderTest, PredictsFromWhatADecoderShowsAndKeepsItsLimits) {
   constexpr int kMaxSliceSize = 700;
   for (unsigned seed = 1; seed <= 60; ++seed) {
     std::minstd_rand random(seed);
-    const VideoFormat format{static_cast<uint16_t>(16 * (1 + random() % 12)), static_cast<uint16_t>(16 + 2 * (random() % 70)), 30};
+    const VideoFormat format{static_cast<uint16_t>(16 * (1 + random() % 12)),
+                             static_cast<uint16_t>(16 + 2 * (random() % 70)), 30};
     const Image image(format.width, format.height);
     const ImageView& view = image.GetView();
     FillImage(view, kBlack);
@@ -67,7 +74,9 @@ TEST(CompositeEncoderTest, PredictsFromWhatADecoderShowsAndKeepsItsLimits) {
       Bytes payload;
       if (is_keyframe) AppendH264ParameterSets(payload, format);
       const size_t initial_size = payload.size();
-      encoder.EncodePicture({view.planes[0], view.planes[1], view.planes[2], view.strides[0], view.strides[1]}, areas, is_keyframe, budget, payload);
+      encoder.EncodePicture(
+          {view.planes[0], view.planes[1], view.planes[2], view.strides[0], view.strides[1]}, areas,
+          is_keyframe, budget, payload);
       ASSERT_LE(payload.size() - initial_size, budget.max_size);
       for (size_t start = 0, end = 0; start < payload.size(); start = end) {
         end = std::min(AsText(payload).find(std::string_view("\0\0\0\1", 4), start + 4), payload.size());
@@ -77,8 +86,10 @@ TEST(CompositeEncoderTest, PredictsFromWhatADecoderShowsAndKeepsItsLimits) {
       ASSERT_TRUE(decoded && *decoded);
       const h264::PlanePointers& planes = encoder.GetDecodedPicture();
       const int stride = static_cast<int>(planes.luma_stride);
-      const ImageView expected{view.width, view.height, {planes.luma, planes.blue, planes.red}, {stride, stride / 2, stride / 2}};
-      for (const int plane : {0, 1, 2}) ASSERT_EQ(ComputeSquaredError((*decoded)->GetView(), expected, plane), 0);
+      const ImageView expected{
+          view.width, view.height, {planes.luma, planes.blue, planes.red}, {stride, stride / 2, stride / 2}};
+      for (const int plane : {0, 1, 2})
+        ASSERT_EQ(ComputeSquaredError((*decoded)->GetView(), expected, plane), 0);
     }
   }
 }
@@ -98,7 +109,8 @@ TEST_P(CompositeRungTest, KeepsEachSecondOfNoiseCutsAndKeyframesWithinItsRate) {
     if (index % 4 == 0) DrawTestPattern(image.GetView(), index, index);
     if (index % 8 == 0) AddNoise(image.GetView(), 256, random);
     sizes.push_back(encoder.EncodeImage(image.GetView(), {}, index % 16 == 0)->payload.size());
-    EXPECT_LE(DataRate::FromBytes(std::reduce(sizes.end() - format.frame_rate, sizes.end()), 1s), format.bitrate * 1.15);
+    EXPECT_LE(DataRate::FromBytes(std::reduce(sizes.end() - format.frame_rate, sizes.end()), 1s),
+              format.bitrate * 1.15);
   }
 }
 
@@ -108,8 +120,11 @@ TEST_P(CompositeRungTest, SharpensAStaticPictureWithoutBeingToldOfAChange) {
   const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
   ImagePointer decoded;
   for (int index = 0; index < 4 * format.frame_rate; ++index)
-    decoded = *decoder->DecodeFrame(encoder.EncodeImage(image.GetView(), {}, false, std::span<const Rectangle>())->payload);
-  EXPECT_GT(libyuv::SumSquareErrorToPsnr(ComputeSquaredError(decoded->GetView(), image.GetView(), 0), static_cast<uint64_t>(format.width) * format.height), 42);
+    decoded = *decoder->DecodeFrame(
+        encoder.EncodeImage(image.GetView(), {}, false, std::span<const Rectangle>())->payload);
+  EXPECT_GT(libyuv::SumSquareErrorToPsnr(ComputeSquaredError(decoded->GetView(), image.GetView(), 0),
+                                         static_cast<uint64_t>(format.width) * format.height),
+            42);
 }
 
 INSTANTIATE_TEST_SUITE_P(Ladder, CompositeRungTest, testing::ValuesIn(kRungs));

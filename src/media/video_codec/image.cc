@@ -30,7 +30,8 @@ Image::Image(int width, int height) {
   const int luma_size = luma_stride * height;
   const int chroma_size = chroma_stride * ((height + 1) / 2);
   constexpr std::align_val_t kCacheLineSize{64};
-  auto* samples = static_cast<uint8_t*>(operator new(luma_size + 2 * chroma_size + kStrideAlignment, kCacheLineSize));
+  auto* samples =
+      static_cast<uint8_t*>(operator new(luma_size + 2 * chroma_size + kStrideAlignment, kCacheLineSize));
   owner_ = std::shared_ptr<void>(samples, [](void* storage) { operator delete(storage, kCacheLineSize); });
   view_ = {width,
            height,

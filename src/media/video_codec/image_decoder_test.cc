@@ -103,7 +103,9 @@ INSTANTIATE_TEST_SUITE_P(
                               "-c:v libx264 -tune zerolatency -profile:v baseline -slices 3"},
                     TestCodec{Codec::kH264, "H264High", "-c:v libx264 -tune zerolatency -profile:v high"}));
 
-TestCodec CreateX264(const std::string& options) { return {Codec::kH264, options, "-c:v libx264 " + options}; }
+TestCodec CreateX264(const std::string& options) {
+  return {Codec::kH264, options, "-c:v libx264 " + options};
+}
 
 // Returns the index in its cycle of each image.
 std::vector<int> DecodeIndexes(std::span<const Bytes> frames) {
@@ -124,30 +126,38 @@ std::vector<int> DecodeIndexes(std::span<const Bytes> frames) {
 
 TEST(H264DecoderTest, OutputsDisplayOrderWhateverToolsTheStreamUses) {
   for (const auto& [options, pixel_format] :
-       {std::pair("-x264-params bframes=3:b-adapt=0:scenecut=0", "yuv420p"), {"-x264-params interlaced=1", "yuv420p"},
-        {"", "yuv422p"}, {"", "yuv444p"}, {"", "yuv420p10le"}, {"", "yuv422p10le"}}) {
+       {std::pair("-x264-params bframes=3:b-adapt=0:scenecut=0", "yuv420p"),
+        {"-x264-params interlaced=1", "yuv420p"},
+        {"", "yuv422p"},
+        {"", "yuv444p"},
+        {"", "yuv420p10le"},
+        {"", "yuv422p10le"}}) {
     SCOPED_TRACE(fmt::format("{} {}", options, pixel_format));
-    const std::vector<int> indexes = DecodeIndexes(EncodeWithFfmpeg(CreateX264(options), 128, 96, pixel_format));
+    const std::vector<int> indexes =
+        DecodeIndexes(EncodeWithFfmpeg(CreateX264(options), 128, 96, pixel_format));
     EXPECT_GE(indexes.size(), kFrameCount - 2);
     for (size_t index = 0; index < indexes.size(); ++index) EXPECT_EQ(indexes[index], index % 8);
   }
 }
 
 TEST(H264DecoderTest, StartsAtRecoveryPointAndShowsOnlyRefreshedImages) {
-  const std::vector<Bytes> frames =
-      EncodeWithFfmpeg(CreateX264("-tune zerolatency -x264-params intra-refresh=1:keyint=16:scenecut=0"), 384, 288);
+  const std::vector<Bytes> frames = EncodeWithFfmpeg(
+      CreateX264("-tune zerolatency -x264-params intra-refresh=1:keyint=16:scenecut=0"), 384, 288);
   const std::vector<int> indexes = DecodeIndexes(std::span(frames).subspan(16));
   ASSERT_GE(indexes.size(), 8);
-  for (size_t index = 0; index < indexes.size(); ++index) EXPECT_EQ(indexes[index], (kFrameCount - indexes.size() + index) % 8);
+  for (size_t index = 0; index < indexes.size(); ++index)
+    EXPECT_EQ(indexes[index], (kFrameCount - indexes.size() + index) % 8);
 }
 
 TEST(H264DecoderTest, GivesTheCanvasTheColorsAndAspectRatioOfTheStream) {
-  for (const std::string_view conversion : {"out_color_matrix=bt709,setsar=2 -colorspace bt709",
-                                            "out_color_matrix=bt2020,setsar=2 -colorspace bt2020nc",
-                                            "out_color_matrix=bt709:out_range=full,setsar=2 -colorspace bt709 -color_range pc",
-                                            "out_range=full,setsar=2 -color_range pc"}) {
+  for (const std::string_view conversion :
+       {"out_color_matrix=bt709,setsar=2 -colorspace bt709",
+        "out_color_matrix=bt2020,setsar=2 -colorspace bt2020nc",
+        "out_color_matrix=bt709:out_range=full,setsar=2 -colorspace bt709 -color_range pc",
+        "out_range=full,setsar=2 -color_range pc"}) {
     SCOPED_TRACE(conversion);
-    const auto frames = EncodeWithFfmpeg(CreateX264(fmt::format("-tune zerolatency -qp 1 -vf format=rgb48,scale={}", conversion)), 64, 64);
+    const auto frames = EncodeWithFfmpeg(
+        CreateX264(fmt::format("-tune zerolatency -qp 1 -vf format=rgb48,scale={}", conversion)), 64, 64);
     const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
     ImagePointer image;
     for (const Bytes& frame : std::span(frames).first(4)) image = *decoder->DecodeFrame(frame);
@@ -175,7 +185,8 @@ TEST(ImageDecoderLimitTest, RejectsOtherPixelFormats) {
 TEST(ImageDecoderLimitTest, RejectsOversizedKeyframeBeforeAllocating) {
   Bytes keyframe = EncodeWithFfmpeg(kVp8, 64, 48)[0];
   for (const size_t offset : {6, 8}) boost::endian::store_little_u16(&keyframe[offset], 16000);
-  EXPECT_THAT(CreateVp8Decoder()->DecodeFrame(keyframe).GetError().message, testing::HasSubstr("16000x16000"));
+  EXPECT_THAT(CreateVp8Decoder()->DecodeFrame(keyframe).GetError().message,
+              testing::HasSubstr("16000x16000"));
 }
 
 }  // namespace

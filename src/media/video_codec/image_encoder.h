@@ -17,14 +17,16 @@ class CodecEncoder {
 
   // Returns a payload with the frame type, temporal layer and reference that `stamp` names, but without the
   // stamp. It is valid until the next call. Outside `changed_areas`, `image` equals the previous one.
-  virtual Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> changed_areas, const FrameStamp& stamp) = 0;
+  virtual Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> changed_areas,
+                                       const FrameStamp& stamp) = 0;
 };
 
 std::unique_ptr<CodecEncoder> CreateVp8Encoder(const VideoFormat& format);
 // Constrained Baseline, with NAL units of at most kMaxH264NalUnitSize.
 std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format);
 // The same from the project's own encoder, which is faster and keeps each second within the rate, stamps
-// included. Returns null for temporal layers, a width that is not a multiple of 16, or a processor without AVX2.
+// included. Returns null for temporal layers, a width that is not a multiple of 16, or a processor without
+// AVX2.
 std::unique_ptr<CodecEncoder> CreateCompositeEncoder(const VideoFormat& format);
 
 // Lowers the bitrate by that of the stamps.
@@ -36,8 +38,10 @@ class ImageEncoder {
   ImageEncoder(Codec codec, const VideoFormat& format);
 
   // `image` has the format's size. The other arguments and the result are those of
-  // `SyntheticVideoStream::GenerateFrame`. The frame after an error is a keyframe. Without `changed_areas`, all of the image may have changed.
-  Result<Frame> EncodeImage(const ImageView& image, FrameStamp stamp, bool force_keyframe, std::optional<std::span<const Rectangle>> changed_areas = std::nullopt);
+  // `SyntheticVideoStream::GenerateFrame`. The frame after an error is a keyframe. Without `changed_areas`,
+  // all of the image may have changed.
+  Result<Frame> EncodeImage(const ImageView& image, FrameStamp stamp, bool force_keyframe,
+                            std::optional<std::span<const Rectangle>> changed_areas = std::nullopt);
 
  private:
   const Codec codec_;

@@ -87,6 +87,12 @@ TEST_P(ImageEncoderTest, KeepsEachTemporalSubsetNearItsBitrate) {
   }
 }
 
+// `OutputRateLimiter` can hold any such frame back until it fits.
+TEST_P(ImageEncoderTest, KeepsEachFrameOfNoiseWithinOneSecondOfItsRate) {
+  for (const Frame& frame : EncodeClip(codec, format, 24, 256).frames)
+    EXPECT_LE(DataRate::FromBytes(frame.payload.size(), 1s).GetKbps(), 1.19 * format.bitrate.GetKbps());
+}
+
 INSTANTIATE_TEST_SUITE_P(Ladder, ImageEncoderTest,
                          testing::Combine(testing::Values(Codec::kVp8, Codec::kH264),
                                           testing::Values(Rung::k90p, Rung::k180p, Rung::k360p)));

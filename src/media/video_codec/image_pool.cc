@@ -17,7 +17,8 @@ struct ImagePool::FreeList {
 
 ImagePool::ImagePool() : free_list_(std::make_shared<FreeList>()) {}
 
-ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees, DisplayProperties properties) {
+ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees,
+                                  DisplayProperties properties) {
   RONDE_CHECK(rotation_degrees % 90 == 0 && rotation_degrees < 360);
   ImagePointer image = rotation_degrees % 180 == 0 ? AcquireImage(source.width, source.height)
                                                    : AcquireImage(source.height, source.width);

@@ -12,7 +12,8 @@ class ImagePool {
 
   // Returns a copy of `source`, rotated clockwise by 0, 90, 180 or 270 degrees. Any thread may release it,
   // also after the pool's destruction.
-  ImagePointer CopyImage(const ImageView& source, int rotation_degrees = 0, DisplayProperties properties = {});
+  ImagePointer CopyImage(const ImageView& source, int rotation_degrees = 0,
+                         DisplayProperties properties = {});
   // Its pixels are uninitialized.
   ImagePointer AcquireImage(int width, int height);
 

@@ -18,7 +18,8 @@ namespace {
 thread_local std::array<char, 128> first_error{};
 
 void StoreError(void* /*context*/, int level, const char* format, va_list arguments) {
-  if (level <= AV_LOG_ERROR && first_error[0] == 0) std::vsnprintf(first_error.data(), first_error.size(), format, arguments);
+  if (level <= AV_LOG_ERROR && first_error[0] == 0)
+    std::vsnprintf(first_error.data(), first_error.size(), format, arguments);
 }
 
 using AvFramePointer = std::shared_ptr<AVFrame>;
@@ -27,7 +28,8 @@ using AvFramePointer = std::shared_ptr<AVFrame>;
 DisplayProperties ReadDisplayProperties(const AVFrame& frame) {
   DisplayProperties properties{.is_full_range = frame.color_range == AVCOL_RANGE_JPEG};
   if (frame.colorspace == AVCOL_SPC_BT709) properties.matrix = kBt709;
-  if (frame.colorspace == AVCOL_SPC_BT2020_NCL || frame.colorspace == AVCOL_SPC_BT2020_CL) properties.matrix = kBt2020;
+  if (frame.colorspace == AVCOL_SPC_BT2020_NCL || frame.colorspace == AVCOL_SPC_BT2020_CL)
+    properties.matrix = kBt2020;
   if (frame.colorspace == AVCOL_SPC_SMPTE240M) properties.matrix = kSmpte240;
   if (frame.sample_aspect_ratio.num > 0) properties.sample_aspect_ratio = av_q2d(frame.sample_aspect_ratio);
   return properties;
@@ -35,19 +37,26 @@ DisplayProperties ReadDisplayProperties(const AVFrame& frame) {
 
 // Of a frame with the given chroma subsampling whose samples have 8 or 10 bits.
 void ConvertTo420(const AVFrame& frame, const AVPixFmtDescriptor& format, const ImageView& view) {
-  const auto convert = [&]<typename Sample>(int (*function)(const Sample*, int, const Sample*, int, const Sample*, int, uint8_t*, int, uint8_t*, int, uint8_t*, int, int, int)) {
+  const auto convert = [&]<typename Sample>(int (*function)(const Sample*, int, const Sample*, int,
+                                                            const Sample*, int, uint8_t*, int, uint8_t*, int,
+                                                            uint8_t*, int, int, int)) {
     const auto get_plane = [&](int plane) { return reinterpret_cast<const Sample*>(frame.data[plane]); };
-    const auto get_stride = [&](int plane) { return frame.linesize[plane] / static_cast<int>(sizeof(Sample)); };
-    function(get_plane(0), get_stride(0), get_plane(1), get_stride(1), get_plane(2), get_stride(2), view.planes[0], view.strides[0],
-             view.planes[1], view.strides[1], view.planes[2], view.strides[2], view.width, view.height);
+    const auto get_stride = [&](int plane) {
+      return frame.linesize[plane] / static_cast<int>(sizeof(Sample));
+    };
+    function(get_plane(0), get_stride(0), get_plane(1), get_stride(1), get_plane(2), get_stride(2),
+             view.planes[0], view.strides[0], view.planes[1], view.strides[1], view.planes[2],
+             view.strides[2], view.width, view.height);
   };
-  if (format.comp[0].depth == 8) return convert(format.log2_chroma_w == 0 ? libyuv::I444ToI420 : libyuv::I422ToI420);
+  if (format.comp[0].depth == 8)
+    return convert(format.log2_chroma_w == 0 ? libyuv::I444ToI420 : libyuv::I422ToI420);
   convert(format.log2_chroma_h == 0 ? libyuv::I210ToI420 : libyuv::I010ToI420);
 }
 
 class LibavcodecDecoder : public ImageDecoder {
  public:
-  explicit LibavcodecDecoder(AVCodecID codec_id) : context_(avcodec_alloc_context3(avcodec_find_decoder(codec_id))) {
+  explicit LibavcodecDecoder(AVCodecID codec_id)
+      : context_(avcodec_alloc_context3(avcodec_find_decoder(codec_id))) {
     [[maybe_unused]] static const bool kHasLogger = (av_log_set_callback(StoreError), true);
     context_->max_pixels = kMaxDecodedPixelCount;
     // A damaged frame is an error, and is not concealed.
@@ -75,15 +84,18 @@ class LibavcodecDecoder : public ImageDecoder {
     }
     if (status != AVERROR(EAGAIN) || (newest_frame && newest_frame->decode_error_flags != 0)) {
       const std::string_view cause = first_error.data();
-      return Error{ErrorCode::kDataCorrupted, fmt::format("libavcodec rejected payload_size={} with status={}: {}", payload.size(), status,
-                                                          cause.substr(0, cause.find('\n')))};
+      return Error{ErrorCode::kDataCorrupted,
+                   fmt::format("libavcodec rejected payload_size={} with status={}: {}", payload.size(),
+                               status, cause.substr(0, cause.find('\n')))};
     }
     return newest_frame ? CreateImage(newest_frame) : ImagePointer();
   }
 
  private:
   Result<ImagePointer> CreateImage(const AvFramePointer& frame) {
-    ImageView view{frame->width, frame->height, {frame->data[0], frame->data[1], frame->data[2]},
+    ImageView view{frame->width,
+                   frame->height,
+                   {frame->data[0], frame->data[1], frame->data[2]},
                    {frame->linesize[0], frame->linesize[1], frame->linesize[2]}};
     std::shared_ptr<const void> owner = frame;
     switch (frame->format) {
@@ -104,7 +116,8 @@ class LibavcodecDecoder : public ImageDecoder {
       }
       default:
         return Error{ErrorCode::kInvalidArgument,
-                     fmt::format("pixel_format={} is not supported", av_get_pix_fmt_name(static_cast<AVPixelFormat>(frame->format)))};
+                     fmt::format("pixel_format={} is not supported",
+                                 av_get_pix_fmt_name(static_cast<AVPixelFormat>(frame->format)))};
     }
     DisplayProperties properties = ReadDisplayProperties(*frame);
     // The two fields show different moments, so one of them is a picture without combing.
@@ -123,7 +136,11 @@ class LibavcodecDecoder : public ImageDecoder {
 
 }  // namespace
 
-std::unique_ptr<ImageDecoder> CreateVp8Decoder() { return std::make_unique<LibavcodecDecoder>(AV_CODEC_ID_VP8); }
-std::unique_ptr<ImageDecoder> CreateH264Decoder() { return std::make_unique<LibavcodecDecoder>(AV_CODEC_ID_H264); }
+std::unique_ptr<ImageDecoder> CreateVp8Decoder() {
+  return std::make_unique<LibavcodecDecoder>(AV_CODEC_ID_VP8);
+}
+std::unique_ptr<ImageDecoder> CreateH264Decoder() {
+  return std::make_unique<LibavcodecDecoder>(AV_CODEC_ID_H264);
+}
 
 }  // namespace ronde

@@ -44,7 +44,8 @@ class OpenH264Encoder : public CodecEncoder {
   }
   ~OpenH264Encoder() override { WelsDestroySVCEncoder(encoder_); }
 
-  Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/, const FrameStamp& stamp) override {
+  Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/,
+                               const FrameStamp& stamp) override {
     const SSourcePicture input{.iColorFormat = videoFormatI420,
                                .iStride = {image.strides[0], image.strides[1], image.strides[2]},
                                .pData = {image.planes[0], image.planes[1], image.planes[2]},

@@ -52,7 +52,8 @@ class Vp8Encoder : public CodecEncoder {
   }
   ~Vp8Encoder() override { vpx_codec_destroy(&context_); }
 
-  Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/, const FrameStamp& stamp) override {
+  Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/,
+                               const FrameStamp& stamp) override {
     vpx_image_t input;
     vpx_img_wrap(&input, VPX_IMG_FMT_I420, image.width, image.height, 1, image.planes[0]);
     std::ranges::copy(image.planes, input.planes);

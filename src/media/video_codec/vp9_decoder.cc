@@ -52,11 +52,14 @@ class Vp9Decoder : public ImageDecoder {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("VP9 pixel_format={:#x} is not 8-bit 4:2:0", static_cast<int>(image->fmt))};
     }
-    return pool_.CopyImage({static_cast<int>(image->d_w),
-                                   static_cast<int>(image->d_h),
-                                   {image->planes[0], image->planes[1], image->planes[2]},
-                                   {image->stride[0], image->stride[1], image->stride[2]}}, 0,
- {image->cs == VPX_CS_BT_709 ? kBt709 : (image->cs == VPX_CS_BT_2020 ? kBt2020 : kBt601), image->range == VPX_CR_FULL_RANGE});
+    return pool_.CopyImage(
+        {static_cast<int>(image->d_w),
+         static_cast<int>(image->d_h),
+         {image->planes[0], image->planes[1], image->planes[2]},
+         {image->stride[0], image->stride[1], image->stride[2]}},
+        0,
+        {image->cs == VPX_CS_BT_709 ? kBt709 : (image->cs == VPX_CS_BT_2020 ? kBt2020 : kBt601),
+         image->range == VPX_CR_FULL_RANGE});
   }
 
  private:

@@ -13,7 +13,8 @@ constexpr int kPeakDecay = 1;
 AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer)
     : scheduler_(scheduler),
       counters_(counters),
-      codec_(codec), observer_(observer),
+      codec_(codec),
+      observer_(observer),
       shared_bus_(scheduler, counters, codec, observer, [this](const MixOutput& output) {
         for (auto& [participant_id, listener] : listeners_) {
           if (!HasOwnBus(participant_id)) DeliverOutput(output, listener);

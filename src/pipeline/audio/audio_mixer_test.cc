@@ -7,8 +7,8 @@
 
 #include "media/model/source.h"
 #include "pipeline/audio/audio_test_support.h"
-#include "tools/speech_stamp/speech_stamp.h"
 #include "testing/simulated_io/simulated_world.h"
+#include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde {
 namespace {
@@ -29,7 +29,8 @@ class MixerHarness {
     Registration registration;
   };
 
-  explicit MixerHarness(Codec codec = Codec::kOpus) : codec_(codec), mixer_(host_, counters, codec, tools::CopySpeechStamps) {}
+  explicit MixerHarness(Codec codec = Codec::kOpus)
+      : codec_(codec), mixer_(host_, counters, codec, tools::CopySpeechStamps) {}
 
   Listener& AddListener(uint64_t participant_number) {
     Listener& listener = listeners_.emplace_back();

@@ -32,7 +32,8 @@ SampleView GetSamples(MixInput& input, int sample_rate) {
 
 MixBus::MixBus(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
                std::function<void(const MixOutput&)> on_output)
-    : codec_(codec), observer_(observer),
+    : codec_(codec),
+      observer_(observer),
       on_output_(std::move(on_output)),
       passed_packet_count_(counters.GetCounter("audio_mix_packets_passed")),
       encoded_packet_count_(counters.GetCounter("audio_mix_packets_encoded")),

@@ -50,7 +50,8 @@ std::vector<Rectangle> ComputeMainViewCells(int thumbnail_count, bool is_screen,
 std::vector<Rectangle> ComputeTileCells(CompositeLayout layout, std::span<const VideoSource> sources,
                                         const VideoFormat& format, size_t name_count) {
   const int tile_count = static_cast<int>(sources.size() + name_count);
-  if (layout == CompositeLayout::kGrid || sources.empty() || tile_count <= 1) return ComputeGridCells(tile_count, format);
+  if (layout == CompositeLayout::kGrid || sources.empty() || tile_count <= 1)
+    return ComputeGridCells(tile_count, format);
   return ComputeMainViewCells(tile_count - 1, sources.front().id.kind == SourceKind::kScreen, format);
 }
 

@@ -43,24 +43,29 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
         output_.WriteRecordingAudio(GetCaptureTime(time), packet);
       }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
-                       .on_position_reported = [this](FramePosition position) {
-// Any client can report the present, which must not move the timeline.
- if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow())) AdvanceClock(position);
- }});
+                       .on_position_reported =
+                           [this](FramePosition position) {
+                             // Any client can report the present, which must not move the timeline.
+                             if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
+                               AdvanceClock(position);
+                           }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
   recording_audio_.SetLocations(request.audio_locations);
-  const std::vector<Rectangle> cells = ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
+  const std::vector<Rectangle> cells =
+      ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
   const auto get_name = [&](ParticipantId participant_id) {
     const auto name = request.overlay.names.find(participant_id);
     return name != request.overlay.names.end() ? name->second : "";
   };
   name_tiles_.clear();
   for (const ParticipantId participant_id : request.overlay.name_tiles)
-    name_tiles_.push_back({.cell = cells[request.tiles.size() + name_tiles_.size()], .name = get_name(participant_id), .has_video = false});
+    name_tiles_.push_back({.cell = cells[request.tiles.size() + name_tiles_.size()],
+                           .name = get_name(participant_id),
+                           .has_video = false});
   const std::vector<Tile*> previous_tiles = std::exchange(visible_tiles_, {});
   for (const VideoSource& source : request.tiles) {
     Tile& tile = tiles_.try_emplace(source.id, source.id).first->second;

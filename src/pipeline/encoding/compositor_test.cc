@@ -155,9 +155,11 @@ TEST(CompositorTest, StepsAbovePositionThatSubscriberSawFromPredecessor) {
 
 TEST(CompositorTest, KeepsItsTimelineWhileASubscriberReportsThePresent) {
   EncodingCluster cluster(2);
-  const TestViewer& viewer = cluster.AddViewer(0, cluster.StartRendition(1, cluster.CreateCompositeRequest()));
+  const TestViewer& viewer =
+      cluster.AddViewer(0, cluster.StartRendition(1, cluster.CreateCompositeRequest()));
   for (int round = 0; round < 100; ++round) {
-    viewer.subscription->ReportPosition({0, CaptureTime(cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch())});
+    viewer.subscription->ReportPosition(
+        {0, CaptureTime(cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch())});
     cluster.world.RunFor(20ms);
   }
   EXPECT_EQ(cluster.nodes.GetNode(1).counters.GetCounter("encoding_timeline_steps"), 0);

@@ -8,7 +8,8 @@ OutputRateLimiter::OutputRateLimiter(DataRate rate) : max_total_size_((rate * 1.
 
 Timestamp OutputRateLimiter::ScheduleFrame(size_t size, Timestamp now) {
   Timestamp time = now;
-  for (; !frames_.empty() && (frames_.front().time + 1s <= time || total_size_ + size > max_total_size_); frames_.pop_front()) {
+  for (; !frames_.empty() && (frames_.front().time + 1s <= time || total_size_ + size > max_total_size_);
+       frames_.pop_front()) {
     time = std::max(time, frames_.front().time + 1s);
     total_size_ -= frames_.front().size;
   }

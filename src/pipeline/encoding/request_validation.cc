@@ -58,7 +58,8 @@ Status ValidateStartRequest(const StartRenditionRequest& request) {
   if (request.recording_id && (!key.IsComposite() || key.codec != Codec::kH264)) {
     return MakeError("key={} has a recording_id but is not an H.264 composite", key.ToString());
   }
-  if (const size_t count = request.tiles.size() + request.overlay.name_tiles.size(); count > kMaxCompositeTiles) {
+  if (const size_t count = request.tiles.size() + request.overlay.name_tiles.size();
+      count > kMaxCompositeTiles) {
     return MakeError("tile_count={} exceeds {}", count, kMaxCompositeTiles);
   }
   for (const VideoSource& tile : request.tiles) {

@@ -21,8 +21,10 @@ class DecoderState {
   // Returns null if the frame shows no image.
   Result<ImagePointer> DecodeFrame(const Frame& frame) {
     // Only a new decoder holds its images back until a gradual refresh is complete.
-    const bool follows_gap = std::exchange(sequence_, frame.sequence) + 1 != frame.sequence || frame.refresh == Refresh::kGradualAfterLoss;
-    if (frame.is_keyframe && (!decoder_ || frame.codec != codec_ || (follows_gap && frame.refresh != Refresh::kInstant))) {
+    const bool follows_gap = std::exchange(sequence_, frame.sequence) + 1 != frame.sequence ||
+                             frame.refresh == Refresh::kGradualAfterLoss;
+    if (frame.is_keyframe &&
+        (!decoder_ || frame.codec != codec_ || (follows_gap && frame.refresh != Refresh::kInstant))) {
       codec_ = frame.codec;
       decoder_ = CreateImageDecoder(codec_);
     }
@@ -52,7 +54,9 @@ class SharedDecoder {
       : environment_(environment),
         source_(source),
         switcher_(environment.scheduler, environment.router, std::nullopt,
-                  [this](const FramePointer& frame) { QueueFrame(frame); }) { switcher_.AllowGradualRefresh(); }
+                  [this](const FramePointer& frame) { QueueFrame(frame); }) {
+    switcher_.AllowGradualRefresh();
+  }
 
   // `consumer` must be removed before it is destroyed.
   void UpdateConsumer(const Consumer& consumer) {
@@ -81,7 +85,8 @@ class SharedDecoder {
   }
 
   void QueueFrame(const FramePointer& frame) {
-    if (queue_.size() >= kMaxQueuedFrames + (!queue_.empty() && queue_.front()->is_replayed ? kMaxReplayedFrameCount : 0)) {
+    if (queue_.size() >=
+        kMaxQueuedFrames + (!queue_.empty() && queue_.front()->is_replayed ? kMaxReplayedFrameCount : 0)) {
       environment_.counters.Increment("encoding_decoder_overflows");
       queue_.clear();
       needs_keyframe_ = true;

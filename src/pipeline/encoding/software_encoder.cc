@@ -17,7 +17,8 @@ class EncoderState {
   Result<FramePointer> EncodePicture(const Picture& picture, bool force_keyframe) {
     if (!canvas_) canvas_.emplace(format_.width, format_.height);
     const ImageView& image = canvas_->DrawScene(picture.scene);
-    Result<Frame> frame = encoder_.EncodeImage(image, picture.stamp, force_keyframe, canvas_->GetChangedAreas());
+    Result<Frame> frame =
+        encoder_.EncodeImage(image, picture.stamp, force_keyframe, canvas_->GetChangedAreas());
     if (!frame) return frame.GetError();
     frame->position = picture.position;
     return std::make_shared<const Frame>(std::move(*frame));
@@ -33,14 +34,17 @@ class EncoderState {
 class SoftwareEncoder : public VideoEncoder {
  public:
   SoftwareEncoder(const CodecEnvironment& environment, const RenditionKey& key)
-      : environment_(environment), rate_limiter_(key.GetFormat().bitrate), state_(std::make_shared<EncoderState>(key)) {}
+      : environment_(environment),
+        rate_limiter_(key.GetFormat().bitrate),
+        state_(std::make_shared<EncoderState>(key)) {}
 
   void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) override {
     const auto frame = std::make_shared<Result<FramePointer>>(nullptr);
     environment_.worker_pool.SubmitWork(
         {.work = [state = state_, frame, picture,
                   force_keyframe] { *frame = state->EncodePicture(picture, force_keyframe); },
-         .on_complete = guard_.Bind([this, frame, on_frame = std::move(on_frame)] { DeliverFrame(*frame, on_frame); })});
+         .on_complete =
+             guard_.Bind([this, frame, on_frame = std::move(on_frame)] { DeliverFrame(*frame, on_frame); })});
   }
 
  private:

@@ -148,6 +148,19 @@ class SoftwareEncoderTest : public testing::Test {
   std::vector<ImagePointer> images_;
 };
 
+TEST_F(SoftwareEncoderTest, DrawsNamedTilesInAVoiceCall) {
+  request.overlay = {.names = {{ParticipantId{1}, "Ada"}, {ParticipantId{2}, "Grace"}},
+                     .name_tiles = {ParticipantId{1}, ParticipantId{2}}};
+  const ImageView image = DecodeAfter(300ms, WatchRendition(request));
+  for (const int x : {0, image.width / 2}) {
+    const ImageView tile =
+        image.Crop({x, RoundDownToEven(image.height / 4), image.width / 2, image.height / 2});
+    EXPECT_NEAR(tile.GetPixel(10, 10).y, kEmptyTileColor.y, 3);
+    const uint8_t* middle_row = tile.Crop({0, RoundDownToEven(tile.height / 2), tile.width, 2}).planes[0];
+    EXPECT_GT(*std::max_element(middle_row, middle_row + tile.width), 150);
+  }
+}
+
 TEST_F(SoftwareEncoderTest, DrawsNineLabelledTilesOfMixedCodecs) {
   request.key = kMainComposite;
   for (int index = 0; index < 9; ++index) {

@@ -39,7 +39,9 @@ class SyntheticReader : public SourceReader {
   SyntheticReader(Scheduler& scheduler, StreamRouter& router, FrameCallback on_frame)
       : switcher_(
             scheduler, router, std::nullopt,
-            [on_frame = std::move(on_frame)](const FramePointer& frame) { on_frame(*frame, nullptr); }) { switcher_.AllowGradualRefresh(); }
+            [on_frame = std::move(on_frame)](const FramePointer& frame) { on_frame(*frame, nullptr); }) {
+    switcher_.AllowGradualRefresh();
+  }
 
   void SetTarget(const StreamTarget& target) override { switcher_.SetTarget(target); }
   void RequestKeyframe() override { switcher_.RequestKeyframe(); }

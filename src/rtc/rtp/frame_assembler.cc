@@ -179,7 +179,8 @@ void FrameAssembler::FinishFrame(Output& output) {
   partial.descriptor.is_keyframe = frame->is_keyframe;
   if (frame->is_keyframe) {
     partial.descriptor.temporal_layer = 0;
-    if (frame->refresh == Refresh::kGradual && loss_filter_.HasLoss()) frame->refresh = Refresh::kGradualAfterLoss;
+    if (frame->refresh == Refresh::kGradual && loss_filter_.HasLoss())
+      frame->refresh = Refresh::kGradualAfterLoss;
     if (!std::exchange(decoded_codec_, frame->codec))
       partial.received.initial_delay =
           ComputeInitialDelay(partial.received.rtp_timestamp, partial.received.arrival_time);

@@ -75,6 +75,40 @@ TEST_F(FrameAssemblerTest, InsertsH264ParameterSetsThatWereSentSeparately) {
   EXPECT_EQ(frame.height, 1080);
 }
 
+TEST_F(FrameAssemblerTest, KeepsH264ParameterSetsByIdAndSendsThemWithTheNextPicture) {
+  const Bytes second_pps = {0x68, 0x53, 0x8f, 0x20};
+  const Bytes slice_of_second_pps = {0x41, 0x99, 0x40};
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, unit == kIdrSlice);
+  AddPayload(Codec::kH264, second_pps, 2, true);
+  // A keep-alive.
+  AddPayload(Codec::kH264, {0x1f, 0x00}, 3, true);
+  AddPayload(Codec::kH264, slice_of_second_pps, 4, true);
+  AddPayload(Codec::kH264, slice_of_second_pps, 5, true);
+  AddPayload(Codec::kH264, kSps, 6, false);
+  AddPayload(Codec::kH264, kIdrSlice, 6, true);
+  ASSERT_EQ(output.size(), 4);
+  EXPECT_EQ(output[1].received.frame->payload, JoinUnits({kSps, kPps, second_pps, slice_of_second_pps}));
+  EXPECT_EQ(output[2].received.frame->payload, JoinUnits({slice_of_second_pps}));
+  EXPECT_EQ(output[3].received.frame->payload, JoinUnits({kSps, kPps, second_pps, kIdrSlice}));
+}
+
+TEST_F(FrameAssemblerTest, MarksH264RecoveryPointsAndBidirectionalSlices) {
+  // Picture timing, then a recovery point.
+  const Bytes recovery_point = {0x06, 0x01, 0x01, 0x10, 0x06, 0x02, 0x08, 0x44, 0x80};
+  const Bytes slice = {0x41, 0x9a};
+  for (const Bytes& unit : {kSps, kPps, recovery_point, slice})
+    AddPayload(Codec::kH264, unit, 1, unit == slice);
+  AddPayload(Codec::kH264, {0x01, 0x9e}, 2, true);
+  for (const Bytes& unit : {recovery_point, slice}) AddPayload(Codec::kH264, unit, 3, unit == slice);
+  ASSERT_EQ(output.size(), 3);
+  EXPECT_EQ(output[0].received.frame->refresh, Refresh::kGradualAfterLoss);
+  EXPECT_EQ(output[0].received.frame->profile, StreamProfile::kHigh);
+  EXPECT_EQ(output[1].received.frame->profile, StreamProfile::kDecodeOnly);
+  EXPECT_TRUE(output[2].received.frame->is_keyframe);
+  EXPECT_EQ(output[2].received.frame->refresh, Refresh::kGradual);
+  EXPECT_EQ(output[2].received.frame->payload, JoinUnits({kSps, kPps, recovery_point, slice}));
+}
+
 TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {
   for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, false);
   EXPECT_TRUE(output.empty());

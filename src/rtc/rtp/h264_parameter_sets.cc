@@ -16,8 +16,9 @@ bool H264ParameterSets::AddUnit(ByteView unit) {
     entries[parameters->id] = {*parameters, Bytes(unit.begin(), unit.end())};
     return has_undelivered_sets_ = true;
   };
-  return GetH264UnitType(unit[0]) == H264UnitType::kSequenceParameterSet ? store(sequence_sets_, ParseH264SequenceParameters(unit))
-                                                                         : store(picture_sets_, ParseH264PictureParameters(unit));
+  return GetH264UnitType(unit[0]) == H264UnitType::kSequenceParameterSet
+             ? store(sequence_sets_, ParseH264SequenceParameters(unit))
+             : store(picture_sets_, ParseH264PictureParameters(unit));
 }
 
 const H264SequenceParameters* H264ParameterSets::FindSequence(int picture_set_id) const {

@@ -14,9 +14,9 @@ class H264ParameterSets {
   bool AddUnit(ByteView unit);
   // Returns null if the PPS or its SPS is unknown.
   const H264SequenceParameters* FindSequence(int picture_set_id) const;
-  // Returns, in Annex B format, the sets that a picture with this PPS must be preceded by, if any of them is not
-  // among the sets that were added since the last call. A keyframe needs its SPS and all PPSs of that; another
-  // picture needs those that no picture has carried yet. `FindSequence` must have found the PPS.
+  // Returns, in Annex B format, the sets that a picture with this PPS must be preceded by, if any of them is
+  // not among the sets that were added since the last call. A keyframe needs its SPS and all PPSs of that;
+  // another picture needs those that no picture has carried yet. `FindSequence` must have found the PPS.
   Bytes TakeMissingSets(int picture_set_id, bool is_keyframe);
   // For an access unit without a picture, which is not passed on.
   void DeferAddedSets();

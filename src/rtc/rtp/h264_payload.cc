@@ -27,7 +27,8 @@ void ReplaceParameterSets(Bytes& access_unit, Bytes sets) {
   for (ByteView unit = reader.ReadUnit(); !unit.empty(); unit = reader.ReadUnit()) {
     const H264UnitType type = GetH264UnitType(unit[0]);
     if (type != H264UnitType::kAccessUnitDelimiter) AppendBytes(result, std::exchange(sets, {}));
-    if (type != H264UnitType::kSequenceParameterSet && type != H264UnitType::kPictureParameterSet) AppendH264Unit(result, unit);
+    if (type != H264UnitType::kSequenceParameterSet && type != H264UnitType::kPictureParameterSet)
+      AppendH264Unit(result, unit);
   }
   access_unit = std::move(result);
 }
@@ -170,7 +171,8 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }
   }
-  const H264SequenceParameters* sequence = slice ? parameter_sets_.FindSequence(slice->picture_set_id) : nullptr;
+  const H264SequenceParameters* sequence =
+      slice ? parameter_sets_.FindSequence(slice->picture_set_id) : nullptr;
   if (sequence == nullptr) {
     parameter_sets_.DeferAddedSets();
     return slice ? FrameStatus::kMalformed : FrameStatus::kNoPicture;

@@ -76,7 +76,7 @@ int64_t ReadChromaFormat(RbspReader& reader, bool& has_8_bits) {
   const int64_t chroma_format = reader.ReadUnsignedGolomb();
   if (chroma_format == 3) reader.ReadFlag();  // separate_colour_plane_flag
   for (int component = 0; component < 2; ++component) has_8_bits &= reader.ReadUnsignedGolomb() == 0;
-  reader.ReadFlag();                          // qpprime_y_zero_transform_bypass_flag
+  reader.ReadFlag();  // qpprime_y_zero_transform_bypass_flag
   if (reader.ReadFlag()) {
     for (int index = 0; index < (chroma_format == 3 ? 12 : 8); ++index) {
       if (reader.ReadFlag()) SkipScalingList(reader, index < 6 ? 16 : 64);
@@ -149,10 +149,13 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
     for (int side = 0; side < 2; ++side) width -= horizontal_unit * reader.ReadUnsignedGolomb();
     for (int side = 0; side < 2; ++side) height -= vertical_unit * reader.ReadUnsignedGolomb();
   }
-  if (reader.HasFailed() || id > kMaxSequenceSetId || std::min(width, height) <= 0 || std::max(width, height) > UINT16_MAX)
+  if (reader.HasFailed() || id > kMaxSequenceSetId || std::min(width, height) <= 0 ||
+      std::max(width, height) > UINT16_MAX)
     return std::nullopt;
-  H264SequenceParameters parameters{static_cast<int>(id), {static_cast<uint16_t>(width), static_cast<uint16_t>(height)}};
-  if (profile != kBaselineProfile && (constraints_and_level & kBaselineConstraint) == 0) parameters.profile = StreamProfile::kHigh;
+  H264SequenceParameters parameters{static_cast<int>(id),
+                                    {static_cast<uint16_t>(width), static_cast<uint16_t>(height)}};
+  if (profile != kBaselineProfile && (constraints_and_level & kBaselineConstraint) == 0)
+    parameters.profile = StreamProfile::kHigh;
   if (field_count == 2 || chroma_format != 1 || !has_8_bits) parameters.profile = StreamProfile::kDecodeOnly;
   return parameters;
 }

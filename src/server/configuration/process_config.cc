@@ -89,7 +89,8 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
       static_cast<int>(reader->ReadInteger("media_threads", 0, 64, GetDefaultMediaThreadCount(core_count)));
   if (reader->HasKey("keyframe_burst_mbps"))
     config.burst_rate = DataRate::FromKbps(1000 * reader->ReadInteger("keyframe_burst_mbps", 10, 1'000'000));
-  config.enable_speech_stamps = reader->ReadBoolean("enable_speech_stamps", node.encoder_kind == EncoderKind::kSynthetic);
+  config.enable_speech_stamps =
+      reader->ReadBoolean("enable_speech_stamps", node.encoder_kind == EncoderKind::kSynthetic);
   config.enable_thinned_calls = reader->ReadBoolean("enable_thinned_calls", false);
   if (reader->HasKey("fault_file"))
     config.fault_file = path.parent_path() / ReadNonEmptyString(*reader, "fault_file");

@@ -42,8 +42,8 @@ struct NodeProcessConfig {
   std::filesystem::path fault_file;  // Empty disables fault injection.
   // The renditions of calls whose ID starts with kThinnedCallPrefix hold a slot and encode nothing.
   bool enable_thinned_calls = false;
-  // Lets the load generator account for each speech packet in a mix. Real clients gain nothing from it, so it is
-  // off with the software encoder; turn it on for `ronde bench --server`. See journal/audio_mixing.md.
+  // Lets the load generator account for each speech packet in a mix. Real clients gain nothing from it, so it
+  // is off with the software encoder; turn it on for `ronde bench --server`. See journal/audio_mixing.md.
   bool enable_speech_stamps = false;
 };
 
