@@ -78,7 +78,7 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
     FillImage(view.Crop(cell), kBlack);
   }
   if (source != nullptr) {
-    scaler_.DrawScaled(*source, view.Crop(area));
+    drawn.scaler.DrawScaled(*source, view.Crop(area));
     ConvertToBt601(view.Crop(area), tile.image->GetProperties());
   } else {
     FillImage(view.Crop(area), kEmptyTileColor);

@@ -32,6 +32,7 @@ class Canvas {
     Rectangle area;
     ImagePointer name_label;
     ImagePointer frozen_badge;
+    ImageScaler scaler;
   };
 
   void DrawTile(const SceneTile& tile, DrawnTile& drawn);
@@ -39,7 +40,6 @@ class Canvas {
   void DrawLabel(const Image& label, int x, int y);
 
   Image image_;
-  ImageScaler scaler_;
   std::vector<DrawnTile> tiles_;
   ImagePointer recording_indicator_;
   std::vector<Rectangle> changed_areas_;

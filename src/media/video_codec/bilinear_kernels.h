@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// These need AVX2.
+
+namespace ronde {
+
+// The weights of two neighbouring samples add up to this.
+inline constexpr int kBilinearScale = 64;
+
+// How 16 adjacent samples of an output row follow from the input row. Each half reads a window of 16 samples.
+struct alignas(32) ColumnGroup {
+  // For each output: the positions of its two samples in the window, and their weights.
+  uint8_t positions[32];
+  uint8_t weights[32];
+  int window_offsets[2];
+  int output_offset;
+};
+
+// `width` is at least 32.
+void BlendRows(const uint8_t* top, const uint8_t* bottom, int bottom_weight, int width, uint8_t* output);
+void BlendColumns(const uint8_t* row, const ColumnGroup* groups, size_t group_count, uint8_t* output);
+
+}  // namespace ronde
