@@ -44,3 +44,8 @@ settings by listening.
   such fix short of one encoder per listener.
 - Test tones of 400, 800 and 1,200 Hz showed a listener's "own voice" at -47 dBov in Opus. That is the difference tone of the other two,
   and it went away with unrelated frequencies.
+
+## Speech stamps outside the product
+
+The mixer searched each mixed packet for the load generator's stamps. That is now an injected function from `tools/`, which a node has only with the synthetic
+encoder or `enable_speech_stamps`. The synthetic burn left the worker pool's interface in the same way, for a `CpuBurner` that only the synthetic encoder is given.

@@ -37,3 +37,17 @@ I did not trace the tail in `peak_mix`. The likely cause is the stream switcher,
   would add its length to the delay. The transcoder does queue, up to 12 pictures, because its input arrives in bursts after jitter and each frame counts.
 - **The timeline steps only for a reported position.** Starting each epoch far ahead would need no reports, but no fixed step is above every wall-clock
   error. The keyframe after a step is rate-limited like any other, since positions come from clients.
+
+## Positions that clients report
+
+A resume token allowed any position up to 10 s after the last frame, and each step raised the next token. A viewer that resumed once a second with future positions made
+22 s of call a recording of 183 s.
+
+| Option | Why not |
+|---|---|
+| Accept steps only at the start of an epoch | A viewer that switches between two rungs needs one later, and a false one is still possible at each failover. |
+| Give the recording a clock of its own | Its frames carry the stamps that viewers get, and those must step. |
+| **Limit the claim to the cluster's present, plus the lead that an edge has seen and signed** | Built |
+
+That alone would still gain one frame interval per report, since a step ends one frame above the position. So the compositor ignores a position that is not ahead of it.
+What remains: if the cluster clock steps back by under 5 s between a viewer's last frame and its resume, the limit can be too low by that step.

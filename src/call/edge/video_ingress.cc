@@ -51,9 +51,9 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
       layer_timer_(context.scheduler, [this] {
- UpdateLayerStates();
- ReplayStaticPictures();
- }) {
+        UpdateLayerStates();
+        ReplayStaticPictures();
+      }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
     layers_[index].declared_temporal_layer_count = source_.layers[index].format.temporal_layer_count;

@@ -14,7 +14,8 @@ __m256i BlendPairs(__m256i pairs, __m256i weights) {
 }  // namespace
 
 void BlendRows(const uint8_t* top, const uint8_t* bottom, int bottom_weight, int width, uint8_t* output) {
-  const __m256i weights = _mm256_set1_epi16(static_cast<int16_t>(bottom_weight * 256 + kBilinearScale - bottom_weight));
+  const __m256i weights =
+      _mm256_set1_epi16(static_cast<int16_t>(bottom_weight * 256 + kBilinearScale - bottom_weight));
   const auto blend_at = [&](int x) {
     const __m256i first = Load32(top + x);
     const __m256i second = Load32(bottom + x);
@@ -28,7 +29,8 @@ void BlendRows(const uint8_t* top, const uint8_t* bottom, int bottom_weight, int
 void BlendColumns(const uint8_t* row, const ColumnGroup* groups, size_t group_count, uint8_t* output) {
   for (const ColumnGroup* group = groups; group != groups + group_count; ++group) {
     const __m256i windows = h264::LoadRows(row + group->window_offsets[0], row + group->window_offsets[1]);
-    const __m256i samples = BlendPairs(_mm256_shuffle_epi8(windows, Load32(group->positions)), Load32(group->weights));
+    const __m256i samples =
+        BlendPairs(_mm256_shuffle_epi8(windows, Load32(group->positions)), Load32(group->weights));
     h264::Store16(output + group->output_offset, h264::NarrowSamples(h264::AsVector(samples)));
   }
 }

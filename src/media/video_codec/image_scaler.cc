@@ -16,8 +16,10 @@ struct Tap {
 };
 
 Tap ComputeTap(int64_t output_index, int source_size, int size) {
-  const int64_t position = ((2 * output_index + 1) * source_size * kBilinearScale + size) / (2 * size) - kBilinearScale / 2;
-  const int clamped = static_cast<int>(std::clamp<int64_t>(position, 0, int64_t{source_size - 1} * kBilinearScale));
+  const int64_t position =
+      ((2 * output_index + 1) * source_size * kBilinearScale + size) / (2 * size) - kBilinearScale / 2;
+  const int clamped =
+      static_cast<int>(std::clamp<int64_t>(position, 0, int64_t{source_size - 1} * kBilinearScale));
   return {clamped / kBilinearScale, clamped % kBilinearScale};
 }
 
@@ -49,10 +51,12 @@ void ImageScaler::DrawScaled(const ImageView& source, const ImageView& destinati
   const int height = source.height / divisor;
   // libyuv is fast at these ratios only: 1 and 2.
   const bool is_exact = width == destination.width && height == destination.height;
-  if (is_exact || width > 2 * destination.width - 2 || std::min(width, destination.width) < kMinWidth || !__builtin_cpu_supports("avx2"))
+  if (is_exact || width > 2 * destination.width - 2 || std::min(width, destination.width) < kMinWidth ||
+      !__builtin_cpu_supports("avx2"))
     return ScaleImage(source, destination);
   if (divisor == 1) return InterpolateImage(source, destination);
-  if (!reduced_ || reduced_->GetView().width != width || reduced_->GetView().height != height) reduced_.emplace(width, height);
+  if (!reduced_ || reduced_->GetView().width != width || reduced_->GetView().height != height)
+    reduced_.emplace(width, height);
   ScaleImage(source, reduced_->GetView());
   InterpolateImage(reduced_->GetView(), destination);
 }
@@ -64,13 +68,15 @@ void ImageScaler::InterpolateImage(const ImageView& source, const ImageView& des
     ColumnFilter& filter = filters_[std::min(plane, 1)];
     const int source_width = get_size(source.width);
     const int width = get_size(destination.width);
-    if (filter.source_width != source_width || filter.width != width) filter = {source_width, width, CreateColumnGroups(source_width, width)};
+    if (filter.source_width != source_width || filter.width != width)
+      filter = {source_width, width, CreateColumnGroups(source_width, width)};
     const ptrdiff_t stride = source.strides[plane];
     for (ptrdiff_t y = 0; y < get_size(destination.height); ++y) {
       const Tap tap = ComputeTap(y, get_size(source.height), get_size(destination.height));
       const uint8_t* top = source.planes[plane] + tap.index * stride;
       BlendRows(top, tap.weight == 0 ? top : top + stride, tap.weight, source_width, row_.data());
-      BlendColumns(row_.data(), filter.groups.data(), filter.groups.size(), destination.planes[plane] + y * destination.strides[plane]);
+      BlendColumns(row_.data(), filter.groups.data(), filter.groups.size(),
+                   destination.planes[plane] + y * destination.strides[plane]);
     }
   }
 }

@@ -8,8 +8,8 @@
 
 namespace ronde {
 
-// A faster `ScaleImage` for the same sizes again and again. It halves a source that is at least twice as large,
-// and interpolates bilinearly from there.
+// A faster `ScaleImage` for the same sizes again and again. It halves a source that is at least twice as
+// large, and interpolates bilinearly from there.
 class ImageScaler {
  public:
   void DrawScaled(const ImageView& source, const ImageView& destination);

@@ -9,7 +9,9 @@ namespace ronde {
 namespace {
 
 // A smooth picture, by the position of a sample's centre from 0 to 1.
-double ComputeSample(double x, double y, int plane) { return 128 + 50 * std::sin(4 * x + plane) + 40 * std::cos(3 * y); }
+double ComputeSample(double x, double y, int plane) {
+  return 128 + 50 * std::sin(4 * x + plane) + 40 * std::cos(3 * y);
+}
 
 template <typename Visitor>
 void VisitSamples(const ImageView& view, const Visitor& visit) {
@@ -18,7 +20,8 @@ void VisitSamples(const ImageView& view, const Visitor& visit) {
     const int height = plane == 0 ? view.height : (view.height + 1) / 2;
     for (int y = 0; y < height; ++y) {
       for (int x = 0; x < width; ++x)
-        visit(view.planes[plane][y * view.strides[plane] + x], ComputeSample((x + 0.5) / width, (y + 0.5) / height, plane));
+        visit(view.planes[plane][y * view.strides[plane] + x],
+              ComputeSample((x + 0.5) / width, (y + 0.5) / height, plane));
     }
   }
 }
@@ -30,12 +33,15 @@ TEST(ImageScalerTest, KeepsEachSampleInPlaceAtAnySizeAndWritesOnlyItsArea) {
     const auto draw_size = [&](unsigned limit) { return static_cast<int>(60 + random() % limit); };
     const Image source(draw_size(500), draw_size(400));
     VisitSamples(source.GetView(), [](uint8_t& sample, double value) { sample = std::lround(value); });
-    const Rectangle area{2, 2, RoundDownToEven(draw_size(run % 2 == 0 ? 60 : 300)), RoundDownToEven(draw_size(run % 2 == 0 ? 40 : 200))};
+    const Rectangle area{2, 2, RoundDownToEven(draw_size(run % 2 == 0 ? 60 : 300)),
+                         RoundDownToEven(draw_size(run % 2 == 0 ? 40 : 200))};
     const Image destination(area.width + 4, area.height + 4);
     FillImage(destination.GetView(), kBlack);
     scaler.DrawScaled(source.GetView(), destination.GetView().Crop(area));
     double max_error = 0;
-    VisitSamples(destination.GetView().Crop(area), [&](uint8_t sample, double value) { max_error = std::max(max_error, std::abs(sample - value)); });
+    VisitSamples(destination.GetView().Crop(area), [&](uint8_t sample, double value) {
+      max_error = std::max(max_error, std::abs(sample - value));
+    });
     ASSERT_LE(max_error, 7) << "run=" << run;
     ASSERT_EQ(destination.GetView().GetPixel(area.width + 2, 2).y, kBlack.y);
     ASSERT_EQ(destination.GetView().GetPixel(2, area.height + 2).y, kBlack.y);

@@ -9,8 +9,8 @@
 #include "base/io/socket_address.h"
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
-#include "recording/model/upload_config.h"
 #include "pipeline/audio/mix_observer.h"
+#include "recording/model/upload_config.h"
 
 namespace ronde {
 
