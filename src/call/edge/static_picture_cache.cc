@@ -31,7 +31,7 @@ std::vector<std::shared_ptr<Frame>> StaticPictureCache::PollReplay(Timestamp now
     Frame& copy = *copies.emplace_back(std::make_shared<Frame>(*frame));
     copy.is_replayed = true;
     copy.is_delayed = false;
-    copy.publish_time.reset();
+    copy.ingress_time.reset();
   }
   return copies;
 }
