@@ -85,7 +85,8 @@ void VideoIngress::ApplyTemporalLayerCounts() {
 void VideoIngress::UpdateCodec(const Frame& keyframe) {
   const bool has_new_codec = std::exchange(source_.codec, keyframe.codec) != keyframe.codec;
   // A keyframe does not show whether B-frames follow, or how the sender answers requests.
-  const bool has_new_profile = keyframe.profile < source_.profile && (has_new_codec || source_.profile != StreamProfile::kDecodeOnly);
+  const bool has_new_profile =
+      keyframe.profile < source_.profile && (has_new_codec || source_.profile != StreamProfile::kDecodeOnly);
   if (has_new_profile) source_.profile = keyframe.profile;
   if (has_new_codec) ApplyTemporalLayerCounts();
   if (has_new_codec || has_new_profile) on_source_changed_();
@@ -174,10 +175,11 @@ void VideoIngress::RaiseProfile(StreamProfile profile) {
 }
 
 void VideoIngress::ReplayStaticPictures() {
-  for (const Layer& layer : layers_) {
+  for (Layer& layer : layers_) {
     if (!layer.static_picture) continue;
     for (const std::shared_ptr<Frame>& frame :
          layer.static_picture->PollReplay(context_.scheduler.GetNow())) {
+      if (frame->is_keyframe) layer.limiter.ClearRequest();
       context_.counters.Increment("edge_replayed_screen_frames");
       layer.publication->SendFrame(frame);
     }

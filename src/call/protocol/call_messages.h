@@ -54,7 +54,8 @@ struct EdgeReport {
   std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras, composite_viewers)
+                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras,
+                  composite_viewers)
 };
 
 struct CallStateUpdate {

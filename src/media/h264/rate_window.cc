@@ -32,6 +32,9 @@ FrameBudget RateWindow::GetBudget(bool is_keyframe) const {
   // Each window that will hold this frame must also hold the later ones.
   for (const int size : recent_sizes_)
     max_size = std::min(max_size, room += size - kMinFrameShare * mean_size_);
+  // Content that exceeds its target at any quantizer must still keep to the mean.
+  if (!is_keyframe && debt_ > kMaxFrameSeconds * second_size)
+    max_size = std::min<double>(max_size, mean_size_ - std::min(repayment_, mean_size_ / 2));
   double target_size = std::max(
       mean_size_ - std::min(repayment_, keyframe_debt_) - debt_ / kRepaymentFrameCount, mean_size_ / 4);
   // This frame and those up to a recording's next keyframe.

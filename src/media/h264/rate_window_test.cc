@@ -25,6 +25,17 @@ TEST(RateWindowTest, KeepsEachSecondWithinItsLimitAndLeavesEachFrameRoom) {
   }
 }
 
+TEST(RateWindowTest, KeepsTheMeanOfFramesThatIgnoreTheirTarget) {
+  RateWindow window(30, 1000);
+  int total_size = 0;
+  for (int index = 0; index < 3000; ++index) {
+    const int size = window.GetBudget(false).max_size;
+    window.AddFrame(size, false);
+    total_size += size;
+  }
+  EXPECT_NEAR(total_size, 3'000'000, 30'000);
+}
+
 TEST(RateWindowTest, MakesRoomForLargePeriodicKeyframes) {
   RateWindow window(30, 1000);
   FrameBudget budget;

@@ -17,7 +17,8 @@ std::vector<DeliveryOption> ListFittingOptions(const VideoSource& camera, const 
                                                const SubscriberLink& link, DataRate budget) {
   // Such a subscriber has negotiated a profile and a level, and decodes nothing beyond them.
   const bool has_strict_limits = !link.supports_vp8;
-  if (!link.CanReceive(camera) || (has_strict_limits && camera.profile != StreamProfile::kBaseline)) return {};
+  if (!link.CanReceive(camera) || (has_strict_limits && camera.profile != StreamProfile::kBaseline))
+    return {};
   std::vector<DeliveryOption> options = ListForwardOptions(camera, request);
   std::erase_if(options, [&](const DeliveryOption& option) {
     return option.rate > budget ||

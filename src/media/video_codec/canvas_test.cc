@@ -65,9 +65,10 @@ TEST(ImageScalerTest, EnlargesPatternWithoutDistortion) {
     libyuv::ScalePlane(planes[0], strides[0], source_width, source_height, view.planes[0], view.strides[0],
                        width, 240, libyuv::kFilterBilinear);
     ImageScaler().DrawScaled(source.GetView(), actual.GetView());
+    // libyuv aligns the corner samples, and the scaler the images' edges.
     EXPECT_GT(libyuv::CalcFramePsnr(view.planes[0], view.strides[0], actual.GetView().planes[0],
                                     view.strides[0], width, 240),
-              50);
+              45);
     EXPECT_EQ(actual.GetView().GetPixel(width - 1, 239).v, GetPatternColor(0).v);
   }
 }

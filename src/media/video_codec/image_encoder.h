@@ -21,9 +21,11 @@ class CodecEncoder {
                                        const FrameStamp& stamp) = 0;
 };
 
+inline constexpr int kDefaultMinQp = 16;
+
 std::unique_ptr<CodecEncoder> CreateVp8Encoder(const VideoFormat& format);
 // Constrained Baseline, with NAL units of at most kMaxH264NalUnitSize.
-std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format);
+std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format, int min_qp = kDefaultMinQp);
 // The same from the project's own encoder, which is faster and keeps each second within the rate, stamps
 // included. Returns null for temporal layers, a width that is not a multiple of 16, or a processor without
 // AVX2.
@@ -48,6 +50,9 @@ class ImageEncoder {
   const VideoFormat format_;
   FrameSequencer sequencer_;
   std::unique_ptr<CodecEncoder> codec_encoder_;
+  // OpenH264's. It is raised for `coarse_frame_count_` more frames, after a frame that was too large to send.
+  int min_qp_ = kDefaultMinQp;
+  int coarse_frame_count_ = 0;
 };
 
 }  // namespace ronde

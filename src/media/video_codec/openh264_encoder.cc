@@ -11,7 +11,7 @@ namespace {
 
 class OpenH264Encoder : public CodecEncoder {
  public:
-  explicit OpenH264Encoder(const VideoFormat& format) : frame_rate_(format.frame_rate) {
+  OpenH264Encoder(const VideoFormat& format, int min_qp) : frame_rate_(format.frame_rate) {
     RONDE_CHECK(WelsCreateSVCEncoder(&encoder_) == 0);
     int log_level = WELS_LOG_QUIET;
     encoder_->SetOption(ENCODER_OPTION_TRACE_LEVEL, &log_level);
@@ -24,7 +24,7 @@ class OpenH264Encoder : public CodecEncoder {
     parameters.iTargetBitrate = layer.iSpatialBitrate = static_cast<int>(format.bitrate.GetBitsPerSecond());
     parameters.iRCMode = RC_BITRATE_MODE;
     // No frame may be skipped, so only the coarsest quantizer keeps difficult content within the bitrate.
-    parameters.iMinQp = 16;
+    parameters.iMinQp = min_qp;
     parameters.iMaxQp = 51;
     parameters.iTemporalLayerNum = format.temporal_layer_count;
     parameters.iMultipleThreadIdc = 1;
@@ -78,8 +78,8 @@ class OpenH264Encoder : public CodecEncoder {
 
 }  // namespace
 
-std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format) {
-  return std::make_unique<OpenH264Encoder>(format);
+std::unique_ptr<CodecEncoder> CreateOpenH264Encoder(const VideoFormat& format, int min_qp) {
+  return std::make_unique<OpenH264Encoder>(format, min_qp);
 }
 
 }  // namespace ronde

@@ -165,8 +165,8 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
     } else if (type == H264UnitType::kSupplementalInformation) {
       has_recovery_point |= HasH264RecoveryPoint(unit);
     } else if (type == H264UnitType::kSlice || type == H264UnitType::kIdrSlice) {
-      slice = ParseH264SliceHeader(unit);
-      if (!slice) return FrameStatus::kMalformed;
+      // Whether a slice is valid is the decoder's concern.
+      if (!slice) slice = ParseH264SliceHeader(unit).value_or(H264SliceHeader());
       is_instant_refresh |= type == H264UnitType::kIdrSlice;
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }

@@ -13,9 +13,9 @@ class LossFilter {
   // Records the next complete frame, and returns true if it is decodable.
   bool AcceptFrame(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp);
 
-  // True if only a keyframe can be decodable.
   // True if a frame is missing since the last keyframe, or there has been none.
   bool HasLoss() const { return has_gap_ || broken_layers_ != 0; }
+  // True if only a keyframe can be decodable.
   bool IsBaseLayerBroken() const { return (broken_layers_ & 1) != 0; }
 
  private:
