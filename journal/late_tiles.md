@@ -29,6 +29,9 @@ The state is a few integers while a stream is on time. The old sliding minimum k
 
 Silence does not make a screen late, unless its node has been revoked. The cost: a screen behind a dead link keeps its last picture without a badge.
 
+The first version kept a screen's last frame frozen for 1.7 s if it came late, which a random fault seed found. A new slide is often late, merely because it is
+large. So a frame after a pause is never late, and another is shown once none has followed it for 300 ms.
+
 ## The checker
 
 It allows the same quarter of drift over 1 s, excuses a screen only until a newer frame has entered the cluster, and has a new fact: no tile is flagged

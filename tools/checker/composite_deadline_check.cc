@@ -194,7 +194,9 @@ class CompositeInspector {
     const auto [fastest, slowest] = find_transit_times(tile.capture_time);
     if (fastest > slowest || fastest <= kTileDeadline) return;
     // A late frame that no other follows is a screen's correct picture.
-    if (current_->record->exit_time - tile.capture_time - slowest > kTransitWindow) return;
+    if (source.kind == SourceKind::kScreen &&
+        current_->record->exit_time - tile.capture_time - fastest > kTileDeadline)
+      return;
     // A reconnect starts a new timeline at the cluster, and so a new window.
     const RunTime window_start =
         std::max(tile.capture_time + fastest - kTransitWindow, FindLatestJoinTime(source, tile));

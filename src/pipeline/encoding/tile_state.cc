@@ -5,6 +5,10 @@ namespace ronde {
 void TileState::AddFrame(const Frame& frame, TimeDelta stamped_capture_time, Timestamp now,
                          ImagePointer image) {
   is_delayed_ = transit_window_.AddFrame(frame.position, now) || frame.is_delayed;
+  // A new slide is large and slow, and after a pause there is no recent transit time to compare it with.
+  if (source_.kind == SourceKind::kScreen && newest_capture_time_ &&
+      stamped_capture_time - *newest_capture_time_ > TransitWindow::kSteadyDuration)
+    is_delayed_ = false;
   if (!is_delayed_) {
     delay_start_time_.reset();
   } else if (!delay_start_time_) {
@@ -19,9 +23,10 @@ std::optional<TileStamp> TileState::SelectFrame(std::optional<TimeDelta> source_
                                                 Timestamp now) {
   if (!newest_capture_time_) return std::nullopt;
   // The last frame before a screen becomes static is its correct picture, however late it came.
+  const bool is_static = !source_frame_interval && now - arrival_time_ >= kStaticScreenTimeout;
   const bool is_refresh_due =
-      delay_start_time_ && now - *delay_start_time_ >= kMaxFreezeDuration &&
-      (transit_window_.GetRecentExcess() <= kDeadline || now - arrival_time_ >= kMaxFreezeDuration);
+      delay_start_time_ && (is_static || (now - *delay_start_time_ >= kMaxFreezeDuration &&
+                                          transit_window_.GetRecentExcess() <= kDeadline));
   if (is_refresh_due) {
     is_delayed_ = false;
     delay_start_time_.reset();

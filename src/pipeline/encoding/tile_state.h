@@ -17,6 +17,8 @@ class TileState {
   static constexpr TimeDelta kTransitWindow = TransitWindow::kDuration;
   // A tile that has been frozen for this long shows one frame, even if its source's jitter continues.
   static constexpr TimeDelta kMaxFreezeDuration = 1700ms;
+  // Longer than the frame interval of a moving screen.
+  static constexpr TimeDelta kStaticScreenTimeout = 300ms;
 
   explicit TileState(SourceId source) : source_(source) {}
 

@@ -72,7 +72,14 @@ TEST_F(TileStateTest, ShowsDelayedLastFrameOfStaticScreen) {
   EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(9s)), (TileStamp{kSource, 0s, false}));
   AddFrame(10s, 11s);
   EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(11s)), (TileStamp{kSource, 0s, true}));
-  EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(13s)), (TileStamp{kSource, 10s, false}));
+  EXPECT_EQ(tile_.SelectFrame(std::nullopt, Timestamp(11'300ms)), (TileStamp{kSource, 10s, false}));
+}
+
+TEST_F(TileStateTest, ShowsSlowSlideAfterPauseAtOnce) {
+  TileState screen({ParticipantId{1}, SourceKind::kScreen});
+  screen.AddFrame({.position = {1, CaptureTime(0s)}}, 0s, Timestamp(0s));
+  screen.AddFrame({.position = {1, CaptureTime(10s)}, .is_delayed = true}, 10s, Timestamp(11s));
+  EXPECT_FALSE(screen.SelectFrame(std::nullopt, Timestamp(11s))->is_late);
 }
 
 TEST_F(TileStateTest, ForgetsTransitTimesWhenSenderReconnects) {
