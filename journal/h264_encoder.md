@@ -65,4 +65,5 @@ I expected 1.1 ms a frame and got about 2: a coded macroblock costs twice my est
 Within a frame, each row's quantizer follows a model of the remaining rows. If that fails, intra macroblocks lose their AC levels, and at last the rest is skipped or flat.
 
 Transcodes have temporal layers and stay with the libraries. A frame of theirs that would exceed the second by 20% waits, and pictures are dropped meanwhile.
-Discarding it instead would need a keyframe, which is larger still.
+Discarding it instead would need a keyframe, which is larger still. That was not enough: OpenH264 made single frames of noise that held two seconds of the rate. So a
+frame above half a second's bytes is encoded again as a keyframe, with a higher minimum quantizer for 4 s.
