@@ -41,7 +41,8 @@ Result<Frame> ImageEncoder::EncodeImage(const ImageView& image, FrameStamp stamp
   const std::array whole_image = {Rectangle{0, 0, image.width, image.height}};
   const Result<ByteView> payload =
       codec_encoder_->EncodeImage(image, changed_areas.value_or(whole_image), stamp);
-  // A frame with over half a second's bytes would have to wait about as long, and OpenH264 adapts too slowly to sudden noise.
+  // A frame with over half a second's bytes would have to wait about as long, and OpenH264 adapts too slowly
+  // to sudden noise.
   if (payload && codec_ == Codec::kH264 && min_qp_ < kMaxQp &&
       DataRate::FromBytes(payload->size(), 500ms) > format_.bitrate) {
     min_qp_ = std::min(min_qp_ + kMinQpStep, kMaxQp);

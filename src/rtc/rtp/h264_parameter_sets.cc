@@ -16,9 +16,11 @@ bool H264ParameterSets::AddUnit(ByteView unit) {
     entries[parameters->id] = {*parameters, Bytes(unit.begin(), unit.end())};
     return has_undelivered_sets_ = true;
   };
-  return GetH264UnitType(unit[0]) == H264UnitType::kSequenceParameterSet
-             ? store(sequence_sets_, ParseH264SequenceParameters(unit))
-             : store(picture_sets_, ParseH264PictureParameters(unit));
+  if (GetH264UnitType(unit[0]) == H264UnitType::kSequenceParameterSet)
+    return store(sequence_sets_, ParseH264SequenceParameters(unit));
+  const std::optional<H264PictureParameters> parameters = ParseH264PictureParameters(unit);
+  if (parameters) newest_picture_set_id_ = parameters->id;
+  return store(picture_sets_, parameters);
 }
 
 const H264SequenceParameters* H264ParameterSets::FindSequence(int picture_set_id) const {

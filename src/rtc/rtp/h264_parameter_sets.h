@@ -12,6 +12,11 @@ class H264ParameterSets {
  public:
   // Stores an SPS or PPS. Returns false if it is malformed or too large.
   bool AddUnit(ByteView unit);
+  // Returns `picture_set_id` if that PPS is known, and else the newest one's. The header of a slice that its
+  // sender has encrypted names none.
+  int ResolvePictureSet(int picture_set_id) const {
+    return picture_sets_.contains(picture_set_id) ? picture_set_id : newest_picture_set_id_;
+  }
   // Returns null if the PPS or its SPS is unknown.
   const H264SequenceParameters* FindSequence(int picture_set_id) const;
   // Returns, in Annex B format, the sets that a picture with this PPS must be preceded by, if any of them is
@@ -32,6 +37,7 @@ class H264ParameterSets {
 
   std::map<int, Entry<H264SequenceParameters>> sequence_sets_;
   std::map<int, Entry<H264PictureParameters>> picture_sets_;
+  int newest_picture_set_id_ = 0;
   bool has_undelivered_sets_ = false;
 };
 

@@ -171,6 +171,7 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }
   }
+  if (slice) slice->picture_set_id = parameter_sets_.ResolvePictureSet(slice->picture_set_id);
   const H264SequenceParameters* sequence =
       slice ? parameter_sets_.FindSequence(slice->picture_set_id) : nullptr;
   if (sequence == nullptr) {
