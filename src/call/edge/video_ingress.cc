@@ -300,6 +300,10 @@ void VideoIngress::UpdateLayerStates() {
                            is_needed_by_upper_layer;
     is_needed_by_upper_layer = is_active && has_spatial_layers_;
     if (is_active == layer.is_active) continue;
+    // The sender's clock may have drifted during the pause, and only the other layers have followed it.
+    if (const auto other = std::ranges::find_if(layers_, &Layer::is_active);
+        is_active && other != layers_.end())
+      layer.transit_window = other->transit_window;
     layer.is_active = is_active;
     // A layer that was paused before its first frame has not missed its start.
     if (!is_active) started_layers_ |= 1 << index;
