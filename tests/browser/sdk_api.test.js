@@ -149,6 +149,9 @@ test("without a free encoder, the composite is refused, and then downgraded to a
   for (const client of [sender, viewer])
     await client.evaluate(() => app.showTrack(app.room.composite, "composite", 360));
   await sender.waitForEvent("trackRefused composite encoder_budget_exhausted");
+  // A camera that the viewer already receives is no substitute.
+  await viewer.waitForEvent("trackRefused composite encoder_budget_exhausted");
+  await viewer.evaluate(() => app.videosByIdentity.sender.remove());
   await viewer.waitForEvent("trackDowngraded composite encoder_budget_exhausted");
   await viewer.waitForPictures("composite");
 });

@@ -44,12 +44,12 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
                  "resume.token has an unknown format: join again with a join token"};
   }
   Admission& admission = *content;
-  if (resume.generation <= admission.participant.generation) {
+  if (resume.connection_generation <= admission.participant.generation) {
     return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("resume.generation={} must exceed the token's generation={}", resume.generation,
-                             admission.participant.generation)};
+                 fmt::format("resume.generation={} must exceed the token's generation={}",
+                             resume.connection_generation, admission.participant.generation)};
   }
-  admission.participant.generation = resume.generation;
+  admission.participant.generation = resume.connection_generation;
   return std::move(admission);
 }
 

@@ -10,7 +10,7 @@
 
 namespace ronde {
 
-inline constexpr size_t kMaxVideoSlots = 25;
+inline constexpr size_t kMaxVideoReceiveSlots = 25;
 inline constexpr size_t kMaxAudioSlots = 3;
 
 using SourcePositions = std::map<SourceId, FramePosition>;
@@ -28,7 +28,7 @@ struct SourceDeclaration {
 
 struct ResumeRequest {
   std::string token;
-  uint32_t generation = 0;
+  uint32_t connection_generation = 0;
   SourcePositions positions;
   // The previous connection remains the participant's until `commit`.
   bool is_handover = false;

@@ -26,13 +26,13 @@ class Broadcast {
   mutable std::string encoding_;
 };
 
-struct SlotAssignment {
+struct ReceiveSlotAssignment {
   std::string_view mid;
   const DeliveryDecision* decision = nullptr;
 };
 
 // A receive slot's frame with `rtp_timestamp` has `position`. Later frames keep that offset.
-struct SlotTiming {
+struct ReceiveSlotTiming {
   std::string_view mid;
   SourceId source;
   FramePosition position;
@@ -52,8 +52,8 @@ class ParticipantObserver {
   virtual void HandleMutedKinds(const std::set<SourceKind>& /*kinds*/) {}
 
   // `slots` has the receive slots that are in use.
-  virtual void HandleSlots(std::span<const SlotAssignment> /*slots*/) {}
-  virtual void HandleSlotTiming(const SlotTiming& /*timing*/) {}
+  virtual void HandleSlots(std::span<const ReceiveSlotAssignment> /*slots*/) {}
+  virtual void HandleSlotTiming(const ReceiveSlotTiming& /*timing*/) {}
   virtual void HandleLateTiles(std::span<const SourceId> /*sources*/) {}
   // The client may stop sending the layers that are not active.
   virtual void HandleActiveLayers(SourceKind /*kind*/, const std::vector<bool>& /*active_layers*/) {}

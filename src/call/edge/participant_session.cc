@@ -211,6 +211,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
     return context_.counters.Increment("edge_rate_limited_frames");
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
+  // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};
   received_bytes_ += std::ssize(received.frame->payload);
   if (source.video_ingress) {

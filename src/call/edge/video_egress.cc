@@ -97,7 +97,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   client_.replay_allowance = &call.GetReplayAllowance();
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
-  for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoSlots; ++index) {
+  for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoReceiveSlots; ++index) {
     if (tracks[index].kind != MediaKind::kVideo || tracks[index].direction != TrackDirection::kSend) continue;
     slots_.emplace_back(context, client_, index);
     link_.supports_vp8 &= HasCodec(tracks[index], Codec::kVp8);
@@ -110,7 +110,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
 }
 
 VideoEgress::~VideoEgress() {
-  for (const VideoSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
+  for (const ReceiveSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
 }
 
 void VideoEgress::SetView(View view) {
@@ -130,12 +130,12 @@ void VideoEgress::AdvancePositions(const SourcePositions& positions) {
     if (source == kCompositeSource)
       client_.shown_tiles.SetResumePosition(position.capture_time, context_.scheduler.GetNow());
   }
-  for (VideoSlot& slot : slots_) slot.RefreshPosition();
+  for (ReceiveSlot& slot : slots_) slot.RefreshPosition();
 }
 
 void VideoEgress::HandlePreviousConnectionEnd() {
   if (client_.min_publish_time == Timestamp::min()) client_.min_publish_time = context_.scheduler.GetNow();
-  for (VideoSlot& slot : slots_) slot.RefreshPosition();
+  for (ReceiveSlot& slot : slots_) slot.RefreshPosition();
 }
 
 void VideoEgress::HandleConnected() {
@@ -167,7 +167,7 @@ void VideoEgress::SuspendVideoOnSlowLink() {
   if (!IsLinkTooSlowForHandover()) return;
   context_.counters.Increment("edge_handover_suspensions");
   suspension_end_time_ = context_.scheduler.GetNow() + kHandoverSuspension;
-  for (VideoSlot& slot : slots_) slot.StopStream();
+  for (ReceiveSlot& slot : slots_) slot.StopStream();
   UpdateSlots();
 }
 
@@ -185,7 +185,7 @@ void VideoEgress::HandleEstimateChange() {
 
 void VideoEgress::HandleKeyframeRequest(int track_index) {
   client_.meter.RecordKeyframeRequest();
-  const auto slot = std::ranges::find(slots_, track_index, &VideoSlot::GetTrackIndex);
+  const auto slot = std::ranges::find(slots_, track_index, &ReceiveSlot::GetTrackIndex);
   if (slot == slots_.end()) return;
   // A browser asks while a large frame is still arriving, and repeats its request if that does not help.
   const bool is_screen =
@@ -224,7 +224,7 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
 // follows the speaker.
 std::optional<StreamLocation> VideoEgress::PredictSpeakerStream(const VideoSource& camera) const {
   const auto find_decision = [&](SourceId source) -> const DeliveryDecision* {
-    for (const VideoSlot& slot : slots_) {
+    for (const ReceiveSlot& slot : slots_) {
       if (slot.GetDecision() && slot.GetDecision()->request.source == source) return &*slot.GetDecision();
     }
     return nullptr;
@@ -325,7 +325,7 @@ std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(
     std::vector<DeliveryDecision> decisions) const {
   std::vector<std::optional<DeliveryDecision>> assignments(slots_.size());
   std::erase_if(decisions, [&](const DeliveryDecision& decision) {
-    const auto slot = std::ranges::find_if(slots_, [&](const VideoSlot& candidate) {
+    const auto slot = std::ranges::find_if(slots_, [&](const ReceiveSlot& candidate) {
       return candidate.GetDecision() && candidate.GetDecision()->request.source == decision.request.source;
     });
     if (slot != slots_.end()) assignments[slot - slots_.begin()] = decision;
@@ -368,7 +368,7 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
 
 SubscriberDescription VideoEgress::DescribeDelivery() const {
   SubscriberDescription description{client_.connection.GetBandwidthEstimate().GetKbps()};
-  for (const VideoSlot& slot : slots_) {
+  for (const ReceiveSlot& slot : slots_) {
     const std::optional<DeliveryDecision>& decision = slot.GetDecision();
     if (!decision) continue;
     const DeliveryOption option = decision->option.value_or(DeliveryOption());
@@ -384,7 +384,7 @@ SubscriberDescription VideoEgress::DescribeDelivery() const {
 }
 
 void VideoEgress::SampleQuality(int64_t received_bytes, bool is_final) {
-  for (VideoSlot& slot : slots_) {
+  for (ReceiveSlot& slot : slots_) {
     if (is_final && slot.GetDecision() && slot.GetDecision()->option)
       client_.meter.EndPause(slot.GetMeter(), *slot.GetDecision()->option, /*has_frame=*/false);
     client_.meter.SampleSlot(slot.GetMeter());
@@ -393,8 +393,8 @@ void VideoEgress::SampleQuality(int64_t received_bytes, bool is_final) {
 }
 
 void VideoEgress::SendSlots() {
-  std::vector<SlotAssignment> assignments;
-  for (const VideoSlot& slot : slots_) {
+  std::vector<ReceiveSlotAssignment> assignments;
+  for (const ReceiveSlot& slot : slots_) {
     if (slot.GetDecision()) assignments.push_back({slot.GetMid(), &*slot.GetDecision()});
   }
   client_.observer.HandleSlots(assignments);

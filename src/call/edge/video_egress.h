@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "call/edge/edge_call.h"
+#include "call/edge/receive_slot.h"
 #include "call/edge/screen_backlog.h"
 #include "call/edge/stream_prefetcher.h"
-#include "call/edge/video_slot.h"
 #include "media/policy/delivery_policy.h"
 #include "media/policy/video_budget.h"
 #include "media/policy/video_shedding.h"
@@ -70,8 +70,8 @@ class VideoEgress {
   const EdgeContext& context_;
   EdgeCall& call_;
   const ParticipantId viewer_;
-  VideoSlot::Client client_;
-  std::deque<VideoSlot> slots_;
+  ReceiveSlot::Client client_;
+  std::deque<ReceiveSlot> slots_;
   StreamPrefetcher prefetcher_;
   bool is_prefetch_enabled_ = true;
   View view_;

@@ -1,10 +1,10 @@
-// The path from a sender's VideoIngress, through the relay, to the VideoSlots of viewers on other nodes.
+// The path from a sender's VideoIngress, through the relay, to the ReceiveSlots of viewers on other nodes.
 
 #include <gmock/gmock.h>
 
+#include "call/edge/receive_slot.h"
 #include "call/edge/stream_prefetcher.h"
 #include "call/edge/video_ingress.h"
-#include "call/edge/video_slot.h"
 #include "media/policy/delivery_policy.h"
 #include "testing/fake_cluster/fake_cluster.h"
 
@@ -63,8 +63,8 @@ struct Viewer {
 
   RecordingConnection connection;
   ParticipantObserver observer;
-  VideoSlot::Client client;
-  VideoSlot slot;
+  ReceiveSlot::Client client;
+  ReceiveSlot slot;
   uint16_t requested_height;
 };
 

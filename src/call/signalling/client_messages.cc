@@ -38,7 +38,7 @@ View ReadView(const JsonReader& reader) {
     return {};
   }
   View view{*layout};
-  for (const JsonReader& subscription : reader.ReadObjects("subscriptions", kMaxVideoSlots)) {
+  for (const JsonReader& subscription : reader.ReadObjects("subscriptions", kMaxVideoReceiveSlots)) {
     view.subscriptions.push_back(
         {ReadSourceId(subscription),
          static_cast<uint16_t>(subscription.ReadInteger("height", 1, kMaxDimension)),

@@ -55,7 +55,7 @@ json::object ConvertError(const Error& error) {
   return fields;
 }
 
-json::object ConvertSlot(const SlotAssignment& slot) {
+json::object ConvertSlot(const ReceiveSlotAssignment& slot) {
   const DeliveryDecision& decision = *slot.decision;
   json::object fields = {{"mid", slot.mid},
                          {"source", decision.request.source.ToString()},
@@ -136,11 +136,11 @@ std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage&
                                   {"participants", ConvertToArray(page.participants, ConvertParticipant)}});
 }
 
-std::string FormatSlots(std::span<const SlotAssignment> slots) {
+std::string FormatSlots(std::span<const ReceiveSlotAssignment> slots) {
   return FormatMessage("slots", {{"slots", ConvertToArray(slots, ConvertSlot)}});
 }
 
-std::string FormatSlotTiming(const SlotTiming& timing) {
+std::string FormatSlotTiming(const ReceiveSlotTiming& timing) {
   return FormatMessage("slot_timing",
                        {{"mid", timing.mid},
                         {"source", timing.source.ToString()},

@@ -20,8 +20,8 @@ std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage&
 std::string FormatData(const DataMessage& message);
 // Returns a `done` or an `error` message.
 std::string FormatResponse(uint32_t request_id, const Status& status);
-std::string FormatSlots(std::span<const SlotAssignment> slots);
-std::string FormatSlotTiming(const SlotTiming& timing);
+std::string FormatSlots(std::span<const ReceiveSlotAssignment> slots);
+std::string FormatSlotTiming(const ReceiveSlotTiming& timing);
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
 std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);

@@ -40,8 +40,8 @@ class WebSocketClient final : public ClientObserver {
     SendMessage(message.GetEncoding(FormatData));
   }
   void HandleMutedKinds(const std::set<SourceKind>& kinds) override { SendMessage(FormatMuted(kinds)); }
-  void HandleSlots(std::span<const SlotAssignment> slots) override { SendMessage(FormatSlots(slots)); }
-  void HandleSlotTiming(const SlotTiming& timing) override { SendMessage(FormatSlotTiming(timing)); }
+  void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override { SendMessage(FormatSlots(slots)); }
+  void HandleSlotTiming(const ReceiveSlotTiming& timing) override { SendMessage(FormatSlotTiming(timing)); }
   void HandleLateTiles(std::span<const SourceId> sources) override { SendMessage(FormatLateTiles(sources)); }
   void HandleActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) override {
     SendMessage(FormatLayers(kind, active_layers));

@@ -68,7 +68,7 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   session_.GetEgress().SetView(std::move(view));
 }
 
-void RoomParticipant::HandleSlots(std::span<const SlotAssignment> slots) {
+void RoomParticipant::HandleSlots(std::span<const ReceiveSlotAssignment> slots) {
   callbacks_.on_decision(slots.empty() ? std::nullopt : std::optional(*slots.front().decision));
 }
 

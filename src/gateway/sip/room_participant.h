@@ -43,7 +43,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:
-  void HandleSlots(std::span<const SlotAssignment> slots) override;
+  void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override;
 
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }
   PathStatistics GetPathStatistics() const override { return connection_.GetPathStatistics(); }

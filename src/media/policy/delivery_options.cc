@@ -56,7 +56,7 @@ std::vector<DeliveryOption> ListRenditionOptions(const SubscriptionRequest& requ
   for (const Rung rung : kRungs) {
     const RenditionKey key{request.source, codec, rung};
     if (IsCompositeOnly(rung) && !key.IsComposite()) continue;
-    // Every rung keeps its temporal options, because dropping a temporal layer saves a slot.
+    // Every rung keeps its temporal options, because dropping a temporal layer saves an encoder slot.
     std::vector<DeliveryOption> rung_options;
     AppendTemporalOptions(key.GetFormat(), request, {.source = request.source, .rendition = key},
                           rung_options);

@@ -42,7 +42,7 @@ class DeliveryPlanner {
                         ListRenditionOptions(request, link_.supports_h264 ? Codec::kH264 : Codec::kVp8)};
     transcode.desired_rate = std::max(forward.desired_rate, transcode.options.back().rate);
 
-    // Until the link is measured, a slot is spent only on a small main view of a much larger source.
+    // Until the link is measured, an encoder slot is spent only on a small main view of a much larger source.
     const bool is_oversized = request.is_main && source->layers.front().format.height > 2 * request.height;
     if (!link_.is_budget_measured && is_supported && !is_oversized) {
       return {

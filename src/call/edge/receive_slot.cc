@@ -1,4 +1,4 @@
-#include "call/edge/video_slot.h"
+#include "call/edge/receive_slot.h"
 
 #include "pipeline/encoding/rendition_messages.h"
 
@@ -18,14 +18,14 @@ constexpr int64_t kMinQueueSize = 12'000;
 
 }  // namespace
 
-VideoSlot::VideoSlot(const EdgeContext& context, Client& client, int track_index)
+ReceiveSlot::ReceiveSlot(const EdgeContext& context, Client& client, int track_index)
     : context_(context),
       client_(client),
       track_index_(track_index),
       start_timer_(context.scheduler, [this] { ApplyTarget(); }) {}
 
-void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
-                              bool is_start_deferred) {
+void ReceiveSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
+                                bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
   position_ = nullptr;
   reports_frames_ = client_.reports_frames;
@@ -53,7 +53,7 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
     switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
                                    reinterpret_cast<const std::byte*>(&clock_ + 1)});
     if (source_ == kCompositeSource)
-      switcher_->SetKeyframeFilter(std::bind_front(&VideoSlot::AdmitCompositeKeyframe, this));
+      switcher_->SetKeyframeFilter(std::bind_front(&ReceiveSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();
   } else if (is_overflowing) {
     // Continuing the old stream until the new one has a keyframe would overflow the link.
@@ -62,7 +62,7 @@ void VideoSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision, D
   ApplyTarget();
 }
 
-void VideoSlot::ApplyTarget() {
+void ReceiveSlot::ApplyTarget() {
   if (!switcher_) return;
   const DeliveryOption& option = *decision_->option;
   if (source_ == kCompositeSource) {
@@ -89,13 +89,13 @@ void VideoSlot::ApplyTarget() {
   context_.counters.Increment("edge_keyframe_replays");
 }
 
-void VideoSlot::RefreshPosition() {
+void ReceiveSlot::RefreshPosition() {
   if (switcher_) switcher_->SetMinPublishTime(client_.min_publish_time);
   const auto position = client_.positions.find(source_);
   if (switcher_ && position != client_.positions.end()) switcher_->AdvancePosition(position->second);
 }
 
-void VideoSlot::HandleKeyframeRequest() {
+void ReceiveSlot::HandleKeyframeRequest() {
   const TimeDelta elapsed_time = context_.scheduler.GetNow() - last_keyframe_request_time_;
   if (!switcher_ || elapsed_time < keyframe_request_spacing_) return;
   keyframe_request_spacing_ = elapsed_time > 2 * kMaxKeyframeRequestSpacing
@@ -106,7 +106,7 @@ void VideoSlot::HandleKeyframeRequest() {
 }
 
 // A tile that is on time catches up by the next keyframe. A frozen one does not, so its encoder must hide it.
-bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
+bool ReceiveSlot::AdmitCompositeKeyframe(const Frame& frame) {
   const Result<FrameStamp> stamp = ReadFrameStamp(frame.codec, frame.payload);
   if (!stamp || !stamp->rendition) return true;
   const TileStamps older_tiles = client_.shown_tiles.FindOlderTiles(*stamp, context_.scheduler.GetNow());
@@ -119,14 +119,14 @@ bool VideoSlot::AdmitCompositeKeyframe(const Frame& frame) {
   return older_tiles.empty();
 }
 
-void VideoSlot::MeasureFrame(const Frame& frame, Timestamp now) {
+void ReceiveSlot::MeasureFrame(const Frame& frame, Timestamp now) {
   if (meter_.IsAfterPause(now)) client_.meter.EndPause(meter_, *decision_->option, /*has_frame=*/true);
   meter_.AddFrame(frame, now);
   if (frame.ingress_time && switcher_->GetReplayShift() == TimeDelta())
     client_.meter.RecordForwardDelay(*frame.ingress_time);
 }
 
-void VideoSlot::SendFrame(const FramePointer& frame) {
+void ReceiveSlot::SendFrame(const FramePointer& frame) {
   const Timestamp now = context_.scheduler.GetNow();
   MeasureFrame(*frame, now);
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);

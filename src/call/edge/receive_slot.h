@@ -13,7 +13,7 @@
 namespace ronde {
 
 // One video receive slot of a client: sends it the frames that the current decision selects.
-class VideoSlot {
+class ReceiveSlot {
  public:
   // What the slots of one client share.
   struct Client {
@@ -48,7 +48,7 @@ class VideoSlot {
     }
   };
 
-  VideoSlot(const EdgeContext& context, Client& client, int track_index);
+  ReceiveSlot(const EdgeContext& context, Client& client, int track_index);
 
   // No value frees the slot. Frames flow once the connection is up and this is called again.
   void ApplyDecision(const std::optional<DeliveryDecision>& decision, DataRate budget,
