@@ -133,6 +133,10 @@ void RoomCall::HandleRequest(const SipMessage& request, const SipPeer& peer) {
     if (request.method == "BYE") EndCall("BYE from the node");
     if (request.method == "INVITE") {
       dialog_.RefreshTarget(request, peer);
+      // Later requests go to the Contact, which is not the sender if a draining node has relayed the request.
+      const Result<SocketAddress> contact =
+          SocketAddress::FromIp(dialog_.remote_target.host, dialog_.next_hop.listening_port);
+      if (contact) dialog_.next_hop.address = *contact;
       if (const Status status = ApplyDescription(request); !status) return EndCall(status.GetError().message);
       response.contact = SipUri{dialog_.local.uri};
       response.SetBody(kSdpContentType, WriteSipDescription(local_description_, origin_));

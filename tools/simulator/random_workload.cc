@@ -16,7 +16,7 @@ constexpr int kLastFaultTime = 9000;
 constexpr int kMaxFaultDuration = 7000;
 // Quality may take 5 s to return after a client's link recovers.
 constexpr int kRecoveryDuration = 7000;
-// A room that sends only receiver reports may take 10 s.
+// A room that sends only receiver reports needs this much longer.
 constexpr int kBasicRoomRecoveryDelay = 5000;
 // The checker expects three copies of each segment 10 s after the last fault.
 constexpr int kQuietDuration = 10'500;
