@@ -43,8 +43,7 @@ The first pair ran concurrently and gave byte-identical histories; the others al
 | Scans | 6.49 s, 4.50 s, 5.56 s |
 | Indexes | 0.70 s, 0.58 s, 0.56 s |
 
-The simulator does not limit a node's CPU time, so no report figure showed this. Only the profile did. The runs in docs/scaling.md
-predate the indexes.
+The simulator does not limit a node's CPU time, so no report figure showed this. Only the profile did.
 
 ## Found: calls without media subscribed to nothing
 

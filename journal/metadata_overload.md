@@ -26,3 +26,24 @@ that an election would not block a node. Under overload every transaction is una
   without their two reads.
 - The order is not strict. At 150 nodes, 15% of the free slots went to unrecorded composites while recordings waited. Of the slots freed in the next 6 s, 20
   of 26 did too, because a node sees its own first. Refused renditions now wait at least 300 ms unless they are recorded: that made it 12%, and 0 of 33.
+
+## The peaks before the limit
+
+One run each. The three ran at once on an idle machine with 32 AMD EPYC cores.
+
+| Figure | `peak_spread` | `peak_event` | `peak_zone_loss` |
+|---|---|---|---|
+| Participants, and the share with media | 270,331, 1.8% | 268,028, 4.5% | 268,242, 1.0% |
+| Simulator: cores, wall time, memory | 9, 668 s, 21.8 GiB | 14, 837 s, 36.6 GiB | 9, 674 s, 19.4 GiB |
+| Calls that a fault touched, with media | 268 of 268 | 269 of 269 | 231 of 21,669 |
+| `served_share`, and in the touched calls | 0.9998, 0.977 | 0.9996, 0.969 | 0.975, 0.960 |
+| Refused, downgraded | 0, 0 | 0, 0 | 7,934, 534 |
+| Slots, mean, and the minimum | 12,609, 12,602 | 7,925, 7,925 | 9,839, 12,521 |
+| `join_ms.p99` | 797 | 1,258 | 813 |
+| `resume_ms`, p99 and maximum | 1,359, 1,740 | 1,390, 1,653 | **3,242, not resumed** |
+| Highest output of a node, Mbps | 1,219 | 1,141 | 1,714 |
+| etcd's load, highest second before the end | 0.27 | 0.26 | **5.5** |
+| False failovers | 0 | 0 | 0 |
+| Violations | **299 `recording`, 23 `checksum`** | **20 `recording`, 5 `checksum`** | **2,051 `recording`, 112 `resume`, 23 `composite_deadline`** |
+
+The limit removed the collapse and left the queue, which [the proxy](metadata_proxy.md) removed.

@@ -47,7 +47,66 @@ was entered 20 ms early. The seed of `peak_machines` is the one of 40 that gives
 - Five nodes took 2,200 thinned joins and 333 new calls a second to test etcd: 1,540 transactions and 400 writes a second cost its five members 2.9 cores. The load
   generators were saturated and a quarter of the clients left before they had joined, so the run says nothing about join times.
 
+## 5, 20 and 60 machines with full media
+
+`workloads/peak_machines.toml` with full media runs on 8-core nodes with `keyframe_burst_mbps = 150`, and [one load generator per
+node](../docs/develop/load-generator.md#several-load-generators). It has 3/8 of the peak's load per node, which is what the tunnel carries after a failure, and town halls of
+35. One node is killed at 55 s. The runs with 5 and 60 nodes had four control hosts.
+
+| Nodes | 5 | 20 | 60 |
+|---|---|---|---|
+| Participants | 788 | 3,153 | 9,484 |
+| Participants and slots per live node | 163, 7.8 | 159, 7.9 | 158, 7.9 |
+| **Participants per node core** | **66.6** | **66.1** | **66.7** |
+| Largest resident set of a node (MiB) | 97 | 93 | 90 |
+| Traffic between nodes, per node (Mbit/s) | 46 | 49 | 49 |
+| Served share before the kill | 0.9997 | 0.9998 | 0.9999 |
+| `join_ms.p99` | 875 | 849 | 860 |
+| `forward_delay_ms.p99`, with two trips through the tunnel | 27 | 27 | 27 |
+| `resume_ms.max` | 1,514 | 1,455 | 2,573 |
+| False failovers, lost segments | 0 | 0 | 0 |
+| Violations | 0 | 0 | **4** composite frames after 218 to 251 ms, of 6.1 million facts |
+
+No run passes the quality gate: each has a fault and too long a forwarding delay, and a load generator ran late at 20 nodes.
+
+## 600 one-core machines, before the metadata proxy
+
+The nodes have one core each, `burn_ns_per_pixel = 1`, and [thinned media](../docs/develop/load-generator.md#thinned-media). The load is `peak_spread`, from about 60 generators.
+
+**With all 270,000 participants, and full media in 300 calls, the cluster collapsed** at about 167,000, in both attempts. Every machine was saturated, mostly by
+the tunnel, and retries kept it so until the clients left. See [retry_storm.md](retry_storm.md).
+
+The stable run has all 40,000 calls, with teams of at most 8, and full media in 20 calls with rooms. Two nodes are killed. One generator's machine was lost, so
+client figures cover 57 of 58. The simulator ran the same workload with `--scale 0.1`, and with rooms on WebSockets in the thinned calls.
+
+| | 600 machines | Simulator, 60 nodes |
+|---|---|---|
+| Participants per node, mean and largest | 292, 366 | 288, 353 |
+| Slots per node | 20.4 | 20.3 |
+| Refused for lack of a slot | 0; 47 were told that etcd was unavailable | 0 |
+| `joined_ms` p50 and p99, at 1,450 joins/s per 600 nodes | 146, 336 | 94, 244 |
+| `rejoined_ms.max` of about 570 clients | 434 | 282 |
+| `served_share` of the sample | 0.9980 | 0.9999 |
+| False failovers | **8**, and 38 more when all clients left at once | 0 |
+| Violations | **3**: one composite was slow for 3 s | 0 |
+| Node process | 0.13 core, 57 MiB | 0.09 core on the main thread |
+| etcd | 32,600 keys, 46 MiB, 71,000 writes | 2,350 keys |
+| All nodes ready after their launch | 3.5 s | |
+
 ## One machine
+
+`scripts/run bench workloads/many_nodes.toml --media-share 0.01`, on a 32-core machine that other jobs shared.
+
+| | Idle (`--load 0.002`) | 6,089 clients that join in 3.5 s, two runs |
+|---|---|---|
+| Start of etcd, monitors and all nodes | 6.4 s | 9.9 and 10.6 s |
+| CPU per node | 0.005 core | 0.014 and 0.015 |
+| Resident set per node, mean and largest | 33 and 43 MiB | 36 and 47 MiB |
+| `joined_ms.p99` | | 1,450 and 1,994 |
+| `connected_ms.p99` | | 2,669 and 3,537 |
+| False failovers, violations | 0 | 0 |
+
+At 470 joins/s, `joined_ms.p99` was 254 ms.
 
 The first run with 600 processes had 10,094 lease expiries and one revocation. Other jobs loaded the machine, and thinned rooms redialled every 3 s
 for lack of media. A later start failed because the 3,600 ports reached into the ephemeral range. Both faults of the load generator are fixed.

@@ -8,7 +8,7 @@
 namespace ronde::tools {
 
 // Adds `media_sample`, `node_load` and `etcd_load` where the history has their data, and the loads of each
-// second to `timeline`, which must exist. See docs/scaling.md.
+// second to `timeline`, which must exist. See docs/develop/large-simulations.md.
 void AddSimulationFigures(const RunHistory& history, const RunFindings& findings,
                           boost::json::object& figures);
 
