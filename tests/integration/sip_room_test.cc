@@ -373,6 +373,24 @@ TEST_F(SipRoomTest, ContinuesFromEtcdAfterAllNodesWereLost) {
   EXPECT_THAT(ListRoomKeys(), SizeIs(0));
 }
 
+TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostBetweenAClaimAndTheMoveOfItsRecord) {
+  ScriptedRoom& room = DialRoom();
+  world_.RunFor(2s);
+  const auto count_keys = [&](const std::string& prefix) {
+    return world_.GetMetadataService().ReadRange({prefix, true}).size();
+  };
+  cluster_.KillNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return count_keys("/ronde/rooms/") == 1; }, 3s));
+  ASSERT_EQ(count_keys("/ronde/room-records/v1/0/"), 1) << "the claim writes only its own key";
+  RestartAllNodes();
+  ASSERT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(4s);
+  EXPECT_EQ(count_keys("/ronde/room-records/"), 1);
+  EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  world_.RunFor(1s);
+  EXPECT_EQ(count_keys("/ronde/room-records/") + count_keys("/ronde/rooms/"), 0);
+}
+
 TEST_F(SipRoomTest, DeletesThePersistedRecordOfARoomThatHasVanished) {
   DialRoom().host.Crash();
   RestartAllNodes();

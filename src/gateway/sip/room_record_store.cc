@@ -19,15 +19,11 @@ constexpr size_t kHeaderSize = 1 + AesGcm::kNonceSize;
 // Between a node's transactions. A longer interval saves writes, and leaves a new room unpersisted for
 // longer.
 constexpr TimeDelta kBatchInterval = 100ms;
-// A deletion takes two of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
-constexpr size_t kMaxBatchRoomCount = 60;
+// A room takes up to three of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
+constexpr size_t kMaxBatchRoomCount = 40;
 constexpr size_t kMaxBatchSize = 256 << 10;
 // Reached only by calls that start and end while the metadata store is down.
 constexpr size_t kMaxPendingWrites = 20'000;
-
-std::string GetRecordKey(const NodeIdentity& owner, ParticipantId participant_id) {
-  return fmt::format("{}{}", GetRecordPrefix(owner), ToInteger(participant_id));
-}
 
 AesGcm CreateCipher(std::string_view token_key) {
   const auto key = ComputeHmacSha256(AsBytes(token_key), AsBytes(std::string_view("room archive")));
@@ -48,6 +44,10 @@ std::string GetRecordOwnerKey(const NodeIdentity& owner) {
 
 std::string GetRecordPrefix(const NodeIdentity& owner) {
   return fmt::format("/ronde/room-records/v1/{}/{}/", ToInteger(owner.id), ToInteger(owner.incarnation));
+}
+
+std::string GetRoomRecordKey(const NodeIdentity& owner, ParticipantId participant_id) {
+  return fmt::format("{}{}", GetRecordPrefix(owner), ToInteger(participant_id));
 }
 
 std::string GetRoomClaimKey(ParticipantId participant_id) {
@@ -87,13 +87,15 @@ void RoomRecordStore::DeleteRecord(ParticipantId participant_id, bool deletes_cl
   QueueWrite(participant_id, std::nullopt, deletes_claim);
 }
 
-std::vector<MetadataWrite> RoomRecordStore::CreateMoveWrites(const RoomRecord& record,
-                                                             const NodeIdentity& previous_owner) const {
-  return {{GetRecordKey(previous_owner, record.GetId())}, CreateRecordWrite(record), CreateOwnerWrite()};
+void RoomRecordStore::MoveRecord(const RoomRecord& record, const NodeIdentity& previous_owner) {
+  StoreRecord(record);
+  if (const auto write = pending_writes_.find(record.GetId());
+      write != pending_writes_.end() && previous_owner != self_)
+    write->second.previous_owner = previous_owner;
 }
 
 MetadataWrite RoomRecordStore::CreateRecordWrite(const RoomRecord& record) const {
-  const std::string key = GetRecordKey(self_, record.GetId());
+  const std::string key = GetRoomRecordKey(self_, record.GetId());
   Bytes value = GenerateSecureBytes(kHeaderSize);
   value.front() = kFormatVersion;
   AppendBytes(value, Serialize(record));
@@ -115,7 +117,8 @@ void RoomRecordStore::QueueWrite(ParticipantId participant_id, std::optional<std
                                  bool deletes_claim) {
   if (pending_writes_.size() >= kMaxPendingWrites && !pending_writes_.contains(participant_id))
     return context_.counters.Increment("sip_archive_dropped_writes");
-  pending_writes_[participant_id] = {std::move(value), ++last_sequence_number_, deletes_claim};
+  PendingWrite& write = pending_writes_[participant_id];
+  write = {std::move(value), ++last_sequence_number_, deletes_claim, write.previous_owner};
   if (!is_batch_in_flight_ && !batch_timer_.IsRunning()) batch_timer_.StartAfter({});
 }
 
@@ -132,8 +135,10 @@ void RoomRecordStore::SendBatch() {
   for (const auto& [participant_id, write] : pending_writes_) {
     if (sent_writes.size() == kMaxBatchRoomCount || batch_size >= kMaxBatchSize) break;
     sent_writes[participant_id] = write.sequence_number;
-    transaction.writes.push_back({GetRecordKey(self_, participant_id), write.value});
+    transaction.writes.push_back({GetRoomRecordKey(self_, participant_id), write.value});
     if (write.value) batch_size += write.value->size();
+    if (write.previous_owner)
+      transaction.writes.push_back({GetRoomRecordKey(*write.previous_owner, participant_id)});
     if (write.deletes_claim) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
   }
   is_batch_in_flight_ = true;
@@ -146,7 +151,7 @@ void RoomRecordStore::SendBatch() {
         if (!response) return;
         const std::vector<MetadataEntry>& stored = response->reads.front();
         const Revision revision = stored.empty() ? 0 : stored.front().revision;
-        // A claim has rewritten the owner key.
+        // An unanswered batch has rewritten the owner key.
         if (std::exchange(owner_key_revision_, revision) != revision && !response->conditions_held)
           batch_timer_.StartAfter({});
         if (!response->conditions_held) return;

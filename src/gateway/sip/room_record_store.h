@@ -15,6 +15,7 @@ using OwnerLayout = FixedLayout<Fields<NodeIdentity, 2>>;
 std::string GetRecordOwnerKey(const NodeIdentity& owner);
 // The prefix of the records that `owner` has persisted.
 std::string GetRecordPrefix(const NodeIdentity& owner);
+std::string GetRoomRecordKey(const NodeIdentity& owner, ParticipantId participant_id);
 // The key that names the owner of a room after a takeover. Its first owner has no claim.
 std::string GetRoomClaimKey(ParticipantId participant_id);
 
@@ -30,8 +31,8 @@ using ClaimLayout = FixedLayout<Fields<RoomClaim, 2>, Fields<NodeIdentity, 2>>;
 Result<RoomRecord> DecryptRoomRecord(const MetadataEntry& entry, const KeyRing& token_key);
 
 // Keeps an encrypted copy of each local room's record in the metadata store, for the case that the owner and
-// both standbys fail together. A room has one persisted record, under the prefix of its current owner. Writes
-// are batched, retried in the background, and never delay an answer.
+// both standbys fail together. A room's record is under the prefix of its owner, or of an earlier one until
+// it has been moved. Writes are batched, retried in the background, and never delay an answer.
 class RoomRecordStore {
  public:
   RoomRecordStore(const RoomContext& context, KeyRing token_key);
@@ -39,9 +40,9 @@ class RoomRecordStore {
   void StoreRecord(const RoomRecord& record);
   void DeleteRecord(ParticipantId participant_id, bool deletes_claim);
 
-  // The writes that move `record` from `previous_owner` to this incarnation, for the transaction of a claim.
-  std::vector<MetadataWrite> CreateMoveWrites(const RoomRecord& record,
-                                              const NodeIdentity& previous_owner) const;
+  // Follows a claim. The next write for this room, a deletion too, also deletes the record of
+  // `previous_owner`.
+  void MoveRecord(const RoomRecord& record, const NodeIdentity& previous_owner);
   Result<RoomRecord> DecryptRecord(const MetadataEntry& entry) const;
   // After a change, each record must be stored again, so that it outlives the earlier key.
   uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }
@@ -51,6 +52,7 @@ class RoomRecordStore {
     std::optional<std::string> value;
     uint64_t sequence_number = 0;
     bool deletes_claim = false;
+    std::optional<NodeIdentity> previous_owner;
   };
 
   MetadataWrite CreateRecordWrite(const RoomRecord& record) const;

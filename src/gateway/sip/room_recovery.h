@@ -12,10 +12,14 @@ class RoomRecovery {
 
  private:
   bool IsResponsible() const;
-  void ScheduleScan();
+  void ScheduleScan(TimeDelta delay);
   void ScanOwners();
   void RecoverRooms(const NodeIdentity& owner, const std::string& start_after);
-  void RestoreRecord(const NodeIdentity& owner, const MetadataEntry& entry);
+  void ReadClaims(const NodeIdentity& owner, const std::vector<MetadataEntry>& entries);
+  // `claim_entries` is the result of reading the room's claim.
+  void HandleClaim(const NodeIdentity& owner, RoomRecord record,
+                   const std::vector<MetadataEntry>& claim_entries);
+  void RestoreRecord(const NodeIdentity& owner, RoomRecord record);
   void DeleteKey(const std::string& key);
 
   const RoomContext& context_;

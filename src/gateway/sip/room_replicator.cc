@@ -24,7 +24,7 @@ Bytes SerializeDurableState(const RoomRecord& record) {
 RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
                                std::function<void()> on_stored)
     : context_(context), record_(record), on_stored_(std::move(on_stored)) {
-  if (record.term > 0) persisted_state_ = SerializeDurableState(record);  // The claim has persisted it.
+  if (record.term > 0) persisted_state_ = SerializeDurableState(record);  // The standby has moved it.
 }
 
 void RoomReplicator::PersistRecord() {

@@ -11,9 +11,8 @@ namespace {
 constexpr TimeDelta kClaimRetryDelay = 100ms;
 // A conflict fails a whole batch, so the first standby gets this long to claim alone.
 constexpr TimeDelta kSecondStandbyDelay = 250ms;
-// A claim takes four of a transaction's 128 operations, and etcd accepts requests of up to 1.5 MiB.
+// A claim takes two of the 64 operations with which a transaction can share a batch.
 constexpr size_t kMaxBatchClaimCount = 30;
-constexpr size_t kMaxBatchSize = 256 << 10;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
 // An older copy may be from before the owner replaced this standby.
@@ -107,17 +106,11 @@ void RoomStandby::ClaimOrphanedRooms() {
   for (auto& [participant_id, replica] : replicas_) {
     if (!IsClaimDue(replica)) continue;
     replica.is_claiming = true;
-    RoomRecord claimed_record = replica.record;
-    claimed_record.AdvanceTerm(claimed_record.term + 1);
-    const RoomClaim claim{self, claimed_record.term};
+    const RoomClaim claim{self, replica.record.term + 1};
     batch.revisions[participant_id] = replica.record.claim_revision;
-    batch.writes[GetRoomClaimKey(participant_id)] = std::string(AsText(ClaimLayout::Serialize(claim)));
-    for (MetadataWrite& write : context_.record_store.CreateMoveWrites(claimed_record, replica.owner)) {
-      batch.size += write.value ? write.value->size() : 0;
-      batch.writes[write.key] = std::move(write.value);
-    }
-    if (batch.revisions.size() == kMaxBatchClaimCount || batch.size >= kMaxBatchSize)
-      SendClaims(std::exchange(batch, {}));
+    batch.writes.push_back(
+        {GetRoomClaimKey(participant_id), std::string(AsText(ClaimLayout::Serialize(claim)))});
+    if (batch.revisions.size() == kMaxBatchClaimCount) SendClaims(std::exchange(batch, {}));
     // The timeline has advanced at most this far while the owner had its lease.
     const Timestamp now = context_.scheduler.GetNow();
     if (std::optional<CaptureTime>& time = replica.record.composite_time)
@@ -135,7 +128,7 @@ void RoomStandby::SendClaims(ClaimBatch batch) {
     transaction.conditions.push_back({GetRoomClaimKey(participant_id), revision});
     transaction.reads.push_back({GetRoomClaimKey(participant_id)});
   }
-  for (auto& [key, value] : batch.writes) transaction.writes.push_back({key, std::move(value)});
+  transaction.writes = std::move(batch.writes);
   context_.metadata_store.ExecuteTransaction(
       std::move(transaction),
       guard_.Bind([this, revisions = std::move(batch.revisions)](const Result<MetadataResponse>& response) {
@@ -168,7 +161,7 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
     return;
   }
   if (claim->term < replica.record.term) return;
-  replica.owner = claim->owner;
+  const NodeIdentity previous_owner = std::exchange(replica.owner, claim->owner);
   replica.orphan_time.reset();
   const TimeDelta age = context_.scheduler.GetNow() - replica.receive_time;
   const bool is_winner = claim->owner == context_.membership.GetSelf().identity;
@@ -180,6 +173,7 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   replica.record.claim_revision = stored.front().revision;
   if (!is_winner) return;
   Replica claimed = std::move(replicas_.extract(entry).mapped());
+  context_.record_store.MoveRecord(claimed.record, previous_owner);
   take_over_(std::move(claimed.record), claimed.releasing_owner);
 }
 

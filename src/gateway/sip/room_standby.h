@@ -32,8 +32,7 @@ class RoomStandby {
   };
   struct ClaimBatch {
     std::map<ParticipantId, Revision> revisions;  // Expected of the claims.
-    std::map<std::string, std::optional<std::string>> writes;
-    size_t size = 0;
+    std::vector<MetadataWrite> writes;
   };
 
   Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
