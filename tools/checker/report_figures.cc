@@ -101,7 +101,9 @@ json::object MeasureUnsampledClients(const RunHistory& history) {
     for (const ConnectionRecord& connection : client.connections) {
       if (!connection.joined_time) continue;
       const auto is_cause = [&](const NodeEventRecord& event) {
-        return event.apply_time <= connection.attempt_time &&
+        // A client may move away again from a node that has returned.
+        const bool had_ended = event.undo_time && *event.undo_time <= previous->attempt_time;
+        return !had_ended && event.apply_time <= connection.attempt_time &&
                std::ranges::count(event.node_ids, previous->node_id) > 0;
       };
       if (previous == nullptr) {
