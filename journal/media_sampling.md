@@ -66,3 +66,15 @@ Such a sample is biased: on 30 nodes, the 302 calls on two killed nodes had a `s
 therefore weights each group's touched and untouched calls by their sampled shares, and reports the unweighted share beside it.
 
 The loss of a zone touches 59% of the calls, which is too many at the peak. Such a fault adds no call, so that its calls are sampled uniformly.
+
+## A memory budget
+
+A limit of 20,000 clients did not bound the memory: a link event across many calls, or one large call, exceeded 32 GiB. The sample is now chosen against
+an estimate of 12 GiB. Calls that an event selects get their media 10 s before it if they would not fit from the start, and then only an even part of them.
+
+| What took memory at the peak | Change |
+|---|---|
+| Simulated disks, 0.6 MB per second of each recorded call | Part of the estimate |
+| Each node's sample listed all live nodes, which is quadratic | Omitted |
+| The call of 8,000 rooms, since a group's 1% is rounded up to one call: two runs died at 31 GiB | The uniform sample skips calls that large |
+| The control plane, 33 KB per participant, and 6 KB per peer link | None. It is why 1,200 nodes need about 31 GiB. |

@@ -42,3 +42,24 @@ the old rate grew with the cluster. It costs time: with 320 peers, a search whos
 - The remaining suspects, by their counters, are the relay's subscription retries, which do not back off, clients that leave a node without a lease,
   and frames that stay on a detour at twice the cost. Each adds load when a node is slow. Their shares were not measured.
 - The simulator charges far less per packet than this tunnel. A node capacity in packets per second would let it reproduce the collapse.
+
+## With the metadata proxy and overload control
+
+The full peak now holds on 600 real nodes, and [the loss of a zone](real_scale_runs.md#600-nodes-with-the-full-peak) starts the same collapse. The limit
+was the packet rate of each machine's tunnel, one thread that took 96% of a core. Nodes took 0.2 to 0.3 core, so their overload control saw no overload.
+
+| One machine with four nodes and 1,800 clients, 45 to 75 s after the loss | Per second |
+|---|---|
+| Packets offered to the tunnel, and received from it | 68,000 and 40,000 |
+| TCP connections attempted, and accepted | 3,060 and 26 |
+| Peer packets of one node, and those on a detour | 4,640 and 1,950 |
+| Retransmitted share of its peer bytes | 49% |
+| Its relay parent failures | 363 |
+
+Two amplifiers remain:
+
+- The load generator's `NodeConnector` starts new handshakes every second without a backoff, unlike the SDK. Its sockets were most of the packets.
+- Node traffic alone kept the tunnels busy: 30 s after the clients had stopped, 192 of 600 nodes answered a request, and that number was still rising.
+  Detours help against one broken link, and double the cost when all links are congested.
+
+Neither was changed, because no further run at this size could have checked the change.

@@ -35,7 +35,23 @@ gateway that the nodes use, five members on a busy machine took this CPU time pe
 | 24 | 4.7 ms | 3.4 ms |
 | 96 absent ones | | 4.4 ms |
 
-So the model charges both alike, and what helps is fewer transactions.
+So what helps is fewer requests.
+
+### Calibration with TLS
+
+The etcd costs above were from plain HTTP on loopback, and too optimistic. Three members with four cores each, on separate machines and with mutual TLS, gave:
+
+| Request | Measured |
+|---|---|
+| Compare-and-swap of one key | 3,404 per second |
+| Ownership transaction | 3,199 per second |
+| Linearizable read | 4,817 per second |
+| Batch of 64 compare-and-swaps, of 64 ownership transactions, of 64 values of 2 KB | 4.3, 5.1 and 8.8 ms |
+| Range of 1,000 keys | 6.3 ms |
+| Range of 20,000 keys with a limit of 1 | 1.55 ms |
+
+The model now charges 198 us per request, 48 us per write, 39 ns per byte and 6 us per key read. The measurement of watch fan-out did not complete, so
+its 4 us per event is an earlier estimate. Rendezvous hashes are charged to the main thread through `base/work_estimate.h`.
 
 ## What the model cannot show
 
