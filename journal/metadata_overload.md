@@ -20,7 +20,7 @@ All runs kill a third of the nodes at the peak's load per node, and restart them
 **Wrong guess: the number of transactions is what matters.** I sized the window for transactions of one key, and let unanswered ones leave it so
 that an election would not block a node. Under overload every transaction is unanswered, and the merged reads grew with the retries.
 
-## Not solved
+## Not solved by the limit
 
 - By the counts of a small run, a zone loss at the peak is about 7 s of etcd's work. Composites cannot all resume within 3 s unless controllers start
   without their two reads.

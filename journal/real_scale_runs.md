@@ -93,6 +93,28 @@ client figures cover 57 of 58. The simulator ran the same workload with `--scale
 | etcd | 32,600 keys, 46 MiB, 71,000 writes | 2,350 keys |
 | All nodes ready after their launch | 3.5 s | |
 
+## 600 nodes with the full peak
+
+`workloads/peak_thinned.toml` ran on 150 machines with eight cores, each with four nodes and one load generator, and five control hosts. Calls of up to
+12 clients had full media with a share of 0.003. A third of the machines' nodes and two control hosts were killed at 140 s, and restarted at 155 s.
+
+| | Rehearsal, 27 nodes | 600 nodes | Simulator, 600 nodes |
+|---|---|---|---|
+| Participants and slots before the loss | About 13,000 and 570 | 270,427 and 12,581 | 268,231 and 12,549 |
+| Node process | 0.20 core, 74 MiB | 0.17 core, 74 MiB | 0.11 core on the main thread |
+| etcd member and monitor | 0.18 and 0.06 core | 0.39 and 0.27 core | 0.12 of etcd's capacity |
+| Revocations besides the killed nodes | 0 | 0 | 0 |
+| Resumes in the first second, and in two | All within 1.5 s | 52,500 and 85,000 of about 90,000 | 99% within 1 s |
+| Afterwards | No violation, also with excess calls and the end of all | **Congestion collapse** | No violation |
+
+**The simulator's prediction failed, because it has no limit on a machine's packet rate.** The resumes saturated the survivors' tunnels. From 2 s after the loss, 200 to 400
+leases expired each second, and only 252 renditions moved. From 15 s on, under 20 nodes answered a request, and the proxies could not reach a barrier. It lasted until the clients
+stopped, so the zone's return, the excess calls and the end of all calls were not measured at this size. [retry_storm.md](retry_storm.md) has the counters.
+18 generators did not save their history in time, so no promise was checked; the figures are from the logs.
+
+An earlier rehearsal had 60 nodes on 20 machines with four cores, and 30,615 participants. Its machines were saturated after the loss, and it recovered: no false failover,
+36 `resume` and 1 `budget` violations. One tunnel there had 19 peers, not 149. A real network, or one node per machine, is the next thing to try.
+
 ## One machine
 
 `scripts/run bench workloads/many_nodes.toml --media-share 0.01`, on a 32-core machine that other jobs shared.
@@ -127,3 +149,18 @@ code, which has SIP rooms, placement and the keyframe cache, once with each allo
 So the growth is most likely free memory that the allocator keeps. Both runs had no violation, and both failed the hourly bounds of `soak.toml` for the resident set and
 for etcd's size, with 2.6 times the call rate; the glibc run also ended with 20 more descriptors, where the bound is 16. In each, a restarted process exited at once. Where the log was read, it had found its port in use:
 that machine's ephemeral range starts at 16384, which `bench` now avoids. A second full hour on the later code ended within seconds for the same reason, which was noticed too late to repeat it.
+
+### Four allocator settings for an hour
+
+Four machines ran the same soak, with the metadata proxy. One run had a violation: a composite ran at 27 frames/s for 3 s.
+
+| Allocator | Resident set per hour, worst node | Anonymous memory after 4, 18 and 58 minutes |
+|---|---|---|
+| mimalloc, as shipped | 12.3 MiB | 16, 24, 27 MiB |
+| With `MIMALLOC_PAGE_RESET=1` | 10.2 MiB | 16, 21, 25 MiB |
+| And with `MIMALLOC_DECOMMIT_DELAY=0` | 7.7 MiB | 15, 16, 19 MiB |
+| glibc | 11.4 MiB | 11, 16, 19 MiB |
+
+The main thread's heap in use grew by 0.5 MiB an hour. The resident set rises in steps: each thread has its own heap, which keeps its largest size. A disk thread keeps
+0.56 MB after its first segment, and a fault sets new maxima in the others. The curve flattens, from 8 MiB in the first 14 minutes under load to 3 in the next 40, and the
+reported slope is a line through both parts. The default was left as it is, since immediate decommits were not measured on the packet path. A longer run must show that it levels off.

@@ -1,0 +1,62 @@
+# A caching, batching proxy before etcd
+
+## Problem
+
+[Limiting each node](metadata_overload.md) stopped the collapse, and only queued the work. A zone loss at the peak asked for 80,700 transactions
+in 3 s, 83% of them reads: 16 s of etcd's work. `peak_zone_loss` had 121 violations and resumes of up to 34 s.
+
+## Where it runs
+
+| Option | Outcome |
+|---|---|
+| A separate process with its own port | Not built. The deployment guide opens only 7003/UDP and 2379/TCP on a control host, so an upgrade would have met a closed port. |
+| A separate process behind the same port, by `SO_REUSEPORT` and a filter | Not built. A node would need a second transport on its socket, and a marker in each packet. |
+| On the monitor's thread | Not built. Loading 135,000 keys is seconds of JSON parsing, and a lease lasts 500 ms. |
+| A thread of the monitor; the monitor's thread only decrypts and encodes | Chosen. The same classes run on one thread in the simulator. |
+
+## Decisions
+
+- **Nested transactions, not one flat one.** The cache could evaluate all conditions and send one flat compare-and-swap. But one conflict, such as two
+  standbys on different proxies, would fail 63 other writes.
+- **No condition on the generation in a batch**, unlike the first design. A write carries its own conditions to etcd, so it is exactly as safe as a direct
+  one. Only the cache can outlive a restore, and the barrier checks that.
+- **Pacing.** A window alone sends one request per round trip: five proxies would use 30 to 40% of etcd for nearly empty barriers and batches. A token
+  bucket of 83 per second bounds each kind to 10%, and its burst of 8 leaves a small cluster without delay.
+- **The watch is a long poll whose position is valid at every proxy.** A zone loss takes two of five proxies with it. With a position per proxy, 320 nodes
+  would read 38 MB of snapshots just then.
+- **The cache's own watch resumes.** A leader election ends every watch. A new snapshot then would make all reads wait during the failover.
+- **Priorities are a field of the transaction.** They were a choice between two stores, which ranked repair reads with takeovers.
+- **Registration stays direct.** A batch shares a revision, and an incarnation is one. It also makes a wrong client certificate fail at the start.
+- **The selector counts probe rounds, not time.** After a pause, 600 nodes would otherwise all conclude that the proxies are gone, and open watches on etcd.
+
+## What each step gained
+
+`peak_zone_loss`, one run each. The first row has the old model of etcd, which was 1.5 times too fast. The rows also differ in unrelated changes.
+
+| Version | Nodes | Violations | `resume_ms.p99` | etcd's busiest second |
+|---|---|---|---|---|
+| No proxy | 600 | 121 | | 16 s of work in 3 s |
+| Proxy | 600 | 0 | 1,401 | 0.77 |
+| With SIP rooms and 100,000 stored recordings in the workload | 600 | 0 | 4,415 | 1.09 |
+| The same | 1,200 | 9 `resume` | | 2.2 |
+| With small claims, and the reactions below | 600 | 0 | 1,425 | 1.10 |
+| And the forwarded fallback | 600 | 0 | 1,293 | 1.10 |
+
+etcd is now fully busy for two seconds after the loss, and for four after the zone's return. Its busiest second is the first of those four.
+
+## Less work per failure
+
+- A service reacts once per change of the view, not once per revoked node: 200 times fewer rendezvous hashes after a zone loss.
+- A refused rendition reads its key only if an earlier write of it went unanswered.
+- A controller's failed read of the settings backs off.
+- A room's claim writes only the claim's key. Its record, of some kilobytes, moves afterwards in a batch, and the recovery scan reads the claim to find the owner.
+- No backoff was added for refused renditions. They poll the local load table, and send nothing until it shows a slot.
+
+**Wrong guess: the admission control kept clients out for 35 s.** `rejoined_ms.max` said so. The report counted a client's later move away from a restarted node
+from that node's fault.
+
+## The etcd client
+
+- A member whose `fdatasync` hangs still answers `/version`. A linearizable read does not pass it. A stream that stalls on a healthy member needs more: the
+  probe lists the prefix and compares it with what was delivered, at an interval that grows with the prefix.
+- The window of 1,024 / nodes let a node of a small cluster open hundreds of TLS connections at once. It is now at most 4.
