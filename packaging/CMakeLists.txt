@@ -12,7 +12,10 @@ install(
 install(FILES ${RONDE_LIBAVCODEC_PREFIX}/COPYING.LGPLv2.1 DESTINATION lib/ronde COMPONENT program)
 install(DIRECTORY ../workloads DESTINATION share/ronde COMPONENT program)
 install(FILES alerts.yml DESTINATION share/ronde COMPONENT program)
-install(DIRECTORY ../docs/ DESTINATION share/doc/ronde COMPONENT program)
+# The manual keeps the repository's layout, so that its links hold.
+install(DIRECTORY ../docs ../journal DESTINATION share/doc/ronde COMPONENT program)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md copyright DESTINATION share/doc/ronde COMPONENT program)
+install(FILES alerts.yml DESTINATION share/doc/ronde/packaging COMPONENT program)
 
 set(shells bash zsh fish)
 set(completion_files bash-completion/completions/ronde zsh/vendor-completions/_ronde
