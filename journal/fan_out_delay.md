@@ -24,7 +24,8 @@ The slowest percent of all frames are the 720p frames of the large calls, each a
 
 The first two rounds of `peak_mix` are void: the host withheld 235 and 137 vCPU-seconds, and p99 ranged from 4.5 to 44 ms regardless of the variant.
 The two parts of A were not measured apart. B adds a third to the traffic between nodes (111 to 155 Mbps), and is the only remedy for a node with
-one core. Its limit is 50, so that a call of fifty stays on one node.
+one core. Its limit is 50, so that a call of fifty stays on one node. B also raised the load of every node at once, and split 54 of 100 small calls beside
+a call of 600, which failed a placement test. Calls of up to eight now tolerate a higher load (1.15 times the mean plus 32) before they split.
 
 - **Wrong guess: etcd's heartbeats and page faults are worth removing.** They had 12% and 2% of a profile, and the fifth row gained nothing measurable
   (3.54 against 3.56 cores on `peak_mix`). Both were dropped.

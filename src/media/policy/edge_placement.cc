@@ -18,6 +18,9 @@ struct LoadLimit {
 // the load, and splits more calls.
 constexpr LoadLimit kNewCallLimit{1.0, 8};
 constexpr LoadLimit kHostedCallLimit{1.1, 24};
+// Splitting a small call relays all its streams to move little load, so the large calls spill over first.
+constexpr LoadLimit kSmallCallLimit{1.15, 32};
+constexpr int kMaxSmallCallSize = 8;
 
 }  // namespace
 
@@ -27,10 +30,13 @@ bool IsEdgeOverloaded(int participant_count, double mean_count) {
 
 NodeId SelectEdgeNode(std::span<const EdgeCandidate> candidates, double mean_count,
                       std::optional<NodeId> connected_node) {
+  int call_size = 0;
+  for (const EdgeCandidate& node : candidates) call_size += node.call_participant_count;
+  const LoadLimit& host_limit = call_size < kMaxSmallCallSize ? kSmallCallLimit : kHostedCallLimit;
   const EdgeCandidate* host = nullptr;
   const EdgeCandidate* full_host = nullptr;
   for (const EdgeCandidate& node : candidates) {
-    if (node.call_participant_count == 0 || IsEdgeOverloaded(node.participant_count, mean_count)) continue;
+    if (node.call_participant_count == 0 || host_limit.IsExceeded(node.participant_count, mean_count)) continue;
     if (node.call_participant_count >= kMaxCallParticipantsPerEdge) {
       if (full_host == nullptr || node.call_participant_count < full_host->call_participant_count)
         full_host = &node;

@@ -31,6 +31,11 @@ TEST(EdgePlacementTest, SpillsOverFromOverloadedNode) {
   EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 470, 200}, {NodeId{1}, 400}}, NodeId{0}), 1);
 }
 
+TEST(EdgePlacementTest, KeepsSmallCallTogetherUpToHigherLoad) {
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 470, 5}, {NodeId{1}, 400}}), 0);
+  EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 500, 5}, {NodeId{1}, 400}}), 1);
+}
+
 TEST(EdgePlacementTest, SpreadsLargeCallOverFurtherNodesAndThenEvenly) {
   constexpr int kLimit = kMaxCallParticipantsPerEdge;
   EXPECT_EQ(SelectNodeIndex({{NodeId{0}, 100, kLimit - 1}, {NodeId{1}, 0}}), 0);
