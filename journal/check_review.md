@@ -7,7 +7,7 @@ the promises and the report's definitions. A restored check was run on the rando
 
 | Change | Why it was weaker than the promise | Now |
 |---|---|---|
-| A tile may step back at a switch between composites (284c93b) | Order holds across layer switches. Seed 646 stepped back by 600 ms. | Strict again, with a product fix (8aa4c65). [One case remains](independent_check.md#not-fixed-1). |
+| A tile may step back at a switch between composites (284c93b) | Order holds across layer switches. Seed 646 stepped back by 600 ms. | Strict again, with a product fix (8aa4c65). [One case remains](independent_check.md). |
 | The main view is not demanded after a disturbed turn (284c93b, f1088fc) | Any fault on any node was a disturbance, so a node that stayed down ended the check for the rest of the run. | Only a fault at the speaker's edge or uplink, an outage, or the 3 s after an event |
 | An overlapping fault restarts the resume deadline (520339a) | A full, slow or corrupt disk or a clock step restarted it too, although video depends on none of them. | Only faults that can interrupt video |
 | No resume deadline with an impaired link (284c93b, f1088fc) | The deadline was dropped, not postponed. | Video must resume within 5 s of the link's recovery. |
@@ -36,7 +36,7 @@ faults are still looser than "3 s from the fault". They apply only with `overlap
 
 ## Changes that this review made to the checker
 
-- It ignored speech from another call, which hid [a leak](independent_check.md#fixed-1). It now rejects it.
+- It ignored speech from another call, which hid [a leak](independent_check.md). It now rejects it.
 - Its 30 s transit window ended at a frame's capture, not its arrival, so jitter that lasted over 30 s gave false violations (072effd).
   The author of the random fault fixes checked this, and noted that an entry still expires early by its own transit time. That margin
   stays, because a tile does not name its layer.

@@ -14,7 +14,8 @@ install(DIRECTORY ../workloads DESTINATION share/ronde COMPONENT program)
 install(FILES alerts.yml DESTINATION share/ronde COMPONENT program)
 # The manual keeps the repository's layout, so that its links hold.
 install(DIRECTORY ../docs ../journal DESTINATION share/doc/ronde COMPONENT program)
-install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md copyright DESTINATION share/doc/ronde COMPONENT program)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md copyright DESTINATION share/doc/ronde
+        COMPONENT program)
 install(FILES alerts.yml DESTINATION share/doc/ronde/packaging COMPONENT program)
 
 set(shells bash zsh fish)

@@ -36,7 +36,8 @@ NodeId SelectEdgeNode(std::span<const EdgeCandidate> candidates, double mean_cou
   const EdgeCandidate* host = nullptr;
   const EdgeCandidate* full_host = nullptr;
   for (const EdgeCandidate& node : candidates) {
-    if (node.call_participant_count == 0 || host_limit.IsExceeded(node.participant_count, mean_count)) continue;
+    if (node.call_participant_count == 0 || host_limit.IsExceeded(node.participant_count, mean_count))
+      continue;
     if (node.call_participant_count >= kMaxCallParticipantsPerEdge) {
       if (full_host == nullptr || node.call_participant_count < full_host->call_participant_count)
         full_host = &node;

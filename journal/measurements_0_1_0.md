@@ -1,4 +1,4 @@
-# Performance
+# The measurements of release 0.1.0
 
 Figures are from a 32-vCPU virtual machine on an AMD EPYC with no other work, over loopback. A packet's cost there includes the receiver's half of the
 kernel's work, and no network driver. Absolute costs drift by tens of percent, so compare only runs that alternate.
@@ -59,8 +59,8 @@ The share is of one thread's packets per core-second. The cores are 20 to 40% bu
 
 ## Cluster workloads
 
-Commit `ac76f6b` against the tag [`baseline`](../journal/baseline.md): `ronde bench FILE` of each version, alternately, three times each.
-`uneven` has 524 participants, nearly half of them in four calls, and nothing was tuned on it. [The journal](../journal/baseline_comparison.md) has its text and every run.
+Commit `ac76f6b` against the tag [`baseline`](baseline.md): `ronde bench FILE` of each version, alternately, three times each.
+`uneven` has 524 participants, nearly half of them in four calls, and nothing was tuned on it. [The journal](baseline_comparison.md) has its text and every run.
 
 **Three of the twelve runs of `ac76f6b` violated a promise, and none of the baseline's did.** In all three the load generator was saturated, which voids the timings,
 and the host withheld CPU time from the virtual machine (596 and 122 vCPU-seconds per round; the baseline passed with up to 98). That suggests the cause, but does not establish it:
@@ -104,9 +104,9 @@ The versions differ in more than speed:
 
 - The baseline's synthetic rooms use WebRTC, and the current ones SIP.
 - `bench` runs its etcd without TLS, unlike a deployment.
-- A kill is detected by the node's watchdog process. [A failed machine takes longer](operate/guarantees.md#failover-times).
+- A kill is detected by the node's watchdog process. A failed machine takes longer.
 - At `ac76f6b`, a join's first picture may be a cached keyframe that stands still, and `join_ms` counts it. Since `409344d` it counts moving video, and
-  [its p99 is 180 to 340 ms higher in simulation](../journal/keyframe_cache.md). Later commits were not measured here.
+  [its p99 is 180 to 340 ms higher in simulation](keyframe_cache.md). Later commits were not measured here.
 
 ## Targets
 
@@ -123,9 +123,9 @@ The versions differ in more than speed:
 | `peak_mix`: join p50 / p99 | 350 / 1,000 ms | Met at `ac76f6b`; p99 is not verified for moving video |
 | `peak_mix`: switch p99 | 500 ms | **Missed** |
 | `encoder_crash`: resume p99, kill / pause | 1,000 / 1,200 ms | Met in the one valid run; **missed** in both runs with a saturated load generator |
-| No false failover in an hour at load | | Met in [the soak](../journal/real_scale_runs.md#soak) of an earlier version. One saturated run above had one. |
+| No false failover in an hour at load | | Met in [the soak](real_scale_runs.md#soak) of an earlier version. One saturated run above had one. |
 | Recording lost to one encoder crash | At most 1.5 s | Met in the valid run; **missed** in one saturated run |
-| Memory per participant | At most 256 KiB | **Missed** for the whole resident set; [met for each further participant](../journal/memory_per_participant.md) |
+| Memory per participant | At most 256 KiB | **Missed** for the whole resident set; [met for each further participant](memory_per_participant.md) |
 
 ## The packet path
 
@@ -137,4 +137,4 @@ The versions differ in more than speed:
 | The state of a batch's connections is prefetched, one level of pointers at a time | Cache misses overlap. Each costs about 0.17 us. |
 | AES-GCM by libipsec-mb, which selects VAES where the processor has it | 3 to 6% of the CPU time |
 
-[journal/packet_cost.md](../journal/packet_cost.md) has the roofline, the gain of each change, and the measurement of AF_XDP.
+[journal/packet_cost.md](packet_cost.md) has the roofline, the gain of each change, and the measurement of AF_XDP.
