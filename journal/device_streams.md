@@ -7,10 +7,10 @@ The RTP and SIP code had met only browsers, baresip and its own load generator. 
 | Input | Before | Now |
 |---|---|---|
 | Sequence numbers restart under one SSRC | Dropped as late | Accepted after two consecutive packets, as in RFC 3550, A.1 |
-| A lost packet, from a sender without NACK | Keyframe request after 0.57 s | After 0.03 s; the freeze is 0.1 s |
+| A lost packet, from a sender without NACK | A freeze of 0.57 s | A keyframe request after 0.03 s, and a freeze of 0.1 s |
 | Parameter sets only in `sprop-parameter-sets` | No video | Inserted into keyframes |
 | An answer that prefers another audio codec | No audio | Every negotiated payload type is received |
-| `max-br` of 500 kbps | Ignored | 494 kbps |
+| `max-br` and `max-fps` | Exceeded | They select the rung |
 | Nobody speaks | No RTP, so an SBC ends the call | One packet of silence a second |
 | A WHIP client without consent checks | Closed after 30 s | Any authenticated packet counts |
 | A WHIP client closes its DTLS session | Stayed in the roster until the timeout | Leaves at once |
