@@ -17,4 +17,7 @@ The RTP and SIP code had met only browsers, baresip and its own load generator. 
 
 Accepting a sequence jump at its first packet would save 20 ms, but one stray packet would then discard the stream's state.
 
+One packet a second left baresip's jitter buffer unstarted for 5 s. A takeover in that time did not flush it, and it dropped the new SSRC's
+packets as late. A new stream now starts with ten packets of silence.
+
 Keyframe requests to a sender stay limited to about one a second. Steady loss without NACK therefore still costs frames; that was not measured.

@@ -8,6 +8,8 @@ namespace {
 
 // A shorter backlog is mostly the noise of its timestamps.
 constexpr TimeDelta kMinMeasuredTime = 20ms;
+// A slower queue on this machine shapes the path to one client, which that client's estimator handles.
+constexpr DataRate kMinLinkRate = DataRate::FromKbps(5'000);
 constexpr double kMeasurementGain = 0.5;
 // A queue that is backlogged for this share of an interval may overflow, and then the bytes that were sent
 // include those that it dropped.
@@ -43,6 +45,7 @@ void LinkCapacity::AddSample(const LinkUsage& usage, TimeDelta interval) {
   const DataRate rate = DataRate::FromBytes(static_cast<int64_t>(backlogged_bytes_), backlogged_time_);
   backlogged_time_ = {};
   backlogged_bytes_ = 0;
+  if (rate < kMinLinkRate) return;
   if (!estimate_) {
     estimate_ = rate;
   } else if (rate < *estimate_ || usage.backlogged_time < interval * kOverflowingShare) {

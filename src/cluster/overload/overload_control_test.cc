@@ -176,6 +176,12 @@ TEST(LinkCapacityTest, ForgetsLimitThatWasLifted) {
   EXPECT_FALSE(capacity.GetRate());
 }
 
+TEST(LinkCapacityTest, IgnoresTheQueueOfOneSlowClient) {
+  LinkCapacity capacity(std::nullopt);
+  capacity.AddSample({10'000, 100ms, 3'750}, 100ms);
+  EXPECT_FALSE(capacity.GetRate());
+}
+
 TEST(LinkCapacityTest, NeverExceedsConfiguredRate) {
   LinkCapacity capacity(DataRate::FromKbps(5'000));
   capacity.AddSample({100'000, 40ms, 50'000}, 100ms);

@@ -10,6 +10,9 @@ namespace {
 // With nine tenths of the ports in use, all attempts fail for one call in 38,000.
 constexpr int kMaxBindAttempts = 100;
 constexpr TimeDelta kMinKeepAliveInterval = 500ms;
+// Starts a jitter buffer. baresip does not flush one that has not started when the SSRC changes, and then
+// drops the new stream as late.
+constexpr int kFirstKeepAliveCount = 10;
 // A mix's next packet may start this far in the past, and must have a later timestamp than the keep-alive.
 constexpr TimeDelta kMaxMixDelay = 200ms;
 
@@ -196,13 +199,17 @@ void RoomConnection::SendAudioKeepAlive() {
   const Timestamp now = context_.scheduler.GetNow();
   if (!remote_.streams[MediaKind::kAudio] || now - last_audio_time_ < kMinKeepAliveInterval) return;
   const Codec codec = parameters_.tracks[SipMediaConnection::kAudioSendTrack].formats.front().codec;
-  const TimeDelta time = (now - kMaxMixDelay).time_since_epoch();
-  const Frame packet{.codec = codec,
-                     .position = {.capture_time = CaptureTime(time)},
-                     .audio_level = kSilentAudioLevel,
-                     .payload = CreateSilentPayload(codec)};
-  SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet),
-            static_cast<uint32_t>(ConvertToRtpTicks(time, GetRtpClockRate(codec))), std::nullopt);
+  const bool is_new_stream =
+      last_audio_time_ == Timestamp() && !progress_.sent_streams.contains(MediaKind::kAudio);
+  for (int age = is_new_stream ? kFirstKeepAliveCount - 1 : 0; age >= 0; --age) {
+    const TimeDelta time = (now - kMaxMixDelay - age * kAudioPacketDuration).time_since_epoch();
+    const Frame packet{.codec = codec,
+                       .position = {.capture_time = CaptureTime(time)},
+                       .audio_level = kSilentAudioLevel,
+                       .payload = CreateSilentPayload(codec)};
+    SendFrame(SipMediaConnection::kAudioSendTrack, std::make_shared<Frame>(packet),
+              static_cast<uint32_t>(ConvertToRtpTicks(time, GetRtpClockRate(codec))), std::nullopt);
+  }
 }
 
 bool RoomConnection::SendFrame(int track_index, const FramePointer& frame, uint32_t rtp_timestamp,
