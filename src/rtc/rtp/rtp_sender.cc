@@ -117,7 +117,7 @@ bool RtpSender::NeedsPacing(const Track& track, const Frame& frame) const {
 bool RtpSender::QueueFrame(Track& track, SendStream& stream, const FramePointer& frame,
                            uint32_t rtp_timestamp, std::optional<uint32_t> csrc, Timestamp now) {
   if (!pacer_) pacer_.emplace(*link_rate_, options_.pacing_burst_duration);
-  if (frame->is_keyframe && !options_.pacing_rate) DiscardQueuedPackets(track, stream, *frame);
+  if (frame->is_keyframe) DiscardQueuedPackets(track, stream, *frame);
   if (IsQueueFull()) {
     ++counters_.pacer_overflows;
     track.awaits_keyframe = !options_.pacing_rate;
