@@ -181,7 +181,8 @@ std::vector<const Participant*> Roster::ListVoices() const {
     if (participant.sources.empty() && (participant.has_microphone || speaker_rank > 0))
       voices.push_back(&participant);
   };
-  if (active_speaker_) add_voice(*active_speaker_);
+  // An adopted state can name a speaker who has left, or whose edge has not reported yet.
+  if (active_speaker_ && entries_.contains(*active_speaker_)) add_voice(*active_speaker_);
   size_t visited_count = 0;
   for (const auto& [join_time, participant_id] : participants_by_join_order_) {
     if (++visited_count > kMaxListedParticipants) break;

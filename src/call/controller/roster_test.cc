@@ -170,6 +170,12 @@ TEST(RosterTest, AdoptsOrderAndActiveSpeakerFromNewestState) {
   }
 }
 
+TEST(RosterTest, ListsNoVoiceForAdoptedSpeakerWhoHasLeft) {
+  Roster roster;
+  roster.AdoptState({.active_speaker = ParticipantId{1}}, [](NodeIdentity) { return true; });
+  EXPECT_TRUE(roster.ListVoices().empty());
+}
+
 TEST(RosterTest, AnnouncesBoundedPublishersIncludingScreenSharer) {
   std::vector<Participant> participants;
   for (uint64_t id = 1; id <= 100; ++id) participants.push_back(CreateParticipant(id, kFirstEdge));

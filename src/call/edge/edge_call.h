@@ -96,6 +96,9 @@ class EdgeCall {
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
   bool IsIdle() const { return participants_.empty() && controller_link_.IsSynchronized(); }
+  // A session can outlive its participant's removal, so it holds a reference until it is destroyed.
+  std::shared_ptr<const void> AcquireReference() const { return reference_; }
+  bool IsReferenced() const { return reference_.use_count() > 1; }
 
  private:
   struct LocalParticipant {
@@ -137,6 +140,7 @@ class EdgeCall {
   DataLimiter data_limiter_;
   FramePointer last_composite_frame_;
   std::shared_ptr<const CompositeFrameTiles> last_tiles_;
+  const std::shared_ptr<const void> reference_ = std::make_shared<char>();
 };
 
 }  // namespace ronde

@@ -6,6 +6,8 @@ namespace {
 constexpr TimeDelta kMaintenanceInterval = 500ms;
 constexpr TimeDelta kIsolationCheckInterval = 20ms;
 
+bool CanErase(const EdgeCall& call) { return call.IsIdle() && !call.IsReferenced(); }
+
 }  // namespace
 
 EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, WebRtcTransport& transport,
@@ -52,7 +54,7 @@ ClientConnection& EdgeService::AcceptClient(const ClientConnection::ObserverFact
 
 EdgeCall& EdgeService::GetCall(const CallId& call_id) {
   // An idle call gets no updates, so its settings may refuse someone who is admitted by now.
-  if (const auto call = calls_.find(call_id); call != calls_.end() && call->second.IsIdle())
+  if (const auto call = calls_.find(call_id); call != calls_.end() && CanErase(call->second))
     calls_.erase(call);
   return calls_.try_emplace(call_id, context_, call_id).first->second;
 }
@@ -101,7 +103,7 @@ void EdgeService::CheckIsolation() {
 }
 
 void EdgeService::RunMaintenance() {
-  std::erase_if(calls_, [](const auto& entry) { return entry.second.IsIdle(); });
+  std::erase_if(calls_, [](const auto& entry) { return CanErase(entry.second); });
   for (auto& [call_id, call] : calls_) call.SampleQuality();
   for (auto& [connection_id, connection] : connections_)
     connection.RefreshResumeInfo(has_membership_changed_);

@@ -93,6 +93,7 @@ class ParticipantSession final : private EdgeCall::Member {
 
   const EdgeContext& context_;
   EdgeCall& call_;
+  const std::shared_ptr<const void> call_reference_ = call_.AcquireReference();
   Participant participant_;
   ParticipantObserver& observer_;
   const Callbacks callbacks_;
