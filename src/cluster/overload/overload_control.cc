@@ -30,6 +30,8 @@ constexpr double kMinCoreCost = 1.0 / 620;
 constexpr double kMinBitRateCost = 1.2e6;
 // A lower load is mostly handshakes and small batches, so it overstates what further clients cost.
 constexpr double kMinExtrapolatedLoad = 0.35;
+// A higher load per weight is caused by other processes, so refusals and shedding would not lower it.
+constexpr double kMaxLoadPerWeight = 1.0 / 12;
 // Beyond this, the main thread limits the packet path.
 constexpr double kMaxAssumedCoreCount = 6;
 
@@ -184,7 +186,8 @@ void OverloadControl::TakeSample() {
   // A periodic timer would follow a late sample with a short one, which measures only the backlog.
   sample_timer_.StartAfter(kSampleInterval);
   const TimeDelta interval = scheduler_.GetNow() - std::exchange(sample_time_, scheduler_.GetNow());
-  const ResourceUsage usage = config_.measure_usage();
+  ResourceUsage usage = config_.measure_usage();
+  usage.packet_path_load = std::min(usage.packet_path_load, client_weight_ * kMaxLoadPerWeight);
   const double bit_rate = 8 * static_cast<double>(usage.link.sent_bytes) / ToSeconds(interval);
   packet_path_core_count_ = usage.packet_path_core_count;
   link_capacity_.AddSample(usage.link, interval);

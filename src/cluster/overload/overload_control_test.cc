@@ -129,6 +129,15 @@ TEST_F(OverloadControlTest, StallCausesNoRefusalAndNoShedding) {
   EXPECT_EQ(cluster_->GetNode(0).counters.GetCounter("overload_shedding_episodes"), 0);
 }
 
+TEST_F(OverloadControlTest, StarvedNodeWithFewClientsNeitherRefusesNorSheds) {
+  Start();
+  stalled_sample_count_ = 100;
+  for (int index = 0; index < 6; ++index) OfferClients(ClientPriority::kNewCall, 1, 100ms);
+  world_.RunFor(5s);
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kJoin, "0"));
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+}
+
 TEST_F(OverloadControlTest, ShedsWhileSlowAndRestoresAfterwards) {
   Start();
   OfferClients(ClientPriority::kNewCall, 3, 10s);

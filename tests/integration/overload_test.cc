@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/json/value.hpp>
+
+#include "tools/checker/placement_figures.h"
+#include "tools/checker/run_report.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
+
+namespace ronde::tools {
+namespace {
+
+// Meetings of browsers with three cameras, on three nodes of one core.
+class OverloadTest : public testing::Test {
+ protected:
+  void AddCalls(std::string_view name, int count, int first_start_s, int last_start_s, int size = 4) {
+    workload_ += fmt::format(
+        "[[calls]]\nname = '{}'\ncount = {}\nmembers = {{ browser = {} }}\nsenders = {{ browser = 3 }}\n"
+        "start_s = [{}, {}]\njoin_spread_s = 0.5\n",
+        name, count, size, first_start_s, last_start_s);
+  }
+  void AddEvent(std::string_view settings) { workload_ += fmt::format("[[events]]\n{}\n", settings); }
+
+  void Simulate(int duration_s, int warmup_s, std::string_view cluster_settings = "") {
+    const Result<Workload> workload = ParseWorkload(
+        fmt::format("duration_s = {}\nwarmup_s = {}\n[cluster]\nnodes = 3\nnode_cores = 1\n{}\n{}",
+                    duration_s, warmup_s, cluster_settings, workload_),
+        "test.toml");
+    ASSERT_TRUE(workload) << workload.GetError().message;
+    history_.emplace(*RunSimulation(*CreateRunPlan(*workload)));
+    report_ = CreateRunReport(*history_);
+    EXPECT_TRUE(report_.is_successful) << report_.summary;
+    EXPECT_EQ(GetFigure("/false_failovers"), 0);
+  }
+
+  double GetFigure(std::string_view pointer) const {
+    return boost::json::value(report_.figures).at_pointer(pointer).to_number<double>();
+  }
+  int CountResumes() const {
+    int count = 0;
+    for (const ClientHistory& client : history_->clients) {
+      const auto has_joined = [](const ConnectionRecord& connection) {
+        return connection.joined_time.has_value();
+      };
+      count += std::max<int>(static_cast<int>(std::ranges::count_if(client.connections, has_joined)) - 1, 0);
+    }
+    return count;
+  }
+
+  std::string workload_;
+  std::optional<RunHistory> history_;
+  RunReport report_;
+};
+
+TEST_F(OverloadTest, ThreeTimesTheCpuLeavesAdmittedCallsServed) {
+  AddEvent("at_s = 0\naction = 'slow_node'\ncount = 3\nfactor = 13");
+  AddCalls("existing", 3, 0, 1);
+  AddCalls("excess", 75, 4, 14);
+  Simulate(20, 16);
+  EXPECT_GE(GetFigure("/served_share_by_group/existing"), 0.999) << report_.summary;
+  EXPECT_GE(GetFigure("/admitted_served_share"), 0.999) << report_.summary;
+  EXPECT_GT(GetFigure("/served_share_by_group/excess"), 0.05);
+  EXPECT_GT(GetFigure("/admission/clients_refused"), 100);
+  EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1000);
+}
+
+TEST_F(OverloadTest, ThreeTimesTheLinkLeavesAdmittedCallsServed) {
+  AddCalls("existing", 3, 0, 1);
+  AddCalls("excess", 40, 4, 14);
+  Simulate(20, 16, "node_link_mbps = 25");
+  EXPECT_GE(GetFigure("/served_share_by_group/existing"), 0.999) << report_.summary;
+  EXPECT_GE(GetFigure("/admitted_served_share"), 0.999) << report_.summary;
+  EXPECT_GT(GetFigure("/served_share_by_group/excess"), 0.05);
+  EXPECT_GT(GetFigure("/admission/clients_refused"), 100);
+}
+
+TEST_F(OverloadTest, SurvivorsShedUntilNodeReturns) {
+  AddCalls("meetings", 6, 0, 9, 6);
+  AddEvent("at_s = 14\nfor_s = 5\naction = 'kill_node'\ntarget = 'most_participants'");
+  Simulate(28, 24, "node_link_mbps = 26");
+  EXPECT_EQ(GetFigure("/admission/clients_refused"), 0);
+  EXPECT_GT(GetFigure("/admission/clients_shed"), 0);
+  EXPECT_GE(GetFigure("/served_share"), 0.999) << report_.summary;
+}
+
+// A node that answers again while its clients resume keeps some of them.
+TEST_F(OverloadTest, CallThatResumesHaveSplitGathersAgain) {
+  int split_count = 0;
+  for (const double pause_s : {0.56, 0.58, 0.6, 0.62, 0.64}) {
+    workload_.clear();
+    AddCalls("meetings", 3, 0, 1, 6);
+    AddEvent(
+        fmt::format("at_s = 4\nfor_s = {}\naction = 'pause_node'\ntarget = 'most_participants'", pause_s));
+    Simulate(20, 18);
+    if (MeasurePlacement(*history_, RunTime(6s)).at("nodes_per_call").as_double() > 1) ++split_count;
+    EXPECT_EQ(GetFigure("/placement/nodes_per_call"), 1) << pause_s;
+  }
+  EXPECT_GT(split_count, 0);
+}
+
+TEST_F(OverloadTest, ClusterRecoversFromBeingTwentyTimesSlower) {
+  AddCalls("meetings", 30, 0, 2);
+  AddEvent("at_s = 6\nfor_s = 5\naction = 'slow_node'\ncount = 3\nfactor = 20");
+  Simulate(17, 14);
+  EXPECT_GT(GetFigure("/admission/clients_shed"), 0);
+  EXPECT_GE(GetFigure("/served_share"), 0.999) << report_.summary;
+  EXPECT_EQ(CountResumes(), 0);
+}
+
+TEST_F(OverloadTest, NodeThatLosesItsLeaseInStallKeepsItsClients) {
+  AddCalls("meetings", 3, 0, 1);
+  AddEvent("at_s = 4\nfor_s = 0.55\naction = 'pause_node'\ncount = 3");
+  Simulate(9, 7);
+  EXPECT_EQ(CountResumes(), 0);
+  EXPECT_GE(GetFigure("/served_share"), 0.999) << report_.summary;
+}
+
+}  // namespace
+}  // namespace ronde::tools
