@@ -1,6 +1,6 @@
 # Overload of 600 nodes does not end by itself
 
-**Not solved.** One amplifier was removed, and the collapse stayed.
+One amplifier was removed, and the collapse stayed. `overload_shedding.md` has the later work on the suspects below, measured on three nodes.
 
 ## Problem
 
