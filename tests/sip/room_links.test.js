@@ -27,6 +27,7 @@ for (const [rateKbps, expectedHeight] of Object.entries(HEIGHTS_BY_RATE_KBPS)) {
       downlinkKbps: rateKbps,
       videoFilter: BUSY_VIDEO,
     });
+    await waitUntilPasses(() => assert.ok(room.readDownlinkCounters().packets > 0));
     await setTimeout(SETTLE_TIME_MS);
 
     const [initialCounters, initialFrameCount] = [
