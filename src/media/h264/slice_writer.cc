@@ -28,8 +28,11 @@ constexpr std::array<uint8_t, 48> kPatternCodes = [] {
 int ComputeBlockPattern(const CodedMacroblock& macroblock) {
   const Residual& residual = macroblock.residual;
   int pattern = 0;
-  for (int quadrant = 0; quadrant < 4; ++quadrant)
-    pattern |= ((residual.coded_blocks & kQuadrantBlocks[quadrant]) != 0 ? 1 : 0) << quadrant;
+  for (int quadrant = 0; quadrant < 4; ++quadrant) {
+    // A separate statement: GCC 12 miscompiles the subscript inside the shift with -fsanitize=shift,bounds.
+    const int is_coded = (residual.coded_blocks & kQuadrantBlocks[quadrant]) != 0 ? 1 : 0;
+    pattern |= is_coded << quadrant;
+  }
   if (macroblock.intra_modes && pattern != 0) pattern = 15;
   return pattern | (residual.coded_blocks > kLumaBlocks ? 32 : (residual.HasChromaDc() ? 16 : 0));
 }
