@@ -180,7 +180,44 @@ positions, and an edge checks the first keyframe of a new epoch as it does at a 
 | 12,000 | 638 | The first run with real devices' behaviours |
 | 15,000 | about 510 | Tiles of slow clocks that stayed late |
 | 18,000 | 73 | Rooms without transport feedback that stayed at 540p after a dip |
+| 15,000 | 179 | Phones that were forwarded a static screen whose keyframe took 4 s |
+| 20,400 | 125 | Two crashes, and rooms' pacers |
+| 20,400 | 64 | [Open](#open) |
 
 Static screens found two faults that moving video hides, since the next frame repairs both: a relay never noticed the loss of a stream's last frame,
-and a transcoder deferred a keyframe until its next input. One failed sync, drain or kill in the wrong order needs about 20,000 seeds to appear,
-so 200 seeds in CI guard against regressions and find little.
+and a transcoder deferred a keyframe until its next input. Several faults below appeared once in 10,000 seeds or fewer,
+so the 200 seeds of CI guard against regressions and find little.
+
+Most later failures came from two changes that were each correct alone:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A saved segment was lost, in 1 of 400 seeds | A new unsynced confirmation made the index's sync fail, which marked durable copies as missing. Repair overwrote all three in place, and those syncs failed too. | A process that has synced an index does not mark its entries |
+| The same, once in 12,500 | Recovery overwrote the last copy when it could not list it | It fails and retries |
+| A phone alternated between a forwarded and a transcoded screen | The screen was budgeted by its mean rate, which its own keyframe then raised | A keyframe above 60 kB sets a minimum rate |
+| A controller aborted | An adopted state named a speaker who had left | It is skipped |
+| An edge crashed | A removed participant's session outlived its call | A session holds a reference |
+| A room saw a picture from 14 s earlier | Its pacer held 720p frames when the rate fell to 80 kbps | A smaller keyframe replaces them |
+
+## Open
+
+At `85f77d87`, 64 of 20,400 new seeds fail. None crashes, loses a saved segment, or breaks order or single writer.
+
+| Seeds | Check | What the examined ones show |
+|---|---|---|
+| 30 | `liveness` | A room without transport feedback is still below 720p 7 s after a node's fault, or 12 s after its link's |
+| 11 | `resume` | Mostly a freeze of about 0.5 s that starts 2.5 to 3 s after a fault, and counts from that fault. In the one that I traced, the client was handed over to another node. |
+| 8 | `liveness` | A speech packet lost at a handover; a static screen whose only keyframe was lost |
+| 6 | `moderation` | [Below](#moderation-on-a-revoked-node) |
+| 7 | `recording` | A change of writer without a marker, perhaps a lossless handover that the checker cannot attribute; after an outage, a stop at 172 s or a later meeting recorded |
+| 4 | `composite_deadline`, `budget` | Not traced |
+
+Two seeds fail two checks.
+
+### Moderation on a revoked node
+
+If a call's node is cut off at the instant of a removal, the node is revoked, a new controller confirms the change, and the API answers 200. The
+old node still forwards between its own clients until they have resumed elsewhere: under 1 s in most seeds, and 5 s when no other node admitted them.
+
+Dropping all media without a lease would close this. But a node cannot tell its own isolation from the loss of the control hosts together with
+most nodes, in which calls continue today. I kept the calls. The check still reports the leak.
