@@ -188,7 +188,7 @@ Static screens found two faults that moving video hides, since the next frame re
 and a transcoder deferred a keyframe until its next input. Several faults below appeared once in 10,000 seeds or fewer,
 so the 200 seeds of CI guard against regressions and find little.
 
-Most later failures came from two changes that were each correct alone:
+Several later failures came from two changes that were each correct alone:
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -210,9 +210,9 @@ At `85f77d87`, 64 of 20,400 new seeds fail. None crashes, loses a saved segment,
 | 8 | `liveness` | A speech packet lost at a handover; a static screen whose only keyframe was lost |
 | 6 | `moderation` | [Below](#moderation-on-a-revoked-node) |
 | 7 | `recording` | A change of writer without a marker, perhaps a lossless handover that the checker cannot attribute; after an outage, a stop at 172 s or a later meeting recorded |
-| 4 | `composite_deadline`, `budget` | Not traced |
+| 5 | `composite_deadline`, `budget` | Not traced |
 
-Two seeds fail two checks.
+A few seeds fail two checks.
 
 ### Moderation on a revoked node
 
