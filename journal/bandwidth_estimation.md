@@ -86,3 +86,9 @@ keyframe; stopping them at the decision was not tried.
 - A probe queues behind media, so a recovered 1,950 kbps link was measured at 1,780 instead of 1,850 kbps. A layer that fits only
   just is then not selected.
 - Competition with TCP flows was not simulated.
+
+## A full bucket on a lightly used link
+
+With still slides, a phone leaves much of its link idle, so `tbf`'s 3 kB bucket is full when a probe starts. The 5,250-byte measurement assumed a burst of
+1,500 bytes and measured 300 kbps at 492 to 638. The edge then started a second camera and paced slides too fast, and audio was lost. A measurement now discounts the
+burst that its detection probe has shown, and grows by as much. In three browser runs the estimate then stayed at 270 to 281 kbps, with one step to 353.

@@ -125,6 +125,13 @@ TEST_P(BandwidthEstimatorTest, RecoversWithinThreeSecondsFromLinkWhoseBucketHold
   EXPECT_FALSE(recovery.first_downgrade_time);
 }
 
+TEST_P(BandwidthEstimatorTest, DoesNotTakeFullBucketOfLightlyUsedLinkForCapacity) {
+  DownlinkSimulation simulation = ReachBestQuality(kBrowserLink, {{1, 30, 8}, {1, 800, 30}});
+  simulation.GetConditions() = {.rate_kbps = 300, .round_trip_time = 30ms, .bucket_size = 3'072};
+  simulation.RunFor(3s);
+  EXPECT_LT(simulation.RunFor(60s).max_estimate.GetKbps(), 350);
+}
+
 TEST_P(BandwidthEstimatorTest, KeepsVideoInDipThatSignallingShares) {
   DownlinkSimulation simulation = ReachBestQuality(kPhoneLink, kMainView);
   simulation.GetConditions().rate_kbps = 110;

@@ -43,6 +43,12 @@ constexpr double kWeakRatio = 1.12;
 constexpr int kRequiredWeakDetectionCount = 4;
 constexpr int kMaxIgnoredDetectionCount = 7;
 
+// A link that has passed a whole detection probe at once is either fast, or has a token bucket of at least
+// that size. Counting those bytes would measure a 300 kbps link with a 3 kB bucket at 500 kbps.
+int64_t GetMeasurementBurstSize(int64_t detection_burst_size, bool was_detection_unqueued) {
+  return detection_burst_size + (was_detection_unqueued ? kMinDetectionTailSize : 0);
+}
+
 }  // namespace
 
 std::optional<Timestamp> ProbeController::GetNextDeadline(bool needs_more) const {
@@ -58,9 +64,12 @@ std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate
   const Kind kind = is_starting ? Kind::kMeasurement : next_kind_;
   const TimeDelta measurement_duration =
       std::clamp(kDurationPerNoise * noise_, kMinMeasurementDuration, kMaxMeasurementDuration);
+  const int64_t min_measurement_size =
+      kMinMeasurementSize - kLinkBurstSize +
+      GetMeasurementBurstSize(detection_burst_size_, was_detection_unqueued_);
   const int64_t size = std::min(
       kind == Kind::kMeasurement
-          ? std::max(kMinMeasurementSize, estimate.GetBytesIn(measurement_duration))
+          ? std::max(min_measurement_size, estimate.GetBytesIn(measurement_duration))
           : std::max(detection_burst_size_ + kMinDetectionTailSize, estimate.GetBytesIn(kDetectionDuration)),
       kMaxProbeSize);
   const int64_t packet_size = size < kMinMeasurementSize       ? kSmallPacketSize
@@ -81,7 +90,8 @@ bool ProbeController::IsMeasurement(uint32_t probe_id) const {
 }
 
 int64_t ProbeController::GetBurstSize(uint32_t probe_id) const {
-  return probe_id == 0 || IsMeasurement(probe_id) ? kLinkBurstSize : detection_burst_size_;
+  if (IsMeasurement(probe_id)) return GetMeasurementBurstSize(detection_burst_size_, was_detection_unqueued_);
+  return probe_id == 0 ? kLinkBurstSize : detection_burst_size_;
 }
 
 bool ProbeController::AddResult(uint32_t probe_id, Timestamp send_time) {

@@ -164,10 +164,11 @@ export class MediaConnection {
   private async scaleScreenLayer(): Promise<void> {
     const track = this.transceivers.get("screen")?.sender.track;
     if (!track) return;
-    await this.updateParameters(
-      "screen",
-      ({ encodings }) => (encodings[0]!.scaleResolutionDownBy = selectScreenScale(track)),
-    );
+    await this.updateParameters("screen", (parameters) => {
+      parameters.encodings[0]!.scaleResolutionDownBy = selectScreenScale(track);
+      // Firefox ignores the track's content hint.
+      if (track.contentHint !== "motion") parameters.degradationPreference = "maintain-resolution";
+    });
   }
 
   private getPosition(slot: RTCRtpTransceiver): Position | undefined {
