@@ -250,8 +250,8 @@ Status ClientConnection::SetSourceEnabled(SourceKind kind, bool is_enabled) {
   return session_->SetSourceEnabled(kind, is_enabled);
 }
 
-void ClientConnection::SetRecording(bool is_enabled, std::function<void(const Status&)> callback) {
-  if (admission_.can_record) return session_->SetRecording(is_enabled, std::move(callback));
+void ClientConnection::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
+  if (admission_.can_record) return session_->SetRecording(is_enabled, callback);
   callback(Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"});
 }
 

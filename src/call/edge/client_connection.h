@@ -42,7 +42,7 @@ class ClientConnection {
   void ReportPositions(const SourcePositions& positions);
   void CommitHandover();
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
-  void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
+  void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
   void OfferHandover(const NodeRecord& target, std::string_view reason = "node_draining");
   // Whether the client has been here for `min_age`, and its link can carry its video twice.
   bool CanMoveWithoutPause(TimeDelta min_age) const;

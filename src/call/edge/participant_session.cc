@@ -137,7 +137,7 @@ void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overv
 }
 
 void ParticipantSession::FetchRosterPage(uint32_t offset,
-                                         std::function<void(const Result<RosterPage>&)> callback) {
+                                         const std::function<void(const Result<RosterPage>&)>& callback) {
   const Status status = RunWhenAdmitted([this, offset, callback] {
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
                             RosterRequest{call_.GetCallId(), offset}, kRosterTimeout, guard_.Bind(callback));
@@ -145,7 +145,8 @@ void ParticipantSession::FetchRosterPage(uint32_t offset,
   if (!status) callback(status.GetError());
 }
 
-void ParticipantSession::PublishData(DataMessage message, std::function<void(const Status&)> callback) {
+void ParticipantSession::PublishData(DataMessage message,
+                                     const std::function<void(const Status&)>& callback) {
   message.sender_id = participant_.id;
   message.sender_identity = participant_.identity;
   message.sender_name = participant_.name;
@@ -155,7 +156,7 @@ void ParticipantSession::PublishData(DataMessage message, std::function<void(con
   if (!status) callback(status);
 }
 
-void ParticipantSession::SetRecording(bool is_enabled, std::function<void(const Status&)> callback) {
+void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
   const Status status = RunWhenAdmitted([this, is_enabled, callback] {
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
                             SetRecordingRequest{call_.GetCallId(), is_enabled}, kRecordingTimeout,

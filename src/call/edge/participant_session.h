@@ -53,9 +53,9 @@ class ParticipantSession final : private EdgeCall::Member {
   void SetSourcesHidden(bool is_hidden);
 
   // The callbacks of these three do not run after the session's end.
-  void FetchRosterPage(uint32_t offset, std::function<void(const Result<RosterPage>&)> callback);
-  void PublishData(DataMessage message, std::function<void(const Status&)> callback);
-  void SetRecording(bool is_enabled, std::function<void(const Status&)> callback);
+  void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);
+  void PublishData(DataMessage message, const std::function<void(const Status&)>& callback);
+  void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
 
   // The events of the connection.
   void HandleConnected();

@@ -37,8 +37,14 @@ TEST_F(RedundancyControllerTest, FollowsLossAndEndsAfterIt) {
   EXPECT_EQ(GetCount(), 0);
 }
 
+TEST_F(RedundancyControllerTest, KeepsRedundancyForLossThatPrecedesCongestion) {
+  SendPackets(5s, 10);
+  controller_.HandleCongestion(now_);
+  EXPECT_EQ(GetCount(), 2);
+}
+
 TEST_F(RedundancyControllerTest, AddsNothingToCongestedOrVerySlowLink) {
-  SendPackets(2s, 10);
+  SendPackets(1500ms, 10);
   EXPECT_EQ(GetCount(130), 1);
   EXPECT_EQ(GetCount(90), 0);
   controller_.HandleCongestion(now_);
