@@ -18,7 +18,6 @@ export default typescript.config(
     extends: [typescript.configs.recommendedTypeChecked],
     languageOptions: { parserOptions: { project: "web/tsconfig.json" } },
   },
-  { files: ["scripts/*.ts"], extends: [typescript.configs.recommended] },
   // Tests run in Node.js, and pass functions to pages that define `pageGlobals`.
   {
     files: ["tests/**/*.js"],

@@ -1,7 +1,7 @@
 # Comparison with the baseline
 
 The tag `baseline` (`ee414e8`, B) against `ac76f6b` (C), on a virtual machine with 32 vCPUs of an AMD EPYC and no other work.
-[docs/performance.md](../docs/performance.md#cluster-workloads) has the summary, the targets, and how the versions differ besides speed.
+[docs/performance.md](measurements_0_1_0.md#cluster-workloads) has the summary, the targets, and how the versions differ besides speed.
 
 Each round ran `ronde bench FILE --report PATH` of one version on `forward_only`, `peak_mix`, `encoder_crash` and `uneven`, in that order, without a warm-up round.
 No run was repeated. The host had other tenants, and reported how long the vCPUs waited for it, per round only. A round has about 7,000 vCPU-seconds.
