@@ -60,3 +60,6 @@ from that node's fault.
 - A member whose `fdatasync` hangs still answers `/version`. A linearizable read does not pass it. A stream that stalls on a healthy member needs more: the
   probe lists the prefix and compares it with what was delivered, at an interval that grows with the prefix.
 - The window of 1,024 / nodes let a node of a small cluster open hundreds of TLS connections at once. It is now at most 4.
+- With the proxies, `ronde up` on one core never became ready. A read that was slow for 250 ms went to another member too, and a slow probe restarted its watch. Each
+  of those cost a TLS handshake, which kept all five members slow. A client now runs at most two such extra attempts, and the probe's timeout doubles with each restart.
+  In three starts each on a shared core, etcd logged 1 to 8 aborted connections instead of 503 to 614.

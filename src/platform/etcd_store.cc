@@ -13,6 +13,8 @@ constexpr TimeDelta kTransactionTimeout = 1s;
 constexpr TimeDelta kSlowResponseTime = 250ms;
 // Between two rounds over all members.
 constexpr TimeDelta kRetryDelay = 50ms;
+// Each parallel attempt can cost a TLS handshake, so without a limit they would keep a slow etcd slow.
+constexpr size_t kMaxHedgeCount = 2;
 
 }  // namespace
 
@@ -60,6 +62,9 @@ void EtcdStore::SendRequest(HttpRequest request, bool is_read_only, ResponseCall
 
 void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   if (!request->callback) return;
+  const bool is_hedge = request->running_attempt_count > 0;
+  if (is_hedge && hedge_count_ >= kMaxHedgeCount) return;
+  if (is_hedge) ++hedge_count_;
   const size_t member_index = member_index_;
   ++request->attempt_count;
   ++request->running_attempt_count;
@@ -71,9 +76,11 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   http_client_.SendRequest(
       member_addresses_[member_index], request->message,
       std::max(request->deadline - loop_.GetNow(), kRetryDelay),
-      [this, request, member_index, slow_response_task](const Result<HttpResponse>& response, bool was_sent) {
+      [this, request, member_index, slow_response_task, is_hedge](const Result<HttpResponse>& response,
+                                                                  bool was_sent) {
         loop_.CancelTask(slow_response_task);
         --request->running_attempt_count;
+        if (is_hedge) --hedge_count_;
         if (!request->callback) return;
         if (!response || (response->status != 200 && !IsQuotaResponse(*response))) {
           AvoidMember(member_index);

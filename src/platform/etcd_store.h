@@ -32,6 +32,7 @@ class EtcdStore final : public BatchMetadataStore {
   EventLoop& loop_;
   const std::vector<HostAddress> member_addresses_;
   size_t member_index_;
+  size_t hedge_count_ = 0;  // The running attempts that began while another of their request was running.
   HttpClient http_client_;
   CallbackGuard guard_;
 };

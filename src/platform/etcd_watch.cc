@@ -14,6 +14,9 @@ constexpr TimeDelta kRetryDelay = 50ms;
 // Lowering these shortens the time for which a member can withhold changes, and costs it more requests.
 constexpr TimeDelta kProbeInterval = 500ms;
 constexpr TimeDelta kProbeTimeout = 400ms;
+// The timeout doubles with each further restart, since then all members are slow, and a restart costs them
+// TLS handshakes.
+constexpr int kMaxProbeTimeoutDoublings = 3;
 // From a read that shows a change to its event. etcd serves a stream that is behind every 100 ms.
 constexpr TimeDelta kEventTimeout = 400ms;
 // A listing costs etcd 5 us per key. This keeps the listings of 1,200 watchers under a third of one member.
@@ -97,12 +100,15 @@ void EtcdWatch::DeliverChanges(const MetadataChanges& changes) {
 
 // A member answers a linearizable read only once it has applied every committed write.
 void EtcdWatch::ProbeMember() {
+  if (std::exchange(is_probe_pending_, true)) return;
+  const TimeDelta timeout =
+      kProbeTimeout * (1 << std::clamp(restart_count_ - 1, 0, kMaxProbeTimeoutDoublings));
   const Timestamp now = store_.loop_.GetNow();
   const bool has_listing = !IsWholeKeyspace() && now >= next_listing_time_;
   if (has_listing) next_listing_time_ = now + kListingIntervalPerKey * std::ssize(key_revisions_);
   const MetadataRange range = has_listing ? MetadataRange{prefix_, true} : MetadataRange{prefix_ + "probe"};
   store_.http_client_.SendRequest(
-      store_.member_addresses_[member_index_], MakeRangeRequest(range, 0), kProbeTimeout,
+      store_.member_addresses_[member_index_], MakeRangeRequest(range, 0), timeout,
       guard_.Bind(
           [this, start_revision = revision_, has_listing](const Result<HttpResponse>& response, bool) {
             HandleProbeResponse(start_revision, has_listing,
@@ -113,6 +119,8 @@ void EtcdWatch::ProbeMember() {
 void EtcdWatch::HandleProbeResponse(Revision start_revision, bool has_listing,
                                     const Result<MetadataResponse>& response) {
   if (!response) return Restart(response.GetError().message, true);
+  is_probe_pending_ = false;
+  restart_count_ = 0;
   if (response->revision < start_revision) return Restart("the revision went back", false);
   if (response->revision <= revision_) return;
   const auto is_delivered = [](const MetadataEntry& entry, const auto& key_revision) {
@@ -129,6 +137,8 @@ void EtcdWatch::Restart(std::string_view reason, bool can_resume) {
   // A snapshot of a prefix is cheap, and also correct after etcd was restored from a backup.
   if (!can_resume || !IsWholeKeyspace()) revision_ = 0;
   guard_.CancelCallbacks();
+  is_probe_pending_ = false;
+  ++restart_count_;
   stream_ = {};
   incomplete_line_.clear();
   probe_timer_.Stop();

@@ -36,6 +36,8 @@ class EtcdWatch {
   Revision revision_ = 0;     // Of the last delivery; zero if the next one must be a snapshot.
   std::map<std::string, Revision> key_revisions_;
   Timestamp next_listing_time_;
+  bool is_probe_pending_ = false;
+  int restart_count_ = 0;  // Since the last answered probe.
   std::string incomplete_line_;
   Registration stream_;
   Timer connect_timer_;

@@ -163,6 +163,25 @@ TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
   }
 }
 
+TEST_F(EtcdStoreTest, SendsFewExtraAttemptsWhileAllMembersAreSlow) {
+  HttpClient client(loop, {}, tls);
+  StalledMember relay(client, layout.etcd_client_addresses.front());
+  relay.is_disk_stalled = true;
+  const std::unique_ptr<HttpServer> server =
+      *HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), relay);
+  const HostAddress address("localhost", server->GetLocalAddress().port);
+  EtcdStore relayed_store(loop, {address, address, address}, std::nullopt);
+  constexpr int kReadCount = 10;
+  int failure_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    relayed_store.ExecuteTransaction({.reads = {{"key"}}}, [&](const Result<MetadataResponse>& response) {
+      if (!response) ++failure_count;
+    });
+  }
+  ASSERT_TRUE(loop.RunUntil([&] { return failure_count == kReadCount; }, kTimeout));
+  EXPECT_LE(relay.held_responders.size(), kReadCount + 2) << "without a limit, each read has four attempts";
+}
+
 TEST_F(EtcdStoreTest, FullQuotaHasItsOwnError) {
   for (int index = 0; index < kMemberCount; ++index) {
     std::vector<std::string> command = GetMemberCommand(index);
