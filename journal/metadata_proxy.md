@@ -62,4 +62,6 @@ from that node's fault.
 - The window of 1,024 / nodes let a node of a small cluster open hundreds of TLS connections at once. It is now at most 4.
 - With the proxies, `ronde up` on one core never became ready. A read that was slow for 250 ms went to another member too, and a slow probe restarted its watch. Each
   of those cost a TLS handshake, which kept all five members slow. A client now runs at most two such extra attempts, and the probe's timeout doubles with each restart.
-  In three starts each on a shared core, etcd logged 1 to 8 aborted connections instead of 503 to 614.
+  That sufficed on the development machine, but only 1 of 8 starts on a slower virtual core was ready in 14 s. Barriers now go every 600 ms once etcd has been slow for
+  1.5 s (2 of 4 in 12 s), and a local cluster starts its monitors after etcd has a leader (12 of 12 within 30 s). One of those still aborted 872 handshakes, so the
+  amplifier is weaker and not gone: a timeout should not abandon a handshake.

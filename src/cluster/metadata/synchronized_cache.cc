@@ -11,6 +11,9 @@ namespace {
 constexpr TimeDelta kWaitTimeout = 1s;
 // Between barriers while no read waits, and after an unanswered one.
 constexpr TimeDelta kBarrierInterval = 150ms;
+// Once etcd has been slow for longer than an election. Each unanswered barrier costs it a TLS handshake.
+constexpr TimeDelta kOutageBarrierInterval = 600ms;
+constexpr TimeDelta kMinOutageDuration = 1500ms;
 // Nodes leave a proxy that has not reached a barrier of this age, if another one has.
 constexpr TimeDelta kMaxCurrentAge = 400ms;
 constexpr size_t kMaxWaiterCount = 100'000;
@@ -74,6 +77,8 @@ void SynchronizedCache::HandleChanges(const MetadataChanges& changes) {
 Timestamp SynchronizedCache::GetNextBarrierTime() const {
   if (!cache_.IsLoaded()) return Timestamp::max();
   const bool is_needed = !waiters_.empty() && waiters_.back().barrier_number > last_sent_barrier_.number;
+  if (is_barrier_pending_ && synchronized_time_ < last_sent_barrier_.send_time - kMinOutageDuration)
+    return last_sent_barrier_.send_time + kOutageBarrierInterval;
   if (!is_needed || is_barrier_pending_) return last_sent_barrier_.send_time + kBarrierInterval;
   return std::max(pacer_.GetNextSendTime(), scheduler_.GetNow());
 }

@@ -81,13 +81,15 @@ class ProcessCluster final : public LocalCluster {
       etcd_members_.emplace_back(MakeEtcdCommand(directory_, layout_, index, GetEtcdTlsScope(index)),
                                  GetLogPath("etcd", index));
       Status status = AddRondeProcess(monitors_, "monitor", FormatMonitorConfig(options_, layout_, index));
-      if (status) status = RestartControlHost(index);
+      if (status) status = etcd_members_[index].Start();
       if (!status) return status;
     }
     Status status = WaitForStart(etcd_members_.front(), [this] { return PollEtcdLeader().has_value(); });
     for (int index = 0; status && index < kControlHostCount; ++index) {
       if (GetEtcdTlsScope(index) == EtcdTlsScope::kClients) status = EnablePeerTls(index);
     }
+    // Before that, their retries would queue up as TLS handshakes that one core cannot work off.
+    for (int index = 0; status && index < kControlHostCount; ++index) status = monitors_[index].Start();
     return status;
   }
 
