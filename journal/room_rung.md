@@ -55,3 +55,5 @@ What failed:
 - Excusing every packet in flight after a decrease hid 3% random loss, and kept 540p for 20 s.
 - In simulation one report sufficed at 300 kbps, but baresip needed two: the estimate was about 23% too high. The likely cause is that a full queue admits
   mostly small packets. Above 60% loss, the estimate is now reduced further.
+- That is not always enough. In 3 of 6 runs at 300 kbps, the room had 270p until about 15 s, with 0.9 to 1.7% loss over seconds 10 to 40. A stronger
+  correction cost the simulated 500 kbps link its 270p. Estimating which packets were lost would be the next step.

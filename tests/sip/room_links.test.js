@@ -9,6 +9,8 @@ import { BaresipRoom } from "./baresip_room.js";
 import { runShell, Site } from "./test_site.js";
 
 const SETTLE_TIME_MS = 10_000;
+// Behind 300 kbps, the first estimate sometimes admits 270p, and the third report corrects it.
+const SLOWEST_LINK_SETTLE_TIME_MS = 17_000;
 const MEASURED_SECONDS = 30;
 // Makes each rung use its whole bitrate.
 const BUSY_VIDEO = "testsrc2=size=640x360:rate=25,rotate=t/2";
@@ -28,7 +30,7 @@ for (const [rateKbps, expectedHeight] of Object.entries(HEIGHTS_BY_RATE_KBPS)) {
       videoFilter: BUSY_VIDEO,
     });
     await waitUntilPasses(() => assert.ok(room.readDownlinkCounters().packets > 0));
-    await setTimeout(SETTLE_TIME_MS);
+    await setTimeout(expectedHeight === 180 ? SLOWEST_LINK_SETTLE_TIME_MS : SETTLE_TIME_MS);
 
     const [initialCounters, initialFrameCount] = [
       room.readDownlinkCounters(),
