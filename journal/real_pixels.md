@@ -44,9 +44,25 @@ Not built: forwarding a one-tile layout, which needs H.264 senders and was estim
 
 ## Results
 
-`peak_mix_software.toml` at a fifth of its load with real footage, one run each on an 8-core VM. The baseline is c848cc2, which has de98b73's pipeline, and failed the gate for its screen footage.
+`ronde bench workloads/peak_mix_software.toml --load 0.2` with real footage: 297 participants on an 8-core VM, medians of three alternating runs. The baseline is c848cc2, which has
+de98b73's pipeline.
 
-| Pipeline | Participants per core | Cores | Of them encoding |
-|---|---|---|---|
-| Baseline | 59.4 | 5.0 | 3.29 |
-| Now | 95.3 | 3.12 | 1.37 |
+| Pipeline | Participants per core | Cores | Of them encoding | Quality gate |
+|---|---|---|---|---|
+| Baseline | 60.7 (60.2 to 66.1) | 4.89 | 3.21 | failed 3 of 3 |
+| Now | 94.1 (84.4 to 97.8) | 3.16 | 1.38 | passed 2 of 3 |
+
+That is 1.55 times the baseline. The baseline ran with the oversized slides described above, so its gate says nothing about its pipeline. The load generator was saturated in the
+first run of each, which is the one that failed now.
+
+## Against mediasoup and FFmpeg
+
+This is a sum of parts, not a running system. One FFmpeg process per composite (x264 superfast, zerolatency, one thread) took these cores on the same VM:
+
+| Layout | 4 tiles | 5 tiles | 9 tiles | Speaker | Screen |
+|---|---|---|---|---|---|
+| Cores | .32 | .30 | .29 | .44 | .40 |
+| Count in the full mix | 14 | 5 | 2 | 25 | 11 |
+
+They add up to 21.9 cores. Forwarding 447,000 packets a second at [mediasoup's 65,000 per core](measurements_0_1_0.md), which was measured on other hardware, adds 6.9. That gives
+52 participants per core, without audio mixing. Ronde has 1.8 times as many, so the goal of 2.5 is missed.
