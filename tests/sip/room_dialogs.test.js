@@ -51,6 +51,8 @@ test("a room enters a short PIN on its keypad, after a wrong one", async (contex
   await waitUntilPasses(async () =>
     assert.equal(await site.sumNodeField((node) => node.counters.sip_authentication_failures), 1),
   );
+  // The beeps after a wrong PIN last 1.2 s, and have the frequency of the red tone.
+  await setTimeout(2000);
   assert.deepEqual([await guest.findColors(), await guest.findTones(), await host.findTones()], [[], [], []]);
   assert.equal(await site.sumNodeField((node) => node.participant_count), 1);
 
