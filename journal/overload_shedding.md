@@ -44,6 +44,7 @@ themselves take enough time to make the nodes shed: `admitted_served_share` was 
 | One of three cores killed for 5 s, 170 calls, quiet machine | 2.1 s | 4 to 5 s |
 | A third of a core each, 52 calls, killed for 5 s | 2.0, 2.5 and 5.8 s | At once, 3 s, and 94% after 10 s |
 | The same, killed for 60 s | 4.6 and 5.1 s | 8 s; 98% after 9 s |
+| The same with 68 calls, killed for 5 s | 4.6 and 5.0 s | About 95% after 7 s, with later dips to 43%. Before: 8 to 37% after 45 s. |
 | All three cores 20 times slower for 5 s, 170 calls, quiet machine | No failover | 3 s |
 | The same on a third of a core, 52 calls | No failover | 3 s; 99% after 6 s; not within 12 s on a contended host |
 
