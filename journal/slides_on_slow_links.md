@@ -46,6 +46,7 @@ Failures:
 - **Firefox's slides fell 59 s behind.** I suspected its encoder, then keyframe requests. Its single-layer camera has no temporal layers although the SDK
   declares three, so it used 167 kbps of a budget of 99 and starved the paced queue, which hides the overuse from the estimator. The ingress now
   withdraws temporal layers that do not arrive, the queue is bounded, and such a camera is transcoded beside a screen.
+- **Firefox reduced its screen to 720p under CPU load.** The SDK now asks it to maintain the resolution. Its slides still take 1.2 to 3.3 s.
 - **A single-layer share alternated between forwarding and transcoding:** each return caused a keyframe, which raised the mean. The measured rate now holds for 30 s
   after an increase. Random faults also showed that a 120 kB keyframe breaks the resume promise on such a link, so large keyframes raise the rate.
 
@@ -61,6 +62,9 @@ Failures:
 One repetition leaves 1% by arithmetic. Two leave 0.1%, but only if the receiver waits for the second, and Chromium's own target does not. The remainder
 in the second and third rows came from two seconds without redundancy: the test recreated its rate limit, the estimate fell, and the controller
 rightly took the loss for congestion. I first blamed jitter, and tried the longer buffer.
+
+That was not only the test's fault. On a quiet VM, six runs concealed 0.18 to 1.25%, three of them above 1%: each fall of the estimate dropped RED.
+RED now stays when the loss began before the fall. Three runs then concealed 0.26, 0.30 and 0.69% (the last at 12% measured loss).
 
 RED starts and ends with the loss in transport feedback, so packets on a clean link have the same 81 bytes as before. Retransmission was not built: it needs a
 buffer of a round trip plus the feedback interval. Firefox has no RED. Sending each packet twice would leave it 1% for 55 kbps, and was not built.
