@@ -61,6 +61,7 @@ class MetadataProxyTest : public testing::Test {
  protected:
   void StartCluster(int proxy_count, int node_count) {
     std::vector<SocketAddress> addresses;
+    addresses.reserve(proxy_count);
     for (int index = 0; index < proxy_count; ++index)
       addresses.push_back(proxies_.emplace_back(world_.AddHost()).host.GetAddress(kPort));
     for (int index = 0; index < node_count; ++index) nodes_.emplace_back(world_.AddHost(), addresses);
@@ -70,7 +71,7 @@ class MetadataProxyTest : public testing::Test {
   template <typename Store>
   Result<MetadataResponse> ExecuteAndWait(Store& store, const MetadataTransaction& transaction) {
     std::optional<Result<MetadataResponse>> result;
-    store.ExecuteTransaction(transaction, [&](auto response) { result = std::move(response); });
+    store.ExecuteTransaction(transaction, [&](const auto& response) { result = std::move(response); });
     RONDE_CHECK(world_.RunUntil([&] { return result.has_value(); }, 5s));
     return *result;
   }
@@ -142,10 +143,11 @@ TEST_F(MetadataProxyTest, BurstCostsFewTransactionsAndUrgentWritesGoFirst) {
   for (int index = 0; index < 3000; ++index) {
     const std::string key = std::to_string(index);
     const auto priority = static_cast<MetadataPriority>(2 - index / 1000);
-    nodes_[0].client.ExecuteTransaction({.reads = {{key}}}, [](auto response) { EXPECT_TRUE(response); });
+    nodes_[0].client.ExecuteTransaction({.reads = {{key}}},
+                                        [](const auto& response) { EXPECT_TRUE(response); });
     proxies_[0].proxy.ExecuteTransaction(
         {.conditions = {{key, 0}}, .writes = {{key, ""}}, .priority = priority},
-        [&order, priority](auto response) {
+        [&order, priority](const auto& response) {
           if (response && response->conditions_held) order.push_back(priority);
         });
   }
@@ -160,8 +162,9 @@ TEST_F(MetadataProxyTest, OnlyOneOfTwoExclusiveWritesSucceeds) {
   StartCluster(1, 0);
   int success_count = 0;
   for (const auto& [absent_key, written_key] : {std::pair("a", "b"), std::pair("b", "a")}) {
-    proxies_[0].proxy.ExecuteTransaction({.conditions = {{absent_key, 0}}, .writes = {{written_key, ""}}},
-                                         [&](auto response) { success_count += response->conditions_held; });
+    proxies_[0].proxy.ExecuteTransaction(
+        {.conditions = {{absent_key, 0}}, .writes = {{written_key, ""}}},
+        [&](const auto& response) { success_count += response->conditions_held; });
   }
   world_.RunFor(1s);
   EXPECT_EQ(success_count, 1);
@@ -175,7 +178,7 @@ TEST_F(MetadataProxyTest, InvalidAndLargeTransactionsDoNotFailOthers) {
   for (const MetadataTransaction& transaction : std::vector<MetadataTransaction>{
            {.writes = {{"a", ""}, {"a", ""}}}, {.writes = {{"b", ""}}}, large, {.writes = {{"c", ""}}}})
     proxies_[0].proxy.ExecuteTransaction(transaction,
-                                         [&](auto response) { outcomes.push_back(response.IsOk()); });
+                                         [&](const auto& response) { outcomes.push_back(response.IsOk()); });
   world_.RunFor(1s);
   EXPECT_THAT(outcomes, ElementsAre(false, true, true, true));
 }
@@ -200,6 +203,7 @@ TEST_F(MetadataProxyTest, WatchersChangeProxyWithoutSnapshotAndThenUseEtcd) {
   std::vector<Revision> revisions(nodes_.size());
   int snapshot_count = 0;
   std::vector<Registration> watches;
+  watches.reserve(nodes_.size());
   for (size_t index = 0; index < nodes_.size(); ++index) {
     watches.push_back(
         nodes_[index].client.WatchPrefix("watched/", [&, index](const MetadataChanges& changes) {

@@ -64,7 +64,8 @@ TEST_F(DeliveryPolicyTest, PhoneGetsMeasuredSlidesBesideSpeakerAndNoFurtherCamer
 
 TEST_F(DeliveryPolicyTest, LowRateScreenLayerServesOnlySlowLinksAndSmallViews) {
   sources = {CreateScreenShare(1)};
-  sources[0].layers.insert(sources[0].layers.begin(), {{800, 450, 5, 1, DataRate::FromKbps(100)}});
+  sources[0].layers.insert(sources[0].layers.begin(),
+                           SimulcastLayer{{800, 450, 5, 1, DataRate::FromKbps(100)}});
   sources[0].layers[1].measured_bitrate = DataRate::FromKbps(16);
   EXPECT_EQ(Decide(ViewLayout::kSpeaker, 700).option.value().height, 450);
   EXPECT_EQ(Decide(ViewLayout::kMain, 5000).option.value().height, 450);

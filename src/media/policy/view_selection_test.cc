@@ -58,6 +58,7 @@ TEST(ViewSelectionTest, CompositeGridKeepsTileOrderAcrossSpeakerChanges) {
 
 std::vector<ParticipantId> ListTileParticipants(const CompositeTiles& content) {
   std::vector<ParticipantId> ids;
+  ids.reserve(content.tiles.size() + content.name_tiles.size());
   for (const VideoSource& tile : content.tiles) ids.push_back(tile.id.participant_id);
   ids.insert(ids.end(), content.name_tiles.begin(), content.name_tiles.end());
   return ids;

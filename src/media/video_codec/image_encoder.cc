@@ -1,6 +1,7 @@
 #include "media/video_codec/image_encoder.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ronde {
 namespace {
@@ -32,7 +33,7 @@ ImageEncoder::ImageEncoder(Codec codec, const VideoFormat& format)
 Result<Frame> ImageEncoder::EncodeImage(const ImageView& image, FrameStamp stamp, bool force_keyframe,
                                         std::optional<std::span<const Rectangle>> changed_areas) {
   RONDE_CHECK(image.width == format_.width && image.height == format_.height);
-  if (coarse_frame_count_ > 0 && --coarse_frame_count_ == 0) {
+  if (std::exchange(coarse_frame_count_, std::max(coarse_frame_count_ - 1, 0)) == 1) {
     min_qp_ = kDefaultMinQp;
     codec_encoder_.reset();
   }

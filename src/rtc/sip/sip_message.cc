@@ -209,7 +209,7 @@ Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress&
       message.defect = {400, "CSeq names another method than the start line"};
     if (CopyLowerCase(sip->sip_request->rq_version) != "sip/2.0")
       message.defect = {505, "the version must be SIP/2.0"};
-    if (const int type = sip->sip_request->rq_url->url_type;
+    if (const auto type = static_cast<url_type_e>(sip->sip_request->rq_url->url_type);
         type != url_sip && type != url_sips && type != url_tel)
       message.defect = {416, "the scheme of the Request-URI must be sip, sips or tel"};
     if (!unusual_method.empty() && !message.defect) message.method = unusual_method;

@@ -84,7 +84,7 @@ void AddFormats(const SipStream& source, SipStream& stream) {
   std::bitset<128>& used_types = stream.listed_payload_types;
   const auto take_payload_type = [&used_types](uint8_t preferred_type) -> std::optional<uint8_t> {
     if (preferred_type < kFirstDynamicPayloadType) return preferred_type;
-    for (uint8_t type = kFirstDynamicPayloadType; type < used_types.size(); ++type) {
+    for (size_t type = kFirstDynamicPayloadType; type < used_types.size(); ++type) {
       if (used_types[type]) continue;
       used_types.set(type);
       return type;
