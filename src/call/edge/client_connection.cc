@@ -8,6 +8,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kJoinTimeout = 10s;
+// On a slower link, a handover's two connections compete, and the new one's estimate falls.
+constexpr DataRate kMinMovableLinkRate = DataRate::FromKbps(2'000);
 
 // Returns the index of the track that carries the source, and orders its layers as declared.
 Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
@@ -61,7 +63,7 @@ void ClientConnection::AdviseReconnect(std::string_view reason) {
 bool ClientConnection::CanMoveWithoutPause(TimeDelta min_age) const {
   return session_ && !session_->IsHandoverPending() &&
          host_.context.scheduler.GetNow() - join_time_ >= min_age &&
-         !session_->GetEgress().IsLinkTooSlowForHandover();
+         session_->GetEgress().GetAvailableRate() >= kMinMovableLinkRate;
 }
 
 void ClientConnection::OfferHandover(const NodeRecord& target, std::string_view reason) {

@@ -41,6 +41,7 @@ class VideoEgress {
   // Call when the node becomes overloaded. Its own queues then look like congestion of the client's link, so
   // the estimate from before holds until probes have had the time to confirm it.
   void HoldEstimate();
+  DataRate GetAvailableRate() const;
   bool IsLinkTooSlowForHandover() const;
   // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
   void SuspendVideoOnSlowLink();
@@ -55,7 +56,6 @@ class VideoEgress {
   void SampleQuality(int64_t received_bytes, bool is_final);
 
  private:
-  DataRate GetAvailableRate() const;
   void PrefetchStreams(std::span<const SubscriptionRequest> requests, const DeliveryPlan& plan);
   bool IsAwaitingEstimate() const;
   ScreenBacklog::Level UpdateScreenBacklog(const DeliveryPlan& plan);
