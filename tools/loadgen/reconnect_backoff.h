@@ -13,7 +13,8 @@ namespace ronde::tools {
 inline constexpr BackoffPolicy kRefusalBackoff{100ms, 400ms, 4};
 // For lost sessions and unanswered joins, until a session has lasted for kStableSessionDuration.
 inline constexpr BackoffPolicy kFailureBackoff{250ms, 8s, 2};
-inline constexpr TimeDelta kStableSessionDuration = 10s;
+// A longer one would delay the resumes of a call whose nodes fail one after another.
+inline constexpr TimeDelta kStableSessionDuration = 3s;
 // By the number of unanswered joins, so that a slow link succeeds too.
 inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
 

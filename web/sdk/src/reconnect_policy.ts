@@ -14,7 +14,7 @@ type BackoffPolicy = readonly [number, number, number];
 const REFUSAL_BACKOFF: BackoffPolicy = [100, 400, 4];
 // For lost sessions and unanswered joins, until a session has lasted for STABLE_SESSION_MS.
 const FAILURE_BACKOFF: BackoffPolicy = [250, 8000, 2];
-const STABLE_SESSION_MS = 10000;
+const STABLE_SESSION_MS = 3000;
 // By the number of timeouts, so that a slow link succeeds too.
 const JOIN_TIMEOUTS: BackoffPolicy = [1000, 4000, 0];
 
