@@ -41,6 +41,7 @@ in 3 s, 83% of them reads: 16 s of etcd's work. `peak_zone_loss` had 121 violati
 | The same | 1,200 | 9 `resume` | | 2.2 |
 | With small claims, and the reactions below | 600 | 0 | 1,425 | 1.10 |
 | And the forwarded fallback | 600 | 0 | 1,293 | 1.10 |
+| With later changes to media and recording | 600 | 1 `resume` | 1,360 | 1.10 |
 
 etcd is now fully busy for two seconds after the loss, and for four after the zone's return. Its busiest second is the first of those four.
 
@@ -64,4 +65,6 @@ from that node's fault.
   of those cost a TLS handshake, which kept all five members slow. A client now runs at most two such extra attempts, and the probe's timeout doubles with each restart.
   That sufficed on the development machine, but only 1 of 8 starts on a slower virtual core was ready in 14 s. Barriers now go every 600 ms once etcd has been slow for
   1.5 s (2 of 4 in 12 s), and a local cluster starts its monitors after etcd has a leader (12 of 12 within 30 s). One of those still aborted 872 handshakes, so the
-  amplifier is weaker and not gone: a timeout should not abandon a handshake.
+  amplifier is weaker and not gone.
+- Letting a handshake continue after its request's timeout removed the aborts and did not help: 1 of 4 starts was ready in 25 s. With one handshake per server at a
+  time, 2 of 4 were in 18 s. Both were dropped: without them, that machine was ready in 9 to 12 s on one core, and in 3 s on two.
