@@ -7,6 +7,9 @@ namespace {
 
 // Every edge with a lease reports to a new controller well within this time, through a detour if necessary.
 constexpr TimeDelta kTakeoverDuration = kResumeGracePeriod;
+// A revoked edge may forward for this long. The node of the request must then rely on its own view, which
+// either contains that edge or makes it wait until the edge has stopped.
+constexpr TimeDelta kRecentDepartureAge = 600ms;
 
 }  // namespace
 
@@ -36,8 +39,10 @@ SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOut
   for (const auto& [time, node_id] : departures_) {
     if (time > min_time) candidates.push_back({{node_id}});
   }
+  const bool has_recent_departure =
+      !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
   outcome.may_have_unknown_edges =
-      start_time_ > min_time || SelectNodeByHash(candidates, call_id) != &candidates.front();
+      start_time_ > min_time || has_recent_departure || SelectNodeByHash(candidates, call_id) != &candidates.front();
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
   return outcome;
 }

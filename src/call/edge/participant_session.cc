@@ -203,7 +203,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
-  if (is_handover_pending_) {
+  // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
+  if (is_handover_pending_ || context_.membership.IsIsolated()) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     return;

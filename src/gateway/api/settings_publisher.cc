@@ -14,13 +14,19 @@ constexpr TimeDelta kPublicationTimeout = 3s;
 constexpr BackoffPolicy kRetryBackoff{.initial_delay = 50ms, .max_delay = 400ms};
 // Bounds the delay of a change whose request has failed. Each round is one read for the whole cluster.
 constexpr TimeDelta kReconciliationInterval = 1s;
+// A revoked node that is cut off has noticed it after this time, and stopped publishing its clients' media.
+constexpr TimeDelta kRevokedEdgeStopDelay = 600ms;
 constexpr std::string_view kReconcilerKey = "pending-settings";
 
 }  // namespace
 
 SettingsPublisher::SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store,
                                      ClusterSurvey& survey)
-    : context_(context), settings_store_(settings_store), survey_(survey), tasks_(context.scheduler) {
+    : context_(context), settings_store_(settings_store), survey_(survey),
+      membership_observer_(context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity&) {
+        revoked_edge_stop_time_ = context_.scheduler.GetNow() + kRevokedEdgeStopDelay;
+      }})),
+      tasks_(context.scheduler) {
   tasks_.AddTask(ReconcilePendingChanges());
 }
 
@@ -55,10 +61,14 @@ Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice noti
     outcome.unreachable_nodes = survey.unreachable_nodes;
     if (!response && std::ranges::count(outcome.unreachable_nodes, controller) == 0)
       outcome.unreachable_nodes.push_back(controller);
-    if (outcome.unreachable_nodes.empty() || context_.scheduler.GetNow() - start_time >= kPublicationTimeout)
-      co_return outcome;
+    if (outcome.unreachable_nodes.empty()) break;
+    if (context_.scheduler.GetNow() - start_time >= kPublicationTimeout) co_return outcome;
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
+  // A revoked node confirms nothing, and may have had participants of the call.
+  if (const Timestamp now = context_.scheduler.GetNow(); now < revoked_edge_stop_time_)
+    co_await SleepFor(context_.scheduler, revoked_edge_stop_time_ - now);
+  co_return outcome;
 }
 
 Task<bool> SettingsPublisher::ReconcilePendingChanges() {

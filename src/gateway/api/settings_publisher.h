@@ -24,6 +24,8 @@ class SettingsPublisher {
   const ControllerContext context_;
   SettingsStore& settings_store_;
   ClusterSurvey& survey_;
+  Timestamp revoked_edge_stop_time_ = Timestamp::min();
+  Registration membership_observer_;
   TaskSet tasks_;
 };
 
