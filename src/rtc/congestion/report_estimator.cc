@@ -11,6 +11,8 @@ namespace {
 constexpr TimeDelta kMinInterval = 400ms;
 // Slight loss adds up over this time.
 constexpr TimeDelta kWindowDuration = 4s;
+// A report that arrives this much early still completes the window.
+constexpr TimeDelta kReportJitter = 100ms;
 // Without retransmissions, more loss than this freezes or smears the picture every second.
 constexpr double kToleratedLossShare = 0.008;
 constexpr int64_t kMinLostCount = 3;
@@ -51,7 +53,7 @@ void ReportEstimator::HandleReport(const ReceptionReport& report, Timestamp now)
   window_.packet_count += interval->packet_count;
   window_.lost_count += interval->lost_count;
   window_.sent_byte_count += interval->sent_byte_count;
-  const bool is_complete = now - window_.start_time >= kWindowDuration;
+  const bool is_complete = now - window_.start_time >= kWindowDuration - kReportJitter;
   const bool is_lossy = HasExcessLoss(*interval) || HasExcessLoss(window_);
   if (!is_complete && !is_lossy) return;
   if (!DetectRandomLoss(now) && is_lossy) {
@@ -60,6 +62,8 @@ void ReportEstimator::HandleReport(const ReceptionReport& report, Timestamp now)
     random_loss_share_ += (window_.GetLossShare() - random_loss_share_) / 4;
   }
   window_ = {now};
+  // This report may have ended the test for random loss, which defers the first probe.
+  if (!probe_time_) HandleRoundTrip(report.round_trip, interval, now);
 }
 
 std::optional<ReportEstimator::Window> ReportEstimator::CloseInterval(const ReceptionReport& report,

@@ -89,6 +89,12 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
   const size_t empty_ip_size = batch.GetCurrentIpSize();
   if (red_encoder_) red_encoder_->WritePrefix(payload_type, packet.frame, packet.rtp_timestamp, now, prefix);
   const size_t ip_size = batch.FinishPacket(WritePayload(packet, prefix), 0, now);
+  const auto skipped_count = static_cast<int16_t>(packet.sequence_number - sequence_number_offset_ -
+                                                  unreported_skipped_count_ - sent_packet_count_);
+  if (skipped_count > 0) {
+    unreported_skipped_count_ += skipped_count;
+    sequence_number_after_skip_ = packet.sequence_number;
+  }
   ++sent_packet_count_;
   sent_payload_byte_count_ += ip_size - empty_ip_size;
   if (is_video_) {
@@ -133,6 +139,7 @@ size_t SendStream::WritePadding(size_t ip_size, uint32_t probe_id, PacketBatch& 
   } else {
     header.payload_type = FindFormat(last_codec_)->payload_type;
     header.sequence_number = next_sequence_number_++;
+    ++sequence_number_offset_;
     header.ssrc = GetSsrc();
     header.mid = track_.mid;
     header.rid = layer_.rid;
@@ -173,11 +180,16 @@ bool SendStream::AdmitRetransmission(uint16_t sequence_number, TimeDelta round_t
 
 void SendStream::RecordReportBlock(const ReportBlock& block) {
   reported_sequence_number_ = block.highest_sequence_number;
+  // The peer counts the sequence numbers of discarded packets as lost, although they were never sent.
+  if (static_cast<int16_t>(block.highest_sequence_number - sequence_number_after_skip_) >= 0) {
+    sequence_number_offset_ += unreported_skipped_count_;
+    reported_skipped_count_ += std::exchange(unreported_skipped_count_, 0);
+  }
   const uint16_t unreported_count =
-      first_sequence_number_ + sent_packet_count_ - 1 - block.highest_sequence_number;
+      sequence_number_offset_ + sent_packet_count_ - 1 - block.highest_sequence_number;
   // Otherwise the block is about the packets of an earlier sender with this SSRC.
   if (unreported_count <= sent_packet_count_) reported_packet_count_ = sent_packet_count_ - unreported_count;
-  lost_packet_count_ = block.cumulative_lost;
+  lost_packet_count_ = block.cumulative_lost - reported_skipped_count_;
 }
 
 void SendStream::AddTotals(ReceptionReport& report) const {

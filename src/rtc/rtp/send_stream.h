@@ -135,7 +135,12 @@ class SendStream {
   uint32_t sent_payload_byte_count_ = 0;
   uint32_t reported_packet_count_ = 0;
   int32_t lost_packet_count_ = 0;
-  uint16_t first_sequence_number_ = next_sequence_number_;
+  // The first sequence number, plus those of padding and of the reported skips.
+  uint16_t sequence_number_offset_ = next_sequence_number_;
+  // Packets that are discarded from the pacer's queue skip their sequence numbers.
+  uint16_t unreported_skipped_count_ = 0;
+  uint16_t sequence_number_after_skip_ = 0;
+  int32_t reported_skipped_count_ = 0;
 };
 
 }  // namespace ronde
