@@ -11,6 +11,10 @@ void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool 
 
 void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
   for (const auto& [participant, reason] : report.departures) {
+    departure_report_time_ = now;
+    departed_join_time_ = std::max(departed_join_time_, participant.join_time);
+    if (!participant.sources.empty())
+      departed_sender_join_time_ = std::max(departed_sender_join_time_, participant.join_time);
     if (reason != DepartureReason::kReplaced && last_seen_times_.erase(participant.identity) > 0)
       rejoin_start_time_ = now;
   }
@@ -31,6 +35,7 @@ void MeetingTracker::AdoptState(const CallState& state, WallTime now) {
 void MeetingTracker::Reset() {
   is_in_progress_ = is_armed_ = false;
   accepted_armed_time_.reset();
+  missed_video_time_.reset();
   pending_stop_.reset();
 }
 
@@ -38,6 +43,12 @@ void MeetingTracker::Update(const RecordingRecord* record) {
   is_armed_ = record != nullptr && record->armed_time && record->armed_time != accepted_armed_time_;
   if (is_armed_) {
     pending_stop_.reset();
+    // A meeting that began and ended while the call had no controller is known only from its departures.
+    if (!IsOccupied() && last_occupied_time_ < *record->armed_time &&
+        departed_join_time_ >= *record->armed_time) {
+      last_occupied_time_ = std::max(departure_report_time_, departed_join_time_);
+      if (departed_sender_join_time_ >= *record->armed_time) missed_video_time_ = departed_sender_join_time_;
+    }
     is_in_progress_ = IsOccupied() || last_occupied_time_ >= *record->armed_time;
     if (!is_in_progress_) return;
     accepted_armed_time_ = record->armed_time;

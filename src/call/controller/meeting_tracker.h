@@ -41,6 +41,8 @@ class MeetingTracker {
   // Nobody has been in the call since the start request.
   bool IsArmed() const { return is_armed_; }
   const std::optional<PendingStop>& GetPendingStop() const { return pending_stop_; }
+  // When a meeting that no controller has seen had video.
+  std::optional<WallTime> GetMissedVideoTime() const { return missed_video_time_; }
 
  private:
   PendingStop CreatePendingStop() const;
@@ -54,6 +56,11 @@ class MeetingTracker {
   WallTime next_pruning_time_;
   // Of the last leave, or of the last segment before a failure of all nodes of the call.
   WallTime rejoin_start_time_ = WallTime::min();
+  WallTime departure_report_time_ = WallTime::min();
+  // The latest join times of the participants who have left, and of those of them who sent video.
+  WallTime departed_join_time_ = WallTime::min();
+  WallTime departed_sender_join_time_ = WallTime::min();
+  std::optional<WallTime> missed_video_time_;
 
   bool is_in_progress_ = false;
   bool is_armed_ = false;

@@ -19,6 +19,8 @@ constexpr TimeDelta kMinPendingStopAge = 5s;
 // A recording whose writer is silent for this long is not being saved. It outlasts the failover of a writer.
 constexpr TimeDelta kWriterTimeout = 4500ms;
 static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
+// How long a rendition runs without a controller.
+constexpr TimeDelta kMaxOrphanDuration = 10s;
 // Without any notice for this long, the announcers may have missed the stop.
 constexpr TimeDelta kConfirmationTimeout = 5 * RecordingAnnouncer::kRefreshInterval / 2;
 
@@ -160,6 +162,7 @@ void RecordingSupervisor::UpdateMeeting() {
   if (!recording_id_) return;
   const bool was_in_progress = meeting_.IsInProgress();
   meeting_.Update(record_ ? &*record_ : nullptr);
+  if (!video_start_time_) video_start_time_ = meeting_.GetMissedVideoTime();
   if (was_in_progress && !meeting_.IsInProgress())
     next_pending_stop_time_ = context_.scheduler.GetNow() + kPendingStopDelay;
   if (meeting_.GetPendingStop()) save_fault_.reset();
@@ -260,8 +263,12 @@ Task<Status> RecordingSupervisor::ReadLastActivityTime() {
   const Result<WallTime> time = co_await recording_service_.FindLastActivityTime(recording_id);
   if (!time) co_return time.GetError();
   if (recording_id != recording_id_) co_return kOk;
-  meeting_.SetLastActivityTime(std::max(*time, record_->meeting_time.value_or(*time)),
-                               context_.scheduler.GetWallTime());
+  // A composite that has lost its controller records frozen tiles until it stops by itself. What it saved
+  // since this takeover does not show that anybody was in the call.
+  const WallTime now = context_.scheduler.GetWallTime();
+  const WallTime takeover_time = now - (context_.scheduler.GetNow() - creation_time_);
+  const WallTime activity_time = std::clamp(takeover_time, *time - kMaxOrphanDuration, *time);
+  meeting_.SetLastActivityTime(std::max(activity_time, record_->meeting_time.value_or(activity_time)), now);
   UpdateMeeting();
   co_return kOk;
 }
