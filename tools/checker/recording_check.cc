@@ -206,6 +206,17 @@ class RecordingInspector {
     return was_drained && first.frame_number == 1 && !is_tail_missing;
   }
 
+  // True if `segment` is all of a recording's first epoch, and shows only a camera's first keyframe. The
+  // epoch's clock offset then includes the transmission time of that keyframe, up to 0.3 s on a phone's link.
+  bool ShowsOneTile(const ReadSegmentRecord& segment) const {
+    const std::optional<RunTime> tile_time = segment.frames.back().newest_tile_capture_time;
+    const auto has_no_other_tile = [&](const RecordedFrameRecord& frame) {
+      return !frame.newest_tile_capture_time || frame.newest_tile_capture_time == tile_time;
+    };
+    return tile_time && &segment == &recording_.segments.front() &&
+           std::ranges::all_of(segment.frames, has_no_other_tile);
+  }
+
   // Compares the stamps, so that a timeline without holes cannot hide missing or repeated video.
   void CheckAdjacentSegments(const ReadSegmentRecord& previous, const ReadSegmentRecord& segment) {
     CheckFact(segment.listing.index > previous.listing.index && segment.listing.start >= previous.listing.end,
@@ -217,6 +228,8 @@ class RecordingInspector {
     std::optional<TimeDelta> interval;
     if (is_same_epoch) {
       interval = first.capture_time - last.capture_time;
+    } else if (first.newest_tile_capture_time && ShowsOneTile(previous)) {
+      interval = *first.newest_tile_capture_time - *last.newest_tile_capture_time;
     } else if (FindRunTime(first) && FindRunTime(last)) {
       interval = *FindRunTime(first) - *FindRunTime(last);
     }

@@ -41,8 +41,8 @@ SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOut
   }
   const bool has_recent_departure =
       !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
-  outcome.may_have_unknown_edges =
-      start_time_ > min_time || has_recent_departure || SelectNodeByHash(candidates, call_id) != &candidates.front();
+  outcome.may_have_unknown_edges = start_time_ > min_time || has_recent_departure ||
+                                   SelectNodeByHash(candidates, call_id) != &candidates.front();
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
   return outcome;
 }

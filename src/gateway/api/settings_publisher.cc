@@ -22,10 +22,15 @@ constexpr std::string_view kReconcilerKey = "pending-settings";
 
 SettingsPublisher::SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store,
                                      ClusterSurvey& survey)
-    : context_(context), settings_store_(settings_store), survey_(survey),
-      membership_observer_(context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity&) {
-        revoked_edge_stop_time_ = context_.scheduler.GetNow() + kRevokedEdgeStopDelay;
-      }})),
+    : context_(context),
+      settings_store_(settings_store),
+      survey_(survey),
+      membership_observer_(context.membership.AddObserver({.on_node_revoked =
+                                                               [this](const NodeIdentity&) {
+                                                                 revoked_edge_stop_time_ =
+                                                                     context_.scheduler.GetNow() +
+                                                                     kRevokedEdgeStopDelay;
+                                                               }})),
       tasks_(context.scheduler) {
   tasks_.AddTask(ReconcilePendingChanges());
 }
