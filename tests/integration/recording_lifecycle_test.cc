@@ -79,6 +79,24 @@ TEST_F(RecordingLifecycleTest, EndsWhenControllerRestartsAfterLastLeave) {
   ExpectNextMeetingIsNotRecorded();
 }
 
+// The parameter is the time from the failure to the next join. The composite outlives its controller by 10 s.
+class OrphanedCompositeTest : public RecordingLifecycleTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(OrphanedCompositeTest, DoesNotRecordNextMeetingAfterControllerFailsWithLastParticipant) {
+  // The composite stays on Alice's node, and the controller's node has the last participant.
+  ASSERT_NE(controller_, alice_.node_index);
+  Join("bob", controller_);
+  Leave(alice_);
+  world_.RunFor(2s);
+  cluster_.KillNode(controller_);
+  world_.RunFor(std::chrono::seconds(GetParam()));
+  const ScriptedParticipant& stranger = Join("stranger", api_node_index_);
+  world_.RunFor(6s);
+  EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, OrphanedCompositeTest, ::testing::Values(13, 16, 19));
+
 TEST_F(RecordingLifecycleTest, MeetingThatStartsDuringMetadataOutageIsNotRecorded) {
   const size_t max_segment_count = CountSegments() + 1;
   world_.GetMetadataService().SetAvailable(false);

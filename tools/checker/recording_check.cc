@@ -25,7 +25,7 @@ constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCom
 bool CanCauseHandover(EventAction action) {
   return action == EventAction::kDrainNode || action == EventAction::kPartitionMetadata ||
          action == EventAction::kStallWatch || action == EventAction::kPartitionControl ||
-         action == EventAction::kImpairMetadata;
+         action == EventAction::kImpairMetadata || action == EventAction::kStallMetadata;
 }
 
 bool IsIntact(const ReadSegmentRecord& segment) {
@@ -194,9 +194,15 @@ class RecordingInspector {
   // True if a drained writer's successor is recorded from its first frame, and no viewer has received a
   // frame of the drained writer after `last`.
   bool IsLosslessHandover(const RecordedFrameRecord& last, const RecordedFrameRecord& first) const {
+    const std::optional<RunTime> time = FindRunTime(first) ? FindRunTime(first) : FindRunTime(last);
+    const auto is_concurrent = [&](const NodeEventRecord& event) {
+      return !time || (event.apply_time <= *time + kMaxFrameInterval &&
+                       *time - kResumeDeadline <= event.undo_time.value_or(*time));
+    };
     const bool was_drained =
         std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
           return CanCauseHandover(call_.plan.events[event.event_index].definition.action) &&
+                 is_concurrent(event) &&
                  (event.node_ids.empty() || std::ranges::count(event.node_ids, last.writer.id) > 0);
         });
     const auto output = call_.GetRenditionOutputs().find({kMainComposite, last.epoch});
@@ -206,15 +212,15 @@ class RecordingInspector {
     return was_drained && first.frame_number == 1 && !is_tail_missing;
   }
 
-  // True if `segment` is all of a recording's first epoch, and shows only a camera's first keyframe. The
-  // epoch's clock offset then includes the transmission time of that keyframe, up to 0.3 s on a phone's link.
-  bool ShowsOneTile(const ReadSegmentRecord& segment) const {
-    const std::optional<RunTime> tile_time = segment.frames.back().newest_tile_capture_time;
-    const auto has_no_other_tile = [&](const RecordedFrameRecord& frame) {
-      return !frame.newest_tile_capture_time || frame.newest_tile_capture_time == tile_time;
+  // True if `segment` starts the recording, and shows only the frames that queued behind the cameras' first
+  // keyframes. Its clock offset then includes their transmission time, up to 0.3 s on a phone's link.
+  bool ShowsOnlyInitialTiles(const ReadSegmentRecord& segment) const {
+    const std::optional<RunTime> last_time = segment.frames.back().newest_tile_capture_time;
+    const auto is_recent = [&](const RecordedFrameRecord& frame) {
+      return *last_time - frame.newest_tile_capture_time.value_or(*last_time) <= kFreezeThreshold;
     };
-    return tile_time && &segment == &recording_.segments.front() &&
-           std::ranges::all_of(segment.frames, has_no_other_tile);
+    return last_time && &segment == &recording_.segments.front() &&
+           std::ranges::all_of(segment.frames, is_recent);
   }
 
   // Compares the stamps, so that a timeline without holes cannot hide missing or repeated video.
@@ -228,7 +234,7 @@ class RecordingInspector {
     std::optional<TimeDelta> interval;
     if (is_same_epoch) {
       interval = first.capture_time - last.capture_time;
-    } else if (first.newest_tile_capture_time && ShowsOneTile(previous)) {
+    } else if (first.newest_tile_capture_time && ShowsOnlyInitialTiles(previous)) {
       interval = *first.newest_tile_capture_time - *last.newest_tile_capture_time;
     } else if (FindRunTime(first) && FindRunTime(last)) {
       interval = *FindRunTime(first) - *FindRunTime(last);

@@ -11,8 +11,9 @@ namespace {
 
 // Keeps two pictures apart on the 90 kHz RTP clock, also when the second follows a late one at once.
 constexpr TimeDelta kMinCaptureInterval = 1ms;
-// A handover that takes longer leaves a gap in the recording, instead of one long frame.
-constexpr TimeDelta kMaxHandoverInterval = 400ms;
+// A longer interval between the first two pictures would be a hole in the recording. Its marker belongs
+// before the first picture, which then does not continue the predecessor's timeline.
+constexpr TimeDelta kMaxHandoverInterval = 150ms;
 // The first picture waits this long for a tile whose frames reach this node later than the predecessor's. The
 // tile is then left out until it has caught up.
 constexpr TimeDelta kCatchUpTimeout = 100ms;
@@ -152,7 +153,7 @@ void Compositor::ComposeDuePicture() {
   if (now < catch_up_deadline_ && std::ranges::any_of(visible_tiles_, &Tile::IsBehindPredecessor)) return;
   CaptureTime capture_time = GetCaptureTime(now);
   if (const auto time = std::exchange(continuation_time_, std::nullopt);
-      time > capture_time - kMaxHandoverInterval)
+      time > capture_time + GetFrameInterval(format_) - kMaxHandoverInterval)
     capture_time = *time;
   last_capture_time_ = AlignCompositeTime(std::max(capture_time, last_capture_time_ + kMinCaptureInterval),
                                           output_.GetKey().rung);
