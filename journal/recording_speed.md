@@ -1,6 +1,6 @@
 # The speed of export, repair, listings and start-up
 
-Issue 16 asked for these at the usual size and at ten times that. One 8-core VM ran 5 nodes and 5 control hosts. The data was written by
+These were timed at the usual size and at ten times that. One 8-core VM ran 5 nodes and 5 control hosts. The data was written by
 de98b73 and cloned, so both builds read the same files and keys. Each figure is one run unless it is a range.
 
 | | de98b73 | Now |
