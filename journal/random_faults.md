@@ -199,25 +199,40 @@ Several later failures came from two changes that were each correct alone:
 | An edge crashed | A removed participant's session outlived its call | A session holds a reference |
 | A room saw a picture from 14 s earlier | Its pacer held 720p frames when the rate fell to 80 kbps | A smaller keyframe replaces them |
 
-## Open
+### The 64 failures of 20,400 seeds
 
-At `85f77d87`, 64 of 20,400 new seeds fail. None crashes, loses a saved segment, or breaks order or single writer.
+At `85f77d87`, 64 of 20,400 new seeds failed. At `d08aacc2`, 18 of those still do, and 12 of 8,000 new ones failed one change before it.
 
-| Seeds | Check | What the examined ones show |
-|---|---|---|
-| 30 | `liveness` | A room without transport feedback is still below 720p 7 s after a node's fault, or 12 s after its link's |
-| 11 | `resume` | Mostly a freeze of about 0.5 s that starts 2.5 to 3 s after a fault, and counts from that fault. In the one that I traced, the client was handed over to another node. |
-| 8 | `liveness` | A speech packet lost at a handover; a static screen whose only keyframe was lost |
-| 6 | `moderation` | [Below](#moderation-on-a-revoked-node) |
-| 7 | `recording` | A change of writer without a marker, perhaps a lossless handover that the checker cannot attribute; after an outage, a stop at 172 s or a later meeting recorded |
-| 5 | `composite_deadline`, `budget` | Not traced |
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 30, such as 6003368 | A room without transport feedback stayed below 720p | When a smaller keyframe replaced queued packets, their sequence numbers were skipped. The sender derived the reported packets from its packet count, so it ignored every later report, and the estimate was stuck for 60 s. | It counts the skipped numbers, and subtracts them from the reported loss |
+| 5900030, among those | The same for 8 s | The test for random loss missed its 4 s window by a report's jitter, and the first probe waited for one more report | 100 ms of tolerance, and the same report starts the probe |
+| 6, such as 6102403 | Media passed after a 200 | [Below](#moderation-on-a-revoked-node) | |
+| 6203113 | The next meeting was recorded | A composite without a controller saved frozen tiles for 10 s, which counted as the meeting's last activity. Real processes showed it too. | Segments after the controller's takeover do not count |
+| 123300089 | The same | The first meeting began and ended while its controller was down and not revoked, so the recording still waited for it | The edges' departure reports end the wait, and the meeting becomes a gap |
+| 5800573, 223101360 | No marker at a change of writer | After a slow handover the first picture was dated up to 400 ms back, so the marker came one frame late | It continues the timeline only if no hole follows |
+| 5900034, 223401541 | The same | Checker: it estimated the first writer's clock from frames that had queued behind a phone's first keyframe, and so saw a hole of 0.2 s in a lossless handover | For such a first segment it compares the tiles' capture times, with the same limit |
+| 223101859 | The same | Checker: a stalled etcd member causes a lossless handover too | It is a cause. Every cause now counts only from its start until 3 s after its end, where any time of the run used to do. |
 
-A few seeds fail two checks.
+I first took the rooms' failures for a slow prober. A trace of each report showed that most had no interval at all.
+
+Most late resumes are a call that gathers on one node 2.3 to 3 s after a fault's end. The handover needs a phone's keyframe, which takes
+0.3 s on its uplink, and the check charges that gap to the fault. Deferring the move for 3 s after a node's return fixed at most one of seven
+seeds, because a node does not see most faults end, so I dropped it. A longer minimum connection age would only move the gap out of the check's window.
 
 ### Moderation on a revoked node
 
-If a call's node is cut off at the instant of a removal, the node is revoked, a new controller confirms the change, and the API answers 200. The
-old node still forwards between its own clients until they have resumed elsewhere: under 1 s in most seeds, and 5 s when no other node admitted them.
+If a call's node was cut off at the instant of a removal, the node was revoked, a new controller confirmed the change, and the API answered 200. The
+old node still forwarded between its own clients until they had resumed elsewhere: under 1 s in most seeds, and 5 s when no other node admitted them.
 
-Dropping all media without a lease would close this. But a node cannot tell its own isolation from the loss of the control hosts together with
-most nodes, in which calls continue today. I kept the calls. The check still reports the leak.
+| Option | Objection |
+|---|---|
+| Answer 503 until the revoked node's clients have resumed | A removed client never does |
+| Drop all media without a lease | A node that is only slow would interrupt its calls |
+| Drop incoming media once isolated, and answer 600 ms after a revocation at the earliest (chosen) | A node cannot tell its own isolation from the loss of the control hosts together with most nodes, in which local calls used to continue |
+
+A node is isolated 900 ms after its last grant, and revoked after 500 ms at the earliest. It counts heartbeats and not time, so a node that wakes from a
+pause while it is cut off forwards for those 900 ms. None of 37,600 new seeds has failed this check since.
+
+## Open
+
