@@ -201,7 +201,7 @@ Several later failures came from two changes that were each correct alone:
 
 ### The 64 failures of 20,400 seeds
 
-At `85f77d87`, 64 of 20,400 new seeds failed. At `d08aacc2`, 18 of those still do, and 12 of 8,000 new ones failed one change before it.
+At `85f77d87`, 64 of 20,400 new seeds failed. At `d08aacc2`, 18 of those still do, and 13 of 8,000 new ones failed one change before it.
 
 | Seeds | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -232,7 +232,27 @@ old node still forwarded between its own clients until they had resumed elsewher
 | Drop incoming media once isolated, and answer 600 ms after a revocation at the earliest (chosen) | A node cannot tell its own isolation from the loss of the control hosts together with most nodes, in which local calls used to continue |
 
 A node is isolated 900 ms after its last grant, and revoked after 500 ms at the earliest. It counts heartbeats and not time, so a node that wakes from a
-pause while it is cut off forwards for those 900 ms. None of 37,600 new seeds has failed this check since.
+pause while it is cut off forwards for those 900 ms. No new seed has shown that, or any other leak on a revoked node.
 
 ## Open
 
+At `d08aacc2`, 38 of 20,000 new seeds fail: 2,500 from each of 423100000, 423200000, and so on to 423800000, in under 3 minutes on 64 AMD EPYC cores.
+None crashes, loses a saved segment, or breaks order or single writer. Two runs shortly before had 28 failures in 20,000 seeds, and 13 in 8,000.
+
+| Seeds | Check | Example | What is known |
+|---|---|---|---|
+| 10 | `resume` | 423400654 | A freeze that starts 1.8 to 3 s after a fault, and ends by 3.4 s. Those traced in earlier runs were gathering handovers, or 10% loss between nodes. |
+| 2 | `resume` | 423301675 | 3.9 s and 6.6 s. Not traced. |
+| 7 | `composite_deadline` | 423400961 | One interval of 204 to 341 ms. In two earlier seeds it was a segment's keyframe on its way to a room. |
+| 2 | `composite_deadline` | 423400314 | A screen's tile is frozen for over 2 s without a flag. Not traced. |
+| 4 | `liveness` | 423100205 | A room stays at 90p or 180p. Not traced. |
+| 3 | `liveness` | 423700053 | A tile that stays late, a lost speech packet, a screen's missing frame. Not traced. |
+| 3 | `recording` | 423101225 | The stop comes 162 s after the call's end. In 6102238 a room hung up while its node was down: its takeover timed out after 32 s, and the 125 s for a lost connection followed. |
+| 3 | `recording` | 423101840 | The video starts 5 to 7 s late without a marker, after faults of etcd or partitions. In this seed the start request itself took that long. |
+| 1 | `recording` | 423300792 | A change of writer without a marker. Not traced. |
+| 1 | `recording` | 423701672 | **The next meeting is recorded.** The first began and ended in a partition, and its node was revoked before it could report. Nothing that survives shows the meeting, so the recording still waits for one. |
+| 1 | `moderation` | 423401456 | **Two members of an ended call joined again and had video for 0.2 s.** Drains had moved the controller, and etcd lost 60% of its packets. It fits a controller without a copy of the settings, which admits after 0.8 s. |
+| 1 | none | 423800756 | The generator ended the only call before anybody could join, so the run reports `no client joined` |
+
+The two wrong answers remain. The first needs a durable note of a meeting's start that does not depend on etcd. Refusing joins without the
+settings would close the second, at the price that no new call starts while etcd is down.
