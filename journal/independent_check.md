@@ -1,6 +1,106 @@
 # Independent check of the promises
 
-Both checks are model-reviewed: no person took part.
+All three checks are model-reviewed: no person took part.
+
+## Third check
+
+A model that wrote none of the code wrote a recorder and a checker outside the repository. They share no code with `tools/checker` or the load
+generator. The last pass ran on **d08aacc2**. No run lost or changed a saved segment, reordered a picture, or leaked media after a removal or a
+mute. **Under overload, the promises of time and frame rate do not hold.**
+
+### Method
+
+Each run is `ronde up` with its defaults (software encoder, secured etcd, default placement) in a network namespace on an 8-core virtual machine.
+Four Chromium on the SDK and three baresip are in two recorded calls; under overload, three and two are in one. Every camera draws its ID, the
+time and a hash into each picture, and sends its own tone. The recorder reads those codes from every picture that a browser presents, that baresip
+decodes, and that FFmpeg decodes from a saved segment. It polls every node for listings and segments.
+
+`ronde bench` supplies only the load: 60 clients, or 1,200 to 1,800 for overload. For overload, five nodes share two or three cores, or three
+nodes have one core each. The control hosts then share three saturated cores with the real clients, which makes those runs harsher than a deployment.
+
+The faults are kills with and without the watchdog, pauses, cuts from the peers or from everybody, drains, restarts with kept, old and empty
+disks, the loss of two or five control hosts, a kill of every process, seven kills in a row, and removals and mutes during those faults. Random rounds
+overlap two node faults of 0.3 to 4 s, some with the loss of two control hosts.
+
+### Promises and checks
+
+| Promise | Check |
+|---|---|
+| Recording | A segment that was listed once stays in every later listing, with the same fields and bytes. It names three replicas, decodes to its frame count, and is readable with two nodes down. Segments and gaps cover the timeline. |
+| A recording ends with its call | It does not stop earlier, and never shows a newcomer who joins 16 s after the last leave. |
+| Single writer | Epochs, indexes and times never go back in a listing, and a segment has one content. Stale writes themselves are not visible to a client. |
+| Order and resume | No sender's time steps back in any view or in the recording, and none stands still for over 3 s without an explicit refusal. No client is dropped. |
+| Deadline | Outside a failover, a room's frames are at most 250 ms apart. A tile that stands for 1 s has the badge. |
+| Budget | No node exceeds its slots. The recording stays at 720p, and a segment lacks at most 150 ms of frames. |
+| Moderation | After a 200, no viewer or recording gets a later picture of that source, and no browser its tone. A removed identity gets no roster or picture, and its data messages reach nobody. |
+| Overload | A refused call has a retry time within 1 s. No browser reconnects without a fault. |
+| Isolation of calls | Every picture and tone is from the viewer's call. |
+
+Each of the 30 checks failed on a record that was altered for it.
+
+### Runs
+
+23 runs of up to 6 minutes recorded 1.19 million pictures, 34,000 listings, and 44,000 reads of 3,933 segments. A fault of the recorder ended one of them
+early. One more was lost with its machine. The table has the longest time for which any picture stood still.
+
+| Commit | Runs under load | Longest freeze | Runs under overload | Longest freeze |
+|---|---|---|---|---|
+| 0c9e8b12 | 5 | **3,185 ms** | 3 | **82 s** |
+| A work tree after 53162cfc | 2 | **14,950 ms** | 2 | **3,706 ms** |
+| fbd4ce10 | 5 | 2,635 ms | 2 | **4,957 ms** |
+| d08aacc2 | 2 | 2,018 ms | 2 | **20.9 s** |
+
+### Fixed
+
+| Symptom | Cause |
+|---|---|
+| When a call's node failed every 6 s, Chromium waited up to 7.7 s before it reconnected. | Only a session of 10 s reset the SDK's back-off, so each successful resume doubled it. It is now 3 s (6f4e5113), and the same kills cost at most 1,366 ms. Failures less than 3 s apart still double it. |
+| A newcomer was recorded 16 s after everybody had left, if the controller was killed just after the leave: 3 of 4 tries. | The orphaned composite saved empty frames for 10 s, which counted as activity (5800cd61). None of the 5 later tries recorded it. |
+
+### Not fixed
+
+- **With control hosts on saturated cores, every etcd request timed out for 22 s** at d08aacc2, and for 103 s at 0c9e8b12. A node's failure in the 22 s cost a room
+  20.9 s of video, and the recording a marked gap of 21.8 s. The monitors restarted their watches several times a second. That these reconnects prolong the
+  outage is a guess. One run with the control hosts at a higher priority had no such outage.
+- **An overloaded node degrades running renditions.** In every overload run, some recorded segments had under 28 frames/s, and at worst about 10. When one of
+  three full one-core nodes was paused, tiles in the rooms' composite stood for up to 8.2 s. The likely cause is that the encoders share a core with a packet path that shedding leaves at up to 96%.
+- **A room's camera took up to 4.9 s to return to the browsers** under overload, and 2.7 s at most under load. They miss its first keyframe while they reconnect,
+  and a viewer's request is repeated once a second. baresip made a keyframe for 76 of the 97 requests that it received in three runs.
+- After a removal or an end, `connect()` with that identity usually resolves, and `disconnected` follows. Nothing leaked, and the SDK's page now says so.
+- At a switch of rungs after a cut of 0.5 s, two rooms had no frame for 264 ms.
+- One loaded run at d08aacc2 had an interval of 358 ms, during which the recorder stalled too. Both of its recordings also lacked frames for 2 s as the load started, with marked gaps of 170 ms. The cause of that is unknown.
+
+### Review of the changed tests and checks
+
+This read the changes to `tests/` and `tools/checker` since de98b73, and looked up ten unit tests that were renamed or removed.
+
+| Change | Verdict |
+|---|---|
+| A removal that an edge has not applied expects 503 | Stricter |
+| `TreatsIncarnationAheadOfView...` waits for the lease instead of 1 s | The same assertions, at an earlier time. |
+| `SendsAndReceivesSameTraffic...` allows 200 reads in 2 s | Looser, but the bound is the same for 5 and 200 nodes, and still forbids writes. |
+| `FindResumeTime` accepts a frame of the previous speaker | As strict as the promise: the viewer has video. |
+| A phone detects a paused node 120 ms later | A correction, with the same tolerance |
+| An automatic stop has 20 s, or 140 s after a fault | Stricter without a fault than the 90 s before, and looser with one, as the manual says |
+| A tile is late against its recent transit time | It follows the corrected design. The new bound of 2 s on a flag is stricter. |
+| Fault workloads use the default placement | No expectation changed, and the suite still runs them with `random`. |
+| Excuses name the kind of fault; unmarked holes are 183 ms instead of 533 ms; a gap needs a cause | Stricter |
+| `IsLosslessHandover` accepts etcd faults | It accepted one at any time of the run. d08aacc2 requires it to be concurrent. |
+| A first segment with only initial tiles is timed by its tiles | A narrow exception for the first segment |
+| `admitted_served_share` leaves out shed seconds | **It trusts the node's own reason**, also when a viewer gets no video. Read it with the shed share. |
+| The moderation check | It inspects the recording only after an end, not after a removal or a mute. |
+| `KeepsTheFrameRateAndFlagsNoTile...` | **Weakened**: it accepts frames without any tile. |
+
+### Not covered
+
+Separate machines, Firefox, phones, slow links, screen shares, WHIP, TURN, webhooks, object storage, deletion, the archive, full or corrupt disks, power loss, clock
+steps, an etcd restore, and the peak size. The audio of rooms and recordings was not decoded. A repeated frame looks like a frozen one, so order was checked as "never back".
+Whether the load's own clients were served was not checked.
+
+### Wrong guesses
+
+Three single samples of a muted room's tone looked like a leak. They came long after the mute, beside a louder tone 200 Hz away, so they are probably
+clicks, and the check now needs two consecutive samples. FFmpeg decodes a file's first frame twice while it probes. A drain that reached its timeout looked like a false failover.
 
 ## Second check
 
