@@ -1,0 +1,138 @@
+# Comparison with the last release
+
+`ronde bench FILE --report PATH` on a virtual machine with 32 vCPUs of an AMD EPYC and no other work. The versions alternated for three rounds, without a
+warm-up round, and no run was repeated. F is the first working version (`ee414e8`), L the last release (`de98b73`) and N this release. Times are in ms.
+
+N is slower than L: its participants per core are lower in every round, by 2% on `peak_mix` and 5 to 7% on the uneven workloads (medians), and its largest node needs about a fifth more memory.
+Neither was profiled. Its p99 of the forwarding delay and of joins is lower on all three. Switches are faster on `peak_mix`, equal on `large_calls` and slower on `release_uneven`.
+
+## First series: N is `85f77d87`
+
+`peak_mix` is unchanged, and `large_calls` is cut to `duration_s = 20` and `warmup_s = 10`. Their `encoder_cores` were 10.56 and 5.26 in every run.
+No run had a violation or a saturated load generator. The vCPUs waited at most 1.6 s per round for the host.
+
+| Workload | Run | Participants per core | `other_cores` | Forward p50 | Forward p99 | Join p99 | Switch p99 | `max_node_mib` | Quality gate |
+|---|---|---|---|---|---|---|---|---|---|
+| `peak_mix` | F1 | 74.2 | 5.45 | 2.7 | 6.4 | 1,240 | 890 | 137 | Passed |
+| `peak_mix` | L1 | 84.9 | 3.43 | 1.1 | 4.9 | 966 | 866 | 96 | Passed |
+| `peak_mix` | N1 | 82.9 | 3.77 | 1.1 | 3.7 | 646 | 637 | 112 | Passed |
+| `peak_mix` | F2 | 75.1 | 5.25 | 2.7 | 6.3 | 1,237 | 890 | 135 | Passed |
+| `peak_mix` | L2 | 84.6 | 3.47 | 1.1 | 5.1 | 985 | 867 | 93 | Passed |
+| `peak_mix` | N2 | 83.9 | 3.59 | 1.1 | 3.8 | 676 | 632 | 110 | Passed |
+| `peak_mix` | F3 | 75.0 | 5.26 | 2.7 | 6.4 | 1,245 | 891 | 137 | Passed |
+| `peak_mix` | L3 | 85.0 | 3.40 | 1.1 | 4.5 | 979 | 869 | 93 | Passed |
+| `peak_mix` | N3 | 81.8 | 3.96 | 1.1 | 3.6 | 657 | 637 | 110 | Passed |
+| `large_calls` | F1 | 104.4 | 2.97 | 2.5 | 4.9 | 1,721 | 1,341 | 83 | Passed |
+| `large_calls` | L1 | 117.0 | 2.09 | 1.4 | 7.2 | 974 | 581 | 72 | Passed |
+| `large_calls` | N1 | 111.1 | 2.48 | 1.3 | 3.8 | 630 | 586 | 85 | Passed |
+| `large_calls` | F2 | 102.0 | 3.17 | 2.6 | 5.2 | 1,719 | 1,341 | 84 | Passed |
+| `large_calls` | L2 | 118.7 | 1.98 | 1.3 | 7.4 | 998 | 584 | 76 | Passed |
+| `large_calls` | N2 | 113.2 | 2.34 | 1.3 | 4.1 | 619 | 585 | 89 | Passed |
+| `large_calls` | F3 | 98.9 | 3.43 | 2.6 | 5.2 | 1,721 | 1,341 | 84 | Passed |
+| `large_calls` | L3 | 117.5 | 2.06 | 1.5 | 6.9 | 948 | 626 | 76 | Passed |
+| `large_calls` | N3 | 111.7 | 2.43 | 1.3 | 3.6 | 579 | 585 | 94 | Passed |
+
+## Second series: N is `d08aacc2`
+
+The vCPUs waited **229 s in round N2**, and at most 1.3 s in the others. The wait is known per round only. `encoder_cores` were 10.56 and 3.44.
+None of these twelve runs had a violation or a saturated load generator.
+
+| Workload | Run | Participants per core | `other_cores` | Forward p50 | Forward p99 | Join p99 | Switch p99 | `max_node_mib` | Quality gate |
+|---|---|---|---|---|---|---|---|---|---|
+| `peak_mix` | L1 | 84.8 | 3.44 | 1.1 | 5.0 | 950 | 866 | 97 | Passed |
+| `peak_mix` | N1 | 83.7 | 3.62 | 1.1 | 3.7 | 680 | 659 | 111 | Passed |
+| `peak_mix` | L2 | 86.8 | 3.12 | 1.0 | 4.3 | 982 | 867 | 95 | Passed |
+| `peak_mix` | N2 | 82.8 | 3.77 | 1.1 | 3.8 | 665 | 656 | 118 | Passed |
+| `peak_mix` | L3 | 84.9 | 3.41 | 1.1 | 5.2 | 1,005 | 866 | 95 | Passed |
+| `peak_mix` | N3 | 81.5 | 4.01 | 1.1 | 3.7 | 649 | 666 | 115 | Passed |
+| `release_uneven` | L1 | 111.5 | 1.92 | 1.4 | 8.2 | 1,128 | 707 | 60 | **Failed**: frozen tiles 0.00125 |
+| `release_uneven` | N1 | 108.3 | 2.08 | 1.2 | 4.0 | 913 | 787 | 70 | Passed |
+| `release_uneven` | L2 | 116.2 | 1.71 | 1.3 | 7.2 | 1,120 | 725 | 61 | **Failed**: frozen tiles 0.00108 |
+| `release_uneven` | N2 | 105.6 | 2.22 | 1.2 | 4.2 | 921 | 779 | 72 | **Failed**: frozen tiles 0.00103, phones served 0.9951 |
+| `release_uneven` | L3 | 113.0 | 1.85 | 1.4 | 9.0 | 1,115 | 736 | 60 | **Failed**: frozen tiles 0.00119 |
+| `release_uneven` | N3 | 105.4 | 2.23 | 1.2 | 4.9 | 991 | 786 | 70 | **Failed**: frozen tiles 0.00148 |
+
+Five of the six runs of `release_uneven` exceed the gate's `frozen_tile_share` of 0.001, so their speed figures do not count. In each, the listed late tiles include the
+screen sharer of `briefing`, until about 15.4 s. The cause was not investigated.
+
+`encoder_crash` is cut to 28 s with `warmup_s = 11`: the kill is at 13 s for 5 s, and the pause at 22 s for 3 s. The resume times cover both faults.
+No run lost a segment or had a false failover.
+
+| Run | `--kill-watchdogs` | Resume p99 (maximum) | `served_share` | Participants per core | `other_cores` | `encoder_cores` | Forward p99 | Join p99 | Switch p99 | Saturated | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| L1 | Yes | 1,078 (1,110) | 0.828 | 156.4 | 4.30 | 5.78 | 15.0 | 1,275 | 231 | No | 0 |
+| N1 | Yes | 1,065 (1,077) | 0.846 | 156.0 | 4.33 | 5.77 | 13.4 | 1,277 | 231 | No | 0 |
+| N1 | No | 1,099 (1,132) | 0.869 | 150.6 | 4.49 | 5.97 | 12.9 | 1,270 | 256 | No | 0 |
+| L2 | Yes | 1,084 (1,114) | 0.842 | 158.6 | 4.17 | 5.77 | 13.6 | 1,278 | 226 | No | 0 |
+| N2 | Yes | 1,038 (1,105) | 0.815 | 146.7 | 5.05 | 5.69 | 101 | 1,273 | 231 | **Yes** | 0 |
+| N2 | No | 1,641 (1,935) | 0.577 | 110.3 | 7.48 | 5.43 | 282 | 1,375 | 331 | **Yes** | **`budget` 67, `composite_deadline` 7** |
+| L3 | Yes | 959 (1,119) | 0.827 | 158.3 | 4.19 | 5.77 | 15.1 | 1,274 | 233 | No | 0 |
+| N3 | Yes | 1,060 (1,146) | 0.824 | 149.5 | 4.80 | 5.75 | 15.1 | 1,272 | 228 | No | 0 |
+| N3 | No | 1,064 (1,080) | 0.907 | 144.8 | 4.91 | 5.97 | 12.8 | 1,267 | 226 | No | 0 |
+
+In the failed run, composites ran at 26 to 27 frames/s by 3.6 s, before any fault. The host's contention is the probable cause, but that is not proven.
+
+## Against mediasoup
+
+`tests/peers/compare.js` on two virtual machines with 8 vCPUs of an AMD EPYC, with one core for the server. The binaries are a development build based on `4b730e45`.
+
+| `--capacity meetings --runs 3 --duration-s 3` | Ronde | mediasoup | Ratio of the medians |
+|---|---|---|---|
+| Machine 1 | 28, 36, 33 | 11, 12, 11 | 3.0 |
+| Machine 2, aborted in the third round | 42, 45 | 16, 12 | |
+| Machine 2, again | 54, 49, 49 | 15, 12, 13 | 3.8 |
+
+| CPU time per packet (us) | Ronde | mediasoup | Bare forwarder | mediasoup's lowest delivered share |
+|---|---|---|---|---|
+| Machine 1, 16 meetings | 11.30, 9.26, 9.91 | 62.68, 22.28, 21.97 | 8.39, 8.81, 9.00 | **0.34** |
+| Machine 1, 300 viewers | 4.90, 5.11, 4.91 | 22.91, 23.58, 21.41 | 3.65, 3.76, 3.70 | **0.82** |
+| Machine 2, 16 meetings | 7.70, 7.23, 8.28 | 18.94, 19.63, 18.74 | 6.73, 7.32, 7.61 | 1 |
+| Machine 2, 300 viewers | 4.22, 4.34, 4.25 | 19.46, 19.30, 21.59 | 3.06, 3.32, 3.17 | **0.89** |
+| Machine 2, 10 meetings | 10.66, 10.63, 8.71 | 22.57, 21.51, 19.36 | 8.82, 8.34, 8.45 | 1 |
+| Machine 2, 180 viewers, aborted in the third round | 4.60, 4.59 | 20.04, 18.61 | 3.36, 3.35 | 1 |
+
+The default load saturates mediasoup on these machines, which voids the rows in bold. Both aborts were a failed start of `ronde up` with "address already in use",
+on ports 20012 (etcd) and 20020 (the node). The cause was not investigated.
+
+## The uneven workload
+
+It was written for this comparison, and nothing was tuned to it.
+
+```toml
+name = "release_uneven"
+seed = 4177
+duration_s = 20
+warmup_s = 10
+cluster = { nodes = 7 }
+
+[[calls]]
+name = "small"
+count = 55
+size = { min = 2, max = 9, exponent = 1.4 }
+mix = { browser = 0.7, phone = 0.26, room = 0.04 }
+camera_share = 0.85
+screen_share = 0.15
+recorded_share = 0.08
+start_s = [0, 5]
+join_spread_s = 2
+
+[[calls]]
+name = "debate"
+count = 2
+members = { browser = 58, phone = 9, room = 2 }
+camera_share = 0.5
+speaker_change_s = 3
+churn_per_minute = 0.4
+recorded_share = 0.5
+
+[[calls]]
+name = "briefing"
+count = 1
+members = { browser = 215, phone = 45, room = 7 }
+senders = { browser = 6, room = 1 }
+screen_share = 1.0
+view = "speaker"
+recorded_share = 1.0
+join_spread_s = 7
+churn_per_minute = 0.2
+```
