@@ -102,19 +102,22 @@ TEST_F(SipRoomTest, LimitsTheKeyframesThatOneRoomsPliOrFirCausesForAnother) {
 
 TEST_F(SipRoomTest, KeepsTheFrameRateAndFlagsNoTileWhileAudioOnlyRoomsJoinAndLeave) {
   ScriptedRoom& room = DialRoom();
+  // With a second consumer, the composite keeps the tiles of both cameras.
+  DialRoom();
+  world_.RunFor(1s);
   room.frames.clear();
   for (int index = 1; index <= 4; ++index) {
     ASSERT_EQ(AddRoom("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n").Dial(index, "call").status, 200);
     world_.RunFor(1s);
-    if (index % 2 == 0) rooms_[index - 1].SendRequest(rooms_[index - 1].CreateRequest("BYE"));
+    if (index % 2 == 0) rooms_[index].SendRequest(rooms_[index].CreateRequest("BYE"));
   }
   ASSERT_GE(room.frames.size(), 120);
   std::optional<TimeDelta> previous_time;
   for (const ReceivedFrame& received : room.frames) {
     if (received.track_index != SipMediaConnection::kVideoReceiveTrack) continue;
     const FrameStamp stamp = *ReadFrameStamp(Codec::kH264, received.frame->payload);
-    // The room's own tile gives way to the others' names.
-    ASSERT_THAT(stamp.tiles, testing::AnyOf(SizeIs(0), ElementsAre(Field(&TileStamp::is_late, false))));
+    ASSERT_THAT(stamp.tiles,
+                ElementsAre(Field(&TileStamp::is_late, false), Field(&TileStamp::is_late, false)));
     const TimeDelta interval = stamp.capture_time - previous_time.value_or(stamp.capture_time - 33ms);
     ASSERT_LT(std::chrono::abs(interval - 33'333us), 1ms);
     previous_time = stamp.capture_time;
