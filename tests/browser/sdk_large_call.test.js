@@ -28,7 +28,9 @@ test(`a browser joins ${SYNTHETIC_COUNT} synthetic participants, with one offer`
   // It has the directory layout of the cluster that `ronde bench` starts.
   const cluster = new Cluster();
   writeFileSync(join(cluster.directory, "event.toml"), WORKLOAD);
-  const bench = spawn(RONDE, ["bench", "event.toml", "--data-directory=ronde-data"], {
+  // As in `Cluster.runUp`: other tests take the nodes' cores, which would make the nodes refuse joins.
+  const options = ["--data-directory=ronde-data", "--no-overload-control"];
+  const bench = spawn(RONDE, ["bench", "event.toml", ...options], {
     cwd: cluster.directory,
     stdio: "ignore",
   });

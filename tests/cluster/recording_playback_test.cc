@@ -20,6 +20,8 @@ namespace json = boost::json;
 constexpr TimeDelta kTimeout = 60s;
 constexpr TimeDelta kPollInterval = 100ms;
 
+int64_t GetEpoch(const json::value& segment) { return segment.at("epoch").as_int64(); }
+
 // Records two demo participants with the `ronde` command, and reads the result with ffmpeg.
 class RecordingPlaybackTest : public testing::Test {
  protected:
@@ -74,17 +76,15 @@ class RecordingPlaybackTest : public testing::Test {
     return response && response->status == 200 ? json::parse(response->body) : nullptr;
   }
 
-  // Waits until three segments follow the last gap, of which there are at least `gap_count`.
-  json::value WaitForSegments(int node_index, size_t gap_count) {
+  // Waits until three segments have an epoch of at least `min_epoch`.
+  json::value WaitForSegments(int node_index, int64_t min_epoch) {
     json::value timeline;
     const auto has_segments = [&] {
       std::this_thread::sleep_for(kPollInterval);
       timeline = GetTimeline(node_index);
-      if (timeline.is_null() || timeline.at("gaps").as_array().size() < gap_count) return false;
-      const json::array& gaps = timeline.at("gaps").as_array();
-      const int64_t gap_end_us = gaps.empty() ? 0 : gaps.back().at("end_us").as_int64();
-      return std::ranges::count_if(timeline.at("segments").as_array(), [&](const json::value& segment) {
-               return segment.at("start_us").as_int64() >= gap_end_us;
+      return !timeline.is_null() &&
+             std::ranges::count_if(timeline.at("segments").as_array(), [&](const json::value& segment) {
+               return GetEpoch(segment) >= min_epoch;
              }) >= 3;
     };
     RONDE_CHECK(EventLoop().RunUntil(has_segments, kTimeout));
@@ -118,7 +118,7 @@ class RecordingPlaybackTest : public testing::Test {
 };
 
 TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
-  const auto writer_index = WaitForSegments(0, 0).at("writer_node").to_number<int>();
+  WaitForSegments(0, 0);
   const std::string playlist_url = fmt::format("http://{}/v1/recordings/{}/hls/live.m3u8",
                                                cluster->GetHttpAddresses()[0].ToString(), recording_id);
   EXPECT_EQ(RunCommand({"ffmpeg", "-v", "error", "-headers",
@@ -126,8 +126,11 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
                         "-live_start_index", "0", "-i", playlist_url, "-t", "3", "-f", "null", "-"}),
             "");
 
+  const json::value initial_timeline = WaitForSegments(0, 0);
+  const auto writer_index = initial_timeline.at("writer_node").to_number<int>();
+  const int64_t next_epoch = GetEpoch(initial_timeline.at("segments").as_array().back()) + 1;
   cluster->KillNode(writer_index);
-  const json::value resumed_timeline = WaitForSegments(writer_index == 0 ? 1 : 0, 1);
+  const json::value resumed_timeline = WaitForSegments(writer_index == 0 ? 1 : 0, next_epoch);
   EXPECT_EQ(RunRecordingCommand({"stop", recording_id}).at("state"), "stopped");
   cluster->KillNode(resumed_timeline.at_pointer("/replicas/0").to_number<int>());
   const std::string path = GetPath("call.mp4");
@@ -153,13 +156,17 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
   const double end_s = std::max(get_seconds(segments.back(), "end_us"), get_seconds(gaps.back(), "end_us"));
   EXPECT_NEAR(audio_times.back(), end_s, 0.2);
 
-  const auto* const gap =
-      std::ranges::find(gaps, "writer_failed", [](const json::value& entry) { return entry.at("reason"); });
-  ASSERT_NE(gap, gaps.end());
+  // A slow start has a gap too. That of the kill ends at the next writer's first segment.
+  const auto* const resumed_segment = std::ranges::lower_bound(segments, next_epoch, {}, GetEpoch);
+  ASSERT_NE(resumed_segment, segments.end());
+  const auto* const gap = std::ranges::find(gaps, resumed_segment->at("start_us"),
+                                            [](const json::value& entry) { return entry.at("end_us"); });
+  ASSERT_NE(gap, gaps.end()) << timeline;
+  EXPECT_EQ(gap->at("reason"), "writer_failed");
   const double gap_start_s = get_seconds(*gap, "start_us");
   const double gap_end_s = get_seconds(*gap, "end_us");
   EXPECT_GT(MeasureAudioPower(path, 0, gap_start_s), 1e-3);
-  EXPECT_LT(MeasureAudioPower(path, gap_start_s, gap_end_s - 0.2), 1e-4);
+  EXPECT_LT(MeasureAudioPower(path, gap_start_s, gap_end_s - 0.2), 1e-4) << timeline;
   EXPECT_GT(MeasureAudioPower(path, gap_end_s, end_s), 1e-3);
 
   // Repair restores three copies on the three remaining nodes, after which verification succeeds.
