@@ -120,11 +120,14 @@ TEST_F(LocalClusterTest, DrainedNodeExitsCleanly) {
 }
 
 TEST_F(LocalClusterTest, PartitionedNodeLosesLeaseBeforeItIsRevoked) {
-  for (const NodePartition partition : {NodePartition::kBothDirections, NodePartition::kOutgoing}) {
-    ExpectRevocationAndReturn([&] { ASSERT_TRUE(cluster->SetNodePartition(1, partition)); },
+  const auto set_faults = [&](const FaultSettings& settings) {
+    ASSERT_TRUE(cluster->UpdateNodeFaults(1, [&](FaultSettings& faults) { faults = settings; }));
+  };
+  for (const bool drop_incoming : {true, false}) {
+    ExpectRevocationAndReturn([&] { set_faults({.drop_outgoing = true, .drop_incoming = drop_incoming}); },
                               [&] {
                                 EXPECT_NE(GetNodeField(1, "has_lease"), true);
-                                ASSERT_TRUE(cluster->SetNodePartition(1, NodePartition::kNone));
+                                set_faults({});
                               });
   }
 }

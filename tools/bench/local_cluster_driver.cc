@@ -13,9 +13,10 @@ void LocalClusterDriver::SetNodePaused(int node_index, bool is_paused) {
 }
 
 Status LocalClusterDriver::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
-  if (!is_output_blocked) return cluster_.SetNodePartition(node_index, NodePartition::kNone);
-  return cluster_.SetNodePartition(
-      node_index, is_input_blocked ? NodePartition::kBothDirections : NodePartition::kOutgoing);
+  return cluster_.UpdateNodeFaults(node_index, [&](FaultSettings& faults) {
+    faults.drop_outgoing = is_output_blocked;
+    faults.drop_incoming = is_output_blocked && is_input_blocked;
+  });
 }
 
 Status LocalClusterDriver::SetNodeSlowdown(int node_index, double factor) {

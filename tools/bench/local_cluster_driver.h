@@ -24,19 +24,24 @@ class LocalClusterDriver : public ClusterDriver {
   void SetNodePaused(int node_index, bool is_paused) override;
   Status SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) override;
   Status SetNodeDiskFull(int node_index, bool is_full) override {
-    return cluster_.SetNodeDiskFull(node_index, is_full);
+    return cluster_.UpdateNodeFaults(node_index,
+                                     [&](FaultSettings& faults) { faults.is_disk_full = is_full; });
   }
   Status SetNodeClockOffset(int node_index, TimeDelta offset) override {
-    return cluster_.SetNodeClockOffset(node_index, offset);
+    return cluster_.UpdateNodeFaults(node_index,
+                                     [&](FaultSettings& faults) { faults.clock_offset = offset; });
   }
   Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override {
-    return cluster_.SetNodeMetadataPartition(node_index, is_partitioned);
+    return cluster_.UpdateNodeFaults(node_index,
+                                     [&](FaultSettings& faults) { faults.is_metadata_cut = is_partitioned; });
   }
   Status SetNodeWatchStalled(int node_index, bool is_stalled) override {
-    return cluster_.SetNodeWatchStalled(node_index, is_stalled);
+    return cluster_.UpdateNodeFaults(node_index,
+                                     [&](FaultSettings& faults) { faults.is_watch_stalled = is_stalled; });
   }
   Status SetNodeSyncFailing(int node_index, bool is_failing) override {
-    return cluster_.SetNodeSyncFailing(node_index, is_failing);
+    return cluster_.UpdateNodeFaults(node_index,
+                                     [&](FaultSettings& faults) { faults.is_sync_failing = is_failing; });
   }
   Status SetNodeSlowdown(int node_index, double factor) override;
   Status SnapshotNodeDisk(int node_index) override { return cluster_.SnapshotNodeDisk(node_index); }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "platform/files.h"
+#include "platform/native_address.h"
 
 namespace ronde {
 namespace {
@@ -34,6 +35,18 @@ TEST(ClusterLayoutTest, AvoidsPortsOfAnotherCluster) {
   EXPECT_NE(PrepareAndRelease(second_directory, 1, 19500)->http_addresses, first.http_addresses);
   EXPECT_THAT(PrepareAndRelease(first_directory, 1, 19500).GetError().message,
               HasSubstr(first.http_addresses[0].ToString()));
+}
+
+// The kernel gives an outgoing connection only a port that no socket has bound.
+TEST(PortReservationsTest, HoldsTcpPortUntilItsServerListens) {
+  PortReservations reservations;
+  const NativeAddress address = ToNativeAddress(*reservations.ReserveFreeAddress(19800), AF_INET);
+  const FileDescriptor server(socket(AF_INET, SOCK_STREAM, 0));
+  EXPECT_NE(bind(server.GetValue(), &address.generic, sizeof(address)), 0);
+  const int reuse_address = 1;
+  setsockopt(server.GetValue(), SOL_SOCKET, SO_REUSEADDR, &reuse_address, sizeof(reuse_address));
+  EXPECT_EQ(bind(server.GetValue(), &address.generic, sizeof(address)), 0);
+  EXPECT_EQ(listen(server.GetValue(), 1), 0);
 }
 
 }  // namespace

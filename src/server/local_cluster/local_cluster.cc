@@ -160,34 +160,8 @@ class ProcessCluster final : public LocalCluster {
     return nodes_[node_index].Start();
   }
 
-  Status SetNodePartition(int node_index, NodePartition partition) override {
-    faults_.at(node_index).drop_outgoing = partition != NodePartition::kNone;
-    faults_.at(node_index).drop_incoming = partition == NodePartition::kBothDirections;
-    return WriteFaultFile(node_index);
-  }
-
-  Status SetNodeDiskFull(int node_index, bool is_full) override {
-    faults_.at(node_index).is_disk_full = is_full;
-    return WriteFaultFile(node_index);
-  }
-
-  Status SetNodeClockOffset(int node_index, TimeDelta offset) override {
-    faults_.at(node_index).clock_offset = offset;
-    return WriteFaultFile(node_index);
-  }
-
-  Status SetNodeMetadataPartition(int node_index, bool is_partitioned) override {
-    faults_.at(node_index).is_metadata_cut = is_partitioned;
-    return WriteFaultFile(node_index);
-  }
-
-  Status SetNodeWatchStalled(int node_index, bool is_stalled) override {
-    faults_.at(node_index).is_watch_stalled = is_stalled;
-    return WriteFaultFile(node_index);
-  }
-
-  Status SetNodeSyncFailing(int node_index, bool is_failing) override {
-    faults_.at(node_index).is_sync_failing = is_failing;
+  Status UpdateNodeFaults(int node_index, const std::function<void(FaultSettings&)>& update) override {
+    update(faults_.at(node_index));
     return WriteFaultFile(node_index);
   }
 

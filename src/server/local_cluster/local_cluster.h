@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,6 +15,7 @@
 #include "base/units.h"
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
+#include "platform/fault_injector.h"
 
 namespace ronde {
 
@@ -65,7 +67,6 @@ struct LocalClusterOptions {
   std::filesystem::path ronde_executable = "/proc/self/exe";
 };
 
-enum class NodePartition { kNone, kOutgoing, kBothDirections };
 enum class RestartDisk { kKept, kEmpty, kSnapshot };
 
 struct ClusterUsage {
@@ -108,14 +109,9 @@ class LocalCluster {
   // Kills the node if it still runs, and starts it without waiting until it is ready.
   virtual Status RestartNode(int node_index, RestartDisk disk = RestartDisk::kKept) = 0;
 
-  // These stay in effect across restarts. A partition cuts the node from other nodes and from the
-  // control hosts, not from clients.
-  virtual Status SetNodePartition(int node_index, NodePartition partition) = 0;
-  virtual Status SetNodeDiskFull(int node_index, bool is_full) = 0;
-  virtual Status SetNodeClockOffset(int node_index, TimeDelta offset) = 0;
-  virtual Status SetNodeMetadataPartition(int node_index, bool is_partitioned) = 0;
-  virtual Status SetNodeWatchStalled(int node_index, bool is_stalled) = 0;
-  virtual Status SetNodeSyncFailing(int node_index, bool is_failing) = 0;
+  // The faults stay in effect across restarts. Dropped packets are those of other nodes and of the control
+  // hosts, not of clients.
+  virtual Status UpdateNodeFaults(int node_index, const std::function<void(FaultSettings&)>& update) = 0;
 
   // Copies the node's disk for RestartDisk::kSnapshot. Takes time in proportion to the stored data.
   virtual Status SnapshotNodeDisk(int node_index) = 0;

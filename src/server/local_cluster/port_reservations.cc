@@ -8,10 +8,7 @@
 namespace ronde {
 namespace {
 
-bool CanBind(const SocketAddress& address, int type) {
-  const FileDescriptor descriptor(socket(AF_INET, type | SOCK_CLOEXEC, 0));
-  const int reuse_address = type == SOCK_STREAM;  // Connections in TIME_WAIT do not occupy the port.
-  setsockopt(descriptor.GetValue(), SOL_SOCKET, SO_REUSEADDR, &reuse_address, sizeof(reuse_address));
+bool BindSocket(const FileDescriptor& descriptor, const SocketAddress& address) {
   const NativeAddress native = ToNativeAddress(address, AF_INET);
   return bind(descriptor.GetValue(), &native.generic, sizeof(native)) == 0;
 }
@@ -22,11 +19,16 @@ Status PortReservations::ReserveAddress(const SocketAddress& address) {
   FileDescriptor reservation(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(&name.sun_path[1], "ronde-port-{}", address.port);
+  FileDescriptor tcp_socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int reuse_address = 1;  // Lets the server bind too, and ignores connections in TIME_WAIT.
+  setsockopt(tcp_socket.GetValue(), SOL_SOCKET, SO_REUSEADDR, &reuse_address, sizeof(reuse_address));
+  const FileDescriptor udp_socket(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (bind(reservation.GetValue(), reinterpret_cast<const sockaddr*>(&name), sizeof(name)) != 0 ||
-      !CanBind(address, SOCK_STREAM) || !CanBind(address, SOCK_DGRAM)) {
+      !BindSocket(tcp_socket, address) || !BindSocket(udp_socket, address)) {
     return MakeSystemError("reserve", address.ToString());
   }
   reservations_.push_back(std::move(reservation));
+  reservations_.push_back(std::move(tcp_socket));
   return kOk;
 }
 

@@ -7,8 +7,9 @@
 
 namespace ronde {
 
-// Keeps other local clusters away from loopback ports without binding them, so that a port stays free while
-// its process is down. A reservation is an abstract Unix socket, which the kernel releases at exit.
+// Keeps loopback ports free while their processes are down. An abstract Unix socket excludes other local
+// clusters. A TCP socket that is bound and does not listen excludes outgoing connections, if the port is in
+// the ephemeral range.
 class PortReservations {
  public:
   // Fails if the port is reserved, or bound for TCP or UDP.
