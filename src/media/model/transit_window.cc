@@ -12,6 +12,10 @@ constexpr TimeDelta kMaxDriftInterval = 200ms;
 // A steady stream's transit time changes by less than this share of the frame interval, on average. Jitter
 // of 400 ms that keeps the packets in order changes it by 0.6 to 1.1.
 constexpr double kMaxSteadyJitter = 0.35;
+// A stream is steady too if this share of its changes is this small, as for a camera whose other frames wait
+// behind those of its sender's screen. Jitter of 400 ms leaves about a tenth.
+constexpr double kMinRegularShare = 0.4;
+constexpr TimeDelta kMaxRegularChange = 4ms;
 constexpr int kJitterSmoothingCount = 64;
 // `kSteadyDuration` at 240 frames/s.
 constexpr size_t kMaxArrivalCount = 360;
@@ -65,11 +69,16 @@ void TransitWindow::AdoptSteadyTransitTime() {
   const TimeDelta duration = arrivals_.back().time - arrivals_.front().time;
   const TimeDelta rise = transit_time_ - arrivals_.front().transit_time;
   TimeDelta deviation{};
+  int64_t regular_count = 0;
   for (int64_t index = 0; index < interval_count; ++index) {
-    deviation += std::chrono::abs(arrivals_[index + 1].transit_time - arrivals_[index].transit_time -
-                                  rise / interval_count);
+    const TimeDelta change = std::chrono::abs(arrivals_[index + 1].transit_time -
+                                              arrivals_[index].transit_time - rise / interval_count);
+    deviation += change;
+    regular_count += change <= kMaxRegularChange ? 1 : 0;
   }
-  if (deviation > duration * kMaxSteadyJitter && deviation > 2 * usual_jitter_ * interval_count) return;
+  if (deviation > duration * kMaxSteadyJitter && deviation > 2 * usual_jitter_ * interval_count &&
+      static_cast<double>(regular_count) < kMinRegularShare * static_cast<double>(interval_count))
+    return;
   const double drift = ToSeconds(rise) / ToSeconds(std::max(duration - rise, duration / 10));
   max_drift_ = kInitialMaxDrift + static_cast<float>(std::max(drift, 0.0));
   reference_ = transit_time_;

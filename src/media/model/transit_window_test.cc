@@ -62,6 +62,19 @@ TEST(TransitWindowTest, AdoptsStepInDelayWithinTwoSeconds) {
   }
 }
 
+TEST(TransitWindowTest, AdoptsDelayOfCameraThatSharesItsUplinkWithScreen) {
+  TransitWindow window;
+  window.AddFrame({1, CaptureTime()}, Timestamp());
+  for (int index = 1; index < 120; ++index) {
+    const TimeDelta time = TimeDelta(1s) * index / 30;
+    const TimeDelta queueing_delay = std::array{47ms, 14ms, 0ms, 0ms, 0ms, 0ms}[index % 6];
+    const bool is_late = window.AddFrame({1, CaptureTime(time)}, Timestamp(time + 500ms + queueing_delay));
+    if (time < 1s || time > 2s) {
+      EXPECT_EQ(is_late, time < 1s) << index;
+    }
+  }
+}
+
 TEST(TransitWindowTest, KeepsStreamWithJitterLate) {
   for (const int packet_count : {1, 3, 8}) {
     for (int seed = 0; seed < 20; ++seed) {
