@@ -26,6 +26,7 @@ constexpr TimeDelta kMinMeasurementDuration = 120ms;
 constexpr TimeDelta kMaxMeasurementDuration = 600ms;
 // A measurement lasts this many times the delay that earlier probes met on the path.
 constexpr int kDurationPerNoise = 3;
+constexpr TimeDelta kNoiseLifetime = 2 * kProbeInterval;
 constexpr int64_t kMinMeasurementSize = 5'250;
 constexpr int64_t kMaxProbeSize = 60'000;
 
@@ -62,6 +63,8 @@ std::optional<Probe> ProbeController::PollProbe(Timestamp now, DataRate estimate
   if (GetNextDeadline(needs_more).value_or(Timestamp::max()) > now) return std::nullopt;
   const bool is_starting = !has_result_ && last_probe_id_ < kMaxUnconditionalProbeCount;
   const Kind kind = is_starting ? Kind::kMeasurement : next_kind_;
+  // An old delay may have been that of a keyframe, and a probe of three times its length overflows the queue.
+  if (now - noise_time_ > kNoiseLifetime) noise_ = {};
   const TimeDelta measurement_duration =
       std::clamp(kDurationPerNoise * noise_, kMinMeasurementDuration, kMaxMeasurementDuration);
   const int64_t min_measurement_size =
@@ -105,6 +108,7 @@ void ProbeController::CompleteProbe(const std::optional<ProbeResult>& result, Da
   const OutstandingProbe probe = *std::exchange(outstanding_, std::nullopt);
   if (!result) return;
   noise_ = std::max(result->initial_delay, noise_ / 2);
+  noise_time_ = now;
   has_result_ = true;
   const std::optional<TimeDelta> measurement_delay =
       probe.kind == Kind::kDetection ? CompleteDetection(*result, estimate)

@@ -65,6 +65,7 @@ class ProbeController {
   Timestamp next_probe_time_;
   Timestamp unconditional_probe_time_;
   TimeDelta noise_{};  // A decaying maximum of the initial delays.
+  Timestamp noise_time_;
   bool has_result_ = false;
   // A token bucket that passes a whole detection probe makes the link seem fast, so each refutation of such a
   // probe enlarges the later ones.

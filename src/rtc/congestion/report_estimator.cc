@@ -36,6 +36,8 @@ constexpr TimeDelta kQueueDrainTime = 500ms;
 constexpr TimeDelta kStandingQueueDelay = 40ms;
 // A report that arrives this long after a probe, and does not answer it, shows that the path dropped its end.
 constexpr TimeDelta kMaxProbeRoundTripTime = 700ms;
+// Per second: a third of the lowest rung's.
+constexpr double kMinActivePacketRate = 5;
 // Congestion that starts within this time shows that an increase was wrong.
 constexpr TimeDelta kTrialDuration = 8s;
 // Reaches the next rung.
@@ -47,6 +49,11 @@ constexpr TimeDelta kMaxIncreaseBackoff = 480s;
 }  // namespace
 
 void ReportEstimator::HandleReport(const ReceptionReport& report, Timestamp now) {
+  // A stream without frames has no sender reports, so a probe has no answer whatever the path does.
+  const auto sent_count = static_cast<int32_t>(report.sent_packet_count - report_.sent_packet_count);
+  if (probe_time_ && sent_count < kMinActivePacketRate * ToSeconds(now - report_time_) &&
+      (!report.round_trip || report.round_trip->send_time < *probe_time_))
+    next_probe_time_ = *std::exchange(probe_time_, std::nullopt) + kQueueDrainTime;
   const std::optional<Window> interval = CloseInterval(report, now);
   const bool is_caused_by_probe = HandleRoundTrip(report.round_trip, interval, now);
   if (!interval || is_caused_by_probe) return;

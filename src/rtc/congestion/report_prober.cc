@@ -23,6 +23,8 @@ constexpr double kMinIncreaseRatio = 1.25;
 constexpr double kCapacityShare = 0.1;
 constexpr TimeDelta kMinSteadyInterval = 1500ms;
 constexpr TimeDelta kFirstLossInterval = 4s;
+// Leaves a report without a probe, whose round trip is the base of the later delays.
+constexpr TimeDelta kFirstRestartInterval = 2500ms;
 constexpr int kMaxLossDoublingCount = 5;
 
 DataRate ComputeRate(int64_t size, TimeDelta delay) {
@@ -46,9 +48,8 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
     return std::nullopt;
   }
   const Sample sample{size_, *delay};
-  if (const std::optional<DataRate> capacity = MeasureCapacity(sample);
-      capacity > capacity_ * kMinIncreaseRatio)
-    return capacity;
+  const std::optional<DataRate> capacity = MeasureCapacity(sample);
+  if (capacity > capacity_ * kMinIncreaseRatio) return capacity;
   previous_sample_.reset();
   if (*delay >= kTargetDelay) overflowing_size_.reset();
   if (ComputeRate(size_ - kPacketSize, *delay) <= capacity_ * kMinIncreaseRatio) return std::nullopt;
@@ -56,6 +57,10 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
     GrowProbe(sample);
   } else if (*delay < kTargetDelay) {
     size_ /= 2;
+  } else if (!capacity) {
+    // This size alone can never show the capacity, so the next pair starts below it.
+    size_ = std::max(min_size_, size_ / 4);
+    if (!std::exchange(has_restarted_, true)) interval_ = kFirstRestartInterval;
   }
   return std::nullopt;
 }

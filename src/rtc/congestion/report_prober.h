@@ -40,6 +40,7 @@ class ReportProber {
   std::optional<Sample> previous_sample_;  // Of a smaller probe, if the path seemed faster.
   std::optional<int64_t> overflowing_size_;
   int loss_count_ = 0;
+  bool has_restarted_ = false;
 };
 
 }  // namespace ronde
