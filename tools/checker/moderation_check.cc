@@ -35,8 +35,9 @@ NewestCaptureTimes FindNewestCaptureTimes(const CallRecord& call, const ClientHi
   return times;
 }
 
-bool IsForbidden(const WorkloadEvent& event, ClientIndex target_index, ClientIndex viewer_index,
-                 PlannedSource source) {
+// `viewer_index` is absent for the recording.
+bool IsForbidden(const WorkloadEvent& event, ClientIndex target_index,
+                 std::optional<ClientIndex> viewer_index, PlannedSource source) {
   if (event.action == EventAction::kMuteParticipant)
     return source == PlannedSource{target_index, event.muted_source};
   return event.action == EventAction::kEndCall || viewer_index == target_index ||
@@ -82,7 +83,18 @@ void CheckModeration(const CallRecord& call, const RecordingHistory* recording, 
         });
       }
     }
-    if (recording == nullptr || event.action != EventAction::kEndCall) continue;
+    if (recording == nullptr) continue;
+    for (const auto& [source_id, time] : recording->newest_tile_times) {
+      const std::optional<PlannedSource> source = call.ResolveSource(source_id);
+      if (!source || !IsForbidden(event, record->client_index, std::nullopt, *source)) continue;
+      findings.CheckFact(time <= success_time, success_time, [&, capture_time = time] {
+        return describe(fmt::format("recording={} {}", recording->recording_id,
+                                    call.DescribeSource(*source, capture_time)),
+                        capture_time);
+      });
+    }
+    if (event.action != EventAction::kEndCall) continue;
+    // Includes the sources that no client's history names.
     RunTime newest_time{};
     for (const ReadSegmentRecord& segment : recording->segments) {
       for (const RecordedFrameRecord& frame : segment.frames)

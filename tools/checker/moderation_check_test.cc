@@ -37,6 +37,25 @@ TEST(ModerationCheckTest, RejectsRecordingOfEndedCall) {
   EXPECT_EQ(GetFigure(report, "/violations/moderation"), 16);
 }
 
+TEST(ModerationCheckTest, RejectsRecordedTileOfRemovedOrMutedCamera) {
+  const auto count_violations = [](WorkloadEvent event, ClientIndex shown_index, RunTime capture_time) {
+    RunHistory history = CreateExampleHistory();
+    history.plan.events.push_back({std::move(event), {kPhone}});
+    // No client receives anything that was captured later.
+    history.moderations.push_back({0, kPhone, 20s});
+    history.recordings.front().newest_tile_times[GetExampleCamera(shown_index)] = capture_time;
+    return GetFigure(CreateRunReport(history), "/violations/moderation");
+  };
+  const WorkloadEvent removal{.time = 19s, .action = EventAction::kRemoveParticipant};
+  WorkloadEvent mute{.time = 19s, .action = EventAction::kMuteParticipant};
+  EXPECT_EQ(count_violations(removal, kPhone, 20s), 0);
+  EXPECT_EQ(count_violations(removal, kPhone, 20'001ms), 1);
+  EXPECT_EQ(count_violations(removal, kSilentBrowser, 20'001ms), 0);
+  EXPECT_EQ(count_violations(mute, kPhone, 20'001ms), 0);
+  mute.muted_source = SourceKind::kCamera;
+  EXPECT_EQ(count_violations(mute, kPhone, 20'001ms), 1);
+}
+
 TEST(ModerationCheckTest, RejectsRequestThatFailsWithoutFault) {
   EXPECT_THAT(CheckRequest({.time = 10s, .action = EventAction::kEndCall}, kPhone, std::nullopt).summary,
               HasSubstr("end_call had no success for 10000 ms"));

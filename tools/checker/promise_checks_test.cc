@@ -197,6 +197,42 @@ TEST_F(PromiseCheckTest, RejectsRecordingThatStartsLate) {
   ExpectViolation("recording", "the first camera was on at 0.100 s, and the video starts at 2.500 s");
 }
 
+TEST_F(PromiseCheckTest, CountsFromAcceptedStartOnlyIfEachFailedAttemptMetAFault) {
+  GetRecording().polled_segments.clear();
+  GetRecording().segments.erase(GetRecording().segments.begin());
+  GetRecording().start_response_time = 2200ms;
+  GetRecording().failed_starts = {{NodeId{3}, 0s, 1s}, {NodeId{4}, 1100ms, 2100ms}};
+  AddNodeEvent(history_, EventAction::kPartitionMetadata, {.undo_time = 3s, .node_ids = {NodeId{3}}});
+  ExpectViolation("recording", "the first camera was on at 0.100 s");
+  GetRecording().failed_starts.back().node_id = NodeId{3};
+  ExpectNoViolation();
+}
+
+TEST_F(PromiseCheckTest, RejectsHandoverWhoseTimelineHidesAHole) {
+  for (const TimeDelta hole : {30ms, 300ms}) {
+    history_ = CreateExampleHistory(hole);
+    history_.plan.events.front().definition.action = EventAction::kDrainNode;
+    RecordingHistory& recording = GetRecording();
+    recording.newest_tile_times[GetExampleCamera(kSpeakingBrowser)] = 20s;
+    recording.polled_segments.clear();
+    const TimeDelta shift = recording.gaps.at(0).end - recording.gaps[0].start;
+    recording.gaps.clear();
+    uint32_t frame_count = 0;
+    for (ReadSegmentRecord& segment : recording.segments) {
+      if (segment.listing.epoch == Epoch{1}) continue;
+      segment.listing.start -= shift;
+      segment.listing.end -= shift;
+      for (RecordedFrameRecord& frame : segment.frames) {
+        frame.capture_time -= shift;
+        frame.reference_frame_number = frame_count;
+        frame.frame_number = ++frame_count;
+      }
+    }
+    const std::string summary = CreateRunReport(history_).summary;
+    EXPECT_EQ(summary.find("without a gap marker") != std::string::npos, hole == 300ms) << summary;
+  }
+}
+
 TEST_F(PromiseCheckTest, RejectsEarlyEndUnlessAGapMarkerCoversIt) {
   GetRecording().polled_segments.clear();
   const ListedSegmentRecord listing = GetRecording().segments.back().listing;

@@ -40,16 +40,21 @@ class RecordingInspector {
     for (const ReadSegmentRecord& segment : recording.segments) {
       for (const RecordedFrameRecord& frame : segment.frames) {
         if (!frame.newest_tile_capture_time) continue;
-        const TimeDelta offset = frame.capture_time - *frame.newest_tile_capture_time;
-        TimeDelta& min_offset = clock_offsets_.try_emplace(frame.epoch, offset).first->second;
-        min_offset = std::min(min_offset, offset);
+        const auto lower_offset = [&](std::map<Epoch, TimeDelta>& offsets, RunTime time) {
+          TimeDelta& offset = offsets.try_emplace(frame.epoch, TimeDelta::max()).first->second;
+          offset = std::min(offset, frame.capture_time - time);
+        };
+        lower_offset(clock_offsets_, *frame.newest_tile_capture_time);
+        if (const std::optional<RunTime> time = FindEntryTime(*frame.newest_tile_capture_time))
+          lower_offset(entry_offsets_, *time);
       }
     }
     if (const std::optional<RunTime> time = call.FindFirstCameraTime()) {
-      // During an outage, or without three writable disks, the API refuses the start explicitly, so the
-      // recording begins with the accepted request.
-      expected_start_ = std::max(
-          *time, WasStartDuringOutage() ? recording.start_response_time : recording.start_request_time);
+      // During an outage, without three writable disks, or on a failed node, a start request fails, so the
+      // recording begins with the accepted one.
+      expected_start_ = std::max(*time, WasStartDuringOutage() || WasStartSentToFailedNodes()
+                                            ? recording.start_response_time
+                                            : recording.start_request_time);
     }
   }
 
@@ -91,6 +96,14 @@ class RecordingInspector {
                 std::max(recording_.start_request_time, recording_.start_response_time - kResumeDeadline)));
   }
 
+  // True if there were failed attempts, and each went to a node that a fault affected at that time.
+  bool WasStartSentToFailedNodes() const {
+    const auto has_fault = [this](const FailedAttemptRecord& attempt) {
+      return call_.cluster.HasFault(attempt.node_id, attempt.send_time - kResumeDeadline, attempt.end_time);
+    };
+    return !recording_.failed_starts.empty() && std::ranges::all_of(recording_.failed_starts, has_fault);
+  }
+
   // Relates the composite's timeline to the run's clock through the senders' capture times in its tiles.
   std::optional<RunTime> FindRunTime(const RecordedFrameRecord& frame) const {
     const auto offset = clock_offsets_.find(frame.epoch);
@@ -101,6 +114,19 @@ class RecordingInspector {
   }
   std::optional<RunTime> FindEndTime(const ReadSegmentRecord& segment) const {
     return segment.frames.empty() ? std::nullopt : FindRunTime(segment.frames.back());
+  }
+
+  // Returns when the first layer of the video frame with that capture time entered the cluster.
+  std::optional<RunTime> FindEntryTime(RunTime capture_time) const {
+    std::optional<RunTime> time;
+    for (const auto& [source_id, newest_time] : recording_.newest_tile_times) {
+      const std::optional<PlannedSource> source = call_.ResolveSource(source_id);
+      if (!source) continue;
+      for (const SentFrameRecord& frame : call_.FindSentFrames(*source, capture_time)) {
+        if (frame.entry_time) time = std::min(*frame.entry_time, time.value_or(RunTime::max()));
+      }
+    }
+    return time;
   }
 
   bool HasGapWithin(TimeDelta start, TimeDelta end) const {
@@ -212,17 +238,6 @@ class RecordingInspector {
     return was_drained && first.frame_number == 1 && !is_tail_missing;
   }
 
-  // True if `segment` starts the recording, and shows only the frames that queued behind the cameras' first
-  // keyframes. Its clock offset then includes their transmission time, up to 0.3 s on a phone's link.
-  bool ShowsOnlyInitialTiles(const ReadSegmentRecord& segment) const {
-    const std::optional<RunTime> last_time = segment.frames.back().newest_tile_capture_time;
-    const auto is_recent = [&](const RecordedFrameRecord& frame) {
-      return *last_time - frame.newest_tile_capture_time.value_or(*last_time) <= kFreezeThreshold;
-    };
-    return last_time && &segment == &recording_.segments.front() &&
-           std::ranges::all_of(segment.frames, is_recent);
-  }
-
   // Compares the stamps, so that a timeline without holes cannot hide missing or repeated video.
   void CheckAdjacentSegments(const ReadSegmentRecord& previous, const ReadSegmentRecord& segment) {
     CheckFact(segment.listing.index > previous.listing.index && segment.listing.start >= previous.listing.end,
@@ -234,8 +249,9 @@ class RecordingInspector {
     std::optional<TimeDelta> interval;
     if (is_same_epoch) {
       interval = first.capture_time - last.capture_time;
-    } else if (first.newest_tile_capture_time && ShowsOnlyInitialTiles(previous)) {
-      interval = *first.newest_tile_capture_time - *last.newest_tile_capture_time;
+    } else if (entry_offsets_.contains(first.epoch) && entry_offsets_.contains(last.epoch)) {
+      interval = (first.capture_time - entry_offsets_.at(first.epoch)) -
+                 (last.capture_time - entry_offsets_.at(last.epoch));
     } else if (FindRunTime(first) && FindRunTime(last)) {
       interval = *FindRunTime(first) - *FindRunTime(last);
     }
@@ -419,7 +435,10 @@ class RecordingInspector {
   const CallRecord& call_;
   const RecordingHistory& recording_;
   RunFindings& findings_;
+  // Of each writer's timeline from its tiles' capture times, and from their entry into the cluster. Only the
+  // latter excludes the senders' links, whose delay differs between two short epochs.
   std::map<Epoch, TimeDelta> clock_offsets_;
+  std::map<Epoch, TimeDelta> entry_offsets_;
   std::optional<RunTime> expected_start_;
   std::set<std::pair<Epoch, uint32_t>> recorded_frames_;
   std::vector<std::pair<TimeDelta, TimeDelta>> intervals_;  // Of segments and gaps, ascending.

@@ -2,6 +2,7 @@
 
 // What the recording API reported about one recording, and what was read back from it.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -57,6 +58,15 @@ struct ReadSegmentRecord {
   RONDE_SERIALIZE(listing, read_error, frames, corrupt_frame_count, copy_count)
 };
 
+// An API request that was refused or timed out.
+struct FailedAttemptRecord {
+  NodeId node_id{};
+  RunTime send_time{};
+  RunTime end_time{};
+
+  RONDE_SERIALIZE(node_id, send_time, end_time)
+};
+
 struct RecordingHistory {
   uint32_t call_index = 0;
   std::string recording_id;
@@ -71,9 +81,12 @@ struct RecordingHistory {
   std::vector<ListedGapRecord> gaps;
   RunTime start_response_time{};        // Of the attempt that succeeded, or of the last one.
   std::optional<RunTime> stopped_time;  // When the API first reported the state "stopped".
+  // For each source that a saved frame shows, the capture time of its newest tile.
+  std::map<SourceId, RunTime> newest_tile_times;
+  std::vector<FailedAttemptRecord> failed_starts;
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
-                  segments, gaps, start_response_time, stopped_time)
+                  segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts)
 };
 
 }  // namespace ronde::tools

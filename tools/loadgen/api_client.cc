@@ -9,21 +9,26 @@ constexpr TimeDelta kRetryDelay = 100ms;
 
 }  // namespace
 
-const SocketAddress& ApiClient::SelectNode() {
+size_t ApiClient::SelectNode() {
   const auto& statuses = sampler_.GetStatuses();
   size_t node_index = scheduler_.GenerateRandom() % statuses.size();
   for (size_t count = 0; count < statuses.size(); ++count) {
     if (statuses[node_index] && statuses[node_index]->sample.has_lease) break;
     node_index = (node_index + 1) % statuses.size();
   }
-  return endpoints_.http_addresses[node_index];
+  return node_index;
 }
 
 void ApiClient::SendRequest(const Request& request, const Callback& callback) {
+  const size_t node_index = SelectNode();
   network_.SendHttpRequest(
-      SelectNode(), {request.method, request.target, "Bearer " + endpoints_.keys.api_key, request.body},
-      request.attempt_timeout, guard_.Bind([this, request, callback](Result<HttpResponse> response) {
+      endpoints_.http_addresses[node_index],
+      {request.method, request.target, "Bearer " + endpoints_.keys.api_key, request.body},
+      request.attempt_timeout,
+      guard_.Bind([this, request, callback, node_index,
+                   send_time = scheduler_.GetNow()](Result<HttpResponse> response) {
         if (response && response->status == 200) return callback(std::move(response->body));
+        if (request.on_failed_attempt) request.on_failed_attempt(node_index, send_time);
         const Timestamp retry_time = scheduler_.GetNow() + kRetryDelay;
         if (retry_time < request.deadline) {
           scheduler_.ScheduleTask(retry_time, guard_.Bind([=, this] { SendRequest(request, callback); }));

@@ -18,6 +18,7 @@ class ApiClient {
     std::string body;
     TimeDelta attempt_timeout{};
     Timestamp deadline;  // A failed attempt is repeated until this time.
+    std::function<void(size_t node_index, Timestamp send_time)> on_failed_attempt;  // May be null.
   };
   // Receives the body of a response with status 200, or the error of the last attempt.
   using Callback = std::function<void(const Result<std::string>& body)>;
@@ -30,7 +31,7 @@ class ApiClient {
   void SendRequest(const Request& request, const Callback& callback);
 
  private:
-  const SocketAddress& SelectNode();
+  size_t SelectNode();
 
   Scheduler& scheduler_;
   ClientNetwork& network_;

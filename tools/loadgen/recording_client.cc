@@ -38,12 +38,16 @@ ListedSegmentRecord ReadListedSegment(const json::value& segment) {
           GetInteger<uint32_t>(segment, "frame_count"), GetString(segment, "checksum")};
 }
 
-void ReadFrames(ByteView video, ReadSegmentRecord& segment) {
+void ReadFrames(ByteView video, ReadSegmentRecord& segment, std::map<SourceId, RunTime>& newest_tile_times) {
   for (const ByteView payload : SplitAccessUnits(video)) {
     const Result<FrameStamp> stamp = ReadFrameStamp(Codec::kH264, payload);
     if (!stamp) {
       ++segment.corrupt_frame_count;
       continue;
+    }
+    for (const TileStamp& tile : stamp->tiles) {
+      RunTime& newest_time = newest_tile_times[tile.source];
+      newest_time = std::max(newest_time, tile.capture_time);
     }
     std::optional<RunTime> newest_tile_capture_time;
     if (!stamp->tiles.empty()) {
@@ -90,13 +94,18 @@ void RecordingClient::SendRequiredRequest(const ApiClient::Request& request,
 void RecordingClient::StartRecording() {
   history_.start_request_time = clock_.GetNow();
   const Timestamp end_time = clock_.ToTimestamp(call_.end_time);
-  SendRequiredRequest({"POST", "/v1/recordings", json::serialize(json::object{{"call_id", call_.call_id}}),
-                       kStartTimeout, end_time},
-                      [this, end_time](const json::value& summary) {
-                        history_.recording_id = GetString(summary, "recording_id");
-                        if (has_media_) poll_timer_.StartPeriodic(kPollInterval);
-                        stop_timer_.StartAt(end_time);
-                      });
+  SendRequiredRequest(
+      {"POST", "/v1/recordings", json::serialize(json::object{{"call_id", call_.call_id}}), kStartTimeout,
+       end_time,
+       [this](size_t node_index, Timestamp send_time) {
+         const RunTime now = clock_.GetNow();
+         history_.failed_starts.push_back({NodeId(node_index), now - (scheduler_.GetNow() - send_time), now});
+       }},
+      [this, end_time](const json::value& summary) {
+        history_.recording_id = GetString(summary, "recording_id");
+        if (has_media_) poll_timer_.StartPeriodic(kPollInterval);
+        stop_timer_.StartAt(end_time);
+      });
 }
 
 void RecordingClient::StartPolling() {
@@ -184,15 +193,15 @@ void RecordingClient::ReadSegment(size_t position) {
   if (position == history_.segments.size()) return VerifyCopies();
   const std::string target =
       fmt::format("{}/segments/{}", GetPath(), history_.segments[position].listing.index);
-  api_client_.SendRequest({"GET", target, "", kReadTimeout, read_deadline_},
-                          [this, position](const Result<std::string>& video) {
-                            if (video) {
-                              ReadFrames(AsBytes(*video), history_.segments[position]);
-                            } else {
-                              history_.segments[position].read_error = video.GetError().message;
-                            }
-                            ReadSegment(position + 1);
-                          });
+  api_client_.SendRequest(
+      {"GET", target, "", kReadTimeout, read_deadline_}, [this, position](const Result<std::string>& video) {
+        if (video) {
+          ReadFrames(AsBytes(*video), history_.segments[position], history_.newest_tile_times);
+        } else {
+          history_.segments[position].read_error = video.GetError().message;
+        }
+        ReadSegment(position + 1);
+      });
 }
 
 void RecordingClient::VerifyCopies() {

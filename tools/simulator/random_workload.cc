@@ -37,6 +37,7 @@ class WorkloadGenerator {
     AddCalls();
     const bool is_staggered = random_.GenerateBoolean(0.6);
     AddFaults(is_staggered);
+    if (has_ended_call_) AddFinalCall();
     const int duration = random_.GenerateBoolean(0.15) ? AddRepeatedCall() : fault_end_time_ + kQuietDuration;
     // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
     const bool has_overlapping_faults = is_staggered || has_link_fault_;
@@ -113,6 +114,12 @@ class WorkloadGenerator {
     return start_time + kLaterMeetingDuration;
   }
 
+  // The faults and the end of the main call may keep everybody out of it, and a run needs participants.
+  void AddFinalCall() {
+    text_ += "\n[[calls]]\nname = \"final\"\nmembers = { phone = 2 }\njoin_spread_s = 1\n";
+    AddKey("start_s", ToFileSeconds(fault_end_time_ + kRecoveryDuration));
+  }
+
   // Faults that are not staggered start together, so that the deadline of each recovery applies as
   // stated.
   void AddFaults(bool is_staggered) {
@@ -148,6 +155,7 @@ class WorkloadGenerator {
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
     if (has_basic_rooms_ && action <= EventAction::kDropLink)
       fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
+    has_ended_call_ |= action == EventAction::kEndCall;
     has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
     fault_end_time_ = std::max(fault_end_time_, time + duration);
     text_ += "\n[[events]]\n";
@@ -283,6 +291,7 @@ class WorkloadGenerator {
   int lost_disk_count_ = 0;
   int moderated_client_count_ = 0;
   int fault_end_time_ = 0;
+  bool has_ended_call_ = false;
   bool has_link_fault_ = false;
   bool has_basic_rooms_ = false;
 };
