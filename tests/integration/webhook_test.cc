@@ -75,6 +75,20 @@ TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
                           "participant.left alice timeout", "call.ended empty"));
 }
 
+TEST_F(WebhookTest, SuccessorReportsRemovalThatFailedNodeHadNotCopied) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  const int controller_index = FindController();
+  api_node_index_ = (controller_index + 1) % kNodeCount;
+  alice.Connect(controller_index);
+  world_.RunFor(1s);
+  cluster_.KillNode(controller_index);
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  world_.RunFor(30s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice removed", "call.ended empty"));
+}
+
 TEST_F(WebhookTest, ReportsStayThatIsShorterThanControllerFailover) {
   Join("probe", 0);
   const int controller_index = FindController();

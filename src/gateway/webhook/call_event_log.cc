@@ -71,8 +71,9 @@ void CallEventLog::AddParticipant(const Participant& participant) {
       AddEvent(FormatEventId(state_.session_id, "started"), "call.started", fields);
     }
     member = state_.members
-                 .emplace(participant.id, CallEventState::Member{scheduler_.GenerateRandom(), 0,
-                                                                 participant.identity, participant.name})
+                 .emplace(participant.id,
+                          CallEventState::Member{scheduler_.GenerateRandom(), 0, participant.identity,
+                                                 participant.name, participant.join_time})
                  .first;
     AddParticipantEvent("joined", participant.id, fields);
   }
@@ -98,6 +99,29 @@ void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReas
 void CallEventLog::ReportRecovery() {
   if (state_.session_id != 0)
     AddEvent(FormatEventId(scheduler_.GenerateRandom(), "recovered"), "call.recovered", {});
+}
+
+bool CallEventLog::IsOverdue(const Expiry& expiry) const {
+  return expiry.reason == DepartureReason::kTimeout &&
+         expiry.time - kParticipantTimeout + kResumeGracePeriod <= scheduler_.GetNow();
+}
+
+bool CallEventLog::NeedsSettings() const {
+  return std::ranges::any_of(expiries_, [this](const auto& entry) {
+    return IsOverdue(entry.second) && !entry.second.has_checked_settings;
+  });
+}
+
+void CallEventLog::ApplySettings(const CallSettings& settings) {
+  for (auto entry = expiries_.begin(); entry != expiries_.end();) {
+    auto& [participant_id, expiry] = *entry++;
+    if (!IsOverdue(expiry)) continue;
+    expiry.has_checked_settings = true;
+    const CallEventState::Member& member = state_.members.at(participant_id);
+    const std::optional<DepartureReason> reason = settings.FindEviction(
+        {.identity = member.identity, .join_time = member.join_time}, scheduler_.GetWallTime());
+    if (reason) RemoveParticipant(participant_id, *reason);
+  }
 }
 
 void CallEventLog::ExpireParticipants() {

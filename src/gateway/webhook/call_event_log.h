@@ -31,8 +31,9 @@ struct CallEventState {
     uint32_t generation = 0;
     std::string identity;
     std::string name;
+    WallTime join_time;
 
-    RONDE_SERIALIZE(join_event_id, generation, identity, name)
+    RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time)
   };
 
   // The number of takeovers, and of changes. The higher pair is the newer state.
@@ -68,6 +69,10 @@ class CallEventLog {
   bool ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy);
   // Call if the previous owner failed, since it may have had events that it had not yet copied.
   void ReportRecovery();
+  // True if a member is overdue, and `ApplySettings` has not been called since.
+  bool NeedsSettings() const;
+  // Removes the overdue members that `settings` evict. Their edge failed before it could report that.
+  void ApplySettings(const CallSettings& settings);
   // Call about once a second.
   void ExpireParticipants();
   // Call while the edges' silence says nothing, because this node is cut off.
@@ -85,8 +90,10 @@ class CallEventLog {
   struct Expiry {
     Timestamp time;
     DepartureReason reason = DepartureReason::kTimeout;
+    bool has_checked_settings = false;
   };
 
+  bool IsOverdue(const Expiry& expiry) const;
   void AddParticipant(const Participant& participant);
   void RemoveParticipant(ParticipantId participant_id, DepartureReason reason);
   void EndSession(std::string_view reason);

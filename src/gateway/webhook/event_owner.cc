@@ -110,6 +110,7 @@ bool EventOwner::Advance() {
   if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts();
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kExpiryInterval;
+    ReadSettings();
     log_->ExpireParticipants();
   }
   ReadRecordings();
@@ -164,6 +165,15 @@ void EventOwner::FetchCopies() {
   std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
   log_->ApplyReport(participants, std::exchange(early_departures_, {}));
   if (early_save_fault_) log_->ReportSaveFault(early_save_fault_->first, early_save_fault_->second);
+}
+
+void EventOwner::ReadSettings() {
+  if (is_reading_settings_ || context_.settings_store == nullptr || !log_->NeedsSettings()) return;
+  is_reading_settings_ = true;
+  context_.settings_store->ReadSettings(call_id_, guard_.Bind([this](const Result<CallSettings>& settings) {
+    is_reading_settings_ = false;
+    if (settings) log_->ApplySettings(*settings);
+  }));
 }
 
 void EventOwner::ReadRecordings() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/io/backoff.h"
-#include "call/controller/controller_context.h"
+#include "call/controller/settings_store.h"
 #include "gateway/webhook/webhook_messages.h"
 #include "gateway/webhook/webhook_sender.h"
 #include "recording/service/recording_service.h"
@@ -12,6 +12,7 @@ namespace ronde {
 struct WebhookContext : ControllerContext {
   RecordingService& recording_service;
   WebhookSender sender;
+  SettingsStore* settings_store = nullptr;
   size_t pending_event_count = 0;  // Of all calls, as of the last tick.
 };
 
@@ -67,6 +68,7 @@ class EventOwner {
   void CallPeer(NodeId node_id, const Request& request, Callback on_success);
   bool IsDue(const Peer& peer) const;
   void FetchCopies();
+  void ReadSettings();
   void ReadRecordings();
   void FinishRecordingRead(bool is_ok);
   void ReplicateState(bool is_finished);
@@ -84,6 +86,7 @@ class EventOwner {
   std::optional<CallEventLog> log_;
   Timestamp next_expiry_time_;
 
+  bool is_reading_settings_ = false;
   bool needs_recording_read_ = true;
   bool is_reading_recordings_ = false;
   Backoff read_backoff_{{.initial_delay = 100ms, .max_delay = 4s}};

@@ -12,6 +12,9 @@ class WebhookService : public CallObserver {
   WebhookService(const ControllerContext& context, RecordingService& recording_service,
                  WebhookTransport& transport, std::string secret);
 
+  // The controllers need this object first. `store` is used only by timers.
+  void SetSettingsStore(SettingsStore& store) { context_.settings_store = &store; }
+
   void HandleReport(const EdgeReport& report) override;
   void HandleRecordingChange(const CallId& call_id) override;
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) override;
