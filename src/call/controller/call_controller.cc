@@ -23,7 +23,8 @@ constexpr TimeDelta kCountUpdateSpacing = 250ms;
 }  // namespace
 
 CallController::CallController(const ControllerContext& context, RecordingSupervisor& recording,
-                               SettingsStore& settings_store, CallObserver* observer, CallId call_id)
+                               SettingsStore& settings_store, const SettingsCache& settings_cache,
+                               CallObserver* observer, CallId call_id)
     : context_(context),
       observer_(observer),
       call_id_(std::move(call_id)),
@@ -31,7 +32,7 @@ CallController::CallController(const ControllerContext& context, RecordingSuperv
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
       recording_(recording),
       update_timer_(context.scheduler, [this] { UpdateState(); }),
-      settings_loader_(context.scheduler, settings_store, call_id_,
+      settings_loader_(context.scheduler, settings_store, settings_cache, call_id_,
                        std::bind_front(&CallController::ApplySettings, this)),
       confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)) {
   state_.controller = context.membership.GetSelf().identity;
@@ -260,7 +261,7 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
-  recording_.FillState(roster_.FindEarliestParticipant(), has_resumed_participant_, state);
+  recording_.FillState(roster_.FindEarliestConfirmedParticipant(), has_resumed_participant_, state);
   if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }

@@ -22,7 +22,8 @@ namespace ronde {
 class CallController {
  public:
   CallController(const ControllerContext& context, RecordingSupervisor& recording,
-                 SettingsStore& settings_store, CallObserver* observer, CallId call_id);
+                 SettingsStore& settings_store, const SettingsCache& settings_cache, CallObserver* observer,
+                 CallId call_id);
 
   // Answers once the call's settings are known, unless the edge reports again before that.
   void HandleReport(NodeIdentity edge_node, EdgeReport report,

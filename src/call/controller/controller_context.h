@@ -8,6 +8,7 @@
 namespace ronde {
 
 class CallHistory;
+class MeetingNoteStore;
 class SlotShortage;
 
 // The services of one incarnation that controllers use. They outlive them.
@@ -17,6 +18,7 @@ struct ControllerContext {
   Membership& membership;
   Counters& counters;
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
+  MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
 };
 

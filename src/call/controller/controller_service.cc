@@ -29,6 +29,11 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const CallSettingsNotice& notice, const auto& responder) {
         HandleSettingsNotice(notice, responder);
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<SettingsCopy>(
+      [this](const MessageSender&, const SettingsCopy& copy, const auto& responder) {
+        settings_cache_.AddSettings(copy.call_id, copy.settings);
+        responder(kOk);
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
         responder(DescribeCall(request));
@@ -148,7 +153,7 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
     if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
     controller = &controllers_
                       .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
-                                   settings_store_, observer_, report.call_id)
+                                   settings_store_, settings_cache_, observer_, report.call_id)
                       .first->second;
     if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
       controller->ApplySettings(*settings);

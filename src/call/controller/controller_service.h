@@ -6,6 +6,7 @@
 #include "call/controller/call_controller.h"
 #include "call/controller/call_placer.h"
 #include "call/controller/edge_coverage.h"
+#include "call/controller/meeting_note_holder.h"
 #include "call/controller/recording_supervisors.h"
 #include "call/controller/slot_shortage.h"
 
@@ -40,7 +41,8 @@ class ControllerService {
   RecordingService& recording_service_;
   CallObserver* const observer_;
   SettingsStore settings_store_;
-  SettingsCache settings_cache_;
+  SettingsCache settings_cache_{context_};
+  MeetingNoteHolder meeting_note_holder_{context_, recording_service_};
   RecordingSupervisors recordings_{context_, recording_service_, observer_};
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};

@@ -11,14 +11,20 @@ void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool 
 
 void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
   for (const auto& [participant, reason] : report.departures) {
-    departure_report_time_ = now;
-    departed_join_time_ = std::max(departed_join_time_, participant.join_time);
-    if (!participant.sources.empty())
-      departed_sender_join_time_ = std::max(departed_sender_join_time_, participant.join_time);
+    // An attempt of someone who was refused is not a meeting.
+    if (reason != DepartureReason::kRemoved && reason != DepartureReason::kCallEnded) {
+      departure_report_time_ = now;
+      departed_join_time_ = std::max(departed_join_time_, participant.join_time);
+      if (!participant.sources.empty())
+        departed_sender_join_time_ = std::max(departed_sender_join_time_, participant.join_time);
+    }
     if (reason != DepartureReason::kReplaced && last_seen_times_.erase(participant.identity) > 0)
       rejoin_start_time_ = now;
   }
-  for (const Participant& participant : report.participants) last_seen_times_[participant.identity] = now;
+  for (const Participant& participant : report.participants) {
+    WallTime& last_seen_time = last_seen_times_.try_emplace(participant.identity, now).first->second;
+    if (!participant.is_unconfirmed) last_seen_time = now;
+  }
   if (now < next_pruning_time_) return;
   next_pruning_time_ = now + kResumeTimeout;
   std::erase_if(last_seen_times_, [&](const auto& entry) { return now - entry.second > kResumeTimeout; });

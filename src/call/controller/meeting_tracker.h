@@ -35,6 +35,8 @@ class MeetingTracker {
 
   bool IsOccupied() const { return earliest_join_time_.has_value(); }
   WallTime GetLastOccupiedTime() const { return last_occupied_time_; }
+  // Includes the participants of whom only a departure was reported.
+  WallTime GetLastPresenceTime() const { return std::max(last_occupied_time_, departed_join_time_); }
   // The participants, if there are any, belong to the recorded meeting.
   bool MayRecord() const { return is_in_progress_ || (pending_stop_ && !IsOccupied()); }
   bool IsInProgress() const { return is_in_progress_; }

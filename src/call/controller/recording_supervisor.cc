@@ -35,6 +35,8 @@ RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
       confirmation_time_(creation_time_),
+      meeting_note_(call_id_, context.scheduler, context.messenger, context.membership,
+                    context.meeting_notes),
       backoff_(kRetryPolicy),
       tasks_(context.scheduler) {}
 
@@ -44,7 +46,8 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
   Reconcile();
   return Registration([this] {
     on_changed_ = nullptr;
-    has_video_ = is_composite_refused_ = false;
+    has_video_ = is_composite_refused_ = is_meeting_inherited_ = false;
+    earliest_publisher_join_time_.reset();
     meeting_.SetRoster(std::nullopt, false, context_.scheduler.GetWallTime());
   });
 }
@@ -56,6 +59,7 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report) {
 }
 
 void RecordingSupervisor::AdoptState(const CallState& state) {
+  is_meeting_inherited_ |= state.participant_count > 0;
   if (knowledge_ != Knowledge::kRead) {
     knowledge_ = Knowledge::kPresumed;
     if (state.recording_id) SetRecordingId(state.recording_id);
@@ -71,7 +75,14 @@ void RecordingSupervisor::FillState(const Participant* earliest, bool has_resume
   UpdateMeeting();
   if (!std::exchange(has_video_, is_recording_ && !state.publishers.empty()))
     writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
-  if (has_video_) UpdateVideoStart(*std::ranges::min_element(state.publishers, {}, &Participant::join_time));
+  earliest_publisher_join_time_.reset();
+  if (!state.publishers.empty()) {
+    const Participant& publisher = *std::ranges::min_element(state.publishers, {}, &Participant::join_time);
+    earliest_publisher_join_time_ = publisher.join_time;
+    if (has_video_) UpdateVideoStart(publisher);
+  }
+  is_meeting_inherited_ |= has_resumed_participant;
+  UpdateMeetingNote();
   state.recording_id = is_recording_ ? recording_id_ : std::nullopt;
   state.recording_fault = save_fault_;
   Reconcile();
@@ -120,6 +131,7 @@ void RecordingSupervisor::RunMaintenance() {
       SetSaveFault(is_composite_refused_ ? SaveFault::kNoEncoder : SaveFault::kNoWriter);
     needs_read_ |= tasks_.GetTaskCount() == 0 && now - confirmation_time_ >= kConfirmationTimeout;
   }
+  UpdateMeetingNote();
   Reconcile();
 }
 
@@ -167,6 +179,22 @@ void RecordingSupervisor::UpdateMeeting() {
     next_pending_stop_time_ = context_.scheduler.GetNow() + kPendingStopDelay;
   if (meeting_.GetPendingStop()) save_fault_.reset();
   if (std::exchange(is_recording_, meeting_.MayRecord()) != is_recording_ && on_changed_) on_changed_();
+}
+
+void RecordingSupervisor::UpdateMeetingNote() {
+  const WallTime time = meeting_.GetLastPresenceTime();
+  bool needs_note = time != WallTime::min();
+  if (knowledge_ != Knowledge::kRead || announced_revision_ > known_revision_ ||
+      (recording_id_ && !record_)) {
+    needs_note &= !is_meeting_inherited_;
+  } else {
+    needs_note &= record_ && (record_->armed_time.value_or(WallTime::max()) <= time ||
+                              (video_start_time_ && !record_->video_start_time));
+  }
+  if (needs_note) return meeting_note_.UpdateNote(time, earliest_publisher_join_time_);
+  // Only the record itself shows that the note is superfluous.
+  if (knowledge_ == Knowledge::kRead) return meeting_note_.WithdrawNote();
+  meeting_note_.AbandonNote();
 }
 
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
@@ -227,6 +255,7 @@ void RecordingSupervisor::Reconcile() {
   const auto handle_outcome = [this](const Status& status) {
     if (status) {
       backoff_.Reset();
+      UpdateMeetingNote();
       return Reconcile();
     }
     next_attempt_time_ = context_.scheduler.GetNow() + backoff_.TakeDelay(context_.scheduler);

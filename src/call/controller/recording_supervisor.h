@@ -4,6 +4,7 @@
 #include "call/controller/call_observer.h"
 #include "call/controller/controller_context.h"
 #include "call/controller/meeting_tracker.h"
+#include "call/protocol/meeting_note.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {
@@ -50,6 +51,7 @@ class RecordingSupervisor {
   void SetRecordingId(const std::optional<RecordingId>& recording_id);
   void ObserveRecord(const RecordingRecord& record);
   void UpdateMeeting();
+  void UpdateMeetingNote();
   void UpdateVideoStart(const Participant& earliest_publisher);
   void SetSaveFault(std::optional<SaveFault> fault, std::string_view detail = {});
   // Returns true if it has changed `record`.
@@ -78,6 +80,10 @@ class RecordingSupervisor {
   Timestamp confirmation_time_;  // Of the last read or notice.
 
   MeetingTracker meeting_;
+  MeetingNoteAuthor meeting_note_;
+  // The meeting began under an earlier supervisor, whose note covers it.
+  bool is_meeting_inherited_ = false;
+  std::optional<WallTime> earliest_publisher_join_time_;
   bool is_recording_ = false;
   // When the record's pending stop may be executed, and when a withdrawn one may be written again.
   std::optional<Timestamp> stop_time_;

@@ -139,6 +139,14 @@ const Participant* Roster::FindEarliestParticipant() const {
   return entries_.empty() ? nullptr : &entries_.at(participants_by_join_order_.begin()->second).participant;
 }
 
+const Participant* Roster::FindEarliestConfirmedParticipant() const {
+  for (const auto& [join_time, participant_id] : participants_by_join_order_) {
+    const Participant& participant = entries_.at(participant_id).participant;
+    if (!participant.is_unconfirmed) return &participant;
+  }
+  return nullptr;
+}
+
 std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
   std::vector<Participant> page;
   auto entry = std::next(entries_.begin(), static_cast<ptrdiff_t>(std::min(offset, entries_.size())));

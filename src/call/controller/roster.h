@@ -30,6 +30,8 @@ class Roster {
   size_t GetParticipantCount() const { return entries_.size(); }
   // Returns the participant who joined first, or null.
   const Participant* FindEarliestParticipant() const;
+  // Skips those with `is_unconfirmed`.
+  const Participant* FindEarliestConfirmedParticipant() const;
   // In order of participant ID.
   std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
   // In order of identity, starting after `start_after`.

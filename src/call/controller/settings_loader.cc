@@ -3,38 +3,24 @@
 namespace ronde {
 namespace {
 
-// At the design peak, with every call ended through the API, a node hears of 10,000 calls in a day.
-constexpr size_t kCacheCapacity = 20'000;
-// Outlasts the election of an etcd leader. After it, the call starts with what this node knows.
+// Outlasts the election of an etcd leader. After it, the call starts from the cache.
 constexpr TimeDelta kReadyTimeout = 800ms;
+constexpr TimeDelta kCacheCheckInterval = 500ms;
 constexpr BackoffPolicy kRetryBackoff{.initial_delay = 100ms, .max_delay = 1s};
 // Longer than the views of the membership differ.
 constexpr TimeDelta kSecondReadDelay = 5s;
 
 }  // namespace
 
-void SettingsCache::AddSettings(const CallId& call_id, const CallSettings& settings) {
-  const auto [entry, is_new] = settings_by_call_.try_emplace(call_id);
-  if (entry->second.version < settings.version) entry->second = settings;
-  if (is_new) insertion_order_.push_back(call_id);
-  if (insertion_order_.size() <= kCacheCapacity) return;
-  settings_by_call_.erase(insertion_order_.front());
-  insertion_order_.pop_front();
-}
-
-const CallSettings* SettingsCache::FindSettings(const CallId& call_id) const {
-  const auto entry = settings_by_call_.find(call_id);
-  return entry != settings_by_call_.end() ? &entry->second : nullptr;
-}
-
-SettingsLoader::SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallId call_id,
-                               std::function<void(const CallSettings&)> on_loaded)
+SettingsLoader::SettingsLoader(Scheduler& scheduler, SettingsStore& store, const SettingsCache& cache,
+                               CallId call_id, std::function<void(const CallSettings&)> on_loaded)
     : scheduler_(scheduler),
       store_(store),
+      cache_(cache),
       call_id_(std::move(call_id)),
       on_loaded_(std::move(on_loaded)),
       retry_backoff_(kRetryBackoff),
-      ready_timer_(scheduler, [this] { MarkReady(); }),
+      ready_timer_(scheduler, [this] { HandleOverdueRead(); }),
       retry_timer_(scheduler, [this] { ReadSettings(); }),
       second_read_timer_(scheduler, [this] { ReadSettings(); }) {
   ready_timer_.StartAfter(kReadyTimeout);
@@ -44,6 +30,12 @@ SettingsLoader::SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallI
 void SettingsLoader::RunWhenReady(NodeId edge_node, std::function<void()> task) {
   if (is_ready_) return task();
   waiting_tasks_[edge_node] = std::move(task);
+}
+
+void SettingsLoader::HandleOverdueRead() {
+  if (!cache_.IsComplete(call_id_)) return ready_timer_.StartAfter(kCacheCheckInterval);
+  if (const CallSettings* settings = cache_.FindSettings(call_id_)) on_loaded_(*settings);
+  MarkReady();
 }
 
 void SettingsLoader::MarkReady() {

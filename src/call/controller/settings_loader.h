@@ -1,35 +1,24 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "base/io/backoff.h"
+#include "call/controller/settings_cache.h"
 #include "call/controller/settings_store.h"
 #include "call/protocol/call_messages.h"
 
 namespace ronde {
 
-// The settings that this node was told of recently. They apply while the metadata store is unavailable.
-class SettingsCache {
- public:
-  // Keeps the newer version. Beyond the capacity, it drops the call that was added first.
-  void AddSettings(const CallId& call_id, const CallSettings& settings);
-  const CallSettings* FindSettings(const CallId& call_id) const;
-
- private:
-  std::map<CallId, CallSettings> settings_by_call_;
-  std::deque<CallId> insertion_order_;
-};
-
 // Reads one call's settings for its controller, and holds the edges' reports back until it has them, so that
 // a removed participant gets nothing of the call. See journal/call_settings.md.
 class SettingsLoader {
  public:
-  // `on_loaded` runs for each successful read.
-  SettingsLoader(Scheduler& scheduler, SettingsStore& store, CallId call_id,
+  // `on_loaded` runs for each successful read, and for the copy that replaces an overdue one.
+  SettingsLoader(Scheduler& scheduler, SettingsStore& store, const SettingsCache& cache, CallId call_id,
                  std::function<void(const CallSettings&)> on_loaded);
 
-  // Runs `task` once the settings are known or overdue. It replaces a waiting task of the same edge.
+  // Runs `task` once the settings are read, or the read is overdue and the cache is complete. It replaces a
+  // waiting task of the same edge.
   void RunWhenReady(NodeId edge_node, std::function<void()> task);
   // The settings are known from an edge. The read continues.
   void MarkReady();
@@ -39,9 +28,11 @@ class SettingsLoader {
 
  private:
   void ReadSettings();
+  void HandleOverdueRead();
 
   Scheduler& scheduler_;
   SettingsStore& store_;
+  const SettingsCache& cache_;
   const CallId call_id_;
   const std::function<void(const CallSettings&)> on_loaded_;
   bool is_ready_ = false;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "call/protocol/inspection_messages.h"
+#include "call/controller/settings_cache.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -18,11 +18,10 @@ constexpr TimeDelta kMaxRetryDelay = 50ms;
 constexpr int kSweepPageSize = 60;
 constexpr TimeDelta kSweepPageInterval = 100ms;
 constexpr TimeDelta kSweepInterval = 10min;
-// A node that has started, or has risen in a call's rank, lacks its copies until the next sweep.
+// A node that has started, or has risen in a call's rank, lacks its copies until the next sweep. The delay
+// is longer than the views of nodes with authority differ.
 constexpr TimeDelta kSweepDelayAfterChange = 2s;
-// The controller and two successors.
-constexpr size_t kCopyCount = 3;
-constexpr TimeDelta kCopyTimeout = 1s;
+constexpr TimeDelta kCopyTimeout = 500ms;
 
 std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
 std::string GetPendingKey(std::string_view call_id) { return fmt::format("{}{}", kPendingPrefix, call_id); }
@@ -161,15 +160,31 @@ void SettingsStore::ClearPendingChanges(std::span<const PendingChange> changes) 
     store_.ExecuteTransaction(std::move(deletion), [](const Result<MetadataResponse>&) {});
 }
 
-void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const {
-  const auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), call_id);
-  for (size_t rank = first_rank; rank < std::min(kCopyCount, nodes.size()); ++rank) {
-    context_.messenger.Call(nodes[rank]->identity.id, CallSettingsNotice{call_id, settings}, kCopyTimeout,
-                            [](const Result<SettingsOutcome>&) {});
+void SettingsStore::SendCopies(const CallId& call_id, const CallSettings& settings,
+                               std::function<void(std::vector<NodeId>)> callback) {
+  struct Outcome {
+    size_t pending_count = 0;
+    std::vector<NodeId> failed_nodes;
+    std::function<void(std::vector<NodeId>)> callback;
+  };
+  auto nodes = RankNodesByHash(context_.membership.GetSchedulableNodes(), call_id);
+  nodes.resize(std::min(nodes.size(), kSettingsCopyCount));
+  const auto outcome = std::make_shared<Outcome>(Outcome{nodes.size(), {}, std::move(callback)});
+  for (const NodeRecord* node : nodes) {
+    context_.messenger.Call(node->identity.id, SettingsCopy{call_id, settings}, kCopyTimeout,
+                            guard_.Bind([outcome, node_id = node->identity.id](const Status& status) {
+                              if (!status) outcome->failed_nodes.push_back(node_id);
+                              if (--outcome->pending_count == 0) outcome->callback(outcome->failed_nodes);
+                            }));
   }
 }
 
 void SettingsStore::HandleMembershipChange() {
+  membership_change_time_ = context_.scheduler.GetNow();
+  ScheduleSweep();
+}
+
+void SettingsStore::ScheduleSweep() {
   is_sweep_outdated_ = true;
   sweep_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSweepDelayAfterChange);
 }
@@ -179,26 +194,40 @@ void SettingsStore::ReadSweepPage() {
   const Membership& membership = context_.membership;
   if (SelectNodeByHash(membership.GetSchedulableNodes(), kSettingsPrefix)->identity !=
       membership.GetSelf().identity)
-    return;
-  if (last_swept_key_.empty()) is_sweep_outdated_ = false;
-  store_.ExecuteTransaction({.reads = {{.key = std::string(kSettingsPrefix),
-                                        .is_prefix = true,
-                                        .start_after = last_swept_key_,
-                                        .limit = kSweepPageSize}}},
-                            guard_.Bind([this](const Result<MetadataResponse>& response) {
-                              response ? SweepPage(response->reads.at(0))
-                                       : sweep_timer_.StartAfter(kSweepDelayAfterChange);
-                            }));
+    return last_swept_key_.clear();
+  if (last_swept_key_.empty()) {
+    const Timestamp now = context_.scheduler.GetNow();
+    is_sweep_outdated_ = now - membership_change_time_ < kSweepDelayAfterChange;
+    sweep_ = std::make_shared<Sweep>(Sweep{now, !is_sweep_outdated_});
+  }
+  store_.ExecuteTransaction(
+      {.reads = {{.key = std::string(kSettingsPrefix),
+                  .is_prefix = true,
+                  .start_after = last_swept_key_,
+                  .limit = kSweepPageSize}}},
+      guard_.Bind(
+          [this, sweep = sweep_, start_after = last_swept_key_](const Result<MetadataResponse>& response) {
+            // A timer has repeated a slow read.
+            if (sweep != sweep_ || sweep->has_read_last_page || start_after != last_swept_key_) return;
+            response ? SweepPage(response->reads.at(0)) : sweep_timer_.StartAfter(kSweepDelayAfterChange);
+          }));
 }
 
 // The next sweep repeats a deletion that fails.
 void SettingsStore::SweepPage(const std::vector<MetadataEntry>& entries) {
+  sweep_->is_reliable &= context_.membership.HasCurrentView();
   MetadataTransaction deletion;
   for (const MetadataEntry& entry : entries) {
     const Result<CallSettings> settings = DecodeSettings({entry});
     if (!settings) continue;
     if (*settings != CallSettings()) {
-      SendCopies(entry.key.substr(kSettingsPrefix.size()), *settings, 0);
+      ++sweep_->pending_call_count;
+      SendCopies(entry.key.substr(kSettingsPrefix.size()), *settings,
+                 [this, sweep = sweep_](const std::vector<NodeId>& failed_nodes) {
+                   sweep->failed_nodes.insert(failed_nodes.begin(), failed_nodes.end());
+                   --sweep->pending_call_count;
+                   AnnounceSweep(*sweep);
+                 });
       continue;
     }
     deletion.conditions.push_back({entry.key, entry.revision});
@@ -209,7 +238,26 @@ void SettingsStore::SweepPage(const std::vector<MetadataEntry>& entries) {
     store_.ExecuteTransaction(std::move(deletion), [](const Result<MetadataResponse>&) {});
   const bool is_last_page = std::ssize(entries) < kSweepPageSize;
   last_swept_key_ = is_last_page ? "" : entries.back().key;
-  if (!is_last_page || is_sweep_outdated_) sweep_timer_.StartAfter(kSweepPageInterval);
+  if (!is_last_page) return sweep_timer_.StartAfter(kSweepPageInterval);
+  if (is_sweep_outdated_)
+    sweep_timer_.StartAt(
+        std::max(context_.scheduler.GetNow(), membership_change_time_ + kSweepDelayAfterChange));
+  sweep_->has_read_last_page = true;
+  AnnounceSweep(*sweep_);
+}
+
+void SettingsStore::AnnounceSweep(const Sweep& sweep) {
+  if (!sweep.has_read_last_page || sweep.pending_call_count > 0) return;
+  if (!sweep.is_reliable || !sweep.failed_nodes.empty()) ScheduleSweep();
+  if (!sweep.is_reliable) return;
+  const SettingsSweepNotice notice{context_.scheduler.GetNow() - sweep.start_time};
+  for (const NodeRecord& node : context_.membership.GetSchedulableNodes()) {
+    if (sweep.failed_nodes.contains(node.identity.id)) continue;
+    context_.messenger.Call(node.identity.id, notice, SettingsSweepNotice::kTimeout,
+                            guard_.Bind([this](const Status& status) {
+                              if (!status) ScheduleSweep();
+                            }));
+  }
 }
 
 }  // namespace ronde

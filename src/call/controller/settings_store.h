@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/io/timer.h"
 #include "base/record_format.h"
@@ -43,8 +44,9 @@ class SettingsStore {
   // Has no effect if one of the calls has changed again.
   void ClearPendingChanges(std::span<const PendingChange> changes);
   // Sends the settings to the call's controller and its successors, which keep them for an outage of the
-  // store.
-  void SendCopies(const CallId& call_id, const CallSettings& settings, size_t first_rank) const;
+  // store. `callback` gets the nodes that have not acknowledged them.
+  void SendCopies(const CallId& call_id, const CallSettings& settings,
+                  std::function<void(std::vector<NodeId>)> callback);
 
  private:
   struct Update {
@@ -54,6 +56,15 @@ class SettingsStore {
     Timestamp deadline;
   };
 
+  struct Sweep {
+    Timestamp start_time;
+    // No view differed from this node's at the start, and this one has stayed current.
+    bool is_reliable = false;
+    bool has_read_last_page = false;
+    size_t pending_call_count = 0;
+    std::set<NodeId> failed_nodes;
+  };
+
   Result<CallSettings> DecodeSettings(const std::vector<MetadataEntry>& entries) const;
   void StartUpdate(const Update& update);
   void WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries);
@@ -61,11 +72,16 @@ class SettingsStore {
   void ReadSweepPage();
   void HandleMembershipChange();
   void SweepPage(const std::vector<MetadataEntry>& entries);
+  // Does nothing until the sweep has ended and each copy has an outcome.
+  void AnnounceSweep(const Sweep& sweep);
+  void ScheduleSweep();
 
   const ControllerContext& context_;
   MetadataStore& store_;
   std::string last_swept_key_;
-  bool is_sweep_outdated_ = false;  // The nodes have changed since the current sweep began.
+  std::shared_ptr<Sweep> sweep_;
+  bool is_sweep_outdated_ = false;  // Another sweep must follow the current one.
+  Timestamp membership_change_time_;
   Timer sweep_timer_;
   Registration membership_observer_;
   CallbackGuard guard_;

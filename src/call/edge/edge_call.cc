@@ -29,7 +29,9 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
           call_id, context.scheduler, context.messenger, context.membership,
           {std::bind_front(&EdgeCall::FillReport, this), std::bind_front(&EdgeCall::HandleStateChange, this),
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
-           std::bind_front(&EdgeCall::ApplySettings, this)}),
+           std::bind_front(&EdgeCall::ApplySettings, this),
+           std::bind_front(&EdgeCall::HandleAcknowledgement, this)}),
+      meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
                 context_.messenger.Send(controller_link_.GetControllerId(),
@@ -51,6 +53,8 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
+  if (participant.generation == 1 && !controller_link_.IsAttached())
+    unreported_presence_time_ = context_.scheduler.GetWallTime();
   controller_link_.ScheduleReport();
   return true;
 }
@@ -71,6 +75,7 @@ void EdgeCall::UpdateMember(const Participant& participant) {
   LocalParticipant* local = FindGeneration(participant.id, participant.generation);
   if (local == nullptr) return;
   local->participant = participant;
+  UpdateMeetingNote();
   controller_link_.ScheduleReport();
 }
 
@@ -99,6 +104,8 @@ void EdgeCall::ApplySettings() {
       controller_link_.AddDeparture({std::move(entry->second.participant), *reason});
       entry = participants_.erase(entry);
       context_.counters.Increment("edge_evictions");
+      // An attempt of someone who is refused is not a meeting.
+      if (participants_.empty()) meeting_note_.WithdrawNote();
       if (member != nullptr) member->HandleEviction(*reason);
     } else {
       ++entry;
@@ -138,6 +145,24 @@ void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participan
   spdlog::info("{} call_id={} identity={:?} source={} {}", GetName(type), call_id_, event.identity,
                source ? source->ToString() : "-", event.detail);
   if (context_.history != nullptr) context_.history->AddEvent(call_id_, std::move(event));
+}
+
+// The controller may have dated the first video by another edge in the meantime, which only the note
+// corrects.
+void EdgeCall::HandleAcknowledgement() {
+  unreported_presence_time_.reset();
+  meeting_note_.IsOld() ? meeting_note_.AbandonNote() : meeting_note_.WithdrawNote();
+}
+
+void EdgeCall::UpdateMeetingNote() {
+  if (!unreported_presence_time_) return;
+  std::optional<WallTime> video_start_time;
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) unreported_presence_time_ = context_.scheduler.GetWallTime();
+    if (!local.participant.sources.empty())
+      video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
+  }
+  meeting_note_.UpdateNote(*unreported_presence_time_, video_start_time);
 }
 
 void EdgeCall::SampleQuality() {

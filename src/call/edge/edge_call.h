@@ -11,6 +11,7 @@
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
+#include "call/protocol/meeting_note.h"
 #include "media/policy/delivery_policy.h"
 
 namespace ronde {
@@ -63,6 +64,8 @@ class EdgeCall {
 
   // Call a few times per second.
   void SampleQuality();
+  // Likewise. It keeps a note of the participants who have joined while no controller answers.
+  void UpdateMeetingNote();
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
@@ -114,6 +117,7 @@ class EdgeCall {
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
+  void HandleAcknowledgement();
   void PrefetchSpeaker(ParticipantId participant_id);
   void BroadcastOverview();
   void BroadcastParticipantList();
@@ -126,6 +130,8 @@ class EdgeCall {
   // How often each was added.
   std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
+  MeetingNoteAuthor meeting_note_;
+  std::optional<WallTime> unreported_presence_time_;
   CallAudio audio_;
   std::vector<VideoSource> sources_;
   std::optional<StreamPrefetcher> speaker_prefetcher_;

@@ -8,6 +8,7 @@
 namespace ronde {
 
 class CallHistory;
+class MeetingNoteStore;
 
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
@@ -19,6 +20,7 @@ struct EdgeContext {
   PlacementStrategy placement = PlacementStrategy::kTogether;
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
   MixObserver mix_observer = nullptr;
+  MeetingNoteStore* meeting_notes = nullptr;  // Without it, no meeting note is kept.
 };
 
 }  // namespace ronde

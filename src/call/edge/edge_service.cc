@@ -104,7 +104,10 @@ void EdgeService::CheckIsolation() {
 
 void EdgeService::RunMaintenance() {
   std::erase_if(calls_, [](const auto& entry) { return CanErase(entry.second); });
-  for (auto& [call_id, call] : calls_) call.SampleQuality();
+  for (auto& [call_id, call] : calls_) {
+    call.SampleQuality();
+    call.UpdateMeetingNote();
+  }
   for (auto& [connection_id, connection] : connections_)
     connection.RefreshResumeInfo(has_membership_changed_);
   has_membership_changed_ = false;

@@ -51,6 +51,8 @@ class ParticipantSession final : private EdgeCall::Member {
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   // While the sources are hidden, nobody is told of them. Video still reaches the keyframe cache.
   void SetSourcesHidden(bool is_hidden);
+  // See `Participant::is_unconfirmed`. It is reported with the next change of the sources.
+  void SetUnconfirmed(bool is_unconfirmed) { participant_.is_unconfirmed = is_unconfirmed; }
 
   // The callbacks of these three do not run after the session's end.
   void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);

@@ -32,11 +32,13 @@ struct Participant {
   std::optional<NodeId> encoder_node_hint;
   // Its client asked for `participants` messages.
   bool needs_participant_list = false;
+  // A room that has not answered its takeover yet. It may have hung up while its node was down.
+  bool is_unconfirmed = false;
 
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
-                  composite_layout, encoder_node_hint, needs_participant_list)
+                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next

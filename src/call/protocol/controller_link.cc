@@ -119,6 +119,7 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   departures_.erase(departures_.begin(),
                     departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
   if (response->settings) ApplySettings(*response->settings);
+  callbacks_.on_acknowledged();
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);

@@ -23,6 +23,8 @@ class ControllerLink {
     std::function<void(ParticipantId participant_id, uint32_t generation)> on_superseded;
     // Runs before `on_state_changed` for a state that depends on the settings.
     std::function<void()> on_settings_changed = [] {};
+    // The controller has acknowledged a report.
+    std::function<void()> on_acknowledged = [] {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -32,6 +34,7 @@ class ControllerLink {
   void ScheduleReport();
   // True if the controller has acknowledged every change.
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
+  bool IsAttached() const { return is_attached_; }
   void HandleMembershipChange();
   void HandleState(CallState state);
   // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone

@@ -38,11 +38,12 @@ SettingsPublisher::SettingsPublisher(const ControllerContext& context, SettingsS
 Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice notice) {
   const Membership& membership = context_.membership;
   const Timestamp start_time = context_.scheduler.GetNow();
-  settings_store_.SendCopies(notice.call_id, notice.settings, /*first_rank=*/1);
   SettingsOutcome outcome;
   std::set<NodeId> confirmed_nodes;
   for (Backoff backoff(kRetryBackoff);;) {
     const NodeId controller = SelectController(membership, notice.call_id).id;
+    Channel<std::vector<NodeId>> copy_outcomes;
+    settings_store_.SendCopies(notice.call_id, notice.settings, copy_outcomes.CreateCallback());
     Channel<Result<SettingsOutcome>> responses;
     context_.messenger.Call(controller, notice, kRequestTimeout, responses.CreateCallback());
     const Result<SettingsOutcome> response = co_await responses.Receive();
@@ -63,9 +64,11 @@ Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice noti
     std::ranges::set_difference(node_ids, survey.unreachable_nodes,
                                 std::inserter(confirmed_nodes, confirmed_nodes.end()));
 
-    outcome.unreachable_nodes = survey.unreachable_nodes;
-    if (!response && std::ranges::count(outcome.unreachable_nodes, controller) == 0)
-      outcome.unreachable_nodes.push_back(controller);
+    const std::vector<NodeId> nodes_without_copy = co_await copy_outcomes.Receive();
+    std::set<NodeId> unreachable_nodes(nodes_without_copy.begin(), nodes_without_copy.end());
+    unreachable_nodes.insert(survey.unreachable_nodes.begin(), survey.unreachable_nodes.end());
+    if (!response) unreachable_nodes.insert(controller);
+    outcome.unreachable_nodes.assign(unreachable_nodes.begin(), unreachable_nodes.end());
     if (outcome.unreachable_nodes.empty()) break;
     if (context_.scheduler.GetNow() - start_time >= kPublicationTimeout) co_return outcome;
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));

@@ -135,12 +135,18 @@ class TimelineBuilder {
   std::optional<TimeDelta> previous_offset_;
 };
 
-void MarkMissingStart(CaptureTime video_start_time, RecordingTimeline& timeline) {
+// The controller writes `video_start_time` when it starts the composite. If the stop came first, the call may
+// have had video at any time since the start.
+void MarkMissingStart(const RecordingRecord& record, RecordingTimeline& timeline) {
+  if (!record.video_start_time && !record.stop_time) return;
+  const CaptureTime video_start_time = ToCaptureTime(record.video_start_time.value_or(record.start_time));
   CaptureTime first_time = CaptureTime::max();
   if (!timeline.segments.empty()) first_time = timeline.segments.front().start_time;
   if (!timeline.gaps.empty()) first_time = std::min(first_time, timeline.gaps.front().start_time);
   if (first_time == CaptureTime::max() || first_time - video_start_time <= kMaxStartDelay) return;
-  timeline.gaps.insert(timeline.gaps.begin(), {video_start_time, first_time, GapReason::kNoEncoder});
+  timeline.gaps.insert(
+      timeline.gaps.begin(),
+      {video_start_time, first_time, record.video_start_time ? GapReason::kNoEncoder : GapReason::kNoVideo});
 }
 
 bool HasFaultGap(const RecordingRecord& record) {
@@ -220,7 +226,7 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
         ToCaptureTime(record.video_start_time.value_or(record.start_time)));
   }
   builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
-  if (record.video_start_time) MarkMissingStart(ToCaptureTime(*record.video_start_time), timeline);
+  MarkMissingStart(record, timeline);
   UpdateHealth(timeline);
   return timeline;
 }

@@ -19,5 +19,21 @@ TEST(TimelineTest, ReportsUnreadableSegmentsThatFollowAnotherGap) {
   EXPECT_EQ(timeline.gaps[0].reason, GapReason::kNoReadableCopy);
 }
 
+TEST(TimelineTest, MarksLateStartIfStopPrecededWriteOfVideoStartTime) {
+  RecordingRecord record{.start_time = WallTime(1s), .stop_time = WallTime(9s)};
+  record.ledgers.emplace_back().state = LedgerState::kFinished;
+  record.ledgers[0].fragments.emplace_back().end_index = 1;
+  std::vector<LedgerListing> listings(1);
+  listings[0].segments[0].start_time = CaptureTime(7s);
+  listings[0].segments[0].end_time = CaptureTime(9s);
+
+  const RecordingTimeline timeline = CreateTimeline({}, record, listings, WallTime(10s));
+  ASSERT_EQ(timeline.gaps.size(), 1);
+  EXPECT_EQ(timeline.gaps[0].start_time, CaptureTime(1s));
+  EXPECT_EQ(timeline.gaps[0].end_time, CaptureTime(7s));
+  record.video_start_time = WallTime(6500ms);
+  EXPECT_TRUE(CreateTimeline({}, record, listings, WallTime(10s)).gaps.empty());
+}
+
 }  // namespace
 }  // namespace ronde

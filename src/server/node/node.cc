@@ -21,7 +21,10 @@ Error MakeUnregisteredError(std::string_view problem = "") {
 }  // namespace
 
 Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
-    : config_(std::move(config)), keys_(std::move(keys)), environment_(std::move(environment)) {
+    : config_(std::move(config)),
+      keys_(std::move(keys)),
+      environment_(std::move(environment)),
+      meeting_notes_(std::make_unique<MeetingNoteStore>()) {
   StartRegistration();
 }
 
@@ -48,7 +51,7 @@ void Node::StartRegistration() {
                   environment_.on_registered(membership_agent_->GetSelf().identity);
                 incarnation_ = std::make_unique<NodeIncarnation>(
                     config_, keys_, environment_, *messenger_, *membership_agent_,
-                    membership_agent_->GetClusterClock(), [this](bool is_decommissioned) {
+                    membership_agent_->GetClusterClock(), *meeting_notes_, [this](bool is_decommissioned) {
                       exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
                       LeaveCluster();
                     });

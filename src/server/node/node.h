@@ -51,6 +51,7 @@ struct NodeEnvironment {
   ObjectStore* object_store = nullptr;  // Null disables uploads.
 };
 
+class MeetingNoteStore;
 class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
@@ -87,6 +88,7 @@ class Node : public HttpService {
   const NodeConfig config_;
   const ClusterKeyRings keys_;
   const NodeEnvironment environment_;
+  const std::unique_ptr<MeetingNoteStore> meeting_notes_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;

@@ -62,7 +62,7 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
-                                 std::function<void(bool)> on_drained)
+                                 MeetingNoteStore& meeting_notes, std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       call_history_(cluster_clock, messenger, membership,
@@ -84,11 +84,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     : std::make_unique<WebhookService>(
                           ControllerContext{cluster_clock, messenger, membership, environment.counters},
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
-      controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_},
-                          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
+      controller_service_(
+          {cluster_clock, messenger, membership, environment.counters, &call_history_, &meeting_notes},
+          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
-             &call_history_, config.mix_observer},
+             &call_history_, config.mix_observer, &meeting_notes},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
@@ -108,6 +109,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {
+  if (webhooks_) webhooks_->SetSettingsStore(controller_service_.GetSettingsStore());
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
                    pin_store_, environment.worker_pool);

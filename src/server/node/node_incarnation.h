@@ -25,7 +25,7 @@ class NodeIncarnation {
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
-                  std::function<void(bool is_decommissioned)> on_drained);
+                  MeetingNoteStore& meeting_notes, std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }

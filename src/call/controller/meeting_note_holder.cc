@@ -1,0 +1,82 @@
+#include "call/controller/meeting_note_holder.h"
+
+#include <algorithm>
+
+#include "call/controller/meeting_tracker.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kPollInterval = 500ms;
+
+// Returns true if it has changed `record`.
+bool ApplyNote(const MeetingNote& note, RecordingRecord& record) {
+  if (record.deletion_time) return false;
+  bool has_changed = false;
+  if (!record.stop_time && record.armed_time && *record.armed_time <= note.last_occupied_time) {
+    record.armed_time.reset();
+    record.meeting_time = note.last_occupied_time;
+    has_changed = true;
+  }
+  if (note.video_start_time) {
+    const WallTime time = std::max(*note.video_start_time, record.start_time);
+    if (time < record.video_start_time.value_or(WallTime::max())) {
+      record.video_start_time = time;
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+}  // namespace
+
+MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service)
+    : context_(context), recording_service_(recording_service), tasks_(context.scheduler) {
+  if (context.meeting_notes == nullptr) return;
+  note_handler_ =
+      context.messenger.RegisterHandler<MeetingNote>([this](const MessageSender&, const MeetingNote& note) {
+        context_.meeting_notes->StoreNote(note, context_.scheduler.GetNow());
+      });
+  tasks_.AddTask(WriteAbandonedNotes());
+}
+
+// One note at a time bounds the load on a metadata store that has just returned.
+Task<bool> MeetingNoteHolder::WriteAbandonedNotes() {
+  MeetingNoteStore& store = *context_.meeting_notes;
+  while (true) {
+    co_await SleepFor(context_.scheduler, kPollInterval);
+    for (auto note = store.FindAbandonedNote(context_.scheduler.GetNow()); note;
+         note = store.FindAbandonedNote(context_.scheduler.GetNow())) {
+      const Status status = co_await WriteNote(*note);
+      if (!status) break;
+      store.RemoveNote(note->id);
+    }
+  }
+}
+
+Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
+  using Change = RecordingCatalog::Change;
+  const RecordingCatalog::Mutation apply_note = [&](RecordingRecord& record) -> Result<Change> {
+    return ApplyNote(note, record) ? Change::kWrite : Change::kNone;
+  };
+  const WallTime first_time = note.video_start_time.value_or(note.last_occupied_time);
+  // An earlier recording has had its meeting, or has stopped waiting for one.
+  RecordingQuery query{note.call_id, CreateRecordingId(note.call_id, first_time - kArmedTimeout, 0)};
+  while (query.start_after) {
+    Channel<Result<RecordingPage>> pages;
+    recording_service_.ListRecordings(query, pages.CreateCallback());
+    const Result<RecordingPage> page = co_await pages.Receive();
+    if (!page) co_return page.GetError();
+    for (const RecordingSummary& summary : page->recordings) {
+      if (summary.start_time > note.last_occupied_time || summary.stop_time.value_or(first_time) < first_time)
+        continue;
+      const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(summary.id, apply_note);
+      if (!stored) co_return stored.GetError();
+    }
+    query.start_after = page->next_start_after;
+  }
+  co_return kOk;
+}
+
+}  // namespace ronde

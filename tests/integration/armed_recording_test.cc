@@ -1,0 +1,103 @@
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/scripted_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr std::string_view kRoomSdp =
+    "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\na=rtpmap:97 H264/90000\n"
+    "a=fmtp:97 profile-level-id=42e01f;packetization-mode=1\n";
+
+// A recording that waits for its call's first meeting. The API's node has no role in the call.
+class ArmedRecordingTest : public ApiTest {
+ protected:
+  ArmedRecordingTest() {
+    ScriptedParticipant& probe = Join("probe", 0);
+    controller_index_ = FindController();
+    api_node_index_ = (controller_index_ + 1) % kNodeCount;
+    probe.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(15s);
+    path_ =
+        "/v1/recordings/" +
+        std::string(
+            RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
+    world_.RunFor(1s);
+  }
+
+  // The participant is connected for 2 s, whether or not a controller answers.
+  void HoldMeeting(int node_index) {
+    ScriptedParticipant& alice =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+    alice.Connect(node_index);
+    world_.RunFor(2s);
+    ASSERT_NE(alice.FindLastMessage("joined"), nullptr);
+    alice.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(500ms);
+  }
+  bool IsNextMeetingRecorded() {
+    world_.RunFor(15s);
+    const ScriptedParticipant& stranger = Join("stranger", api_node_index_);
+    world_.RunFor(6s);
+    return stranger.FindLastMessage("call").at("recording").as_bool();
+  }
+
+  int controller_index_ = 0;
+  std::string path_;
+};
+
+TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterLossOfItsNode) {
+  world_.GetMetadataService().SetAvailable(false);
+  HoldMeeting(controller_index_);
+  cluster_.KillNode(controller_index_);
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, MeetingWithoutControllerCountsAfterLossOfItsEdge) {
+  const int edge_index = (controller_index_ + 2) % kNodeCount;
+  world_.GetMetadataService().SetAvailable(false);
+  cluster_.KillNode(controller_index_);
+  HoldMeeting(edge_index);
+  cluster_.KillNode(edge_index);
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, MeetingInPartitionCountsAfterRevocationOfItsNode) {
+  ASSERT_TRUE(cluster_.SetNodePartition(controller_index_, true, true));
+  HoldMeeting(controller_index_);
+  ASSERT_TRUE(cluster_.SetNodePartition(controller_index_, false, false));
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, OutageWithoutMeetingKeepsItWaiting) {
+  world_.GetMetadataService().SetAvailable(false);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, AttemptOfRemovedParticipantKeepsItWaiting) {
+  RequestJson("POST", "/v1/calls/call/participants/mallory/remove");
+  ScriptedParticipant& mallory =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "mallory");
+  mallory.Connect(api_node_index_);
+  EXPECT_EQ(WaitForEviction(mallory), "removed");
+  EXPECT_TRUE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, RoomThatNeverAnswersItsTakeoverDoesNotProlongMeeting) {
+  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+  ASSERT_EQ(room.Dial(controller_index_, "call").status, 200);
+  room.StartCamera();
+  world_.RunFor(3s);
+  room.admitted_node = cluster_.GetEndpoints().http_addresses.at(controller_index_);
+  cluster_.KillNode(controller_index_);
+  EXPECT_FALSE(IsNextMeetingRecorded());
+  world_.RunFor(110s);
+  EXPECT_EQ(RequestJson("GET", path_).at("stop_reason"), "participants_lost");
+}
+
+}  // namespace
+}  // namespace ronde::tools
