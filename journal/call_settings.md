@@ -40,3 +40,25 @@ and names those that have not. An edge without participants forgets its settings
 A review found the hole above wider than it reads: the copies were sent once, so after any rolling restart no node had one, and every etcd outage in the
 next 24 hours let removed participants in. The sweep that deletes expired keys reads all of them anyway. It now sends the others to their three
 nodes again, and also runs 2 s after a change of the membership. A call still starts without etcd, for the reason above.
+
+## A controller must prove its copy
+
+Random faults found the hole again: five drains in 4 s replaced all three holders, etcd then lost 60% of its requests, and two members of an ended
+call had video for 0.2 s. The cause is that "no copy" meant both "this call has no settings" and "this node was never told".
+
+| Option | Objection |
+|---|---|
+| A resume token carries the settings' version | It proves only what its holder knew, and a removed participant holds the old one. A join token carries nothing. |
+| Refuse resumes without settings, and admit joins | The room of that seed dialled again with a new identity of its connection |
+| Ask all nodes for a copy; a draining node hands its copies over | Narrower, but absence still proves nothing after three crashes |
+| Always wait for etcd | No call starts during an outage |
+| Start without etcd only if the copy is provably complete (built) | A 200 also waits for the two successors, and calls whose three holders were all just replaced wait for etcd |
+
+The proof has two parts. A change answers 200 only once its three holders have acknowledged it. A sweep that started 2 s after the last change of the
+view tells each node that it has acknowledged all earlier settings. So a node is complete for a call if it has ranked among the first three of all
+nodes that were schedulable at any time since that sweep began. A node that dropped a copy for capacity remembers its hash.
+
+I first compared view versions instead of times. A node that has just started has a higher version than the sweeper, from its snapshot, and would never
+have been complete. I also had the copy apply itself to a running controller, which would have made `was_connected` false when it overtook the notice.
+
+After the loss of a zone, about 1 in 27 calls has lost all three holders until the next sweep (calculated). Those calls wait only if etcd takes over 0.8 s.

@@ -36,3 +36,9 @@ large. So a frame after a pause is never late, and another is shown once none ha
 
 It allows the same quarter of drift over 1 s, excuses a screen only until a newer frame has entered the cluster, and has a new fact: no tile is flagged
 for over 2 s while its frames arrive on an unimpaired path.
+
+## A camera behind a screen
+
+Every sixth frame of a camera waited 30 to 50 ms for a frame of its sender's screen. That is 0.4 frame intervals on average, and after a reconnect there
+is no usual jitter to compare with, so the tile stayed late for 30 s. A stream is now steady too if 40% of its changes are within 4 ms of the trend.
+A bound on the range of the transit times would not do: that of 400 ms of ordered jitter is only about twice as wide.

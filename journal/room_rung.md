@@ -57,3 +57,11 @@ What failed:
   mostly small packets. Above 60% loss, the estimate is now reduced further.
 - That is not always enough. In 3 of 6 runs at 300 kbps, the room had 270p until about 15 s, with 0.9 to 1.7% loss over seconds 10 to 40. A stronger
   correction cost the simulated 500 kbps link its 270p. Estimating which packets were lost would be the next step.
+
+## Probes that never ended
+
+Four of 20,000 random fault schedules left a room at 90p or 180p on a healthy link.
+
+- All round trips before the probes were delayed, so the small probe seemed to have no delay, and gave no slope with the largest one. The prober then
+  repeated the largest for good. It now starts again at a quarter of that size, after one report without a probe.
+- While a room gets no video, no sender report follows a probe. Each such probe counted as lost and doubled the interval. It is now repeated.

@@ -44,6 +44,12 @@ add_mutation_test(
   settings_before_state integration_test ServerApiTest.RemovalSurvivesFailoverAndRestartOfEveryNode
   call/controller/settings_loader.cc "ready_timer_.StartAfter(kReadyTimeout)" "MarkReady()")
 add_mutation_test(
+  complete_settings_copy integration_test ServerApiTest.ControllerWithoutCopyOfSettingsWaitsForMetadataStore
+  call/controller/settings_loader.cc "!cache_.IsComplete(call_id_)" "false")
+add_mutation_test(
+  meeting_note integration_test ArmedRecordingTest.MeetingDuringMetadataOutageCountsAfterLossOfItsNode
+  call/protocol/meeting_note.cc "kOtherHolderCount = 4" "kOtherHolderCount = 0")
+add_mutation_test(
   webhook_copies integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
   gateway/webhook/event_owner.cc "rank <= kBackupCount" "false")
 add_mutation_test(

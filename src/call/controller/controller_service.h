@@ -23,6 +23,7 @@ class ControllerService {
   // Returns the calls that have participants, in order of ID.
   std::vector<CallSummary> ListActiveCalls(const CallId& start_after, size_t max_count) const;
   SettingsStore& GetSettingsStore() { return settings_store_; }
+  const SettingsCache& GetSettingsCache() const { return settings_cache_; }
   std::vector<RecordingId> ListUnsavedRecordings() const { return recordings_.ListUnsavedRecordings(); }
 
  private:

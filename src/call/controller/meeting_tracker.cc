@@ -12,7 +12,8 @@ void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool 
 void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
   for (const auto& [participant, reason] : report.departures) {
     // An attempt of someone who was refused is not a meeting.
-    if (reason != DepartureReason::kRemoved && reason != DepartureReason::kCallEnded) {
+    if (reason != DepartureReason::kRemoved && reason != DepartureReason::kCallEnded &&
+        (!participant.is_unconfirmed || participant.generation > 1)) {
       departure_report_time_ = now;
       departed_join_time_ = std::max(departed_join_time_, participant.join_time);
       if (!participant.sources.empty())

@@ -11,7 +11,8 @@ namespace {
 constexpr TimeDelta kFirstSendDelay = 200ms;
 constexpr TimeDelta kSendInterval = 1s;
 constexpr TimeDelta kAbandonTimeout = 5 * kSendInterval / 2;
-constexpr size_t kOtherHolderCount = 2;
+// Notes are not acknowledged, and during an outage a node that has failed stays in the view.
+constexpr size_t kOtherHolderCount = 4;
 // At the design peak, a node collects this many in a day without the metadata store.
 constexpr size_t kCapacity = 10'000;
 

@@ -39,7 +39,7 @@ class MeetingNoteStore {
   std::map<uint64_t, Entry> entries_;
 };
 
-// Keeps a note on this node and on two others while a meeting is not durable. Destruction abandons the note,
+// Keeps a note on this node and on four others while a meeting is not durable. Destruction abandons the note,
 // and its holders then write it to the record. See journal/recording_lifecycle.md.
 class MeetingNoteAuthor {
  public:

@@ -44,7 +44,7 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   const std::optional<SipStream>& video = remote.streams[MediaKind::kVideo];
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
   const bool is_hidden = !is_started && !is_resumed_;
-  session_.SetUnconfirmed(!is_started && is_resumed_);
+  session_.SetUnconfirmed(!is_started);
   session_.SetSourcesHidden(is_hidden);
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending));
