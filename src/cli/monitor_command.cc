@@ -28,9 +28,13 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   if (!socket) return socket.GetError();
   EtcdStore metadata_store(loop, config->cluster.etcd_addresses, config->cluster.etcd_tls);
   Messenger messenger(loop, **socket, key_watcher.GetKeyRings().cluster_key, counters);
-  const Monitor monitor({config->address, config->cluster.monitor_addresses}, loop, messenger, metadata_store,
-                        counters);
-  const ProxyThread proxy_thread(loop, messenger, config->cluster);
+  ProxyThread proxy_thread(loop, messenger, config->cluster);
+  const auto set_idle = [&](bool is_idle) {
+    metadata_store.SetIdle(is_idle);
+    proxy_thread.SetIdle(is_idle);
+  };
+  const Monitor monitor({config->address, config->cluster.monitor_addresses, set_idle}, loop, messenger,
+                        metadata_store, counters);
   const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });
   spdlog::info("monitor started address={}", config->address.ToString());
   loop.Run();

@@ -27,6 +27,13 @@ ProxyThread::~ProxyThread() {
   thread_.join();
 }
 
+void ProxyThread::SetIdle(bool is_idle) {
+  loop_.PostTask([this, is_idle] {
+    store_.SetIdle(is_idle);
+    proxy_.SetIdle(is_idle);
+  });
+}
+
 void ProxyThread::LogCounters() {
   std::string text;
   for (const auto& [name, value] : counters_.GetValues()) text += fmt::format(" {}={}", name, value);

@@ -15,6 +15,9 @@ class ProxyThread {
   ProxyThread(EventLoop& monitor_loop, Messenger& messenger, const ClusterAccess& cluster);
   ~ProxyThread();
 
+  // See `Monitor::Config::on_idle_changed`. Thread-safe.
+  void SetIdle(bool is_idle);
+
  private:
   void LogCounters();
 

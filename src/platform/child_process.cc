@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -39,9 +40,13 @@ Status ChildProcess::Start() {
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  // The child inherits the slack of this thread.
+  const int64_t own_slack_ns = prctl(PR_GET_TIMERSLACK);
+  if (timer_slack_) prctl(PR_SET_TIMERSLACK, *timer_slack_ / 1ns);
   pid_t process_id = 0;
   const int error = posix_spawnp(&process_id, arguments[0], &actions, &attributes,
                                  const_cast<char**>(arguments.data()), environ);
+  prctl(PR_SET_TIMERSLACK, own_slack_ns);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {

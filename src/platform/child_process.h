@@ -47,12 +47,15 @@ class ChildProcess {
   uint64_t MeasurePeakMemoryBytes();
   // Takes effect at the next start.
   void SetCommand(std::vector<std::string> arguments) { arguments_ = std::move(arguments); }
+  // By how much the kernel may delay the process's timers. Takes effect at the next start.
+  void SetTimerSlack(TimeDelta slack) { timer_slack_ = slack; }
 
  private:
   void CollectExit(int wait_options);
 
   std::vector<std::string> arguments_;
   const std::filesystem::path log_path_;
+  std::optional<TimeDelta> timer_slack_;
   pid_t process_id_ = 0;  // Zero unless there is a process to wait for.
   int termination_signal_ = 0;
   std::optional<std::string> unexpected_exit_;

@@ -1,6 +1,7 @@
 #include "platform/child_process.h"
 
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
@@ -37,6 +38,17 @@ TEST(ChildProcessTest, RequestedExitIsExpectedAndKeepsCpuTime) {
   ASSERT_TRUE(WaitForExit(process));
   EXPECT_EQ(process.PollUnexpectedExit(), std::nullopt);
   EXPECT_GT(process.MeasureCpuTime(), 20ms);
+}
+
+TEST(ChildProcessTest, TimerSlackAppliesOnlyToItsProcess) {
+  const TemporaryDirectory directory;
+  ChildProcess process({"cat", "/proc/self/timerslack_ns"}, directory.GetPath() / "child.log");
+  const int expected_slack_ns = prctl(PR_GET_TIMERSLACK);
+  process.SetTimerSlack(3ms);
+  ASSERT_TRUE(process.Start());
+  ASSERT_TRUE(WaitForExit(process));
+  EXPECT_EQ(process.ReadLogTail(), "3000000\n");
+  EXPECT_EQ(prctl(PR_GET_TIMERSLACK), expected_slack_ns);
 }
 
 }  // namespace

@@ -51,8 +51,17 @@ void EtcdStore::ExecuteBatch(std::vector<MetadataTransaction> transactions, Batc
 
 Registration EtcdStore::WatchPrefix(std::string prefix,
                                     std::function<void(const MetadataChanges&)> callback) {
-  return Registration(
-      [watch = std::make_shared<EtcdWatch>(*this, std::move(prefix), std::move(callback))] {});
+  const auto watch = std::make_shared<EtcdWatch>(*this, std::move(prefix), std::move(callback));
+  std::erase_if(watches_, [](const std::weak_ptr<EtcdWatch>& entry) { return entry.expired(); });
+  watches_.push_back(watch);
+  return Registration([watch] {});
+}
+
+void EtcdStore::SetIdle(bool is_idle) {
+  if (std::exchange(is_idle_, is_idle) == is_idle) return;
+  for (const std::weak_ptr<EtcdWatch>& entry : watches_) {
+    if (const std::shared_ptr<EtcdWatch> watch = entry.lock()) watch->HandleIdleChange();
+  }
 }
 
 void EtcdStore::SendRequest(HttpRequest request, bool is_read_only, ResponseCallback callback) {

@@ -8,6 +8,8 @@
 
 namespace ronde {
 
+class EtcdWatch;
+
 // The MetadataStore of an etcd cluster, through its v3 JSON gateway. It uses one member until that fails
 // or is slow. A transaction with writes is retried only if it cannot have been applied: a second attempt
 // could otherwise report failed conditions for a transaction that succeeded.
@@ -19,6 +21,9 @@ class EtcdStore final : public BatchMetadataStore {
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
   void ExecuteBatch(std::vector<MetadataTransaction> transactions, BatchCallback callback) override;
   Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override;
+
+  // While idle, the watches probe their members less often. At its end they probe at once.
+  void SetIdle(bool is_idle);
 
  private:
   friend class EtcdWatch;
@@ -33,6 +38,8 @@ class EtcdStore final : public BatchMetadataStore {
   const std::vector<HostAddress> member_addresses_;
   size_t member_index_;
   size_t hedge_count_ = 0;  // The running attempts that began while another of their request was running.
+  bool is_idle_ = false;
+  std::vector<std::weak_ptr<EtcdWatch>> watches_;
   HttpClient http_client_;
   CallbackGuard guard_;
 };

@@ -14,6 +14,7 @@ constexpr TimeDelta kRetryDelay = 50ms;
 // Lowering these shortens the time for which a member can withhold changes, and costs it more requests.
 constexpr TimeDelta kProbeInterval = 500ms;
 constexpr TimeDelta kProbeTimeout = 400ms;
+constexpr TimeDelta kIdleProbeInterval = 2s;
 // The timeout doubles with each further restart, since then all members are slow, and a restart costs them
 // TLS handshakes.
 constexpr int kMaxProbeTimeoutDoublings = 3;
@@ -68,7 +69,17 @@ void EtcdWatch::OpenStream() {
       store_.member_addresses_[member_index_], MakeWatchRequest(prefix_, revision_ + 1),
       [this](std::string_view data) { HandleData(data); },
       [this] { Restart("the connection closed", true); });
-  probe_timer_.StartPeriodic(kProbeInterval);
+  StartProbes();
+}
+
+void EtcdWatch::StartProbes() {
+  probe_timer_.StartPeriodic(store_.is_idle_ ? kIdleProbeInterval : kProbeInterval);
+}
+
+void EtcdWatch::HandleIdleChange() {
+  if (!probe_timer_.IsRunning()) return;
+  StartProbes();
+  if (!store_.is_idle_) ProbeMember();
 }
 
 void EtcdWatch::HandleData(std::string_view data) {

@@ -13,6 +13,8 @@ class EtcdWatch {
  public:
   EtcdWatch(EtcdStore& store, std::string prefix, std::function<void(const MetadataChanges&)> callback);
 
+  void HandleIdleChange();
+
  private:
   // The stream of the whole keyspace has every revision, so it can resume and needs no list of keys.
   bool IsWholeKeyspace() const { return prefix_.empty(); }
@@ -23,6 +25,7 @@ class EtcdWatch {
   void HandleData(std::string_view data);
   // The callback may destroy this watch.
   void DeliverChanges(const MetadataChanges& changes);
+  void StartProbes();
   void ProbeMember();
   void HandleProbeResponse(Revision start_revision, bool has_listing,
                            const Result<MetadataResponse>& response);

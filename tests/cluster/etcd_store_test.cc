@@ -152,6 +152,7 @@ TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
       addresses.emplace_back("localhost", servers.back()->GetLocalAddress().port);
     }
     EtcdStore relayed_store(loop, addresses, std::nullopt);
+    relayed_store.SetIdle(true);
     Revision watched_revision = 0;
     const Registration watch = relayed_store.WatchPrefix(
         "watched/", [&](const MetadataChanges& changes) { watched_revision = changes.revision; });
@@ -159,6 +160,7 @@ TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
     ASSERT_TRUE(loop.RunUntil([&] { return find_watched_relay() != relays.end(); }, kTimeout));
     find_watched_relay()->is_disk_stalled = is_disk_stalled;
     const Revision revision = WriteWithRetries({"watched/key", "value"});
+    relayed_store.SetIdle(false);
     EXPECT_TRUE(loop.RunUntil([&] { return watched_revision >= revision; }, kTimeout)) << is_disk_stalled;
   }
 }

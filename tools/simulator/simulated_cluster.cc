@@ -265,7 +265,8 @@ void SimulatedCluster::StartMonitor(int host_index) {
   MonitorProcess& process = *control_host.process;
   process.socket = host.BindDatagramSocket(kPeerPort);
   process.messenger.emplace(host, *process.socket, control_host.keys.cluster_key, control_host.counters);
-  process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_}, host,
+  const auto set_idle = [&process](bool is_idle) { process.proxy->SetIdle(is_idle); };
+  process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_, set_idle}, host,
                           *process.messenger, host.GetMetadataStore(), control_host.counters);
   process.proxy.emplace(host, host.GetMetadataStore(), control_host.counters);
   process.proxy_server.emplace(*process.messenger, *process.proxy, ProxyServer::Executors());

@@ -53,6 +53,10 @@ bool FailureDetector::HasVoteToWithdraw(Revision key_revision) const {
   });
 }
 
+bool FailureDetector::HasSilentNode(Timestamp time) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) { return entry.second.heartbeat_time < time; });
+}
+
 Timestamp FailureDetector::ComputeMedianTime(Timestamp NodeState::* field) const {
   if (nodes_.empty()) return Timestamp::min();
   std::vector<Timestamp> times;

@@ -25,6 +25,8 @@ class FailureDetector {
 
   // Whether a suspect has been heard again, and waits for a rewrite of the key.
   bool HasVoteToWithdraw(Revision key_revision) const;
+  // Whether the last heartbeat of any node is older than `time`.
+  bool HasSilentNode(Timestamp time) const;
   bool IsInGracePeriod(Timestamp now) const { return now < grace_end_time_; }
 
  private:

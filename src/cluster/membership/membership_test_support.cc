@@ -103,8 +103,10 @@ void MembershipTestCluster::StartNode(size_t index) {
 void MembershipTestCluster::StartMonitorWithStore(size_t index, MetadataStore& metadata_store) {
   Process& process = monitors[index];
   StartMessenger(process);
+  process.is_idle = false;
+  const auto set_idle = [&process](bool is_idle) { process.is_idle = is_idle; };
   process.monitor =
-      std::make_unique<Monitor>(Monitor::Config{monitor_addresses_[index], monitor_addresses_}, process.host,
+      std::make_unique<Monitor>(Monitor::Config{monitor_addresses_[index], monitor_addresses_, set_idle}, process.host,
                                 *process.messenger, metadata_store, process.counters);
 }
 

@@ -23,6 +23,7 @@ class MembershipTestCluster {
     std::unique_ptr<Monitor> monitor;
     std::unique_ptr<MembershipAgent> agent;
     bool is_registered = false;
+    bool is_idle = false;  // As the monitor has last reported.
     bool should_rejoin = true;
     std::optional<NodeId> node_id;  // By default, the index.
   };

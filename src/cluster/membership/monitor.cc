@@ -9,6 +9,10 @@ namespace {
 
 // Adds half of itself to the mean detection time.
 constexpr TimeDelta kDetectorInterval = 25ms;
+// A heartbeat that is this late ends the idle state. A stalled proxy or etcd member is then found before the
+// node can be revoked.
+constexpr TimeDelta kMaxIdleHeartbeatAge = kHeartbeatInterval * 3 / 2;
+constexpr TimeDelta kIdleDelay = kFailoverDeadline;
 // Shorter than the store's timeout, since a request to a failed etcd leader is not answered.
 constexpr TimeDelta kWriteRetryInterval = 200ms;
 // A monitor grants no new lease before its first write, and may be the one that completes the majority.
@@ -87,6 +91,7 @@ void Monitor::AddNode(const NodeIdentity& node) {
 }
 
 void Monitor::HandleDirectoryUpdate() {
+  activity_time_ = scheduler_.GetNow();
   // Revisions of different generations are not comparable.
   if (std::exchange(generation_, directory_.GetClusterGeneration()) == directory_.GetClusterGeneration())
     return;
@@ -116,7 +121,11 @@ HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& h
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
   reply.monitor_wall_time = scheduler_.GetWallTime();
   reply.view_version = directory_.GetVersion();
-  if (reply.outcome == HeartbeatOutcome::kGranted) load_table_.UpdateLoad(node.id, heartbeat.load);
+  if (reply.outcome == HeartbeatOutcome::kGranted) {
+    load_table_.UpdateLoad(node.id, heartbeat.load);
+  } else {
+    activity_time_ = scheduler_.GetNow();
+  }
   if (heartbeat.load_cursor) reply.load_changes = load_table_.GetChanges(*heartbeat.load_cursor);
   return reply;
 }
@@ -155,12 +164,20 @@ void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
 }
 
 void Monitor::RunDetector() {
+  UpdateIdleState();
   const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
   if (!IsRegistered()) return;
   has_run_detector_ = true;
   PublishVotes();
   RevokeSuspects();
+}
+
+void Monitor::UpdateIdleState() {
+  const Timestamp now = scheduler_.GetNow();
+  if (!IsRegistered() || detector_.HasSilentNode(now - kMaxIdleHeartbeatAge)) activity_time_ = now;
+  const bool is_idle = now - activity_time_ >= kIdleDelay;
+  if (std::exchange(is_idle_, is_idle) != is_idle && config_.on_idle_changed) config_.on_idle_changed(is_idle);
 }
 
 void Monitor::WriteKey() {

@@ -17,6 +17,9 @@ class Monitor {
   struct Config {
     SocketAddress address;                         // Of the messenger's socket.
     std::vector<SocketAddress> monitor_addresses;  // Of all monitors, `address` included.
+    // The cluster is idle while no failover can be under way: for some seconds, the membership has not changed
+    // and no heartbeat was late or refused. The control host then checks etcd less often. Initially it is not.
+    std::function<void(bool is_idle)> on_idle_changed;
   };
 
   Monitor(Config config, Scheduler& scheduler, Messenger& messenger, MetadataStore& metadata_store,
@@ -42,6 +45,7 @@ class Monitor {
   bool CanGrantBeforeRegistration(const NodeIdentity& node, const Heartbeat& heartbeat) const;
   void HandleVotes(const MessageSender& sender, RevocationVotes votes);
   void RunDetector();
+  void UpdateIdleState();
   void WriteKey();
   void PublishVotes();
   void SendVotes(const SocketAddress& address);
@@ -56,6 +60,8 @@ class Monitor {
   Counters& counters_;
   const Timestamp start_time_;
   bool has_run_detector_ = false;
+  Timestamp activity_time_ = start_time_;  // Of the last event that ends the idle state.
+  bool is_idle_ = false;
   FailureDetector detector_;
   LoadTable load_table_;
   NodeDirectory directory_;

@@ -21,6 +21,22 @@ TEST(MonitorTest, RevokesCrashedNodeAfterSilenceTimeout) {
   }
 }
 
+TEST(MonitorTest, IsNotIdleFromFirstMissedHeartbeatUntilFailoverHasEnded) {
+  MembershipTestCluster cluster(5);
+  const auto count_idle_monitors = [&] {
+    return std::ranges::count(cluster.monitors, true, &MembershipTestCluster::Process::is_idle);
+  };
+  cluster.RunFor(kFailoverDeadline);
+  ASSERT_EQ(count_idle_monitors(), MembershipTestCluster::kMonitorCount);
+  EXPECT_FALSE(cluster.RunUntil([&] { return count_idle_monitors() < 5; }, 5s));
+
+  cluster.CrashProcess(cluster.nodes[1]);
+  cluster.RunFor(2 * kHeartbeatInterval);
+  EXPECT_FALSE(cluster.RunUntil([&] { return count_idle_monitors() > 0; }, kFailoverDeadline));
+  cluster.RunFor(1s);
+  EXPECT_EQ(count_idle_monitors(), MembershipTestCluster::kMonitorCount);
+}
+
 TEST(MonitorTest, RevokesWholeZoneThatFailsWithTwoMonitors) {
   MembershipTestCluster cluster(330);
   cluster.should_check_leases = false;

@@ -16,6 +16,7 @@ class MetadataProxy {
   MetadataProxy(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters);
 
   ProxyStatus GetStatus() const { return {cache_.IsCurrent()}; }
+  void SetIdle(bool is_idle) { cache_.SetIdle(is_idle); }
   void ExecuteTransaction(MetadataTransaction transaction, MetadataStore::Callback callback);
   // Answers with the next changes after the request's position, or with a snapshot that is not older.
   void PollChanges(ProxyWatchRequest request, WatchCallback callback);

@@ -190,6 +190,28 @@ TEST_F(MetadataProxyTest, ReadFailsInsteadOfUsingStaleCache) {
   EXPECT_FALSE(ExecuteAndWait(nodes_[0].client, {.reads = {{"key"}}}));
 }
 
+TEST_F(MetadataProxyTest, IdleProxyStaysCurrentWithOneBarrierPerSecond) {
+  StartCluster(1, 1);
+  proxies_[0].proxy.SetIdle(true);
+  const uint64_t barrier_count = SumProxyCounters("proxy_barriers");
+  EXPECT_FALSE(world_.RunUntil([&] { return !proxies_[0].proxy.GetStatus().is_current; }, 10s));
+  EXPECT_LE(SumProxyCounters("proxy_barriers") - barrier_count, 11);
+}
+
+TEST_F(MetadataProxyTest, IdleProxyFindsStalledWatchAtReadOrAtEndOfIdleState) {
+  StartCluster(2, 0);
+  for (ProxyProcess& process : proxies_) {
+    process.proxy.SetIdle(true);
+    service_.SetWatchesStalled(process.host, true);
+  }
+  world_.RunFor(200ms);
+  WriteDirectly("key", "value");
+  proxies_[0].proxy.SetIdle(false);
+  proxies_[1].proxy.ExecuteTransaction({.reads = {{"key"}}}, [](const Result<MetadataResponse>&) {});
+  world_.RunFor(260ms);
+  for (const ProxyProcess& process : proxies_) EXPECT_FALSE(process.proxy.GetStatus().is_current);
+}
+
 TEST_F(MetadataProxyTest, DiscardsCacheOfEarlierGeneration) {
   EXPECT_EQ(ReadAfterRestore({{"key", "restored"}, {std::string(kGenerationKey), "1"}}), "restored");
 }

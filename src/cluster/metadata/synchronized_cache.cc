@@ -11,6 +11,8 @@ namespace {
 constexpr TimeDelta kWaitTimeout = 1s;
 // Between barriers while no read waits, and after an unanswered one.
 constexpr TimeDelta kBarrierInterval = 150ms;
+// The same while idle. A barrier costs the control hosts about 5 ms of CPU time; see journal/idle_cost.md.
+constexpr TimeDelta kIdleBarrierInterval = 1s;
 // Once etcd has been slow for longer than an election. Each unanswered barrier costs it a TLS handshake.
 constexpr TimeDelta kOutageBarrierInterval = 600ms;
 constexpr TimeDelta kMinOutageDuration = 1500ms;
@@ -37,7 +39,14 @@ SynchronizedCache::SynchronizedCache(Scheduler& scheduler, MetadataStore& store,
       timer_(scheduler, [this] { HandleTimer(); }) {}
 
 bool SynchronizedCache::IsCurrent() const {
-  return synchronized_time_ > scheduler_.GetNow() - kMaxCurrentAge;
+  const Timestamp now = scheduler_.GetNow();
+  return HasReachedLastBarrier() || synchronized_time_ > now - kMaxCurrentAge ||
+         check_start_time_ > now - (kMaxCurrentAge - kBarrierInterval);
+}
+
+void SynchronizedCache::SetIdle(bool is_idle) {
+  is_idle_ = is_idle;
+  if (cache_.IsLoaded()) timer_.StartNoLaterThan(std::max(GetNextBarrierTime(), scheduler_.GetNow()));
 }
 
 void SynchronizedCache::WaitForBarrier(std::function<void(const Status&)> callback) {
@@ -51,7 +60,7 @@ void SynchronizedCache::WaitForBarrier(std::function<void(const Status&)> callba
 void SynchronizedCache::Reload(std::string_view reason) {
   spdlog::warn("the metadata proxy reloads its cache: {}", reason);
   cache_ = {};
-  synchronized_time_ = Timestamp::min();
+  synchronized_time_ = check_start_time_ = Timestamp::min();
   barrier_guard_.CancelCallbacks();
   answered_barriers_.clear();
   watch_ = store_.WatchPrefix("", std::bind_front(&SynchronizedCache::HandleChanges, this));
@@ -79,6 +88,8 @@ Timestamp SynchronizedCache::GetNextBarrierTime() const {
   const bool is_needed = !waiters_.empty() && waiters_.back().barrier_number > last_sent_barrier_.number;
   if (is_barrier_pending_ && synchronized_time_ < last_sent_barrier_.send_time - kMinOutageDuration)
     return last_sent_barrier_.send_time + kOutageBarrierInterval;
+  if (is_idle_ && HasReachedLastBarrier() && !is_needed)
+    return last_sent_barrier_.send_time + kIdleBarrierInterval;
   if (!is_needed || is_barrier_pending_) return last_sent_barrier_.send_time + kBarrierInterval;
   return std::max(pacer_.GetNextSendTime(), scheduler_.GetNow());
 }
@@ -96,6 +107,7 @@ void SynchronizedCache::HandleTimer() {
 }
 
 void SynchronizedCache::SendBarrier() {
+  if (HasReachedLastBarrier()) check_start_time_ = scheduler_.GetNow();
   last_sent_barrier_ = {last_sent_barrier_.number + 1, scheduler_.GetNow(), cache_.GetRevision()};
   is_barrier_pending_ = true;
   pacer_.RecordRequest(scheduler_.GetNow());

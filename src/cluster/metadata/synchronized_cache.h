@@ -16,8 +16,10 @@ class SynchronizedCache {
                     std::function<void()> on_changed);
 
   MetadataCache& GetCache() { return cache_; }
-  // Whether the cache has reached a recent barrier.
+  // Whether the cache has reached a recent barrier, or no barrier is overdue.
   bool IsCurrent() const;
+  // While idle, periodic barriers are rare. See `Monitor::Config::on_idle_changed`.
+  void SetIdle(bool is_idle);
   // Calls back once the cache is loaded and has every write that was committed before this call, or with an
   // error after about a second.
   void WaitForBarrier(std::function<void(const Status&)> callback);
@@ -37,6 +39,7 @@ class SynchronizedCache {
   void Reload(std::string_view reason);
   void HandleChanges(const MetadataChanges& changes);
   void HandleTimer();
+  bool HasReachedLastBarrier() const { return synchronized_time_ == last_sent_barrier_.send_time; }
   Timestamp GetNextBarrierTime() const;
   void SendBarrier();
   void HandleBarrierResponse(Barrier barrier, const Result<MetadataResponse>& response);
@@ -53,6 +56,9 @@ class SynchronizedCache {
   bool is_barrier_pending_ = false;
   std::deque<Barrier> answered_barriers_;  // Those that the cache has not reached.
   Timestamp synchronized_time_ = Timestamp::min();
+  // Of the last barrier that was sent when the cache had reached all earlier ones.
+  Timestamp check_start_time_ = Timestamp::min();
+  bool is_idle_ = false;
   RequestPacer pacer_;
   Timer timer_;
   CallbackGuard barrier_guard_;

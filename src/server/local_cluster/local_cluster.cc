@@ -27,6 +27,8 @@ constexpr TimeDelta kStopTimeout = 3s;
 constexpr TimeDelta kLeaderTimeout = 2s;
 constexpr TimeDelta kRequestTimeout = 250ms;
 constexpr TimeDelta kRetryInterval = 20ms;
+// Go's runtime polls every 20 us after each message, which is a quarter of etcd's CPU time without this slack.
+constexpr TimeDelta kEtcdTimerSlack = 1ms;
 
 bool WaitUntil(const std::function<bool()>& condition, TimeDelta timeout) {
   const Timestamp deadline = ReadMonotonicClock() + timeout;
@@ -80,6 +82,7 @@ class ProcessCluster final : public LocalCluster {
     for (int index = 0; index < kControlHostCount; ++index) {
       etcd_members_.emplace_back(MakeEtcdCommand(directory_, layout_, index, GetEtcdTlsScope(index)),
                                  GetLogPath("etcd", index));
+      etcd_members_.back().SetTimerSlack(kEtcdTimerSlack);
       Status status = AddRondeProcess(monitors_, "monitor", FormatMonitorConfig(options_, layout_, index));
       if (status) status = etcd_members_[index].Start();
       if (!status) return status;
