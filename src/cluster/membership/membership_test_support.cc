@@ -106,8 +106,8 @@ void MembershipTestCluster::StartMonitorWithStore(size_t index, MetadataStore& m
   process.is_idle = false;
   const auto set_idle = [&process](bool is_idle) { process.is_idle = is_idle; };
   process.monitor =
-      std::make_unique<Monitor>(Monitor::Config{monitor_addresses_[index], monitor_addresses_, set_idle}, process.host,
-                                *process.messenger, metadata_store, process.counters);
+      std::make_unique<Monitor>(Monitor::Config{monitor_addresses_[index], monitor_addresses_, set_idle},
+                                process.host, *process.messenger, metadata_store, process.counters);
 }
 
 void MembershipTestCluster::SetNodesIsolated(const std::set<size_t>& indices, bool is_isolated) {

@@ -177,7 +177,8 @@ void Monitor::UpdateIdleState() {
   const Timestamp now = scheduler_.GetNow();
   if (!IsRegistered() || detector_.HasSilentNode(now - kMaxIdleHeartbeatAge)) activity_time_ = now;
   const bool is_idle = now - activity_time_ >= kIdleDelay;
-  if (std::exchange(is_idle_, is_idle) != is_idle && config_.on_idle_changed) config_.on_idle_changed(is_idle);
+  if (std::exchange(is_idle_, is_idle) != is_idle && config_.on_idle_changed)
+    config_.on_idle_changed(is_idle);
 }
 
 void Monitor::WriteKey() {

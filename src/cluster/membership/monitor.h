@@ -17,8 +17,9 @@ class Monitor {
   struct Config {
     SocketAddress address;                         // Of the messenger's socket.
     std::vector<SocketAddress> monitor_addresses;  // Of all monitors, `address` included.
-    // The cluster is idle while no failover can be under way: for some seconds, the membership has not changed
-    // and no heartbeat was late or refused. The control host then checks etcd less often. Initially it is not.
+    // The cluster is idle while no failover can be under way: for some seconds, the membership has not
+    // changed and no heartbeat was late or refused. The control host then checks etcd less often. Initially
+    // it is not.
     std::function<void(bool is_idle)> on_idle_changed;
   };
 

@@ -130,23 +130,16 @@ bool RtpSender::QueueFrame(Track& track, SendStream& stream, const FramePointer&
   }
   const std::span<MediaPacket> packets = PacketizeFrame(track, stream, frame, rtp_timestamp, csrc, now);
   track.queued_packet_count += static_cast<int>(packets.size());
-  for (MediaPacket& packet : packets) {
-    queued_byte_count_ += packet.fragment.size;
-    PushGrowing(packet_queue_, {&stream, std::move(packet)});
-  }
+  for (MediaPacket& packet : packets) packet_queue_.PushPacket(stream, std::move(packet));
   return !packets.empty();
 }
 
 // A smaller picture replaces one that the link cannot carry. A keyframe of the same size does not: with
 // frequent keyframe requests of other viewers, no frame would ever be completed.
 void RtpSender::DiscardQueuedPackets(Track& track, SendStream& stream, const Frame& keyframe) {
-  const auto is_obsolete = [&](const QueuedPacket& queued) { return queued.stream == &stream; };
-  const auto first = std::ranges::find_if(packet_queue_, is_obsolete);
-  if (first == packet_queue_.end() || first->packet.frame->height <= keyframe.height) return;
-  for (const QueuedPacket& queued : packet_queue_) {
-    if (is_obsolete(queued)) queued_byte_count_ -= queued.packet.fragment.size;
-  }
-  packet_queue_.erase(std::remove_if(first, packet_queue_.end(), is_obsolete), packet_queue_.end());
+  const MediaPacket* const first_packet = packet_queue_.FindFirstPacket(stream);
+  if (first_packet == nullptr || first_packet->frame->height <= keyframe.height) return;
+  packet_queue_.RemovePackets(stream);
   track.queued_packet_count = 0;
   stream.DiscardHistory();
 }
@@ -287,7 +280,7 @@ void RtpSender::WriteSenderReports(Timestamp now) {
 }
 
 std::optional<Timestamp> RtpSender::GetNextDeadline() const {
-  if (packet_queue_.empty() && retransmission_queue_.empty()) return std::nullopt;
+  if (packet_queue_.IsEmpty() && retransmission_queue_.empty()) return std::nullopt;
   return pacer_->GetNextBurstTime();
 }
 
@@ -299,13 +292,11 @@ void RtpSender::SendQueuedPackets(Timestamp now) {
       const auto [stream, sequence_number] = retransmission_queue_.front();
       retransmission_queue_.pop_front();
       ip_size = stream->WriteRetransmission(sequence_number, batch_, now);
-    } else if (!packet_queue_.empty()) {
-      auto& [stream, packet] = packet_queue_.front();
-      queued_byte_count_ -= packet.fragment.size;
+    } else if (!packet_queue_.IsEmpty()) {
+      auto [stream, packet] = packet_queue_.PopPacket();
       --tracks_[stream->GetTrackIndex()].queued_packet_count;
       if (packet.is_last_of_frame) sent_frames.emplace_back(stream, packet.frame);
       ip_size = stream->WritePacket(std::move(packet), batch_, now);
-      packet_queue_.pop_front();
     } else {
       break;
     }
@@ -334,13 +325,13 @@ SendStream* RtpSender::FindPaddingStream() {
       media_stream = &stream;
     }
   }
-  return packet_queue_.empty() ? media_stream : nullptr;
+  return packet_queue_.IsEmpty() ? media_stream : nullptr;
 }
 
 bool RtpSender::IsQueueFull() const {
   const TimeDelta max_duration = options_.pacing_rate ? kMaxQueueDuration : kMaxLargeFrameQueueDuration;
-  return packet_queue_.size() >= kMaxQueuedPackets ||
-         queued_byte_count_ > pacer_->GetRate().GetBytesIn(max_duration);
+  return packet_queue_.GetPacketCount() >= kMaxQueuedPackets ||
+         packet_queue_.GetByteCount() > pacer_->GetRate().GetBytesIn(max_duration);
 }
 
 void RtpSender::WriteTrackReports(const Track& track, uint64_t ntp_time, Timestamp now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rtc/rtp/paced_packet_queue.h"
 #include "rtc/rtp/pacer.h"
 #include "rtc/rtp/rtcp_writer.h"
 #include "rtc/rtp/rtp_session.h"
@@ -58,10 +59,6 @@ class RtpSender {
     CaptureTime last_capture_time;
     std::optional<Timestamp> last_frame_time;
   };
-  struct QueuedPacket {
-    SendStream* stream;
-    MediaPacket packet;
-  };
   struct QueuedRetransmission {
     SendStream* stream;
     uint16_t sequence_number;
@@ -97,8 +94,7 @@ class RtpSender {
   // Without `RtpSessionOptions::pacing_rate`, it exists only while a large frame is being paced.
   std::optional<Pacer> pacer_;
   RingQueue<QueuedRetransmission> retransmission_queue_;
-  RingQueue<QueuedPacket> packet_queue_;
-  int64_t queued_byte_count_ = 0;
+  PacedPacketQueue packet_queue_;
   std::optional<DataRate> link_rate_;
   std::optional<RedEncoder::Settings> redundancy_;
 };

@@ -27,7 +27,8 @@ constexpr TimeDelta kStopTimeout = 3s;
 constexpr TimeDelta kLeaderTimeout = 2s;
 constexpr TimeDelta kRequestTimeout = 250ms;
 constexpr TimeDelta kRetryInterval = 20ms;
-// Go's runtime polls every 20 us after each message, which is a quarter of etcd's CPU time without this slack.
+// Go's runtime polls every 20 us after each message, which is a quarter of etcd's CPU time without this
+// slack.
 constexpr TimeDelta kEtcdTimerSlack = 1ms;
 
 bool WaitUntil(const std::function<bool()>& condition, TimeDelta timeout) {
