@@ -117,6 +117,8 @@ struct RunFindings {
   LatencyFindings join_latency;
   LatencyFindings switch_latency;
   LatencyFindings resume_latency;
+  // Until the demanded source is back, whereas a substitute camera ends `resume_latency` too.
+  DurationHistogram full_resume_latency;
   std::map<EventAction, DurationHistogram> resume_latency_by_action;
   std::map<ClientKind, DurationHistogram> freeze_duration_by_kind;
   LatencyFindings freeze_duration;
@@ -131,6 +133,8 @@ struct RunFindings {
   // Without the weights of a media sample: in all its calls, and in those that a fault touched.
   ShareCounter sample_served;
   ShareCounter faulted_served;
+  // Of the seconds that were refused or downgraded for lack of a slot, those with a substitute camera.
+  ShareCounter fallback_seconds;
   ShareCounter audio_served;
   WorstCases worst_audio;
   ShareCounter frozen_tiles;

@@ -185,6 +185,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   for (const auto& [action, histogram] : findings.resume_latency_by_action)
     resume_by_action[GetName(action)] = ToJson(histogram);
   figures["resume_ms_by_action"] = std::move(resume_by_action);
+  figures["full_resume_ms"] = ToJson(findings.full_resume_latency);
   json::object freeze_by_kind;
   for (const auto& [kind, histogram] : findings.freeze_duration_by_kind)
     freeze_by_kind[GetName(kind)] = ToJson(histogram);
@@ -201,6 +202,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
                                     {"slots_naive_peak", analysis.slots.naive_peak_count},
                                     {"refused", findings.refused_count},
                                     {"downgraded", findings.downgraded_count},
+                                    {"fallback_share", ToJson(findings.fallback_seconds)},
                                     {"denied_in_outage", findings.outage_denial_count}};
   figures["recording"] = json::object{{"segments_saved", findings.saved_segment_count},
                                       {"segments_lost", findings.lost_segment_count},

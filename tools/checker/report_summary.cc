@@ -23,7 +23,7 @@ constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
                                                                "composite_delay_ms",
                                                                "join_ms",
                                                                "switch_ms",
-                                                               "resume_ms",
+                                                               "resume_ms", "full_resume_ms",
                                                                "freeze_ms",
                                                                "false_failovers",
                                                                "keyframe_requests",
@@ -48,7 +48,7 @@ constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
 
 // Cases up to these durations are normal, and are not listed. Indexed like kLatencyKeys.
 constexpr std::array<TimeDelta, kLatencyKeys.size()> kUnlistedLatencies = {
-    10ms, 100ms, kStartupAllowance, kStartupAllowance, 0ms, kFreezeThreshold};
+    10ms, 100ms, 750ms, kStartupAllowance, 0ms, kFreezeThreshold};
 
 std::string FormatValue(const json::value& value) {
   if (value.is_null()) return "-";

@@ -91,6 +91,16 @@ std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, std::optional<
   return frames.empty() ? *successor_time : frames.front().delivery_time;
 }
 
+// Returns when a substitute for `source`, or for a source that replaced it in the view, ended `gap`.
+std::optional<RunTime> FindSubstituteResumeTime(const ViewerRecord& viewer,
+                                                std::optional<PlannedSource> source, const FrameGap& gap,
+                                                RunTime end_time) {
+  if (const auto time = viewer.FindSubstituteTime(source, gap.start, std::min(gap.end, end_time))) return time;
+  const auto successor = std::ranges::find(viewer.subscriptions, gap.end, &DemandedSubscription::GetStart);
+  if (gap.end >= end_time || successor == viewer.subscriptions.end()) return std::nullopt;
+  return FindSubstituteResumeTime(viewer, successor->source, {gap.end, successor->GetEnd()}, end_time);
+}
+
 // Returns true if the client was told from `start` to `deadline` that the budget denies it `source`, or a
 // source that replaced it in the view before `gap` had a frame.
 bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource> source, const FrameGap& gap,
@@ -149,9 +159,16 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                fault_time, deadline);
   };
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
-  findings.resume_latency.AddSample(end_time - fault_time, fault_time, describe);
-  findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(end_time -
-                                                                                                fault_time);
+  findings.full_resume_latency.AddSample(end_time - fault_time);
+
+  const std::optional<RunTime> substitute_time =
+      FindSubstituteResumeTime(viewer, subscription.source, {std::max(gap.start, fault_time), gap.end}, end_time);
+  const TimeDelta latency = substitute_time.value_or(end_time) - fault_time;
+  findings.resume_latency.AddSample(latency, fault_time, [&] {
+    return substitute_time ? fmt::format("{}, a substitute after {:.0f} ms", describe(), ToMilliseconds(latency))
+                           : describe();
+  });
+  findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(latency);
 }
 
 }  // namespace

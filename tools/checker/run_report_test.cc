@@ -147,6 +147,32 @@ TEST_F(RunReportTest, DowngradedSecondsAreNotServed) {
   ExpectGateFailure("encoder.downgraded=1 is above 0");
 }
 
+TEST_F(RunReportTest, ForwardedFallbackEndsAnInterruptionButIsNotServed) {
+  history_ = CreateExampleHistory(6s);
+  ClientHistory& room = history_.clients[kFirstRoom];
+  const uint16_t stream_index = room.InternStream({.source = speaker_camera_, .height = 180});
+  for (const ReceivedFrameRecord* frame : SelectSpeakerFrames(kPhone, 11'500ms, 16s))
+    room.received_frames.emplace_back(*frame).stream_index = stream_index;
+  std::ranges::stable_sort(room.received_frames, {}, &ReceivedFrameRecord::delivery_time);
+  // Without a notice, the camera is not a fallback.
+  EXPECT_GT(ComputeFigure("/resume_ms/p50"), 6000);
+
+  const auto set_status = [&](ClientIndex index, const std::string& mode) {
+    history_.clients[index].slots_messages = {
+        {11s, {{kCompositeSource, true, mode, "encoder_budget_exhausted"}}},
+        {15'900ms, {{kCompositeSource, true, "transcode", "composite"}}}};
+  };
+  set_status(kFirstRoom, "downgrade");
+  // A notice without frames is no fallback either.
+  set_status(kSecondRoom, "downgrade");
+  EXPECT_NEAR(ComputeFigure("/resume_ms/p50"), 1537, 5);
+  EXPECT_GT(ComputeFigure("/resume_ms/max"), 6000);
+  EXPECT_GT(ComputeFigure("/full_resume_ms/p50"), 6000);
+  EXPECT_EQ(ComputeFigure("/unserved_seconds_by_cause/forwarded_fallback"), 5);
+  EXPECT_EQ(ComputeFigure("/unserved_seconds_by_cause/encoder_budget"), 7);
+  EXPECT_NEAR(ComputeFigure("/encoder/fallback_share"), 5.0 / 12, 1e-9);
+}
+
 TEST_F(RunReportTest, DemandFollowsTheSpeakerAndNotTheSlotsMessages) {
   history_.plan.calls[0].speaker_turns = {{0s, 10s, kSpeakingBrowser}, {10s, 20s, kSilentBrowser}};
   history_.clients[kSilentBrowser].sent_speech = {{10s, 1}};

@@ -28,7 +28,7 @@ PlannedCall GetLatePart(const RunHistory& history, const LateMediaRecord& record
 
 std::vector<ShareCounter*> ListShareCounters(RunFindings& findings) {
   std::vector<ShareCounter*> counters = {&findings.served, &findings.audio_served, &findings.frozen_tiles,
-                                         &findings.saved_microseconds};
+                                         &findings.saved_microseconds, &findings.fallback_seconds};
   for (ShareCounter& counter : findings.served_by_kind) counters.push_back(&counter);
   for (ShareCounter& counter : findings.served_by_group) counters.push_back(&counter);
   counters.push_back(&findings.admitted_served);

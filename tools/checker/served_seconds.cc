@@ -70,11 +70,13 @@ class SubscriptionInspector {
     for (; time + 1s <= period.end - kInFlightAllowance; time += 1s) {
       const std::string_view cause = FindUnservedCause(period, time, time + 1s);
       findings_.timeline.at(time / 1s).served.AddCase(cause.empty());
-      const bool is_admitted = cause != "encoder_budget" && cause != "shed_for_load";
+      const bool is_denied = cause == "encoder_budget" || cause == "forwarded_fallback";
+      const bool is_admitted = !is_denied && cause != "shed_for_load";
       if (is_admitted) findings_.timeline.at(time / 1s).admitted_served.AddCase(cause.empty());
       CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;
       CountSecond(cause.empty(), is_admitted);
+      if (is_denied) findings_.fallback_seconds.AddCase(cause == "forwarded_fallback");
       if (cause == open_cause) continue;
       ReportInterval(open_cause, period, open_start, time);
       open_cause = cause;
@@ -88,7 +90,7 @@ class SubscriptionInspector {
   std::string_view FindUnservedCause(const DemandPeriod& period, RunTime start, RunTime end) const {
     if (!source_) return "no_source_assigned";
     if (std::ranges::any_of(viewer_.FindSlots(source_, start, end), IsDeniedForBudget))
-      return "encoder_budget";
+      return viewer_.FindSubstituteTime(source_, start, end) ? "forwarded_fallback" : "encoder_budget";
     // The notice and the frames travel on different paths, and a layer returns with a keyframe.
     const std::string_view cause = FindMediaFault(period, start, end);
     const bool is_shed =

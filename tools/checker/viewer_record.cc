@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "tools/checker/stamp_decoder.h"
+#include "tools/checker/thresholds.h"
 
 namespace ronde::tools {
 
@@ -57,6 +59,31 @@ std::span<const DecodedFrame> ViewerRecord::FindFrames(std::optional<PlannedSour
   const std::vector<DecodedFrame>& frames = iterator->second;
   const auto first = std::ranges::lower_bound(frames, start, {}, time);
   return {first, std::ranges::lower_bound(first, frames.end(), end, {}, time)};
+}
+
+std::optional<RunTime> ViewerRecord::FindSubstituteTime(std::optional<PlannedSource> source, RunTime start,
+                                                        RunTime end) const {
+  // The notice and the frames travel on different paths.
+  const auto is_downgraded = [&](RunTime from, RunTime to) {
+    return std::ranges::any_of(FindSlots(source, from, to + kInFlightAllowance), [](const SlotRecord* slot) {
+      return IsDeniedForBudget(slot) && slot->mode == "downgrade";
+    });
+  };
+  if (!is_downgraded(start, end)) return std::nullopt;
+  std::optional<RunTime> first_time;
+  for (const PlannedSource camera : decoded_frames_ | std::views::keys) {
+    if (camera.IsComposite() || camera.kind != SourceKind::kCamera || camera == source) continue;
+    const std::span<const DecodedFrame> frames = FindDecodedFrames(camera, start, first_time.value_or(end));
+    const auto frame = std::ranges::find_if(frames, [&](const DecodedFrame& candidate) {
+      const RunTime time = candidate.delivery_time;
+      return is_downgraded(time, time) &&
+             std::ranges::none_of(subscriptions, [&](const DemandedSubscription& other) {
+               return other.source == camera && other.GetStart() <= time && time < other.GetEnd();
+             });
+    });
+    if (frame != frames.end()) first_time = frame->delivery_time;
+  }
+  return first_time;
 }
 
 std::vector<FrameGap> ViewerRecord::ListGaps(const DemandedSubscription& subscription) const {

@@ -43,6 +43,10 @@ class ViewerRecord {
   // The same for the frames that were captured in [start, end).
   std::span<const DecodedFrame> FindCapturedFrames(std::optional<PlannedSource> source, RunTime start,
                                                    RunTime end) const;
+  // Returns when the first decodable frame of a camera that replaced `source` in [start, end) arrived. That
+  // is a camera which the viewer did not demand, while it was told of a downgrade for lack of a slot.
+  std::optional<RunTime> FindSubstituteTime(std::optional<PlannedSource> source, RunTime start,
+                                            RunTime end) const;
   // Returns the consecutive gaps that cover the subscription. Those of a static screen start with its next
   // frame.
   std::vector<FrameGap> ListGaps(const DemandedSubscription& subscription) const;

@@ -34,11 +34,13 @@ std::vector<DeliveryOption> ListSubstituteOptions(const SubscriptionRequest& req
                                                   std::span<const VideoSource> sources,
                                                   const SubscriberLink& link, ParticipantId viewer,
                                                   DataRate budget) {
-  if (request.source.kind == SourceKind::kCamera || !link.supports_fragments) return {};
+  const bool is_named_camera = request.source.kind == SourceKind::kCamera && !request.is_main;
+  if (is_named_camera || !link.supports_fragments) return {};
   SubscriptionRequest camera_request = request;
   if (request.source.kind == SourceKind::kScreen) camera_request.height = kSmallLayerHeight;
   std::vector<DeliveryOption> selected;
   for (const VideoSource& camera : sources) {
+    if (camera.id == request.source) continue;
     if (!IsOtherCamera(camera, viewer) || (!selected.empty() && camera.id != link.held_substitute)) continue;
     if (std::ranges::count(requests, camera.id, &SubscriptionRequest::source) > 0) break;
     std::vector<DeliveryOption> options = ListFittingOptions(camera, camera_request, link, budget);

@@ -9,7 +9,8 @@ namespace ronde {
 // Returns the options, cheapest first, of the camera that replaces the refused `request`, or none.
 //
 // A composite is replaced by the most recent speaker that the subscriber can decode, and a screen share by
-// the smallest layer of that speaker. A camera is not replaced, nor is one of `requests` sent twice.
+// the smallest layer of that speaker. A camera is replaced only as the main view of a layout, where the
+// subscriber has not named the participant. None of `requests` is sent twice.
 std::vector<DeliveryOption> ListSubstituteOptions(const SubscriptionRequest& request,
                                                   std::span<const SubscriptionRequest> requests,
                                                   std::span<const VideoSource> sources,

@@ -64,5 +64,13 @@ TEST_F(SubstituteSelectionTest, PhoneGetsSmallLayerOfSpeakerForScreenUnlessItHas
   EXPECT_EQ(DecideWithoutSlots({screen, {sources[0].id, 180, 15}}, 200).mode, DeliveryMode::kRefuse);
 }
 
+TEST_F(SubstituteSelectionTest, PhoneGetsPreviousSpeakerForRoomCameraUnlessItNamedThatCamera) {
+  sources.insert(sources.begin(), CreateRoomCamera(3));
+  const DeliveryDecision downgrade = DecideWithoutSlots({{sources[0].id, 180, 15, true}}, 200);
+  EXPECT_EQ(downgrade.mode, DeliveryMode::kDowngrade);
+  EXPECT_EQ(downgrade.option.value().source, sources[1].id);
+  EXPECT_EQ(DecideWithoutSlots({{sources[0].id, 180, 15, false}}, 200).mode, DeliveryMode::kRefuse);
+}
+
 }  // namespace
 }  // namespace ronde
