@@ -18,7 +18,10 @@ Bytes CopyRange(const Bytes& contents, uint64_t offset, size_t size) {
 
 void OverwriteRange(Bytes& contents, uint64_t offset, ByteView data) {
   if (data.empty()) return;
-  contents.resize(std::max<uint64_t>(contents.size(), offset + data.size()));
+  const uint64_t size = std::max<uint64_t>(contents.size(), offset + data.size());
+  // Recordings are a large part of a simulation's memory, so the capacity does not double.
+  if (size > contents.capacity()) contents.reserve(std::max(size, contents.size() + contents.size() / 8));
+  contents.resize(size);
   std::ranges::copy(data, contents.begin() + offset);
 }
 

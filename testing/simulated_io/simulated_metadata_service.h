@@ -31,7 +31,8 @@ class SimulatedMetadataService {
   explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}
 
   // Adds the commit latency and the throughput limit of a real etcd cluster.
-  void LimitThroughput() { is_throughput_limited_ = true; }
+  void LimitThroughput(bool is_limited = true) { is_throughput_limited_ = is_limited; }
+  bool IsThroughputLimited() const { return is_throughput_limited_; }
   const Load& GetLoad() const { return load_; }
   size_t GetKeyCount() const { return entries_.size(); }
 

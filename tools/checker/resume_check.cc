@@ -95,7 +95,8 @@ std::optional<RunTime> FindResumeTime(const ViewerRecord& viewer, std::optional<
 std::optional<RunTime> FindSubstituteResumeTime(const ViewerRecord& viewer,
                                                 std::optional<PlannedSource> source, const FrameGap& gap,
                                                 RunTime end_time) {
-  if (const auto time = viewer.FindSubstituteTime(source, gap.start, std::min(gap.end, end_time))) return time;
+  if (const auto time = viewer.FindSubstituteTime(source, gap.start, std::min(gap.end, end_time)))
+    return time;
   const auto successor = std::ranges::find(viewer.subscriptions, gap.end, &DemandedSubscription::GetStart);
   if (gap.end >= end_time || successor == viewer.subscriptions.end()) return std::nullopt;
   return FindSubstituteResumeTime(viewer, successor->source, {gap.end, successor->GetEnd()}, end_time);
@@ -161,12 +162,13 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
   findings.full_resume_latency.AddSample(end_time - fault_time);
 
-  const std::optional<RunTime> substitute_time =
-      FindSubstituteResumeTime(viewer, subscription.source, {std::max(gap.start, fault_time), gap.end}, end_time);
+  const std::optional<RunTime> substitute_time = FindSubstituteResumeTime(
+      viewer, subscription.source, {std::max(gap.start, fault_time), gap.end}, end_time);
   const TimeDelta latency = substitute_time.value_or(end_time) - fault_time;
   findings.resume_latency.AddSample(latency, fault_time, [&] {
-    return substitute_time ? fmt::format("{}, a substitute after {:.0f} ms", describe(), ToMilliseconds(latency))
-                           : describe();
+    return substitute_time
+               ? fmt::format("{}, a substitute after {:.0f} ms", describe(), ToMilliseconds(latency))
+               : describe();
   });
   findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(latency);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,7 +43,7 @@ class EmulatedWebSocket : public WebSocket {
 
     Scheduler& scheduler_;
     const LinkModel& link_;
-    std::deque<std::pair<Timestamp, std::function<void()>>> actions_;
+    std::list<std::pair<Timestamp, std::function<void()>>> actions_;
     Timer timer_;
   };
 

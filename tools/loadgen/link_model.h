@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <optional>
 
 #include "base/io/scheduler.h"
@@ -50,7 +50,7 @@ class LinkModel {
 
   Scheduler& scheduler_;
   AccessLinkConditions conditions_;
-  std::deque<QueuedPacket> queue_;
+  boost::container::deque<QueuedPacket> queue_;  // Unlike std::deque, it allocates on first use.
   int64_t queued_byte_count_ = 0;
   Timestamp empty_bucket_time_;  // When the admitted packets will have used the last token.
   Timestamp last_delivery_time_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
@@ -59,7 +58,7 @@ class NodeConnector {
   const AccessLink& link_;
   const std::vector<SocketAddress>& all_nodes_;
   Callback on_open_;
-  std::deque<SocketAddress> candidates_;
+  std::list<SocketAddress> candidates_;
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
   size_t refusal_count_ = 0;  // Since the last restart of the attempts.

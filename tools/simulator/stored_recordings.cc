@@ -13,6 +13,8 @@ namespace {
 constexpr TimeDelta kPollInterval = 20ms;
 constexpr TimeDelta kTimeout = 3600s;
 constexpr TimeDelta kFrameInterval = 33ms;
+// The idle cluster costs CPU time for as long as the recordings are being stored.
+constexpr int kWritersPerNode = 8;
 
 Task<Status> StoreRecording(Scheduler& scheduler, RecordingService& service, CallId call_id) {
   Channel<Result<RecordingSummary>> responses;
@@ -37,8 +39,9 @@ Task<Status> StoreRecording(Scheduler& scheduler, RecordingService& service, Cal
 }
 
 Task<Status> StoreNodeRecordings(Scheduler& scheduler, RecordingService& service, WorkloadCluster config,
-                                 int node_index) {
-  for (int index = node_index; index < config.stored_recording_count; index += config.node_count) {
+                                 int first_index) {
+  for (int index = first_index; index < config.stored_recording_count;
+       index += kWritersPerNode * config.node_count) {
     const CallId call_id = fmt::format("{}{}", kStoredCallPrefix, index);
     const Status status = co_await StoreRecording(scheduler, service, call_id);
     if (!status) co_return status;
@@ -52,11 +55,17 @@ Status StoreRecordings(simulation::SimulatedWorld& world, SimulatedCluster& clus
                        const WorkloadCluster& config) {
   if (config.stored_recording_count == 0) return kOk;
   std::deque<TaskSet> tasks;
-  std::vector<std::optional<Status>> results(config.node_count);
-  for (int index = 0; index < config.node_count; ++index) {
-    Scheduler& host = cluster.GetNodeHost(index);
+  // These recordings stand for a day's, so their writes do not load the metadata store.
+  simulation::SimulatedMetadataService& service = world.GetMetadataService();
+  const Registration limit_restorer(
+      [&service, is_limited = service.IsThroughputLimited()] { service.LimitThroughput(is_limited); });
+  service.LimitThroughput(false);
+  std::vector<std::optional<Status>> results(size_t{kWritersPerNode} * config.node_count);
+  for (int index = 0; index < std::ssize(results); ++index) {
+    const int node_index = index % config.node_count;
+    Scheduler& host = cluster.GetNodeHost(node_index);
     tasks.emplace_back(host).AddTask(
-        StoreNodeRecordings(host, cluster.FindIncarnation(index)->GetRecordingService(), config, index),
+        StoreNodeRecordings(host, cluster.FindIncarnation(node_index)->GetRecordingService(), config, index),
         [&result = results[index]](const Status& status) { result = status; });
   }
   const Timestamp deadline = world.GetNow() + kTimeout;

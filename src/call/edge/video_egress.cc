@@ -97,9 +97,10 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
   client_.replay_allowance = &call.GetReplayAllowance();
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
-  for (int index = 0; index < std::ssize(tracks) && slots_.size() < kMaxVideoReceiveSlots; ++index) {
+  for (int index = 0; index < std::ssize(tracks) && slot_track_indexes_.size() < kMaxVideoReceiveSlots;
+       ++index) {
     if (tracks[index].kind != MediaKind::kVideo || tracks[index].direction != TrackDirection::kSend) continue;
-    slots_.emplace_back(context, client_, index);
+    slot_track_indexes_.push_back(index);
     link_.supports_vp8 &= HasCodec(tracks[index], Codec::kVp8);
     link_.supports_h264 &= HasCodec(tracks[index], Codec::kH264);
     link_.supports_fragments &=
@@ -278,7 +279,9 @@ void VideoEgress::UpdateSlots() {
   link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
   link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
                              (connect_time_ && now - *connect_time_ >= kMeasurementTime);
-  const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slots_.size());
+  const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slot_track_indexes_.size());
+  while (slots_.size() < requests.size())
+    slots_.emplace_back(context_, client_, slot_track_indexes_[slots_.size()]);
   link_.held_substitute = now < substitute_hold_end_time_ ? substitute_ : std::nullopt;
   DeliveryPlan plan = PlanDelivery(requests, media, link_, viewer_);
   HoldSubstitute(plan);

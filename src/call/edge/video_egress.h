@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/stable_vector.hpp>
 
 #include "call/edge/edge_call.h"
 #include "call/edge/receive_slot.h"
@@ -71,7 +71,9 @@ class VideoEgress {
   EdgeCall& call_;
   const ParticipantId viewer_;
   ReceiveSlot::Client client_;
-  std::deque<ReceiveSlot> slots_;
+  std::vector<int> slot_track_indexes_;
+  // For the first of those tracks. A slot takes 900 bytes, and most views never need all.
+  boost::container::stable_vector<ReceiveSlot> slots_;
   StreamPrefetcher prefetcher_;
   bool is_prefetch_enabled_ = true;
   View view_;

@@ -5,7 +5,13 @@
 
 namespace ronde {
 
-const NodeRecord* Membership::FindNode(NodeId node_id) const { return FindNodeById(GetLiveNodes(), node_id); }
+const NodeRecord* Membership::FindNode(NodeId node_id) const {
+  // The IDs are usually consecutive, which saves a cache miss for each step of the search.
+  const std::vector<NodeRecord>& nodes = GetLiveNodes();
+  const size_t index = nodes.empty() ? 0 : ToInteger(node_id) - ToInteger(nodes.front().identity.id);
+  return index < nodes.size() && nodes[index].identity.id == node_id ? &nodes[index]
+                                                                     : FindNodeById(nodes, node_id);
+}
 
 const std::vector<NodeRecord>& Membership::GetSchedulableNodes() const {
   return schedulable_nodes_.empty() ? GetLiveNodes() : schedulable_nodes_;

@@ -20,7 +20,8 @@ LaneSender::LaneSender(Lane lane, PeerCounters& counters)
 
 bool LaneSender::EnqueueMessage(std::shared_ptr<const Bytes> message) {
   if (end_offset_ - GetFirstRetainedOffset() + message->size() > limits_.queue_size) return false;
-  end_offset_ = messages_.emplace_back(QueuedMessage{end_offset_, std::move(message)}).GetEndOffset();
+  PushGrowing(messages_, QueuedMessage{end_offset_, std::move(message)});
+  end_offset_ = messages_.back().GetEndOffset();
   return true;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "cluster/transport/peer_counters.h"
 #include "cluster/transport/records.h"
+#include "rtc/rtp/ring_queue.h"
 
 namespace ronde {
 
@@ -24,6 +24,8 @@ class LaneSender {
   void ExpireMessages(Timestamp now);
   // `retry_scale` multiplies the longest interval between probes.
   void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale = 1);
+
+  void ReleaseUnusedMemory() { messages_.set_capacity(messages_.size()); }
 
   bool IsEmpty() const { return messages_.empty(); }
   // When `WriteRecords` has output. Timestamp::min() means now, and Timestamp::max() never.
@@ -46,7 +48,7 @@ class LaneSender {
   const Lane lane_;
   const LaneLimits& limits_;
   PeerCounters& counters_;
-  std::deque<QueuedMessage> messages_;
+  RingQueue<QueuedMessage> messages_;
   // GetFirstRetainedOffset() <= acked_offset_ <= sent_offset_ <= end_offset_.
   uint64_t acked_offset_ = 0;
   uint64_t sent_offset_ = 0;

@@ -78,6 +78,11 @@ bool PeerLink::HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>
   return true;
 }
 
+void PeerLink::ReleaseUnusedMemory() {
+  session_.ReleaseKeys();
+  for (LaneSender& sender : senders_) sender.ReleaseUnusedMemory();
+}
+
 bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
                              std::optional<RoutingRecord>& routing_record) {
   ByteReader reader(payload);

@@ -45,6 +45,9 @@ class PeerLink {
   bool HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>& output,
                     std::optional<RoutingRecord>& routing_record);
 
+  // For a link without recent traffic. It changes nothing that the peer can observe.
+  void ReleaseUnusedMemory();
+
   PathSelector& GetPath() { return path_; }
   Timestamp GetLastActivityTime() const { return last_activity_time_; }
 

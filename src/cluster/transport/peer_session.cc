@@ -58,14 +58,16 @@ PeerSession::PeerSession(KeyRing cluster_key)
     : cluster_key_(std::move(cluster_key)),
       key_version_(cluster_key_.GetVersion()),
       local_id_(GenerateNonzeroId()),
-      local_key_(DeriveKey(cluster_key_.GetCurrentKey(), local_id_)),
       challenge_(GenerateNonzeroId()) {}
 
 // Packet numbers continue, so a key that becomes current again repeats no nonce.
 void PeerSession::FollowKeyRotation() {
-  if (std::exchange(key_version_, cluster_key_.GetVersion()) == cluster_key_.GetVersion()) return;
-  local_key_ = DeriveKey(cluster_key_.GetCurrentKey(), local_id_);
-  if (IsEstablished()) remote_keys_ = DeriveAcceptedKeys(cluster_key_, remote_id_);
+  if (std::exchange(key_version_, cluster_key_.GetVersion()) != cluster_key_.GetVersion()) ReleaseKeys();
+}
+
+void PeerSession::ReleaseKeys() {
+  local_key_.reset();
+  remote_keys_ = std::vector<AesGcm>();
 }
 
 size_t PeerSession::GetOverhead() const {
@@ -85,8 +87,9 @@ void PeerSession::SealPacket(ByteView payload, MutableByteView packet) {
     StoreBigEndian(&packet[32], remote_challenge_);
   }
   const size_t header_size = GetOverhead() - AesGcm::kTagSize;
-  local_key_.Encrypt(MakeNonce(packet_number), packet.first(header_size), {&payload, 1},
-                     packet.subspan(header_size));
+  if (!local_key_) local_key_ = DeriveKey(cluster_key_.GetCurrentKey(), local_id_);
+  local_key_->Encrypt(MakeNonce(packet_number), packet.first(header_size), {&payload, 1},
+                      packet.subspan(header_size));
 }
 
 PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
@@ -99,15 +102,15 @@ PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
   const auto packet_number = reader.ReadInteger<uint64_t, 6>();
   const uint64_t challenge = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
   const uint64_t echo = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
-  if (reader.HasFailed() || version != kVersion || sender_id == local_id_) return {};
+  if (reader.HasFailed() || version != kVersion || sender_id == 0 || sender_id == local_id_) return {};
 
   const size_t header_size = packet.size() - reader.GetRemaining().size();
   const MutableByteView body = packet.subspan(header_size);
-  const bool is_sender_new = !IsEstablished() || sender_id != remote_id_;
+  const bool is_sender_new = sender_id != remote_id_;
   std::vector<AesGcm> new_keys;
-  if (is_sender_new) new_keys = DeriveAcceptedKeys(cluster_key_, sender_id);
-  if (!DecryptWithAnyKey(is_sender_new ? new_keys : remote_keys_, MakeNonce(packet_number),
-                         packet.first(header_size), body)) {
+  std::vector<AesGcm>& keys = is_sender_new ? new_keys : remote_keys_;
+  if (keys.empty()) keys = DeriveAcceptedKeys(cluster_key_, sender_id);
+  if (!DecryptWithAnyKey(keys, MakeNonce(packet_number), packet.first(header_size), body)) {
     return {};
   }
   if (!is_sender_new && !AcceptPacketNumber(packet_number)) return {.outcome = Outcome::kReplayed};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -46,10 +47,13 @@ class PeerSession {
   static constexpr size_t kMaxOverhead = 56;
 
   // Whether the remote process can accept payloads.
-  bool IsEstablished() const { return !remote_keys_.empty(); }
+  bool IsEstablished() const { return remote_id_ != 0; }
   // Whether the handshake needs a packet from this side, with or without a payload.
   bool IsReplyRequested() const { return is_reply_requested_; }
   void ClearReplyRequest() { is_reply_requested_ = false; }
+  // Frees the expanded keys, which are over half of an idle link's memory. The next packet derives them
+  // again.
+  void ReleaseKeys();
 
  private:
   static constexpr size_t kReplayWindowSize = 1024;
@@ -61,7 +65,7 @@ class PeerSession {
   const KeyRing cluster_key_;
   uint32_t key_version_;
   const uint64_t local_id_;
-  AesGcm local_key_;
+  std::optional<AesGcm> local_key_;
   uint64_t next_packet_number_ = 0;
   uint64_t challenge_;
   uint64_t remote_challenge_ = 0;

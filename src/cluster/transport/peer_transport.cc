@@ -7,6 +7,9 @@ namespace {
 
 // At a monitor's rate limit, this passes a keyframe of 1 MB.
 constexpr TimeDelta kMaxForwardingBurst = 50ms;
+// Most links of a large cluster carry a message every few seconds or less. Deriving their keys takes 3 us.
+constexpr TimeDelta kIdleCheckInterval = 5s;
+constexpr TimeDelta kMemoryReleaseDelay = 1500ms;
 
 // Up to 31 links, probes repeat at their shortest intervals. With more, their total rate stays the same until
 // the interval of a search for a detour reaches 2 s.
@@ -31,7 +34,7 @@ PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const
   socket.SetReceiver([this](const SocketAddress& source, MutableByteView packet, Timestamp arrival_time) {
     ReceiveDatagram(source, packet, arrival_time);
   });
-  idle_timer_.StartPeriodic(kIdleTimeout / 4);
+  idle_timer_.StartPeriodic(kIdleCheckInterval);
 }
 
 PeerTransport::~PeerTransport() { context_.socket.SetReceiver(nullptr); }
@@ -164,8 +167,12 @@ void PeerTransport::DeliverMessages(SocketAddress source, std::vector<ReceivedMe
 }
 
 void PeerTransport::RemoveIdleLinks() {
-  const Timestamp idle_time = context_.scheduler.GetNow() - kIdleTimeout;
-  std::erase_if(links_, [&](const auto& entry) { return entry.second->GetLastActivityTime() <= idle_time; });
+  const Timestamp now = context_.scheduler.GetNow();
+  std::erase_if(links_, [now](const auto& entry) {
+    PeerLink& link = *entry.second;
+    if (link.GetLastActivityTime() <= now - kMemoryReleaseDelay) link.ReleaseUnusedMemory();
+    return link.GetLastActivityTime() <= now - kIdleTimeout;
+  });
   UpdateRetryScale();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -80,7 +80,7 @@ class StreamSwitcher {
   std::optional<Input> current_;
   std::optional<Input> pending_;
   DecodabilityTracker decodability_;
-  std::deque<FramePointer> held_frames_;
+  boost::container::deque<FramePointer> held_frames_;  // Unlike std::deque, it allocates on first use.
   // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
   bool has_missed_keyframe_ = false;
   // Of the current stream, held frames included, and how far the pending stream was seen behind it.

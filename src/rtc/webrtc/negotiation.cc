@@ -61,6 +61,7 @@ NegotiatedSession NegotiateOffer(const SessionDescription& offer, SessionDescrip
                             .dtls_role = is_dtls_client ? DtlsRole::kClient : DtlsRole::kServer,
                             .remote_fingerprint = offer.fingerprint};
   std::set<uint32_t> used_ssrcs = CollectSsrcs(offer);
+  session.rtp_parameters.tracks.reserve(answer.sections.size());
   for (MediaDescription& section : answer.sections) {
     if (!section.track) continue;
     ConvertToAnswer(section, used_ssrcs, scheduler);
