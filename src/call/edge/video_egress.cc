@@ -61,6 +61,12 @@ std::vector<RenditionKey> ListComposites(const std::optional<DeliveryDecision>& 
   return keys;
 }
 
+// A faster link would then only save the encoder slot, and not improve the picture.
+bool IsTranscodedInFull(const DeliveryDecision& decision) {
+  return decision.reason == DeliveryReason::kNoLayerFits && decision.option &&
+         decision.option->height >= decision.request.height;
+}
+
 bool IsDegraded(const DeliveryDecision& decision) {
   // The node logs its overload once. An event for each subscription would add to it.
   return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kNodeOverloaded &&
@@ -290,12 +296,14 @@ void VideoEgress::UpdateSlots() {
   desired_rate_ = plan.desired_rate;
   const ScreenBacklog::Level backlog_level = UpdateScreenBacklog(plan);
   // A probe would delay the slide that is on its way.
-  const DataRate probed_rate = backlog_level == ScreenBacklog::Level::kLow ? desired_rate_ : DataRate();
+  // The same holds for the first keyframe of a view that needs no higher estimate.
+  const DataRate needed_rate = !link_.is_budget_measured && std::ranges::all_of(plan.decisions, IsTranscodedInFull) ? allocated_rate_ : desired_rate_;
+  const DataRate probed_rate = backlog_level == ScreenBacklog::Level::kLow ? needed_rate : DataRate();
   client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(probed_rate) * kProbingMargin + kNonVideoRate);
   if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);
 
   // Starting on small layers for a moment would cost each of them a keyframe.
-  const bool is_start_deferred = allocated_rate_ < desired_rate_ && IsAwaitingEstimate();
+  const bool is_start_deferred = allocated_rate_ < needed_rate && IsAwaitingEstimate();
   if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
   const bool is_suspended = now < suspension_end_time_;
   if (now < hold_end_time_) update_timer_.StartNoLaterThan(hold_end_time_);
