@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "cluster/membership/membership_keys.h"
@@ -140,7 +141,7 @@ TEST_F(MetadataProxyTest, BurstCostsFewTransactionsAndUrgentWritesGoFirst) {
   StartCluster(1, 1);
   const uint64_t previous_count = service_.GetTransactionCount();
   std::vector<MetadataPriority> order;
-  for (int index = 0; index < 3000; ++index) {
+  for (int index = 700; index < 3000; ++index) {
     const std::string key = std::to_string(index);
     const auto priority = static_cast<MetadataPriority>(2 - index / 1000);
     nodes_[0].client.ExecuteTransaction({.reads = {{key}}},
@@ -152,10 +153,34 @@ TEST_F(MetadataProxyTest, BurstCostsFewTransactionsAndUrgentWritesGoFirst) {
         });
   }
   world_.RunFor(1s);
-  ASSERT_EQ(order.size(), 3000);
+  ASSERT_EQ(order.size(), 2300);
   EXPECT_LT(service_.GetTransactionCount() - previous_count, 80);
   EXPECT_EQ(std::count(order.begin(), order.begin() + 1300, MetadataPriority::kUrgent), 1000);
   EXPECT_GT(std::count(order.begin(), order.begin() + 1300, MetadataPriority::kBackground), 100);
+}
+
+TEST_F(MetadataProxyTest, BackgroundWritesTakeABoundedShareOfEtcdAndDelayNoOthers) {
+  service_.LimitThroughput();
+  StartCluster(1, 0);
+  int background_count = 0;
+  std::function<void(int)> write_repeatedly = [&](int writer_index) {
+    MetadataTransaction transaction{.priority = MetadataPriority::kBackground};
+    for (int index = 0; index < 10; ++index)
+      transaction.writes.push_back({fmt::format("{}/{}", writer_index, index), std::string(2000, 'r')});
+    proxies_[0].proxy.ExecuteTransaction(transaction, [&, writer_index](const auto& response) {
+      if (response) ++background_count;
+      write_repeatedly(writer_index);
+    });
+  };
+  const auto previous_busy_time = service_.GetLoad().busy_time;
+  for (int index = 0; index < 100; ++index) write_repeatedly(index);
+  world_.RunFor(2s);
+  EXPECT_LT(service_.GetLoad().busy_time - previous_busy_time, 150ms);
+  EXPECT_GT(background_count, 50);
+
+  const Timestamp start_time = world_.GetNow();
+  EXPECT_TRUE(ExecuteAndWait(proxies_[0].proxy, {.writes = {{"key", ""}}}));
+  EXPECT_LT(world_.GetNow() - start_time, 25ms);
 }
 
 TEST_F(MetadataProxyTest, OnlyOneOfTwoExclusiveWritesSucceeds) {

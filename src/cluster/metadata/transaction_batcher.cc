@@ -22,6 +22,20 @@ constexpr size_t kReservedCount = 6;
 // Bounds the search for transactions that do not conflict.
 constexpr size_t kMaxSkippedCount = 256;
 constexpr size_t kMaxQueuedCount = 50'000;
+// Of etcd's time, for the background transactions of one proxy. With five proxies, 8,000 rooms that dial
+// in at once then take a fifth of it, and their records are persisted within seconds.
+constexpr double kBackgroundShare = 0.04;
+constexpr TimeDelta kBackgroundBurst = 200ms;
+// Measured on etcd 3.4; see journal/simulated_resources.md.
+constexpr TimeDelta kWriteCost = 55us;
+constexpr std::chrono::nanoseconds kByteCost = 39ns;
+
+size_t CountWrittenBytes(const MetadataTransaction& transaction) {
+  size_t byte_count = 0;
+  for (const MetadataWrite& write : transaction.writes)
+    byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+  return byte_count;
+}
 
 Error MakeOverloadError() {
   return {ErrorCode::kUnavailable,
@@ -33,14 +47,24 @@ Error MakeOverloadError() {
 
 class TransactionBatcher::Batch {
  public:
+  // Background transactions advance `background_time`, and are taken while it is not after `now`.
+  Batch(Timestamp now, Timestamp& background_time) : now_(now), background_time_(background_time) {}
+
   void TakeRequests(Queue& queue, size_t max_count) {
     size_t skipped_count = 0;
     for (auto request = queue.begin();
          request != queue.end() && max_count > 0 && !is_full_ && skipped_count < kMaxSkippedCount;) {
-      if (!AdmitTransaction(request->transaction)) {
+      const MetadataTransaction& transaction = request->transaction;
+      const bool is_background = transaction.priority == MetadataPriority::kBackground;
+      if (is_background && background_time_ > now_) return;
+      if (!AdmitTransaction(transaction)) {
         ++skipped_count;
         ++request;
         continue;
+      }
+      if (is_background) {
+        const auto cost = kWriteCost * transaction.writes.size() + kByteCost * CountWrittenBytes(transaction);
+        background_time_ = std::max(background_time_, now_ - kBackgroundBurst) + std::chrono::ceil<TimeDelta>(cost / kBackgroundShare);
       }
       requests_.splice(requests_.end(), queue, request++);
       --max_count;
@@ -71,9 +95,7 @@ class TransactionBatcher::Batch {
   }
 
   bool AdmitTransaction(const MetadataTransaction& transaction) {
-    size_t byte_count = 0;
-    for (const MetadataWrite& write : transaction.writes)
-      byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+    const size_t byte_count = CountWrittenBytes(transaction);
     const bool is_alone = transaction.GetOperationCount() > kMaxBatchCount;
     const bool is_too_large = is_alone || byte_count_ + byte_count > kMaxBatchBytes;
     if (!requests_.empty() && (is_too_large || HasConflict(transaction))) return false;
@@ -86,6 +108,8 @@ class TransactionBatcher::Batch {
     return true;
   }
 
+  const Timestamp now_;
+  Timestamp& background_time_;
   Queue requests_;
   // These refer to `requests_`.
   std::set<std::string_view> written_keys_;
@@ -132,11 +156,13 @@ Timestamp TransactionBatcher::GetNextSendTime() {
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(window_, [now](const auto& batch) { return batch.second <= now; });
   if (window_.size() >= kWindowSize) return window_.begin()->second;
-  return queued_count_ >= kMaxBatchCount ? now : pacer_.GetNextSendTime();
+  const size_t foreground_count = queued_count_ - queues_.at(ToInteger(MetadataPriority::kBackground)).size();
+  if (foreground_count >= kMaxBatchCount) return now;
+  return foreground_count > 0 ? pacer_.GetNextSendTime() : std::max(pacer_.GetNextSendTime(), background_time_);
 }
 
 void TransactionBatcher::SendBatch() {
-  Batch batch;
+  Batch batch(scheduler_.GetNow(), background_time_);
   // The first transaction always fits, so the priorities take turns to start, and none starves for its size.
   const size_t first_index = batch_count_ % 8 < queues_.size() ? batch_count_ % 8 : 0;
   batch.TakeRequests(queues_.at(first_index), 1);

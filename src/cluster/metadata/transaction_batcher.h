@@ -45,6 +45,8 @@ class TransactionBatcher {
   std::map<uint64_t, Timestamp> window_;
   uint64_t batch_count_ = 0;
   RequestPacer pacer_;
+  // When the background transactions conform to their share of etcd's time again.
+  Timestamp background_time_;
   Timer timer_;
   CallbackGuard guard_;
 };

@@ -224,6 +224,25 @@ TEST(PeerTransportTest, RemovesIdleLinks) {
   EXPECT_EQ(link.sender.transport->GetPeerCount() + link.receiver.transport->GetPeerCount(), 0);
 }
 
+TEST(PeerTransportTest, QuietLinkKeepsItsSessionAndItsReplayProtection) {
+  Link link;
+  Bytes last_packet;
+  link.world.GetNetwork().SetDatagramFilter([&](const SocketAddress& source, const SocketAddress&, ByteView packet) {
+    if (source == link.sender.socket->GetLocalAddress()) last_packet.assign(packet.begin(), packet.end());
+    return true;
+  });
+  link.sender.SendMessage(link.receiver, Lane::kUnreliable, 0);
+  link.world.RunFor(PeerTransport::kIdleTimeout / 2);
+  std::ranges::copy(last_packet, link.sender.socket->QueueMessage(link.receiver.socket->GetLocalAddress(), last_packet.size(), last_packet.size()).begin());
+  link.world.RunFor(100ms);
+  const uint64_t packet_count = link.sender.counters.GetCounter("peer_packets_sent");
+  link.sender.SendMessage(link.receiver, Lane::kUnreliable, 1);
+  link.world.RunFor(100ms);
+  EXPECT_EQ(link.receiver.received[Lane::kUnreliable], MakeSequence(2));
+  EXPECT_EQ(link.receiver.counters.GetCounter("peer_replayed_packets"), 1);
+  EXPECT_EQ(link.sender.counters.GetCounter("peer_packets_sent"), packet_count + 1);
+}
+
 TEST(PeerTransportTest, LosesNoPacketInAKeyRotationAndThenRefusesTheOldKey) {
   const std::string old_key(kClusterKey);
   const std::string new_key = "next key of the test cluster";

@@ -6,9 +6,9 @@
 namespace ronde {
 namespace {
 
-// At most 1,000 keys are read or deleted per second.
+// At most 500 keys are read or deleted per second, which is within a proxy's rate for background writes.
 constexpr int kPageSize = 100;
-constexpr TimeDelta kPageInterval = 100ms;
+constexpr TimeDelta kPageInterval = 200ms;
 
 }  // namespace
 
