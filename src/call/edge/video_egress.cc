@@ -297,7 +297,9 @@ void VideoEgress::UpdateSlots() {
   const ScreenBacklog::Level backlog_level = UpdateScreenBacklog(plan);
   // A probe would delay the slide that is on its way.
   // The same holds for the first keyframe of a view that needs no higher estimate.
-  const DataRate needed_rate = !link_.is_budget_measured && std::ranges::all_of(plan.decisions, IsTranscodedInFull) ? allocated_rate_ : desired_rate_;
+  const DataRate needed_rate =
+      !link_.is_budget_measured && std::ranges::all_of(plan.decisions, IsTranscodedInFull) ? allocated_rate_
+                                                                                           : desired_rate_;
   const DataRate probed_rate = backlog_level == ScreenBacklog::Level::kLow ? needed_rate : DataRate();
   client_.connection.SetDesiredRate(VideoBudget::AddHeadroom(probed_rate) * kProbingMargin + kNonVideoRate);
   if (allocated_rate_ < desired_rate_) update_timer_.StartNoLaterThan(now + kUpgradeCheckInterval);

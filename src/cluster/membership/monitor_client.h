@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/container/flat_map.hpp>
 
 #include "base/io/timer.h"
 #include "cluster/membership/cluster_clock.h"
@@ -64,7 +64,7 @@ class MonitorClient {
   // Present while only a minority of the monitors replies directly.
   std::optional<size_t> forwarder_index_;
   LoadCursor load_cursor_;
-  std::unordered_map<NodeId, NodeLoad> remote_loads_;
+  boost::container::flat_map<NodeId, NodeLoad> remote_loads_;  // Each placement reads all of it.
   Registration reply_handler_;
   Registration forwarded_reply_handler_;
   Timer heartbeat_timer_;

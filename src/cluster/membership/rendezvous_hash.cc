@@ -1,5 +1,9 @@
 #include "cluster/membership/rendezvous_hash.h"
 
+// Inlined, the hash of a weight's 12 bytes is a few multiplications. Each join computes several per node.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
@@ -15,7 +19,7 @@ uint64_t ComputeWeight(const NodeRecord& node, uint64_t key_hash) {
   std::array<uint8_t, 12> input{};
   StoreBigEndian(input.data(), key_hash);
   StoreBigEndian(&input[8], ToInteger(node.identity.id));
-  return ComputeHash(input);
+  return XXH3_64bits(input.data(), input.size());
 }
 
 }  // namespace

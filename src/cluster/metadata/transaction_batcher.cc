@@ -64,7 +64,8 @@ class TransactionBatcher::Batch {
       }
       if (is_background) {
         const auto cost = kWriteCost * transaction.writes.size() + kByteCost * CountWrittenBytes(transaction);
-        background_time_ = std::max(background_time_, now_ - kBackgroundBurst) + std::chrono::ceil<TimeDelta>(cost / kBackgroundShare);
+        background_time_ = std::max(background_time_, now_ - kBackgroundBurst) +
+                           std::chrono::ceil<TimeDelta>(cost / kBackgroundShare);
       }
       requests_.splice(requests_.end(), queue, request++);
       --max_count;
@@ -158,7 +159,8 @@ Timestamp TransactionBatcher::GetNextSendTime() {
   if (window_.size() >= kWindowSize) return window_.begin()->second;
   const size_t foreground_count = queued_count_ - queues_.at(ToInteger(MetadataPriority::kBackground)).size();
   if (foreground_count >= kMaxBatchCount) return now;
-  return foreground_count > 0 ? pacer_.GetNextSendTime() : std::max(pacer_.GetNextSendTime(), background_time_);
+  return foreground_count > 0 ? pacer_.GetNextSendTime()
+                              : std::max(pacer_.GetNextSendTime(), background_time_);
 }
 
 void TransactionBatcher::SendBatch() {

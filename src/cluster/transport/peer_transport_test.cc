@@ -227,13 +227,17 @@ TEST(PeerTransportTest, RemovesIdleLinks) {
 TEST(PeerTransportTest, QuietLinkKeepsItsSessionAndItsReplayProtection) {
   Link link;
   Bytes last_packet;
-  link.world.GetNetwork().SetDatagramFilter([&](const SocketAddress& source, const SocketAddress&, ByteView packet) {
-    if (source == link.sender.socket->GetLocalAddress()) last_packet.assign(packet.begin(), packet.end());
-    return true;
-  });
+  link.world.GetNetwork().SetDatagramFilter(
+      [&](const SocketAddress& source, const SocketAddress&, ByteView packet) {
+        if (source == link.sender.socket->GetLocalAddress()) last_packet.assign(packet.begin(), packet.end());
+        return true;
+      });
   link.sender.SendMessage(link.receiver, Lane::kUnreliable, 0);
   link.world.RunFor(PeerTransport::kIdleTimeout / 2);
-  std::ranges::copy(last_packet, link.sender.socket->QueueMessage(link.receiver.socket->GetLocalAddress(), last_packet.size(), last_packet.size()).begin());
+  std::ranges::copy(last_packet, link.sender.socket
+                                     ->QueueMessage(link.receiver.socket->GetLocalAddress(),
+                                                    last_packet.size(), last_packet.size())
+                                     .begin());
   link.world.RunFor(100ms);
   const uint64_t packet_count = link.sender.counters.GetCounter("peer_packets_sent");
   link.sender.SendMessage(link.receiver, Lane::kUnreliable, 1);
