@@ -70,6 +70,7 @@ class MembershipAgent : public Membership {
   void HandleRegistration(Incarnation incarnation);
   void HandleDirectoryUpdate();
   void StartLease();
+  void CountFailedNodes();
   void HandleRevocation();
   void UpdateLeaseState();
   void StopLease(State next_state);

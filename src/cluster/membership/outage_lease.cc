@@ -52,9 +52,13 @@ void OutageLease::HandleRenewal() {
 void OutageLease::HandleViewChange() {
   sample_.clear();
   const size_t previous_size = std::exchange(view_size_, membership_.GetLiveNodes().size());
-  if (view_size_ >= previous_size) return;
+  RecordEarlierViewSize(previous_size);
+}
+
+void OutageLease::RecordEarlierViewSize(size_t view_size) {
+  if (view_size_ >= view_size) return;
   const Timestamp now = scheduler_.GetNow();
-  peak_view_size_ = std::max(previous_size, shrink_time_ > now - kRevokedPeerRetention ? peak_view_size_ : 0);
+  peak_view_size_ = std::max(view_size, shrink_time_ > now - kRevokedPeerRetention ? peak_view_size_ : 0);
   shrink_time_ = now;
 }
 

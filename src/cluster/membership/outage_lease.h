@@ -23,6 +23,8 @@ class OutageLease {
   Timestamp GetExpiryTime() const { return expiry_time_; }
   void HandleRenewal();
   void HandleViewChange();
+  // For the nodes that were revoked before this incarnation: the view had `view_size` nodes until now.
+  void RecordEarlierViewSize(size_t view_size);
 
  private:
   struct PeerOutage {
