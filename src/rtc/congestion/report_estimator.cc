@@ -16,6 +16,8 @@ constexpr TimeDelta kReportJitter = 100ms;
 // Without retransmissions, more loss than this freezes or smears the picture every second.
 constexpr double kToleratedLossShare = 0.008;
 constexpr int64_t kMinLostCount = 3;
+// Random loss spares a window in which this many losses are expected once in 3,000 times.
+constexpr double kMinExpectedLostCount = 8;
 // More loss than this is never taken as random, nor as caused by a probe.
 constexpr double kHeavyLossShare = 0.12;
 // A queue that is always full admits mostly small packets, so it drops a larger share of the bytes than of
@@ -60,7 +62,10 @@ void ReportEstimator::HandleReport(const ReceptionReport& report, Timestamp now)
   window_.packet_count += interval->packet_count;
   window_.lost_count += interval->lost_count;
   window_.sent_byte_count += interval->sent_byte_count;
-  const bool is_complete = now - window_.start_time >= kWindowDuration - kReportJitter;
+  const bool refutes_random_loss =
+      decrease_ && window_.lost_count == 0 &&
+      decrease_->loss_share * static_cast<double>(window_.packet_count) >= kMinExpectedLostCount;
+  const bool is_complete = refutes_random_loss || now - window_.start_time >= kWindowDuration - kReportJitter;
   const bool is_lossy = HasExcessLoss(*interval) || HasExcessLoss(window_);
   if (!is_complete && !is_lossy) return;
   if (!DetectRandomLoss(now) && is_lossy) {
