@@ -23,6 +23,8 @@ constexpr TimeDelta kRetransmissionWindow = 1s;
 constexpr size_t kMinRetransmissionBudget = 6000;
 // Exceeds the frame interval of a stream at 5 frames/s.
 constexpr TimeDelta kMinPauseDuration = 250ms;
+// A client whose link is down for longer has reconnected.
+constexpr TimeDelta kMaxRepeatDuration = 15s;
 constexpr int64_t kMaxPaddingSize = 255;
 constexpr size_t kMaxProbeIpSize = 1250;
 
@@ -218,7 +220,10 @@ void SendStream::PruneHistory(Timestamp now, Timestamp delivered_time) {
   const TimeDelta elapsed_time = std::min(now - (next_prune_time_ - kPruneInterval), kReleasedBytesLifetime);
   released_byte_count_ -= released_byte_count_ * elapsed_time.count() / kReleasedBytesLifetime.count();
   next_prune_time_ = now + kPruneInterval;
-  while (!history_.empty() &&
+  // Only the repeat of a static screen's last packet shows a peer whose link was down what it has missed.
+  const bool keeps_last_packet = FindUnreportedLastPacket(now) &&
+                                 now - history_.back().send_time <= kMaxRepeatDuration;
+  while (history_.size() > (keeps_last_packet ? 1 : 0) &&
          (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
     history_byte_count_ -= history_.front().packet.fragment.size;
     history_.pop_front();
