@@ -14,6 +14,8 @@ constexpr TimeDelta kThinnedPongTimeout = 5s;
 // Covers a keyframe from each rate-limited sender.
 constexpr TimeDelta kMaxHandoverDuration = 3s;
 constexpr TimeDelta kHandoverPollInterval = 20ms;
+// A browser holds each audio packet for at least one packet's duration.
+constexpr TimeDelta kMinAudioBufferDuration = 20ms;
 
 }  // namespace
 
@@ -85,6 +87,11 @@ void ClientSession::CommitHandover() {
   if (handover.slots) {
     handover.slots->time = client_.environment.clock.GetNow();
     client_.history.slots_messages.push_back(*std::move(handover.slots));
+  }
+  for (const ReceivedFrame& packet : handover.buffered_audio) {
+    if (client_.environment.scheduler.GetNow() - packet.arrival_time > kMinAudioBufferDuration) continue;
+    const RunTime time = client_.environment.clock.ToRunTime(packet.arrival_time);
+    RecordReceivedFrame(packet, {time, time, connection_index_}, client_.history);
   }
   signalling_->SendCommit();
   client_.media.StartSending(*connection_, GetRecord().participant_id);
@@ -197,7 +204,12 @@ void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& s
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
   last_frame_time_ = received.arrival_time;
-  if (handover_ && received.frame->codec == Codec::kOpus) return;
+  if (handover_ && received.frame->codec == Codec::kOpus) {
+    std::erase_if(handover_->buffered_audio, [&](const ReceivedFrame& packet) {
+      return received.arrival_time - packet.arrival_time > kMinAudioBufferDuration;
+    });
+    return handover_->buffered_audio.push_back(received);
+  }
   const RunClock& clock = client_.environment.clock;
   const Timestamp exit_time =
       socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);

@@ -59,6 +59,8 @@ class ClientSession {
   struct PendingHandover {
     PositionTracker positions;
     std::optional<SlotsMessageRecord> slots;
+    // The audio packets in the jitter buffer, which a browser plays after the commit.
+    std::vector<ReceivedFrame> buffered_audio;
   };
 
   PositionTracker& GetPositions() { return handover_ ? handover_->positions : client_.positions; }
