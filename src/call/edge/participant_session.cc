@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/failover_budget.h"
 #include "call/protocol/call_history.h"
 
 namespace ronde {
@@ -13,6 +14,10 @@ constexpr TimeDelta kRecordingTimeout = 15s;
 constexpr size_t kMaxWaitingRequestCount = 200;
 // Prime, so that the sample includes every simulcast and temporal layer.
 constexpr uint32_t kFramesPerDelaySample = 31;
+// A shorter pause of the process delays its isolation by less than a removal waits after a revocation.
+constexpr TimeDelta kMinStallDuration = 300ms;
+// Twice the interval of a silent microphone's packets.
+constexpr TimeDelta kMinInterruptionDuration = 800ms;
 
 }  // namespace
 
@@ -110,6 +115,11 @@ Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
                fmt::format("the join message declared no source with kind={}", GetName(kind))};
 }
 
+void ParticipantSession::SetUnconfirmed(bool is_unconfirmed) {
+  if (std::exchange(participant_.is_unconfirmed, is_unconfirmed) != is_unconfirmed && is_member_)
+    call_.UpdateMember(participant_);
+}
+
 void ParticipantSession::SetSourcesHidden(bool is_hidden) {
   are_sources_hidden_ = is_hidden;
   AnnounceSources();
@@ -204,13 +214,14 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
-  if (is_handover_pending_ || context_.membership.IsIsolated()) {
+  if (DetectIsolation() || is_handover_pending_) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     return;
   }
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return context_.counters.Increment("edge_rate_limited_frames");
+  if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
@@ -225,6 +236,28 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   } else if (!are_sources_hidden_ && has_overview_) {
     // Audio reaches local listeners without the controller, whose first answer may remove either of them.
     source.audio_ingress->AddPacket(received.frame);
+  }
+}
+
+// `IsIsolated` counts unanswered heartbeats, and a process that was paused has sent none.
+bool ParticipantSession::DetectIsolation() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (now - kMinStallDuration >= std::exchange(last_frame_time_, now)) stall_end_time_ = now;
+  const Timestamp expiry_time = context_.membership.GetLeaseExpiryTime();
+  if (now < expiry_time) return false;
+  const bool has_renewed_since_stall = expiry_time >= stall_end_time_ + kLeaseDuration;
+  return context_.membership.IsIsolated() ||
+         (!has_renewed_since_stall && expiry_time <= now - (kIsolationTimeout - kLeaseDuration));
+}
+
+// A slide that was sent meanwhile is lost, and no later packet of a static screen would show that.
+void ParticipantSession::DetectInterruption(Timestamp arrival_time) {
+  const std::optional<Timestamp> previous_time = std::exchange(last_arrival_time_, arrival_time);
+  if (!previous_time || arrival_time - *previous_time < kMinInterruptionDuration) return;
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.kind != SourceKind::kScreen || !IsPublished(source)) continue;
+    for (int index = 0; index < std::ssize(source.video_ingress->GetSource().layers); ++index)
+      source.video_ingress->RequestKeyframe(index);
   }
 }
 

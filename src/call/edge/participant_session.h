@@ -51,8 +51,8 @@ class ParticipantSession final : private EdgeCall::Member {
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   // While the sources are hidden, nobody is told of them. Video still reaches the keyframe cache.
   void SetSourcesHidden(bool is_hidden);
-  // See `Participant::is_unconfirmed`. It is reported with the next change of the sources.
-  void SetUnconfirmed(bool is_unconfirmed) { participant_.is_unconfirmed = is_unconfirmed; }
+  // See `Participant::is_unconfirmed`.
+  void SetUnconfirmed(bool is_unconfirmed);
 
   // The callbacks of these three do not run after the session's end.
   void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);
@@ -92,6 +92,9 @@ class ParticipantSession final : private EdgeCall::Member {
   Status RunWhenAdmitted(std::function<void()> request);
   void AnnounceSources();
   void StartIngress();
+  // Call for each frame. True if the cluster may have confirmed a removal without this node.
+  bool DetectIsolation();
+  void DetectInterruption(Timestamp arrival_time);
 
   const EdgeContext& context_;
   EdgeCall& call_;
@@ -110,6 +113,10 @@ class ParticipantSession final : private EdgeCall::Member {
   MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
   FrameRateLimiter frame_limiter_;
+  // When a frame was last handled, and when that last followed a pause.
+  Timestamp last_frame_time_ = Timestamp::min();
+  Timestamp stall_end_time_;
+  std::optional<Timestamp> last_arrival_time_;  // Of a published frame of the camera or the microphone.
   int64_t received_bytes_ = 0;  // Since the last sample.
   uint32_t received_video_frame_count_ = 0;
   bool has_overview_ = false;
