@@ -99,5 +99,21 @@ TEST_F(ArmedRecordingTest, RoomThatNeverAnswersItsTakeoverDoesNotProlongMeeting)
   EXPECT_EQ(RequestJson("GET", path_).at("stop_reason"), "participants_lost");
 }
 
+TEST_F(ArmedRecordingTest, RoomThatVanishesDoesNotProlongMeeting) {
+  std::optional<ScriptedRoom> room(std::in_place, world_, cluster_, std::string(kRoomSdp));
+  ASSERT_EQ(room->Dial(controller_index_, "call").status, 200);
+  room->StartCamera();
+  world_.RunFor(3s);
+  room.reset();
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
+TEST_F(ArmedRecordingTest, RoomWithoutMediaKeepsRecordingActive) {
+  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+  ASSERT_EQ(room.Dial(controller_index_, "call").status, 200);
+  world_.RunFor(150s);
+  EXPECT_EQ(RequestJson("GET", path_).at("state"), "recording");
+}
+
 }  // namespace
 }  // namespace ronde::tools

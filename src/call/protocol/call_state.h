@@ -32,7 +32,7 @@ struct Participant {
   std::optional<NodeId> encoder_node_hint;
   // Its client asked for `participants` messages.
   bool needs_participant_list = false;
-  // A room whose ACK, or whose answer to a takeover, is outstanding. It may have hung up already.
+  // A room that is silent, or whose ACK or answer to a takeover is outstanding. It may have hung up.
   bool is_unconfirmed = false;
 
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }

@@ -241,6 +241,10 @@ void RoomMedia::Start() {
   if (!std::exchange(is_started_, true)) entry_ ? entry_->Start() : UpdateParticipant();
 }
 
+void RoomMedia::SetSilent(bool is_silent) {
+  if (participant_) participant_->SetSilent(is_silent);
+}
+
 bool RoomMedia::IsReceivingVideo() const {
   const std::optional<SipStream>& video = remote_.streams[MediaKind::kVideo];
   return video && video->is_receiving;

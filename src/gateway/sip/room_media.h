@@ -32,6 +32,8 @@ class RoomMedia {
   std::string CreateFullOffer();
   // Call once the room has this node's addresses.
   void Start();
+  // A silent room may be gone, so it does not keep a recording's meeting in progress.
+  void SetSilent(bool is_silent);
 
   void HandleKeyframeRequest();
   void HandleKey(char key);

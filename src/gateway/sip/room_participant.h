@@ -38,6 +38,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleKeyframeRequest();
   void HandleFrameDropped();
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
+  void SetSilent(bool is_silent) { session_.SetUnconfirmed(is_silent || !is_started_); }
   // Without this, the room counts as disconnected once this object is destroyed.
   void MarkAsLeft() { session_.MarkAsLeft(); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }

@@ -15,6 +15,8 @@ constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
 // After this long without a packet or a refresh, a re-INVITE tests whether the room still exists.
 constexpr TimeDelta kSilenceTimeout = 30s;
+// A room that sends no media still sends RTCP every 5 s, on average (RFC 3550, section 6.2).
+constexpr TimeDelta kPresenceTimeout = 8s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
@@ -366,6 +368,8 @@ void RoomSession::RunMaintenance() {
     return HangUp("the composite or the standbys were not ready in time");
   if (!IsOwner() || !context_.membership.HasLease()) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
+  media_.SetSilent(now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >=
+                   kPresenceTimeout);
   ReplicateRecord();
   ReportAdmission();
   if (state_ != State::kAdmitting) CheckTimeouts(now);

@@ -221,8 +221,8 @@ void SendStream::PruneHistory(Timestamp now, Timestamp delivered_time) {
   released_byte_count_ -= released_byte_count_ * elapsed_time.count() / kReleasedBytesLifetime.count();
   next_prune_time_ = now + kPruneInterval;
   // Only the repeat of a static screen's last packet shows a peer whose link was down what it has missed.
-  const bool keeps_last_packet = FindUnreportedLastPacket(now) &&
-                                 now - history_.back().send_time <= kMaxRepeatDuration;
+  const bool keeps_last_packet =
+      FindUnreportedLastPacket(now) && now - history_.back().send_time <= kMaxRepeatDuration;
   while (history_.size() > (keeps_last_packet ? 1 : 0) &&
          (history_.size() > kMaxHistoryPackets || now - history_.front().send_time > kHistoryDuration)) {
     history_byte_count_ -= history_.front().packet.fragment.size;
