@@ -14,6 +14,8 @@ constexpr double kMaxClockDrift = 0.25;
 constexpr TimeDelta kMaxFreezeDuration = 2s;
 // The compositor measures arrival at its own node, and the checker at the cluster's ingress.
 constexpr TimeDelta kTransitTolerance = 50ms;
+// A room without transport-wide feedback is paced for its slow link until this long after that has recovered.
+constexpr TimeDelta kPacedRoomRecoveryAllowance = 12s;
 
 // Checks the frames of one composite and epoch, in order.
 class CompositeInspector {
@@ -24,6 +26,7 @@ class CompositeInspector {
   void InspectFrame(const RenditionFrame& frame) {
     const RenditionFrame* previous = std::exchange(current_, &frame);
     const bool is_consecutive = previous && previous->record->frame_number + 1 == frame.record->frame_number;
+    min_output_delay_ = std::min(min_output_delay_, frame.record->exit_time - frame.record->capture_time);
     if (is_consecutive) CheckOutputInterval(*previous);
     CheckTileCount();
 
@@ -54,6 +57,24 @@ class CompositeInspector {
     });
   }
 
+  // Each viewer has its own pacer, so the exit times of two viewers do not give an interval.
+  const ReceivedFrameRecord& FindPreviousRecord(const RenditionFrame& previous) const {
+    const ReceivedFrameRecord& record = *current_->record;
+    if (&record == call_.history.clients[current_->viewer_index].received_frames.data())
+      return *previous.record;
+    const ReceivedFrameRecord& own_record = *std::prev(&record);
+    const bool is_previous_frame =
+        own_record.stream_index == record.stream_index && own_record.frame_number + 1 == record.frame_number;
+    return is_previous_frame ? own_record : *previous.record;
+  }
+
+  TimeDelta GetLinkRecoveryAllowance() const {
+    const auto& group = call_.plan.GetGroup(call_.call);
+    // Transport-wide feedback needs the retransmission stream.
+    return group.has_room_nack && group.has_room_transport_feedback ? kLinkRecoveryAllowance
+                                                                    : kPacedRoomRecoveryAllowance;
+  }
+
   void CheckOutputInterval(const RenditionFrame& previous) {
     const ReceivedFrameRecord& record = *current_->record;
     const RunTime start = previous.record->exit_time;
@@ -66,12 +87,12 @@ class CompositeInspector {
         call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;
     const bool is_exit_time_usable =
         !record.was_retransmitted &&
-        !call_.links.IsImpaired(current_->viewer_index, LinkSide::kDownlink, start - kLinkRecoveryAllowance,
-                                record.exit_time) &&
+        !call_.links.IsImpaired(current_->viewer_index, LinkSide::kDownlink,
+                                start - GetLinkRecoveryAllowance(), record.exit_time) &&
         !call_.cluster.CanDelayPackets(edge_node, start, record.exit_time) &&
         !call_.cluster.CanDelayPackets(writer_node_, start, record.exit_time);
-    const TimeDelta interval =
-        is_exit_time_usable ? record.exit_time - start : GetElapsedTime(*previous.record, record);
+    const TimeDelta interval = is_exit_time_usable ? record.exit_time - FindPreviousRecord(previous).exit_time
+                                                   : GetElapsedTime(*previous.record, record);
     // A frame that was stamped before its node stopped leaves at the end of that stop.
     if (!is_exit_time_usable && call_.cluster.CanStopNode(writer_node_, start - interval, start)) return;
     CheckFact(interval <= kTileDeadline, [&] {
@@ -174,9 +195,11 @@ class CompositeInspector {
 
   // The compositor cannot tell a screen with nothing new from one whose frames do not reach it.
   bool CanBeStaticScreen(PlannedSource source, const TileRecord& tile, TimeDelta max_age) const {
+    // The frame was written by then, however long it has waited for its viewer's link.
+    const RunTime write_time = current_->record->capture_time + min_output_delay_;
     return source.kind == SourceKind::kScreen &&
            (!IsPathIntact(source) ||
-            !HasEnteredFrame(source, tile.capture_time + 1us, {}, current_->record->exit_time - max_age));
+            !HasEnteredFrame(source, tile.capture_time + 1us, {}, write_time - max_age));
   }
 
   // A tile does not name its simulcast layer, so this compares its fastest layer with the slowest layers of
@@ -227,6 +250,8 @@ class CompositeInspector {
   const NodeId writer_node_;
   PromiseFindings& findings_;
   const RenditionFrame* current_ = nullptr;
+  // From a frame's capture time to its exit, over the frames so far. A composite's timeline never steps back.
+  TimeDelta min_output_delay_ = TimeDelta::max();
   size_t expected_tile_count_ = 0;
   std::optional<RunTime> complete_time_;  // The latest time at which no tile was overdue.
   std::map<PlannedSource, TileState> tiles_;

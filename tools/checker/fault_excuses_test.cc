@@ -102,5 +102,32 @@ TEST_F(FaultExcuseTest, OnlyAFaultThatStopsTheEncoderExcusesAStall) {
   }
 }
 
+TEST_F(FaultExcuseTest, DroppedLinkExcusesASecondFreezeForThreeSeconds) {
+  for (const RunTime end_time : {13'500ms, 14'500ms}) {
+    history_ = CreateExampleHistory();
+    AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 10s, .node_ids = {NodeId{4}}});
+    EraseFrames(history_, kFirstRoom, kCompositeSource, 11'500ms, end_time);
+    SelectFrames(history_, kFirstRoom, kCompositeSource, end_time, 20s).front()->is_keyframe = true;
+    EXPECT_EQ(CountViolations("resume"), 1);
+    history_.plan.events.push_back(
+        {{.time = 10s, .duration = 1s, .action = EventAction::kDropLink}, {kFirstRoom}});
+    EXPECT_EQ(CountViolations("resume"), end_time > 14s ? 1 : 0);
+  }
+}
+
+TEST_F(FaultExcuseTest, BacklogOfTheRemainingViewerIsNoStall) {
+  for (ReceivedFrameRecord* frame : SelectFrames(history_, kSecondRoom, kCompositeSource, 0s, 20s)) {
+    frame->exit_time += 300ms;
+    frame->delivery_time += 300ms;
+  }
+  EraseFrames(history_, kFirstRoom, kCompositeSource, 10s, 20s);
+  EXPECT_EQ(CountViolations("composite_deadline"), 0);
+  for (ReceivedFrameRecord* frame : SelectFrames(history_, kSecondRoom, kCompositeSource, 15s, 20s)) {
+    frame->exit_time += 180ms;
+    frame->delivery_time += 180ms;
+  }
+  EXPECT_EQ(CountViolations("composite_deadline"), 1);
+}
+
 }  // namespace
 }  // namespace ronde::tools

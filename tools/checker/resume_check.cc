@@ -33,16 +33,28 @@ bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> 
          viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
 }
 
+bool IsLinkDropped(const ViewerRecord& viewer, PlannedSource source, RunTime start, RunTime end) {
+  const auto is_dropped = [&](ClientIndex index, LinkSide side) {
+    return viewer.call.links.GetMinCapacity(index, side, start, end) == DataRate();
+  };
+  return is_dropped(viewer.client_index, LinkSide::kDownlink) ||
+         (!source.IsComposite() && is_dropped(source.client_index, LinkSide::kUplink));
+}
+
 bool IsExplainedByLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
   if (OverlapsLinkFault(viewer, source, gap.start, gap.end)) return true;
   if (!viewer.IsPathImpaired(source, gap.start, gap.end)) return false;
-  const auto is_dropped = [&](ClientIndex index, LinkSide side) {
-    return viewer.call.links.GetMinCapacity(index, side, gap.start, gap.end) == DataRate();
-  };
-  return is_dropped(viewer.client_index, LinkSide::kDownlink) ||
-         (!source.IsComposite() && is_dropped(source.client_index, LinkSide::kUplink)) ||
+  return IsLinkDropped(viewer, source, gap.start, gap.end) ||
          std::ranges::any_of(viewer.FindSlots(source, gap.start, gap.end),
                              [](const SlotRecord* slot) { return slot->mode == "pause"; });
+}
+
+// When a dropped link returns, a few retransmitted frames can precede the wait for a keyframe. The node fault
+// does not explain that wait if the link was dropped after it.
+bool FollowsDroppedLink(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap,
+                        RunTime fault_time) {
+  const RunTime start = std::max(fault_time, gap.end - kResumeDeadline);
+  return start <= gap.start && IsLinkDropped(viewer, source, start, gap.start);
 }
 
 // If a node fault caused `gap`, returns the time from which its resumption is measured.
@@ -53,7 +65,9 @@ std::optional<RunTime> FindFaultTime(const ViewerRecord& viewer, const DemandedS
   if (!gap.previous_frame || (excess <= kShortInterruption && !ChangesPath(gap))) return std::nullopt;
   const auto fault = viewer.call.cluster.FindLatestTransition(
       std::min(gap.start + frame_interval + kInFlightAllowance, gap.end));
-  if (!fault || IsExplainedByLink(viewer, *subscription.source, gap)) return std::nullopt;
+  if (!fault || IsExplainedByLink(viewer, *subscription.source, gap) ||
+      FollowsDroppedLink(viewer, *subscription.source, gap, fault->time))
+    return std::nullopt;
 
   const bool is_freeze = excess > kFreezeThreshold;
   const TimeDelta delay = gap.start - fault->time;

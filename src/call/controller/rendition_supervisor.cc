@@ -87,8 +87,12 @@ void RenditionSupervisor::Advance() {
   // Otherwise another node may control the call by now.
   if (!context_.membership.HasAuthority()) return timer_.StartAfter(kErrorRetryInterval);
   if (!location_ || context_.membership.IsRevoked(location_->origin)) return PlaceRendition();
-  if (context_.membership.IsUnschedulable(location_->origin.id)) RequestHandover();
-  SendRequest(location_->origin.id);
+  // A move costs each viewer a keyframe, and only a recording needs etcd while it runs.
+  const NodeId host_id = location_->origin.id;
+  if (context_.membership.IsUnschedulable(host_id) &&
+      (specification_->recording_id || context_.membership.FindNode(host_id)->IsDraining()))
+    RequestHandover();
+  SendRequest(host_id);
 }
 
 void RenditionSupervisor::RequestHandover() {

@@ -8,6 +8,11 @@ namespace {
 constexpr TimeDelta kMoveInterval = 500ms;
 // A failover has ended by then, and the client's link is measured.
 constexpr TimeDelta kMinConnectionAge = 3s;
+// The keyframes of a move pause a slow sender for 200 to 400 ms for all its viewers. Gathering is not urgent,
+// so in a call with such a sender it waits until the faults that split the call are probably over.
+constexpr TimeDelta kSettlingTime = 20s;
+// A sender without a layer above this rate has a slow uplink.
+constexpr DataRate kMaxSlowSenderRate = DataRate::FromKbps(300);
 constexpr TimeDelta kHandoverDuration = 2s;
 // Placement spreads a larger call on purpose.
 constexpr size_t kMaxMovedCallSize = 32;
@@ -20,6 +25,14 @@ constexpr double kMaxGatheringLoad = 0.8;
 constexpr double kReliefMargin = 0.08;
 constexpr TimeDelta kReturnMemory = 60s;
 constexpr int kTargetCandidateCount = 4;
+
+bool HasSlowSender(const EdgeCall& call) {
+  return std::ranges::any_of(call.GetMedia().sources, [](const VideoSource& source) {
+    return std::ranges::none_of(source.layers, [](const SimulcastLayer& layer) {
+      return layer.is_available && layer.format.bitrate > kMaxSlowSenderRate;
+    });
+  });
+}
 
 }  // namespace
 
@@ -48,6 +61,7 @@ std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
     call.connection_ids.push_back(connection_id);
     call.has_resumed_client |= admission->participant.generation > 1;
     call.is_movable &= connection.CanMoveWithoutPause(kMinConnectionAge);
+    call.is_settled &= connection.CanMoveWithoutPause(kSettlingTime);
     const auto edge_call = calls_.find(admission->call_id);
     call.has_speaker |=
         edge_call != calls_.end() && edge_call->second.GetState().active_speaker == admission->participant.id;
@@ -87,7 +101,7 @@ void CallMover::MoveCalls() {
   for (const auto& [call_id, call] : calls) {
     // A handover loses a few packets of the client's speech, so gathering waits for another speaker.
     if (!call.has_resumed_client || call.has_speaker || !is_split(*calls_.find(call_id)) ||
-        !StartAttempt(call_id))
+        (!call.is_settled && HasSlowSender(calls_.at(call_id))) || !StartAttempt(call_id))
       continue;
     GatherCall(call_id, call);
     if (++gathered_count == kMaxGatheredCallsPerInterval) break;

@@ -23,6 +23,7 @@ class CallMover {
     bool has_resumed_client = false;
     bool has_speaker = false;
     bool is_movable = true;
+    bool is_settled = true;
   };
   struct Attempts {
     Backoff backoff{{.initial_delay = 8s, .max_delay = 60s}};

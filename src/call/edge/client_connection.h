@@ -44,6 +44,7 @@ class ClientConnection {
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
   void OfferHandover(const NodeRecord& target, std::string_view reason = "node_draining");
+  bool IsHandoverPending() const { return session_ && session_->IsHandoverPending(); }
   // Whether the client has been here for `min_age`, and its link can carry its video twice.
   bool CanMoveWithoutPause(TimeDelta min_age) const;
 

@@ -22,7 +22,8 @@ size_t ClientMover::MoveClients() {
     const Admission* admission = connection.FindAdmission();
     if (admission == nullptr) continue;
     ++client_count;
-    if (next_offer_times_[connection_id] <= now)
+    // A client ignores an offer until it has committed its handover to this node.
+    if (!connection.IsHandoverPending() && next_offer_times_[connection_id] <= now)
       due_connection_ids[admission->call_id].push_back(connection_id);
   }
   max_offer_count_ = std::max({max_offer_count_, kMinOfferCount, client_count / kMaxBatchCount});

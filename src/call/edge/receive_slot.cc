@@ -80,7 +80,7 @@ void ReceiveSlot::ApplyTarget() {
       client_.positions.empty() && estimate.GetBytesIn(kMaxFirstReplayDuration) < kMinQueueSize;
   const TimeDelta max_replay_duration = is_link_idle ? kMaxFirstReplayDuration : kMaxReplayDuration;
   const size_t replay_size = switcher_->SetTarget(
-      {option.location, option.layer_index, max_temporal_layer},
+      {option.location, option.layer_index, max_temporal_layer, source_.kind == SourceKind::kScreen},
       std::max<int64_t>(estimate.GetBytesIn(now + max_replay_duration - replay_start_time), 0),
       client_.GetMaxReplayAge(now), client_.replay_allowance);
   if (replay_size == 0) return;

@@ -22,7 +22,8 @@ void StreamPrefetcher::AddStream(const StreamLocation& location, TimeDelta max_k
   std::unique_ptr<Subscription>& subscription = subscriptions_[location.stream_id];
   if (subscription) return;
   subscription = router_.Subscribe(location, {});
-  if (subscription->GetCachedFrames(max_keyframe_age).empty()) subscription->RequestKeyframe();
+  if (subscription->GetCachedFrames(max_keyframe_age, /*includes_newest_frame=*/false).empty())
+    subscription->RequestKeyframe();
 }
 
 void StreamPrefetcher::HandleConnected() {

@@ -146,6 +146,10 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   if (initial_delay > 0us) layer.transit_window.AddFrame(frame->position, arrival_time - initial_delay);
   // A frame that waited for the repair of an earlier one still shows how fast the path is.
   frame->is_delayed |= layer.transit_window.AddFrame(frame->position, arrival_time);
+  if (is_detecting_ignored_requests_ && layer.limiter.HasPendingRequest() && !frame->is_delayed) {
+    layer.limiter.HandleDeltaFrame(arrival_time);
+    keyframe_timer_.StartNoLaterThan(std::max(*layer.limiter.GetNextDeadline(), *first_request_time_));
+  }
   layer.publication->SendFrame(frame);
   if (layer.static_picture) layer.static_picture->AddFrame(frame);
 }

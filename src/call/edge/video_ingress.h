@@ -28,6 +28,8 @@ class VideoIngress {
   void HandleUnpublishedFrame(int layer_index, const Frame& frame);
   // Call after `HandleConnected` for a sender that does not start with a keyframe.
   void ScheduleFirstKeyframeRequest(TimeDelta delay);
+  // For a room system after `HandleConnected`: some ignore a request that arrives while they encode a frame.
+  void DetectIgnoredKeyframeRequests() { is_detecting_ignored_requests_ = true; }
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
   void RequestKeyframe(int layer_index);
@@ -86,6 +88,7 @@ class VideoIngress {
   std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;
+  bool is_detecting_ignored_requests_ = false;
   std::optional<Timestamp> first_frame_time_;
   std::optional<Timestamp> first_request_time_;
   Timer keyframe_timer_;

@@ -19,6 +19,10 @@ constexpr TimeDelta kMonitorTimeout = 250ms;
 constexpr BackoffPolicy kCheckBackoff{.initial_delay = 200ms, .max_delay = 1s};
 // Each return moves controllers, so a connection that comes and goes must first work for this long.
 constexpr TimeDelta kMinRecoveryDuration = 2s;
+// Renditions may be waiting for the node's slots, so it returns sooner unless it has returned within the
+// memory.
+constexpr TimeDelta kFirstRecoveryDuration = 500ms;
+constexpr TimeDelta kReturnMemory = 60s;
 // Idle nodes find a cut by a read, at most 100 times per second in the whole cluster.
 constexpr TimeDelta kMinIdleProbeInterval = 2s;
 constexpr TimeDelta kIdleProbeIntervalPerNode = 10ms;
@@ -141,16 +145,19 @@ Task<bool> MetadataAccess::RunCheck() {
       "firewall and the client certificate",
       ToInteger(self.id));
   Timestamp failure_time = scheduler_.GetNow();
+  const TimeDelta recovery_duration =
+      return_time_ > failure_time - kReturnMemory ? kMinRecoveryDuration : kFirstRecoveryDuration;
   while (IsDetached()) {
     const bool is_reachable = co_await ProbeStore();
     if (!is_reachable) failure_time = scheduler_.GetNow();
-    if (scheduler_.GetNow() - failure_time >= kMinRecoveryDuration) {
+    if (scheduler_.GetNow() - failure_time >= recovery_duration) {
       ExecuteTransaction(
           {.conditions = {MakeRegisteredCondition(self)}, .writes = {{GetDetachmentKey(self.id)}}},
           [](const Result<MetadataResponse>&) {});
     }
     co_await SleepFor(scheduler_, kMinRecoveryDuration / 4);
   }
+  return_time_ = scheduler_.GetNow();
   spdlog::info("node_id={} reaches etcd again", ToInteger(self.id));
   co_return true;
 }

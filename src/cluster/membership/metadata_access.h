@@ -45,6 +45,7 @@ class MetadataAccess final : public MetadataStore {
   Counters& counters_;
   size_t monitor_index_;
   Timestamp success_time_;
+  std::optional<Timestamp> return_time_;  // When the last mark was removed.
   Timer silence_timer_;
   Timer idle_timer_;
   Registration membership_observer_;

@@ -49,6 +49,16 @@ TEST_F(MetadataAccessTest, DetachesIdleNodeInEveryViewUntilStoreAnswersAgain) {
   EXPECT_EQ(cluster_.GetIdentity(2), identity);
 }
 
+TEST_F(MetadataAccessTest, ReturnsSoonerFromFirstDetachmentThanFromRepeatedOne) {
+  for (const bool is_repeated : {false, true}) {
+    SetReachable(2, false);
+    cluster_.RunFor(3500ms);
+    SetReachable(2, true);
+    cluster_.RunFor(1400ms);
+    EXPECT_EQ(GetView(0).IsUnschedulable(cluster_.GetIdentity(2).id), is_repeated);
+  }
+}
+
 TEST_F(MetadataAccessTest, DetachesNobodyForOutageOrOverloadOfWholeStore) {
   simulation::SimulatedMetadataService& store = cluster_.world.GetMetadataService();
   for (TimeDelta duration = 300ms; duration < 4s; duration += 370ms) {

@@ -7,6 +7,8 @@ namespace {
 constexpr TimeDelta kReplyTimeout = 350ms;
 // Exceeded after one missed reply, which leaves three forwarded heartbeats before the lease ends.
 constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
+// A monitor that replies on no path is probably down, so only one heartbeat in this many is forwarded to it.
+constexpr uint32_t kRoundsPerForwardedProbe = 10;
 
 }  // namespace
 
@@ -66,14 +68,24 @@ void MonitorClient::SelectForwarder() {
   const size_t direct_count = std::ranges::count_if(monitors_, [this](const MonitorState& monitor) {
     return IsReplyingDirectly(monitor) && monitor.granted_send_time > scheduler_.GetNow() - kReplyTimeout;
   });
-  if (2 * direct_count > monitors_.size()) return;
+  has_direct_majority_ = 2 * direct_count > monitors_.size();
   for (size_t offset = 1; offset <= monitors_.size() && !forwarder_index_; ++offset) {
     const size_t index = (previous_index + offset) % monitors_.size();
     if (IsReplyingDirectly(monitors_[index])) forwarder_index_ = index;
   }
 }
 
+// A majority suffices for the lease. But a monitor that does not hear this node votes against it, and once it
+// is needed for a majority, it must first withdraw that vote in etcd.
+bool MonitorClient::NeedsForwarding(const MonitorState& monitor) const {
+  if (!forwarder_index_ || IsReplyingDirectly(monitor)) return false;
+  if (!has_direct_majority_) return true;
+  return monitor.direct_reply_time <= scheduler_.GetNow() - kReplyTimeout &&
+         (IsReplying(monitor) || round_count_ % kRoundsPerForwardedProbe == 0);
+}
+
 void MonitorClient::SendHeartbeats() {
+  ++round_count_;
   SelectForwarder();
   for (MonitorState& monitor : monitors_) ++monitor.ungranted_round_count;
   // A whole cycle returns to the same monitor.
@@ -93,7 +105,7 @@ void MonitorClient::SendHeartbeat(const MonitorState& monitor) {
     heartbeat.renewal_time = *renewal_time_ + monitor.min_clock_offset;
     heartbeat.is_attesting = now >= attestation_start_time_;
   }
-  if (forwarder_index_ && !IsReplyingDirectly(monitor)) {
+  if (NeedsForwarding(monitor)) {
     messenger_.Send(monitors_[*forwarder_index_].address,
                     ForwardedHeartbeat{.monitor_address = monitor.address, .heartbeat = heartbeat});
   }

@@ -47,6 +47,7 @@ class MonitorClient {
   bool IsReplying(const MonitorState& monitor) const;
   bool IsReplyingDirectly(const MonitorState& monitor) const;
   void SelectForwarder();
+  bool NeedsForwarding(const MonitorState& monitor) const;
   void SendHeartbeats();
   void SendHeartbeat(const MonitorState& monitor);
   void HandleReply(const SocketAddress& monitor_address, const HeartbeatReply& reply, bool is_direct);
@@ -61,8 +62,10 @@ class MonitorClient {
   Timestamp attestation_start_time_;
   NodeLoad local_load_;
   size_t load_monitor_index_;
-  // Present while only a minority of the monitors replies directly.
+  // Present while any monitor replies directly.
   std::optional<size_t> forwarder_index_;
+  bool has_direct_majority_ = false;
+  uint32_t round_count_ = 0;
   LoadCursor load_cursor_;
   boost::container::flat_map<NodeId, NodeLoad> remote_loads_;  // Each placement reads all of it.
   Registration reply_handler_;

@@ -51,7 +51,10 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   is_camera_enabled_ = !is_hidden && video && video->is_sending;
 
   const bool is_starting = !std::exchange(is_started_, is_started) && is_started;
-  if (is_starting) session_.HandleConnected();
+  if (is_starting) {
+    session_.HandleConnected();
+    camera_.DetectIgnoredKeyframeRequests();
+  }
   // After a takeover, the room continues its stream, possibly within a frame, and sends no keyframe
   // unrequested.
   if (is_starting && is_resumed_) {

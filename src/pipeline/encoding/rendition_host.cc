@@ -37,6 +37,7 @@ struct RenditionHost::Rendition {
   std::vector<Responder> responders;
 
   CallbackGuard handover_guard;
+  std::optional<NodeId> predecessor_node;
   bool continues_predecessor = false;
 
   // From then on, or from the start of a handover.
@@ -98,6 +99,7 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
     rendition.request = std::move(request);
   }
   if (is_new && rendition.request.predecessor) {
+    rendition.predecessor_node = rendition.request.predecessor->origin.id;
     CreateProducer(id);
     rendition.ApplyRequest();
     ContinueHandover(id, *rendition.request.predecessor, rendition.last_use_time + kInputTimeout);
@@ -258,6 +260,9 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
   if (!rendition.producer) CreateProducer(id);
   rendition.output->StartWriting(ownership->epoch);
   rendition.ApplyRequest();
+  // The requester may no longer be the call's controller, and its successor asks only once a second.
+  if (rendition.predecessor_node)
+    environment_.router.RedirectSubscribers(*rendition.predecessor_node, rendition.output->GetLocation());
   environment_.counters.Increment(rendition.request.admission_class == AdmissionClass::kFailover
                                       ? "encoding_failover_starts"
                                       : "encoding_new_starts");

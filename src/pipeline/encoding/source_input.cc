@@ -18,6 +18,7 @@ StreamTarget SelectInputLayer(const VideoSource& source, int height, int frame_r
     if (source.GetEffectiveHeight(index) * kMaxUpscaleFactor >= height) break;
   }
   StreamTarget target{source.GetLayerLocation(layer_index), layer_index};
+  target.can_be_static = source.id.kind == SourceKind::kScreen;
   const VideoFormat& format = source.layers[layer_index].format;
   for (int layer = format.temporal_layer_count - 2; layer >= 0 && format.GetFrameRate(layer) >= frame_rate;
        --layer) {

@@ -17,6 +17,10 @@ Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput&
       output_(output),
       format_(output.GetKey().GetFormat()),
       last_input_time_(environment.scheduler.GetNow()),
+      skipped_picture_timer_(environment.scheduler,
+                             [this] {
+                               if (skipped_picture_) QueuePicture(*skipped_picture_);
+                             }),
       static_source_timer_(environment.scheduler, [this] {
         if (reader_ && output_.NeedsKeyframe()) reader_->RequestKeyframe();
       }) {
@@ -39,18 +43,27 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_input_time_ = environment_.scheduler.GetNow();
   has_input_ = true;
   if (output_.IsWriting() && output_.NeedsKeyframe()) static_source_timer_.StartAfter(kStaticSourceTimeout);
-  if (!output_.IsWriting() || frame.position <= predecessor_position_ || !AdmitPosition(frame.position))
-    return;
+  if (!output_.IsWriting() || frame.position <= predecessor_position_) return;
+  const bool is_admitted = AdmitPosition(frame.position);
+  if (!is_admitted && output_.GetKey().source.kind != SourceKind::kScreen) return;
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
+  Picture picture{frame.position,
+                  {.capture_time = *capture_time},
+                  {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}},
+                  frame.publish_time};
+  if (is_admitted) return QueuePicture(std::move(picture));
+  skipped_picture_ = std::move(picture);
+  skipped_picture_timer_.StartAfter(TimeDelta(2s) / format_.frame_rate);
+}
+
+void Transcoder::QueuePicture(Picture picture) {
+  skipped_picture_.reset();
   if (queue_.size() == kMaxQueuedPictures) {
     queue_.pop_front();
     environment_.counters.Increment("encoding_pictures_skipped");
   }
-  queue_.push_back({frame.position,
-                    {.capture_time = *capture_time},
-                    {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}},
-                    frame.publish_time});
+  queue_.push_back(std::move(picture));
   EncodeQueuedPictures();
 }
 

@@ -22,6 +22,7 @@ class Transcoder : public PictureProducer {
 
  private:
   void HandleFrame(const Frame& frame, const ImagePointer& image);
+  void QueuePicture(Picture picture);
   // Returns false for the frames that exceed the output's frame rate.
   bool AdmitPosition(FramePosition position);
   void EncodeQueuedPictures();
@@ -36,6 +37,9 @@ class Transcoder : public PictureProducer {
   std::optional<FramePosition> predecessor_position_;
   bool has_input_ = false;
   std::deque<Picture> queue_;
+  // A screen's newest picture if it exceeded the frame rate. It is encoded unless another one follows.
+  std::optional<Picture> skipped_picture_;
+  Timer skipped_picture_timer_;
   // Asks the source for a picture if none arrives while a subscriber waits for a keyframe.
   Timer static_source_timer_;
 };

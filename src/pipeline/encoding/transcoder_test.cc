@@ -61,6 +61,22 @@ TEST(TranscoderTest, KeepsEveryFrameOfSourceWithJitter) {
   EXPECT_TRUE(viewer.AreFramesDecodable());
 }
 
+TEST(TranscoderTest, EncodesLastPictureOfScreenThatExceedsFrameRate) {
+  for (const TimeDelta duration : {1010ms, 1043ms}) {
+    EncodingCluster cluster(2);
+    VideoSource source = AddRoom(cluster).source;
+    source.id.kind = SourceKind::kScreen;
+    TestSender& screen =
+        cluster.senders.emplace_back(cluster.nodes.GetNode(0).host, cluster.routers[0], source);
+    const TestViewer& source_viewer = cluster.AddViewer(0, source.GetLayerLocation(0));
+    const TestViewer& viewer = ViewTranscode(cluster, screen, Codec::kH264, Rung::k180p);
+    cluster.world.RunFor(duration);
+    screen.is_sending = false;
+    cluster.world.RunFor(300ms);
+    EXPECT_EQ(viewer.frames.back().frame->position, source_viewer.frames.back().frame->position);
+  }
+}
+
 TEST(TranscoderTest, ReadsSmallestSufficientLayer) {
   EncodingCluster cluster(2);
   const TestSender& browser = cluster.AddBrowser(0);

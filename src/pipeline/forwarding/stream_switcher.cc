@@ -16,9 +16,9 @@ constexpr TimeDelta kMaxHoldTime = 250ms;
 constexpr TimeDelta kMaxRenditionHoldTime = 100ms;
 // A stream that lags further behind the current one is not switched to.
 constexpr TimeDelta kMaxLag = 1s;
-// A requested keyframe can be lost between two nodes. A shorter interval would repeat requests that the
-// publisher's rate limit has only deferred.
-constexpr TimeDelta kKeyframeRetryInterval = 1s;
+// A requested keyframe can be lost between two nodes. The publisher merges a repetition with a request that
+// it has deferred, so a shorter interval only costs messages.
+constexpr TimeDelta kKeyframeRetryInterval = 400ms;
 constexpr TimeDelta kReplayInterval = 1ms;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
@@ -42,6 +42,10 @@ StreamSwitcher::StreamSwitcher(Scheduler& scheduler, StreamRouter& router,
 
 size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_size, TimeDelta max_replay_age,
                                  size_t* replay_allowance) {
+  if (target.can_be_static && !dropped_frames_) {
+    dropped_frames_ = std::make_unique<DroppedFrameBuffer>(
+        scheduler_, std::bind_front(&StreamSwitcher::DeliverDecodableFrame, this));
+  }
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
     return input && input->target.location.stream_id == stream_id;
@@ -74,8 +78,8 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
 }
 
 size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age, size_t* allowance) {
-  const std::span<const FramePointer> frames =
-      pending_->subscription->GetCachedFrames(std::min(max_age, KeyframeCache::kMaxAge));
+  const std::span<const FramePointer> frames = pending_->subscription->GetCachedFrames(
+      std::min(max_age, KeyframeCache::kMaxAge), /*includes_newest_frame=*/pending_->target.can_be_static);
   size_t size = 0;
   for (const FramePointer& frame : frames) size += frame->payload.size();
   if (size == 0 || size > max_size || keyframe_filter_ || !CanStartAt(*frames.front())) {
@@ -102,6 +106,7 @@ void StreamSwitcher::Stop() {
   pending_.reset();
   held_frames_.clear();
   hold_timer_.Stop();
+  if (dropped_frames_) dropped_frames_->Clear();
 }
 
 void StreamSwitcher::RequestKeyframe() {
@@ -182,7 +187,12 @@ void StreamSwitcher::HandlePendingFrame(const FramePointer& frame) {
 }
 
 void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
-  if (frame->temporal_layer > current_->target.max_temporal_layer) return;
+  const bool is_dropped = frame->temporal_layer > current_->target.max_temporal_layer;
+  if (dropped_frames_) is_dropped ? dropped_frames_->AddFrame(frame) : dropped_frames_->Clear();
+  if (!is_dropped) DeliverDecodableFrame(frame);
+}
+
+void StreamSwitcher::DeliverDecodableFrame(const FramePointer& frame) {
   if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
     // An upper temporal layer recovers by itself at its next sync frame.
     if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();

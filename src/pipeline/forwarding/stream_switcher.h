@@ -8,6 +8,7 @@
 #include "base/io/timer.h"
 #include "media/model/frame_dependencies.h"
 #include "media/model/source.h"
+#include "pipeline/forwarding/dropped_frame_buffer.h"
 #include "pipeline/relay/stream_router.h"
 
 namespace ronde {
@@ -17,6 +18,8 @@ struct StreamTarget {
   // The simulcast layer that the stream carries. Empty for a rendition.
   std::optional<int> layer_index;
   int max_temporal_layer = kMaxTemporalLayers - 1;
+  // For a screen: its last picture before a silence is delivered whatever its temporal layer.
+  bool can_be_static = false;
 
   bool operator==(const StreamTarget&) const = default;
 };
@@ -66,7 +69,9 @@ class StreamSwitcher {
   void HandleFrame(StreamId stream_id, const FramePointer& frame);
   void HandleCurrentFrame(const FramePointer& frame);
   void HandlePendingFrame(const FramePointer& frame);
+  // Applies the target's temporal layer.
   void DeliverFrame(const FramePointer& frame);
+  void DeliverDecodableFrame(const FramePointer& frame);
   // Delivers the held frames of the pictures before `end_position`, or all.
   void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
   bool CanStartAt(const Frame& keyframe) const;
@@ -81,6 +86,7 @@ class StreamSwitcher {
   std::optional<Input> pending_;
   DecodabilityTracker decodability_;
   boost::container::deque<FramePointer> held_frames_;  // Unlike std::deque, it allocates on first use.
+  std::unique_ptr<DroppedFrameBuffer> dropped_frames_;  // Null unless a target can be static.
   // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
   bool has_missed_keyframe_ = false;
   // Of the current stream, held frames included, and how far the pending stream was seen behind it.

@@ -106,7 +106,7 @@ TEST_F(StreamSwitcherTest, RequestsAnotherKeyframeIfTheFirstIsLost) {
   world_.RunFor(kFrameInterval);
   ASSERT_TRUE(layers_[0].is_keyframe_requested);
   SendFrame(0, ++picture_index_, true);
-  SendPictures(35);
+  SendPictures(16);
   EXPECT_FALSE(output_.empty());
 }
 
@@ -144,6 +144,29 @@ TEST_F(StreamSwitcherTest, DropsUpperTemporalLayers) {
   output_.erase(output_.begin(), output_.end() - 1);
   SendPictures(40);
   EXPECT_EQ(output_.size(), 21);
+}
+
+TEST_F(StreamSwitcherTest, DeliversLastPictureOfStaticScreenFromDroppedTemporalLayer) {
+  switcher_.SetTarget({layers_[0].publication->GetLocation(), 0, 0, /*can_be_static=*/true});
+  for (const int picture_count : {8, 7, 3}) {
+    const size_t previous_count = output_.size();
+    SendPictures(picture_count);
+    EXPECT_LE(output_.size() - previous_count, 2);
+    world_.RunFor(1s);
+    EXPECT_EQ(output_.back()->position.capture_time, CaptureTime(kFrameInterval * picture_index_));
+  }
+}
+
+TEST_F(StreamSwitcherTest, ReplaysLastPictureOfStaticScreenFromUpperTemporalLayer) {
+  Frame keyframe{.epoch = Epoch{1}, .position = {1, CaptureTime(1s)}, .is_keyframe = true, .payload = {1}};
+  Frame last_frame{.epoch = Epoch{1}, .position = {1, CaptureTime(2s)}, .temporal_layer = 1, .payload = {1}};
+  for (Frame* frame : {&keyframe, &last_frame}) {
+    layers_[0].chain.LinkFrame(*frame, /*is_layer_sync=*/true);
+    layers_[0].publication->SendFrame(std::make_shared<Frame>(*frame));
+  }
+  switcher_.SetTarget({layers_[0].publication->GetLocation(), 0, 2, /*can_be_static=*/true}, 1000);
+  ASSERT_EQ(output_.size(), 2);
+  EXPECT_EQ(output_.back()->position, last_frame.position);
 }
 
 TEST_F(StreamSwitcherTest, ResumesFromKeyframeAfterLossOfBaseLayerFrame) {

@@ -21,13 +21,15 @@ class KeyframeCache {
   void RemoveExpiredFrames(Timestamp now);
   void Clear() { frames_ = std::vector<FramePointer>(); }
 
-  // Returns nothing if the keyframe arrived before `min_keyframe_time`.
-  std::span<const FramePointer> GetFrames(Timestamp min_keyframe_time) const;
+  // Returns nothing if the keyframe arrived before `min_keyframe_time`. With `includes_newest_frame`, the
+  // frames of upper temporal layers after the last base frame follow.
+  std::span<const FramePointer> GetFrames(Timestamp min_keyframe_time, bool includes_newest_frame) const;
 
  private:
   std::vector<FramePointer> frames_;
   Timestamp keyframe_time_;
-  size_t byte_count_ = 0;
+  size_t base_frame_count_ = 0;
+  size_t byte_count_ = 0;  // Of the base frames.
 };
 
 }  // namespace ronde

@@ -7,12 +7,24 @@ namespace {
 
 // Exceeds the time to request, encode and pace a keyframe on a 300 kbps link, so only a lost request repeats.
 constexpr TimeDelta kRetryInterval = 600ms;
+// A sender that ignores more requests in a row probably ignores all.
+constexpr int kMaxIgnoredRequestCount = 6;
 
 }  // namespace
 
 void KeyframeRequestLimiter::ClearRequest() {
   is_pending_ = false;
   is_awaiting_keyframe_ = false;
+  ignored_request_count_ = 0;
+}
+
+void KeyframeRequestLimiter::HandleDeltaFrame(Timestamp now) {
+  if (!is_awaiting_keyframe_ || now - *last_send_time_ < rate_.min_interval ||
+      ignored_request_count_ == kMaxIgnoredRequestCount)
+    return;
+  ++ignored_request_count_;
+  is_awaiting_keyframe_ = false;
+  conforming_time_ -= rate_.sustained_interval;
 }
 
 bool KeyframeRequestLimiter::PollDueRequest(Timestamp now) {

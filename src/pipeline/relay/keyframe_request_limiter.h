@@ -34,6 +34,9 @@ class KeyframeRequestLimiter {
   void AddRequest() { is_pending_ = true; }
   // Call for each keyframe, requested or not, before it is published; also when nobody needs one any more.
   void ClearRequest();
+  // Call for each other frame of a sender that answers within `min_interval` unless it ignores the request.
+  // An ignored request has cost nothing, so it is repeated sooner, a few times in a row.
+  void HandleDeltaFrame(Timestamp now);
   bool HasPendingRequest() const { return is_pending_; }
 
   bool PollDueRequest(Timestamp now);
@@ -44,6 +47,7 @@ class KeyframeRequestLimiter {
   KeyframeRate rate_;
   bool is_pending_ = false;
   bool is_awaiting_keyframe_ = false;
+  uint8_t ignored_request_count_ = 0;
   std::optional<Timestamp> last_send_time_;
   std::optional<Timestamp> second_last_send_time_;
   // When the request rate, averaged over the past, is back at the sustained rate.

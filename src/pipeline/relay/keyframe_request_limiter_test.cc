@@ -41,6 +41,19 @@ TEST(KeyframeRequestLimiterTest, EncoderReturnsToSustainedRateAfterBurst) {
   }
 }
 
+TEST(KeyframeRequestLimiterTest, RepeatsIgnoredRequestsSoonerButNotIndefinitely) {
+  KeyframeRequestLimiter limiter;
+  limiter.AddRequest();
+  std::vector<TimeDelta> send_times;
+  for (TimeDelta time{}; time < 20s; time += 10ms) {
+    limiter.HandleDeltaFrame(kStartTime + time);
+    if (limiter.PollDueRequest(kStartTime + time)) send_times.push_back(time);
+  }
+  EXPECT_EQ(std::vector(send_times.begin(), send_times.begin() + 6),
+            (std::vector<TimeDelta>{0ms, 330ms, 1250ms, 1580ms, 2500ms, 2830ms}));
+  EXPECT_EQ(send_times.back() - send_times.end()[-2], 1s);
+}
+
 RC_GTEST_PROP(KeyframeRequestLimiterTest, DefersRequestsAndSendsAtMostTwoPerSecond, ()) {
   KeyframeRequestLimiter limiter;
   Timestamp now = kStartTime;

@@ -35,8 +35,8 @@ class RelayStream {
   void UpdateLocation(const StreamLocation& location);
   void RequestKeyframe();
   void ReportPosition(FramePosition position);
-  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const {
-    return cache_.GetFrames(context_.scheduler.GetNow() - max_age);
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age, bool includes_newest_frame) const {
+    return cache_.GetFrames(context_.scheduler.GetNow() - max_age, includes_newest_frame);
   }
 
   void HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message);

@@ -52,9 +52,10 @@ class SubscriptionHandle : public Subscription {
   void ReportPosition(FramePosition position) override {
     if (const auto stream = stream_.lock()) stream->ReportPosition(position);
   }
-  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const override {
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age,
+                                                bool includes_newest_frame) const override {
     const auto stream = stream_.lock();
-    return stream ? stream->GetCachedFrames(max_age) : std::span<const FramePointer>();
+    return stream ? stream->GetCachedFrames(max_age, includes_newest_frame) : std::span<const FramePointer>();
   }
 
  private:
@@ -89,6 +90,7 @@ class StreamRouter::Implementation {
   }
 
   const NodeIdentity& GetSelf() const { return context_.self; }
+  Messenger& GetMessenger() { return context_.messenger; }
   size_t GetStreamCount() const { return streams_.size(); }
   FanOut GetFanOut(StreamId stream_id) const {
     const RelayStream* stream = FindStream(stream_id);
@@ -146,6 +148,10 @@ std::unique_ptr<Subscription> StreamRouter::Subscribe(const StreamLocation& loca
                                                       SubscriptionCallbacks callbacks) {
   return std::make_unique<SubscriptionHandle>(implementation_->GetOrCreateStream(location.stream_id),
                                               location, std::move(callbacks));
+}
+
+void StreamRouter::RedirectSubscribers(NodeId previous_origin, const StreamLocation& location) {
+  implementation_->GetMessenger().Send(previous_origin, RouteMessage{.location = location});
 }
 
 StreamRouter::FanOut StreamRouter::GetFanOut(StreamId stream_id) const {

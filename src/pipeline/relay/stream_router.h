@@ -58,7 +58,8 @@ class Subscription {
   virtual void ReportPosition(FramePosition position) = 0;
   // Returns the frames of this node's `KeyframeCache`, if its keyframe arrived within `max_age`. They are
   // valid until the stream's next frame.
-  virtual std::span<const FramePointer> GetCachedFrames(TimeDelta max_age) const = 0;
+  virtual std::span<const FramePointer> GetCachedFrames(TimeDelta max_age,
+                                                        bool includes_newest_frame) const = 0;
 };
 
 struct StreamRouterOptions {
@@ -79,6 +80,8 @@ class StreamRouter {
   // superseded handle does nothing from then on.
   std::unique_ptr<Publication> Publish(StreamId stream_id, Epoch epoch, PublicationCallbacks callbacks);
   std::unique_ptr<Subscription> Subscribe(const StreamLocation& location, SubscriptionCallbacks callbacks);
+  // Tells the stream's previous origin of its new `location`, so that the subscribers follow at once.
+  void RedirectSubscribers(NodeId previous_origin, const StreamLocation& location);
 
   // The number of streams for which this node holds state.
   size_t GetStreamCount() const;

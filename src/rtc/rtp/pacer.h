@@ -22,6 +22,7 @@ class Pacer {
   void RecordPacket(size_t ip_size, Timestamp now) {
     drain_time_ = std::max(drain_time_, now) + rate_.GetTransmissionTime(static_cast<int64_t>(ip_size));
   }
+  void PauseUntil(Timestamp time) { drain_time_ = std::max(drain_time_, time + burst_duration_); }
   // When a burst of `kMinBurstDuration` may leave.
   Timestamp GetNextBurstTime() const {
     return drain_time_ - (burst_duration_ - std::min(burst_duration_, kMinBurstDuration));

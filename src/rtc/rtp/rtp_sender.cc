@@ -13,6 +13,7 @@ constexpr TimeDelta kMaxQueueDuration = 2s;
 // The caller of `SetLargeFramePacing` keeps its backlog shorter, unless other tracks leave it too little.
 constexpr TimeDelta kMaxLargeFrameQueueDuration = 4s;
 constexpr size_t kMaxQueuedPackets = 8192;
+constexpr TimeDelta kPausePollInterval = 10ms;
 constexpr size_t kSentReportCount = 8;
 // A track that has sent nothing for this long gets no sender report.
 constexpr TimeDelta kActiveTrackTimeout = 2s;
@@ -285,6 +286,9 @@ std::optional<Timestamp> RtpSender::GetNextDeadline() const {
 }
 
 void RtpSender::SendQueuedPackets(Timestamp now) {
+  // The peer would report discarded packets as lost, which lowers the estimate of a healthy path.
+  if (pacer_ && options_.may_send && !options_.may_send())
+    return pacer_->PauseUntil(now + kPausePollInterval);
   boost::container::small_vector<std::pair<const SendStream*, FramePointer>, 4> sent_frames;
   while (!pacer_ || pacer_->CanSend(now)) {
     size_t ip_size = 0;

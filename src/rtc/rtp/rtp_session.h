@@ -30,6 +30,8 @@ struct RtpSessionOptions {
   // In IP bytes. Without it, each frame leaves at once as one batch.
   std::optional<DataRate> pacing_rate;
   TimeDelta pacing_burst_duration = 5ms;
+  // Optional. While it returns false, the pacer keeps its packets.
+  std::function<bool()> may_send;
   // A keyframe that is arriving answers a request, so none is sent. The caller must repeat a request until it
   // gets a keyframe.
   bool merges_keyframe_requests = false;

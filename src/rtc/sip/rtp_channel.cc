@@ -138,6 +138,7 @@ void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrt
           .transport_overhead = kIpAndUdpHeaderSize + (srtp_receiver_ ? srtp_receiver_->GetTagSize() : 0),
           .pacing_rate = pacing_rate,
           .pacing_burst_duration = options_.pacing_burst_duration,
+          .may_send = options_.may_send,
           .merges_keyframe_requests = options_.merges_keyframe_requests},
       callbacks_, static_cast<PacketSink&>(*this), counters_);
 }
