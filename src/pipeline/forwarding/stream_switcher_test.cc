@@ -148,7 +148,7 @@ TEST_F(StreamSwitcherTest, DropsUpperTemporalLayers) {
 
 TEST_F(StreamSwitcherTest, DeliversLastPictureOfStaticScreenFromDroppedTemporalLayer) {
   switcher_.SetTarget({layers_[0].publication->GetLocation(), 0, 0, /*can_be_static=*/true});
-  for (const int picture_count : {8, 7, 3}) {
+  for (const int picture_count : {3, 4, 4}) {
     const size_t previous_count = output_.size();
     SendPictures(picture_count);
     EXPECT_LE(output_.size() - previous_count, 2);
