@@ -115,6 +115,18 @@ TEST_F(FaultExcuseTest, DroppedLinkExcusesASecondFreezeForThreeSeconds) {
   }
 }
 
+TEST_F(FaultExcuseTest, RedialExcusesOnlyTheAttemptsAtFailedNodesAfterAnOutage) {
+  history_ = CreateExampleHistory(4500ms);
+  for (const ClientIndex index : {kFirstRoom, kSecondRoom})
+    history_.clients[index].connections.push_back(
+        {.attempt_time = 12'900ms, .end_time = 14'900ms, .node_id = kFirstEncoder.id});
+  EXPECT_EQ(CountViolations("resume"), 2);
+  AddNodeEvent(history_, EventAction::kStopMetadata, {.apply_time = 9s, .undo_time = 11s});
+  EXPECT_EQ(CountViolations("resume"), 0);
+  history_.clients[kFirstRoom].connections.back().node_id = kSecondEncoder.id;
+  EXPECT_EQ(CountViolations("resume"), 1);
+}
+
 TEST_F(FaultExcuseTest, BacklogOfTheRemainingViewerIsNoStall) {
   for (ReceivedFrameRecord* frame : SelectFrames(history_, kSecondRoom, kCompositeSource, 0s, 20s)) {
     frame->exit_time += 300ms;

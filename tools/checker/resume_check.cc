@@ -144,10 +144,30 @@ TimeDelta GetKeyframeInterval(const CallRecord& call, PlannedSource source, RunT
   return interval;
 }
 
+// A room hangs up when an outage outlasts its media timeout, before the cluster has to resume it. Returns how
+// long it then dials nodes that are down, in attempts that begin before `deadline`.
+TimeDelta GetRedialDuration(const CallRecord& call, ClientIndex client_index, RunTime fault_time,
+                            RunTime deadline) {
+  TimeDelta duration{};
+  if (call.plan.clients[client_index].kind != ClientKind::kRoom || deadline == fault_time + kResumeDeadline)
+    return duration;
+  for (const ConnectionRecord& attempt : call.history.clients[client_index].connections) {
+    if (!attempt.joined_time && attempt.end_time && *attempt.end_time > deadline - kResumeDeadline &&
+        attempt.attempt_time < deadline + duration &&
+        call.cluster.CanStopNode(attempt.node_id, attempt.attempt_time, attempt.attempt_time))
+      duration += *attempt.end_time - std::max(attempt.attempt_time, deadline - kResumeDeadline);
+  }
+  return duration;
+}
+
 void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
                        RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
   const ClusterTimeline& cluster = viewer.call.cluster;
   RunTime deadline = GetResumeDeadline(cluster, fault_time);
+  const PlannedSource source = *subscription.source;
+  deadline += std::max(
+      GetRedialDuration(viewer.call, viewer.client_index, fault_time, deadline),
+      source.IsComposite() ? 0us : GetRedialDuration(viewer.call, source.client_index, fault_time, deadline));
   deadline += GetKeyframeInterval(viewer.call, *subscription.source, fault_time, deadline);
   const std::optional<RunTime> resume_time = FindResumeTime(viewer, subscription.source, gap);
   const RunTime end_time = resume_time.value_or(gap.end);

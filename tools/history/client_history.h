@@ -21,7 +21,7 @@ struct ConnectionRecord {
   std::optional<RunTime> joined_time;     // `joined` arrived; it sets `node_id` and `participant_id`.
   std::optional<RunTime> connected_time;  // The DTLS handshake completed.
   std::optional<RunTime> end_time;        // The client stopped using the connection, or the attempt failed.
-  NodeId node_id{};
+  NodeId node_id{};                       // For a room, the node that it dialled until then.
   ParticipantId participant_id{};
   std::string end_reason;            // For diagnostics, for example "websocket closed".
   bool is_refused_for_load = false;  // The refusal, at `end_time`, had a retry time.

@@ -110,6 +110,7 @@ void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
                                            environment_.endpoints.keys.token_key),
                      nodes[*dialled_node_index_]},
       [this] { DialRoomCall(); });
+  history_.connections.back().node_id = NodeId(*dialled_node_index_);
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {

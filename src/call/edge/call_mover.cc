@@ -63,8 +63,12 @@ std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
     call.is_movable &= connection.CanMoveWithoutPause(kMinConnectionAge);
     call.is_settled &= connection.CanMoveWithoutPause(kSettlingTime);
     const auto edge_call = calls_.find(admission->call_id);
-    call.has_speaker |=
-        edge_call != calls_.end() && edge_call->second.GetState().active_speaker == admission->participant.id;
+    if (edge_call == calls_.end()) continue;
+    const ParticipantId participant_id = admission->participant.id;
+    call.has_speaker |= edge_call->second.GetState().active_speaker == participant_id;
+    call.has_screen |=
+        std::ranges::count(edge_call->second.GetMedia().sources,
+                           SourceId{participant_id, SourceKind::kScreen}, &VideoSource::id) > 0;
   }
   // A room system cannot be handed over.
   std::erase_if(calls, [this](const auto& entry) {
@@ -99,8 +103,9 @@ void CallMover::MoveCalls() {
   if (is_relieving_) RelieveNode(calls);
   int gathered_count = 0;
   for (const auto& [call_id, call] : calls) {
-    // A handover loses a few packets of the client's speech, so gathering waits for another speaker.
-    if (!call.has_resumed_client || call.has_speaker || !is_split(*calls_.find(call_id)) ||
+    // A handover loses a few packets of the client's speech and a frame of its screen, so gathering waits for
+    // their end.
+    if (!call.has_resumed_client || call.has_speaker || call.has_screen || !is_split(*calls_.find(call_id)) ||
         (!call.is_settled && HasSlowSender(calls_.at(call_id))) || !StartAttempt(call_id))
       continue;
     GatherCall(call_id, call);

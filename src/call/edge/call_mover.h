@@ -22,6 +22,7 @@ class CallMover {
     std::vector<uint64_t> connection_ids;
     bool has_resumed_client = false;
     bool has_speaker = false;
+    bool has_screen = false;
     bool is_movable = true;
     bool is_settled = true;
   };

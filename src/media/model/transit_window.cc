@@ -17,6 +17,7 @@ constexpr double kMaxSteadyJitter = 0.35;
 constexpr double kMinRegularShare = 0.4;
 constexpr TimeDelta kMaxRegularChange = 4ms;
 constexpr int kJitterSmoothingCount = 64;
+constexpr float kDriftSmoothingCount = 16;
 // `kSteadyDuration` at 240 frames/s.
 constexpr size_t kMaxArrivalCount = 360;
 
@@ -34,11 +35,17 @@ bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
   const TimeDelta interval =
       std::clamp<TimeDelta>(position.capture_time - position_->capture_time, 0us, kMaxDriftInterval);
   const TimeDelta change = std::chrono::abs(transit_time - transit_time_);
+  if (max_drift_ > kInitialMaxDrift && arrivals_.empty() && interval > 0us) {
+    const auto drift = static_cast<float>(ToSeconds(transit_time - transit_time_) / ToSeconds(interval));
+    recent_drift_ += (drift - recent_drift_) / kDriftSmoothingCount;
+  }
   position_ = position;
   transit_time_ = transit_time;
   reference_ = std::min(reference_, transit_time);
   if (arrivals_.empty() && GetExcess() <= kMaxExcess) {
-    reference_ += std::min(GetExcess(), std::chrono::round<TimeDelta>(interval * max_drift_));
+    reference_ += std::min(
+        GetExcess(), std::chrono::round<TimeDelta>(
+                         interval * std::min(max_drift_, kInitialMaxDrift + std::max(recent_drift_, 0.0F))));
     usual_jitter_ += (std::min(change, interval) - usual_jitter_) / kJitterSmoothingCount;
   } else {
     HoldReference(now);
@@ -80,7 +87,8 @@ void TransitWindow::AdoptSteadyTransitTime() {
       static_cast<double>(regular_count) < kMinRegularShare * static_cast<double>(interval_count))
     return;
   const double drift = ToSeconds(rise) / ToSeconds(std::max(duration - rise, duration / 10));
-  max_drift_ = kInitialMaxDrift + static_cast<float>(std::max(drift, 0.0));
+  recent_drift_ = static_cast<float>(std::max(drift, 0.0));
+  max_drift_ = kInitialMaxDrift + recent_drift_;
   reference_ = transit_time_;
   arrivals_ = {};
 }

@@ -42,6 +42,8 @@ class TransitWindow {
   TimeDelta reference_{};
   // The reference rises by at most this share of the capture time that passes.
   float max_drift_ = 0;
+  // The recent rise of the transit time per capture time. It lowers a `max_drift_` that a queue has caused.
+  float recent_drift_ = 0;
   // The mean change of the transit time between frames, while the reference is not held.
   TimeDelta usual_jitter_{};
   // While the reference is held: the arrivals of the last `kSteadyDuration`, and the one before.

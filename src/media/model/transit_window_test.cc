@@ -50,6 +50,24 @@ TEST(TransitWindowTest, FollowsSlowClock) {
   EXPECT_LT(SendFrames({.clock_rate = 0.5}, 1).last_time, 2500ms);
 }
 
+TEST(TransitWindowTest, DoesNotTakeAnEarlierQueueForASlowClock) {
+  TransitWindow window;
+  TimeDelta capture_time{};
+  TimeDelta transit_time{};
+  const auto send_frames = [&](int count, TimeDelta rise) {
+    bool is_late = false;
+    for (; count > 0; --count) {
+      capture_time += 66ms;
+      transit_time += rise;
+      is_late = window.AddFrame({1, CaptureTime(capture_time)}, Timestamp(capture_time + transit_time));
+    }
+    return is_late;
+  };
+  ASSERT_FALSE(send_frames(30, 66ms));
+  send_frames(60, 0ms);
+  EXPECT_TRUE(send_frames(6, 66ms));
+}
+
 TEST(TransitWindowTest, AdoptsStepInDelayWithinTwoSeconds) {
   for (const TimeDelta jitter : {0ms, 20ms, 80ms}) {
     for (int seed = 0; seed < 20; ++seed) {

@@ -85,7 +85,7 @@ class StreamSwitcher {
   std::optional<Input> current_;
   std::optional<Input> pending_;
   DecodabilityTracker decodability_;
-  boost::container::deque<FramePointer> held_frames_;  // Unlike std::deque, it allocates on first use.
+  boost::container::deque<FramePointer> held_frames_;   // Unlike std::deque, it allocates on first use.
   std::unique_ptr<DroppedFrameBuffer> dropped_frames_;  // Null unless a target can be static.
   // True if the pending stream's last keyframe arrived after the current stream's frame of that picture.
   bool has_missed_keyframe_ = false;
