@@ -21,6 +21,8 @@ constexpr TimeDelta kMinObservedLinkQueueDelay = 2ms;
 // Of the cost of a peer's datagram, what remains if it is dropped unread.
 constexpr double kStaleDatagramCostShare = 0.15;
 
+constexpr TimeDelta kMaxPacketQueueDelay = 200ms;
+
 constexpr double kUdpHeaderSize = 28;
 constexpr double kTcpHeaderSize = 52;
 
@@ -68,6 +70,14 @@ Timestamp HostResources::SendMessage(uint16_t port, size_t size, size_t datagram
 
 bool HostResources::IsLinkQueueFull() const {
   return network_interface_.GetBacklog(event_queue_.GetNow()) > capacity_.max_link_queue_delay;
+}
+
+std::optional<TimeDelta> HostResources::EnqueuePackets(size_t packet_count) {
+  offered_packet_count_ += packet_count;
+  if (!capacity_.packet_rate) return 0us;
+  const Timestamp now = event_queue_.GetNow();
+  if (packet_queue_.GetBacklog(now) > kMaxPacketQueueDelay) return std::nullopt;
+  return packet_queue_.AddJob(now, ToCost(static_cast<double>(packet_count) / *capacity_.packet_rate)) - now;
 }
 
 bool HostResources::ReceiveDatagram(uint16_t port, size_t size, Timestamp arrival_time) {
@@ -173,7 +183,7 @@ ResourceUsage HostResources::MeasureResources() {
 
 void HostResources::DropBacklog() {
   SetBackgroundRate({});
-  for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_}) queue->DropBacklog();
+  for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_, &packet_queue_}) queue->DropBacklog();
   event_queue_.SetBusyUntil({});
   is_stream_task_scheduled_ = false;
   std::exchange(stream_messages_, {});

@@ -19,6 +19,9 @@ struct HostCapacity {
   int media_thread_count = 8;
   // The network interface drops what would wait for longer.
   TimeDelta max_link_queue_delay = TimeDelta::max();
+  // Packets per second in both directions together, as in a tunnel or a virtual machine. Background traffic
+  // does not count.
+  std::optional<int> packet_rate;
 };
 
 // Traffic and CPU time: either cumulative, or per second.
@@ -44,6 +47,9 @@ class HostResources {
   // Returns when the message has left the network interface.
   Timestamp SendMessage(uint16_t port, size_t size, size_t datagram_count);
   bool IsLinkQueueFull() const;
+  bool HasPacketRateLimit() const { return capacity_.packet_rate.has_value(); }
+  // Returns how long the packets wait for `packet_rate`, or nothing if its queue is full and drops them.
+  std::optional<TimeDelta> EnqueuePackets(size_t packet_count);
   // Counts a message that the interface drops.
   void DropMessage(size_t size) { usage_.sent_bytes += static_cast<double>(size); }
   // Returns false for a media datagram that has waited too long, as a real socket does.
@@ -64,6 +70,7 @@ class HostResources {
 
   // Cumulative, with the background.
   HostUsage GetUsage() const;
+  uint64_t GetOfferedPacketCount() const { return offered_packet_count_; }
   uint64_t GetStreamMessageCount() const { return stream_message_count_; }
 
  private:
@@ -77,6 +84,8 @@ class HostResources {
   ServiceQueue main_thread_;
   ServiceQueue media_threads_;
   ServiceQueue network_interface_;
+  ServiceQueue packet_queue_;
+  uint64_t offered_packet_count_ = 0;
   HostUsage usage_;
   HostUsage background_rate_;
   Timestamp background_start_time_;

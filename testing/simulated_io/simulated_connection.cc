@@ -1,5 +1,6 @@
 #include "testing/simulated_io/simulated_connection.h"
 
+#include <deque>
 #include <vector>
 
 #include "testing/simulated_io/simulated_world.h"
@@ -8,27 +9,78 @@ namespace ronde::simulation {
 namespace {
 
 constexpr TimeDelta kRetransmissionTimeout = 200ms;
+constexpr TimeDelta kHandshakeRetransmissionTimeout = 1s;
+constexpr TimeDelta kMaxRetransmissionTimeout = 6400ms;
+constexpr size_t kSegmentPayloadSize = 1448;
+
+// Passes one direction of a connection through the packet rate limit of a host, in order. A dropped segment is
+// repeated with TCP's back-off. Only that host's thread uses it.
+class SegmentQueue : public std::enable_shared_from_this<SegmentQueue> {
+ public:
+  explicit SegmentQueue(SimulatedHost& host) : host_(host) {}
+
+  // Returns null for a host without a limit.
+  static std::shared_ptr<SegmentQueue> Create(SimulatedHost& host) {
+    const HostResources* resources = host.GetResources();
+    return resources && resources->HasPacketRateLimit() ? std::make_shared<SegmentQueue>(host) : nullptr;
+  }
+
+  void AddMessage(size_t size, bool is_handshake, std::function<void()> on_passed) {
+    // Only a close can follow a handshake that has not passed, and it ends the repetitions.
+    if (is_handshake_pending_) return messages_.clear();
+    is_handshake_pending_ = is_handshake;
+    // Its segments, and one acknowledgement.
+    messages_.emplace_back(size / kSegmentPayloadSize + 2, std::move(on_passed));
+    if (messages_.size() == 1) PassMessages(is_handshake ? kHandshakeRetransmissionTimeout : kRetransmissionTimeout);
+  }
+
+ private:
+  void PassMessages(TimeDelta timeout) {
+    EventQueue& event_queue = host_.GetShard().GetEventQueue();
+    for (; !messages_.empty(); messages_.pop_front(), timeout = kRetransmissionTimeout) {
+      const std::optional<TimeDelta> delay = host_.GetResources()->EnqueuePackets(messages_.front().first);
+      if (!delay) {
+        event_queue.ScheduleTask(host_.GetNow() + timeout, [self = shared_from_this(), timeout] {
+          self->PassMessages(std::min(2 * timeout, kMaxRetransmissionTimeout));
+        });
+        return;
+      }
+      is_handshake_pending_ = false;
+      last_pass_time_ = std::max(last_pass_time_, host_.GetNow() + *delay);
+      event_queue.ScheduleTask(last_pass_time_, std::move(messages_.front().second));
+    }
+  }
+
+  SimulatedHost& host_;
+  std::deque<std::pair<size_t, std::function<void()>>> messages_;
+  Timestamp last_pass_time_;
+  bool is_handshake_pending_ = false;
+};
 
 }  // namespace
 
 // One direction of a connection. It outlives the sender's end, as the kernel's send queue does.
 class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel> {
  public:
-  Channel(SimulatedHost& source, SimulatedHost& destination) : source_(source), destination_(destination) {}
+  Channel(SimulatedHost& source, SimulatedHost& destination) 
+      : source_(source),
+        destination_(destination),
+        source_queue_(SegmentQueue::Create(source)),
+        destination_queue_(SegmentQueue::Create(destination)) {}
 
   struct Segment {
     std::function<void()> task;
     // The kernel handles it, even while the process is paused or after its crash.
     bool is_handshake = false;
+    size_t size = 0;
   };
 
   void Send(Segment segment) {
-    if (const std::shared_ptr<Backlog> backlog = backlog_.lock())
-      return backlog->push_back(std::move(segment));
-    if (UpdateArrivalTime()) return DeliverSegment(std::move(segment));
-    const auto backlog = std::make_shared<Backlog>();
-    backlog->push_back(std::move(segment));
-    ScheduleRetransmission(backlog);
+    if (!source_queue_) return TransmitSegment(std::move(segment));
+    const size_t size = segment.size;
+    source_queue_->AddMessage(size, /*is_handshake=*/false, [self = shared_from_this(), segment = std::move(segment)]() mutable {
+      self->TransmitSegment(std::move(segment));
+    });
   }
 
   SimulatedHost& GetSource() { return source_; }
@@ -36,6 +88,15 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
 
  private:
   using Backlog = std::vector<Segment>;
+
+  void TransmitSegment(Segment segment) {
+    if (const std::shared_ptr<Backlog> backlog = backlog_.lock())
+      return backlog->push_back(std::move(segment));
+    if (UpdateArrivalTime()) return DeliverSegment(std::move(segment));
+    const auto backlog = std::make_shared<Backlog>();
+    backlog->push_back(std::move(segment));
+    ScheduleRetransmission(backlog);
+  }
 
   // Returns false if the link is blocked.
   bool UpdateArrivalTime() {
@@ -46,6 +107,16 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
   }
 
   void DeliverSegment(Segment segment) {
+    if (destination_queue_) {
+      auto on_passed = [&host = destination_, segment]() mutable {
+        if (segment.is_handshake) return segment.task();
+        host.ScheduleTask(host.GetNow(), std::move(segment.task));
+      };
+      segment = {[queue = destination_queue_, size = segment.size, is_handshake = segment.is_handshake, on_passed = std::move(on_passed)]() mutable {
+                   queue->AddMessage(size, is_handshake, std::move(on_passed));
+                 },
+                 true};
+    }
     if (!segment.is_handshake)
       return source_.SendTask(destination_, last_arrival_time_, std::move(segment.task));
     source_.GetWorld().SendTask(source_.GetShard(), destination_.GetShard(), last_arrival_time_,
@@ -66,6 +137,8 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
 
   SimulatedHost& source_;
   SimulatedHost& destination_;
+  const std::shared_ptr<SegmentQueue> source_queue_;
+  const std::shared_ptr<SegmentQueue> destination_queue_;
   std::weak_ptr<Backlog> backlog_;  // Set while the link is blocked.
   Timestamp last_arrival_time_;
 };
@@ -100,7 +173,7 @@ void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnecti
   channel->Send({[&host = channel->GetDestination(), size, deliver = std::move(deliver)]() mutable {
     HostResources* resources = host.GetResources();
     resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver)) : deliver();
-  }});
+  }, false, size});
 }
 
 void SimulatedConnection::Close() {

@@ -18,6 +18,12 @@ bool IsImpaired(const LinkConditions& link) {
          link.reordering_probability > 0;
 }
 
+std::optional<TimeDelta> EnqueuePackets(SimulatedHost& host, size_t size, size_t segment_size) {
+  HostResources* resources = host.GetResources();
+  if (resources == nullptr || size == 0) return 0us;
+  return resources->EnqueuePackets((size + segment_size - 1) / segment_size);
+}
+
 // Keeps `value` in `table` until the registration is destroyed or the host crashes.
 template <typename Table, typename Value>
 Registration BindPort(SimulatedHost& host, Table& table, uint16_t port, Value* value) {
@@ -46,11 +52,14 @@ class SimulatedNetwork::Socket : public DatagramSocket {
 
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
-    const Timestamp departure_time = ChargeLatestMessage();
+    Timestamp departure_time = ChargeLatestMessage();
     message_ = std::make_shared<Bytes>(size);
     segment_size_ = segment_size;
     is_message_dropped_ = host_.GetResources() != nullptr && host_.GetResources()->IsLinkQueueFull();
     if (is_message_dropped_) return *message_;
+    const std::optional<TimeDelta> queue_delay = EnqueuePackets(host_, size, segment_size);
+    if (!queue_delay) return *message_;
+    departure_time += *queue_delay;
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
     if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
     const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
@@ -97,10 +106,20 @@ class SimulatedNetwork::Socket : public DatagramSocket {
       if (is_delayed) copy.arrival_time += random.GenerateDelay(conditions.reordering_delay);
       const Timestamp arrival_time = copy.arrival_time;
       host_.SendTask(destination_host, arrival_time,
-                     [&destination_host, copy = std::move(copy)] { DeliverBurst(destination_host, copy); });
+                     [&destination_host, copy = std::move(copy)] { ReceiveBurst(destination_host, copy); });
     };
     if (random.GenerateBoolean(conditions.duplication_probability)) send_copy(burst, true);
     send_copy(std::move(burst), random.GenerateBoolean(conditions.reordering_probability));
+  }
+
+  static void ReceiveBurst(SimulatedHost& host, const Burst& burst) {
+    const std::optional<TimeDelta> queue_delay = EnqueuePackets(host, burst.data.size(), burst.segment_size);
+    if (queue_delay == 0us) return DeliverBurst(host, burst);
+    if (!queue_delay) return;
+    Burst delayed_burst = burst;
+    delayed_burst.arrival_time += *queue_delay;
+    host.ScheduleTask(host.GetNow() + *queue_delay,
+                      [&host, delayed_burst] { DeliverBurst(host, delayed_burst); });
   }
 
   static void DeliverBurst(SimulatedHost& host, const Burst& burst) {

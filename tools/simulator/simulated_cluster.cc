@@ -24,7 +24,7 @@ ClusterKeys CreateSimulationKeys() {
 }
 
 simulation::HostCapacity GetNodeCapacity(const WorkloadCluster& config) {
-  simulation::HostCapacity capacity{.peer_port = kPeerPort};
+  simulation::HostCapacity capacity{.peer_port = kPeerPort, .packet_rate = config.node_packet_rate};
   if (config.node_link_rate) {
     capacity.network_rate = *config.node_link_rate;
     capacity.max_link_queue_delay = 50ms;

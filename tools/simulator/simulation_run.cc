@@ -60,7 +60,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   if (options.media_share == 0) sample.remaining_bytes = 0;
   // Only the hosts of a sharded world have limits.
   const bool is_sharded =
-      workload.cluster.node_core_count || workload.cluster.node_link_rate ||
+      workload.cluster.node_core_count || workload.cluster.node_link_rate || workload.cluster.node_packet_rate ||
       std::ranges::count(workload.events, EventAction::kSlowNode, &WorkloadEvent::action) > 0 ||
       history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
   simulation::SimulatedWorld world(workload.seed,

@@ -42,13 +42,14 @@ struct WorkloadCluster {
   WorkloadEncoder encoder = WorkloadEncoder::kSynthetic;
   bool has_explicit_encoder_slots = false;  // The file sets `encoder_slots`.
   int stored_recording_count = 0;           // Closed before a simulation starts.
+  std::optional<int> node_packet_rate;      // Sent and received per second, in a simulation.
 
   PlacementStrategy GetNodePlacement() const {
     return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
   }
 
   RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel, node_core_count, node_link_rate,
-                  encoder, has_explicit_encoder_slots, stored_recording_count)
+                  encoder, has_explicit_encoder_slots, stored_recording_count, node_packet_rate)
 };
 
 struct TimeDeltaRange {

@@ -82,6 +82,8 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
     cluster.node_link_rate =
         DataRate::FromBitsPerSecond(std::llround(table.ReadNumber("node_link_mbps", 0.1, 1e6) * 1e6));
   }
+  if (table.HasKey("node_packet_rate"))
+    cluster.node_packet_rate = table.ReadInteger("node_packet_rate", 100, 100'000'000);
   cluster.encoder = static_cast<WorkloadEncoder>(
       table.ReadChoice("encoder", {"synthetic", "software"}, ToInteger(cluster.encoder)));
   // Only the missing key is reported.
