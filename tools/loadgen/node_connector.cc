@@ -4,37 +4,28 @@
 
 #include "base/failover_budget.h"
 #include "tools/loadgen/random_draw.h"
-#include "tools/loadgen/reconnect_backoff.h"
 #include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {
 
-constexpr TimeDelta kHandshakeTimeout = 1s;
 constexpr TimeDelta kLookupTimeout = 300ms;
-// Both standbys may have failed with the node. Longer than a phone's handshake.
-constexpr TimeDelta kHedgeDelay = 300ms;
-// After every candidate has refused the connection.
-constexpr TimeDelta kRefusedRoundDelay = 250ms;
 // Bounds a client's memory in a cluster of hundreds of nodes.
 constexpr size_t kMaxCandidateCount = 8;
 
 }  // namespace
 
 NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
-                             const std::vector<SocketAddress>& all_nodes, Callback on_open)
+                             const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff, Callback on_open)
     : scheduler_(scheduler),
       network_(network),
       link_(link),
       all_nodes_(all_nodes),
+      backoff_(backoff),
       on_open_(std::move(on_open)),
       preference_timer_(scheduler, [this] { CompleteOpenAttempt(); }),
-      hedge_timer_(scheduler,
-                   [this] {
-                     if (!attempts_.empty()) attempts_.front().is_preferred = false;
-                     for (size_t count = 0; count < parallel_count_; ++count) StartAttempt();
-                   }),
-      timeout_timer_(scheduler, [this] { RestartAttempts(); }) {}
+      timeout_timer_(scheduler, [this] { FailAttempts(/*has_timed_out=*/true); }),
+      retry_timer_(scheduler, [this] { RestartAttempts(); }) {}
 
 void NodeConnector::StartFirstConnection(std::optional<HttpRequest> lookup) {
   if (!lookup) return StartConnecting(1);
@@ -63,9 +54,15 @@ void NodeConnector::RestartAttempts() {
   while (attempts_.size() < parallel_count_) StartAttempt();
   attempts_.front().is_preferred = true;
   preference_timer_.Stop();
-  refusal_count_ = 0;
-  hedge_timer_.StartAfter(kHedgeDelay);
-  timeout_timer_.StartAfter(kHandshakeTimeout);
+  retry_timer_.Stop();
+  timeout_timer_.StartAfter(backoff_.GetJoinTimeout());
+}
+
+void NodeConnector::FailAttempts(bool has_timed_out) {
+  if (std::ranges::any_of(attempts_, &Attempt::is_open)) return CompleteOpenAttempt();
+  attempts_.clear();
+  timeout_timer_.Stop();
+  retry_timer_.StartAfter(backoff_.RecordFailedConnection(has_timed_out));
 }
 
 void NodeConnector::StartAttempt() {
@@ -85,10 +82,7 @@ void NodeConnector::StartAttempt() {
 void NodeConnector::HandleRefusal(std::list<Attempt>::iterator attempt) {
   if (attempt->is_preferred && preference_timer_.IsRunning()) preference_timer_.StartAfter({});
   attempts_.erase(attempt);
-  if (++refusal_count_ < kMaxCandidateCount) return StartAttempt();
-  if (!attempts_.empty()) return;
-  hedge_timer_.Stop();
-  timeout_timer_.StartAfter(AddJitter(kRefusedRoundDelay, scheduler_));
+  if (attempts_.empty()) FailAttempts(/*has_timed_out=*/false);
 }
 
 void NodeConnector::HandleOpen(std::list<Attempt>::iterator attempt) {
@@ -109,7 +103,6 @@ void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
   for (const Attempt& loser : attempts_) candidates_.push_front(loser.node);
   attempts_.clear();
   preference_timer_.Stop();
-  hedge_timer_.Stop();
   timeout_timer_.Stop();
   on_open_(std::move(winner.web_socket));
 }

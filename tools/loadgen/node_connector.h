@@ -8,6 +8,7 @@
 #include "base/io/client_network.h"
 #include "base/io/timer.h"
 #include "tools/loadgen/emulated_web_socket.h"
+#include "tools/loadgen/reconnect_backoff.h"
 
 namespace ronde::tools {
 
@@ -19,7 +20,7 @@ class NodeConnector {
 
   // The references must outlive this object. `all_nodes` must not be empty.
   NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
-                const std::vector<SocketAddress>& all_nodes, Callback on_open);
+                const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff, Callback on_open);
 
   // Replaces the nodes to try first.
   void SetStandbys(const std::vector<SocketAddress>& standbys) {
@@ -34,8 +35,8 @@ class NodeConnector {
   // application server sends that request, so it does not cross the client's link.
   void StartFirstConnection(std::optional<HttpRequest> lookup);
 
-  // Opens `parallel_count` connections at once, as many again if those are slow, and passes the first that
-  // completes to `on_open`. The first candidate has a lead of kFirstStandbyPreference.
+  // Opens `parallel_count` connections at once, and passes the first that completes to `on_open`. If none
+  // does, it tries the next candidates with the SDK's timeouts and delays. The first candidate has a lead of kFirstStandbyPreference.
   void StartConnecting(size_t parallel_count);
 
  private:
@@ -47,6 +48,7 @@ class NodeConnector {
   };
 
   void RestartAttempts();
+  void FailAttempts(bool has_timed_out);
   void CompleteOpenAttempt();
   void StartAttempt();
   void HandleRefusal(std::list<Attempt>::iterator attempt);
@@ -57,14 +59,14 @@ class NodeConnector {
   ClientNetwork& network_;
   const AccessLink& link_;
   const std::vector<SocketAddress>& all_nodes_;
+  ReconnectBackoff& backoff_;
   Callback on_open_;
   std::list<SocketAddress> candidates_;
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
-  size_t refusal_count_ = 0;  // Since the last restart of the attempts.
   Timer preference_timer_;
-  Timer hedge_timer_;
   Timer timeout_timer_;
+  Timer retry_timer_;
   CallbackGuard guard_;
 };
 

@@ -26,6 +26,11 @@ TimeDelta ReconnectBackoff::RecordFailedJoin(const SessionFailure& failure) {
   return std::max(refusal_backoff_.TakeDelay(scheduler_), failure.retry_after);
 }
 
+TimeDelta ReconnectBackoff::RecordFailedConnection(bool has_timed_out) {
+  if (has_timed_out) ++unanswered_join_count_;
+  return refusal_backoff_.TakeDelay(scheduler_);
+}
+
 TimeDelta ReconnectBackoff::RecordLostSession() {
   if (scheduler_.GetNow() - join_time_ >= kStableSessionDuration) failure_backoff_.Reset();
   return failure_backoff_.TakeDelay(scheduler_);

@@ -34,6 +34,8 @@ class ReconnectBackoff {
   // Each returns the delay before the next attempt.
   TimeDelta RecordFailedJoin(const SessionFailure& failure);
   TimeDelta RecordLostSession();
+  // No node has completed a handshake.
+  TimeDelta RecordFailedConnection(bool has_timed_out);
 
   TimeDelta GetJoinTimeout() const { return kJoinTimeouts.GetMaxDelay(unanswered_join_count_); }
 

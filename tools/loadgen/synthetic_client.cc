@@ -29,7 +29,7 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
     DialRoomCall(handover ? std::optional(handover->node_id) : std::nullopt);
     return;
   }
-  connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses,
+  connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses, backoff_,
                      std::bind_front(&SyntheticClient::SendJoin, this));
   if (handover) {
     resume_token_ = handover->resume_token;

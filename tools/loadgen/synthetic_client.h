@@ -54,8 +54,8 @@ class SyntheticClient {
   AccessLink link_;
   ClientMedia media_;
   PositionTracker positions_;
-  std::optional<NodeConnector> connector_;  // Absent after `Leave`.
   ReconnectBackoff backoff_{scheduler_};
+  std::optional<NodeConnector> connector_;  // Absent after `Leave`.
   std::string resume_token_;
   uint32_t generation_ = 0;
   std::optional<VideoHandover> video_handover_;

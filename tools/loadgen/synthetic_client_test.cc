@@ -105,26 +105,27 @@ TEST_F(SyntheticClientTest, RecordsMalformedAnswerAsEndReason) {
   EXPECT_FALSE(history_.connections[0].joined_time);
 }
 
-TEST(NodeConnectorTest, TriesFurtherStandbysBeforeFirstTwoTimeOut) {
+TEST(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
   simulation::SimulatedWorld world;
   std::list<ScriptedNode> nodes;
   std::vector<SocketAddress> addresses;
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 5; ++index) {
     simulation::SimulatedHost& node_host = world.AddHost();
     nodes.emplace_back(node_host, "");
     addresses.push_back(node_host.GetAddress(7000));
-    if (index < 2) node_host.Pause();
+    if (index < 4) node_host.Pause();
   }
   simulation::SimulatedHost& host = world.AddHost();
   const AccessLink link{{host, {}}, {host, {}}};
   bool is_open = false;
-  NodeConnector connector(host, host, link, addresses,
+  ReconnectBackoff backoff(host);
+  NodeConnector connector(host, host, link, addresses, backoff,
                           [&](std::unique_ptr<EmulatedWebSocket>) { is_open = true; });
   connector.SetStandbys(addresses);
   connector.StartConnecting(2);
-  world.RunFor(250ms);
-  EXPECT_FALSE(is_open);
-  world.RunFor(150ms);
+  world.RunFor(2950ms);
+  EXPECT_FALSE(is_open) << "the first two pairs have timeouts of 1 and 2 s";
+  world.RunFor(200ms);
   EXPECT_TRUE(is_open);
 }
 

@@ -47,7 +47,7 @@ SignallingClient::SignallingClient(const ClientEnvironment& environment, ClientI
 
 void SignallingClient::Join() {
   connector_.emplace(environment_.scheduler, environment_.network, access_link_,
-                     environment_.endpoints.http_addresses,
+                     environment_.endpoints.http_addresses, backoff_,
                      std::bind_front(&SignallingClient::SendJoin, this));
   StartFirstConnection();
   plan_timer_.StartAt(environment_.clock.ToTimestamp(GetPlan().leave_time));

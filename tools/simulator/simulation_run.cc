@@ -55,9 +55,10 @@ Registration LogWithRunTime(const RunClock& clock) {
 Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                       const ProgressCallback& on_progress) {
   const Workload& workload = history.plan.workload;
-  MediaSample sample = SelectMediaSample(options.media_share.value_or(GetDefaultMediaShare(history.plan)),
+  const std::optional<double> media_share = options.media_share ? options.media_share : workload.media_share;
+  MediaSample sample = SelectMediaSample(media_share.value_or(GetDefaultMediaShare(history.plan)),
                                          history, options.media_budget_bytes);
-  if (options.media_share == 0) sample.remaining_bytes = 0;
+  if (media_share == 0) sample.remaining_bytes = 0;
   // Only the hosts of a sharded world have limits.
   const bool is_sharded =
       workload.cluster.node_core_count || workload.cluster.node_link_rate || workload.cluster.node_packet_rate ||

@@ -256,9 +256,10 @@ struct Workload {
   std::vector<CallGroup> groups;
   std::vector<WorkloadEvent> events;  // In file order.
   std::vector<FigureExpectation> expectations;
+  std::optional<double> media_share;  // The default of `simulate --media-share`.
 
   RONDE_SERIALIZE(name, seed, duration, warmup, recovery_deadline, has_overlapping_faults, cluster, groups,
-                  events, expectations)
+                  events, expectations, media_share)
 };
 
 }  // namespace ronde::tools

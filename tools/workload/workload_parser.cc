@@ -425,6 +425,7 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
     RequireBeforeEnd(*root, "recovered_by_s", *workload.recovery_deadline, workload);
   }
   workload.has_overlapping_faults = root->ReadBoolean("overlapping_faults", false);
+  if (root->HasKey("media_share")) workload.media_share = root->ReadNumber("media_share", 0, 1);
   ReadBase(*root, file_name, overrides, read_file, workload);
   workload.cluster = ReadCluster(root->ReadTable("cluster"), workload.cluster);
   ValidateBaseGroups(*root, workload);

@@ -19,6 +19,8 @@ constexpr size_t kMaxMovedCallSize = 32;
 // Each handover costs its target a handshake and keyframes.
 constexpr int kMaxGatheredCallsPerInterval = 4;
 constexpr double kMaxRelievedLoadPerInterval = 0.07;
+// A burst of handovers would renew the congestion.
+constexpr double kMaxRelievedLoadAfterCongestion = 0.01;
 // A call gathers only on a node below this load.
 constexpr double kMaxGatheringLoad = 0.8;
 // Relief starts this far above the limit for joins, and ends this far above the mean.
@@ -87,6 +89,8 @@ void CallMover::MoveCalls() {
   std::erase_if(return_times_, [&](const auto& entry) { return entry.second < now - kReturnMemory; });
   leaving_loads_.erase(leaving_loads_.begin(), leaving_loads_.upper_bound(now));
   if (!membership.HasLease() || membership.IsUnschedulable(membership.GetSelf().identity.id)) return;
+  // A handover costs more packets than it saves for many seconds.
+  if context_.messenger.GetCongestionDelay() > 0us return;
 
   const double load = overload_.GetNodeLoad();
   is_relieving_ =
@@ -141,7 +145,8 @@ void CallMover::RelieveNode(const std::map<CallId, LocalCall>& calls) {
   const double load = overload_.GetNodeLoad();
   double excess = load - overload_.GetMeanNodeLoad();
   for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
-  excess = std::min(excess, kMaxRelievedLoadPerInterval);
+  const bool was_congested = overload_.GetLoads().network > 0;
+  excess = std::min(excess, was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval);
   const NodeRecord* target = SelectReturnedNode();
   for (const auto& [call_id, call] : calls) {
     if (target == nullptr || excess <= 0) return;

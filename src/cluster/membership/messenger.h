@@ -104,6 +104,8 @@ class Messenger {
 
   // Of all datagrams, with IP and UDP headers. Equal to the counter "peer_bytes_sent".
   uint64_t GetBytesSent() const;
+  // Zero unless most peers acknowledge late. Then it is their delay, within which a retry only adds load.
+  TimeDelta GetCongestionDelay() const;
 
  private:
   enum class Kind : uint8_t { kOneWay, kRequest, kResponse, kError };

@@ -71,7 +71,7 @@ void OutageLease::SendProbes() {
   for (const NodeIdentity& peer : std::span(sample_).subspan(1)) {
     messenger_.Send(peer.id, OutageProbe{scheduler_.GetNow()});
   }
-  probe_timer_.StartAfter(kProbeInterval);
+  probe_timer_.StartAfter(std::max(kProbeInterval, messenger_.GetCongestionDelay()));
 }
 
 void OutageLease::HandleProbe(const MessageSender& sender, const OutageProbe& probe) {

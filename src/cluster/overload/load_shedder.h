@@ -11,6 +11,8 @@ class LoadShedder {
  public:
   // At this depth every viewer has audio only.
   static constexpr double kMaxDepth = 4;
+  // The depth falls in proportion to the distance from this load.
+  static constexpr double kTargetLoad = 0.88;
 
   // `load` is the highest share of a capacity that was used in the last interval.
   // `surge` is the load that clients which have just resumed are about to add.

@@ -40,6 +40,19 @@ constexpr double kMaxAssumedCoreCount = 6;
 constexpr double kMeanCallSize = 6;
 constexpr TimeDelta kCallGrowthDuration = 8s;
 
+// Recovering one lost packet on an idle network takes 55 ms, and a frame is given up after 200 ms.
+constexpr TimeDelta kMaxCongestionDelay = 150ms;
+// The network's capacity in packets is unknown. Congestion raises its load above the admission limits at once,
+// and to that of shedding if it lasts for 2 s. A burst of resumes ends sooner, and shedding costs messages.
+constexpr double kInitialNetworkLoad = 0.8;
+constexpr double kNetworkLoadIncrease = 0.008;  // Per sample.
+constexpr double kMaxNetworkLoad = 1.05;
+// Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A faster
+// fall renews the congestion more often.
+constexpr double kSheddingNetworkLoadDecrease = 0.0008;
+constexpr double kNetworkLoadDecrease = 0.004;
+constexpr double kMinNetworkLoad = 0.7;
+
 constexpr TimeDelta kResumeRetryDelay = 400ms;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kPredictedRetryPeriod = 2s;
@@ -98,7 +111,7 @@ OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const
   const double usage = packet_path_.GetUsage();
   const double max_load = usage < kMinExtrapolatedLoad ? usage + min_cost * client_weight : HUGE_VAL;
   return {std::min(packet_path_.PredictUsage(client_weight, min_cost), max_load),
-          GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage()};
+          GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage(), network_load_};
 }
 
 double OverloadControl::GetNodeLoad() const {
@@ -132,6 +145,7 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
     return Shortage{"packet path", loads.packet_path, limit, packet_path_.GetUsage() <= cluster_limit};
   if (loads.link > limit)
     return Shortage{"link", loads.link, limit, GetLinkShare(link_.GetUsage()) <= cluster_limit};
+  if (loads.network > limit) return Shortage{"network", loads.network, limit};
   if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
   if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
   if (const double mean_load = GetMeanNodeLoad() - reserved_load; mean_load > cluster_limit) {
@@ -182,6 +196,18 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
          encoder_.GetUsage() * (count + 1) / count <= kEncoderLimit;
 }
 
+void OverloadControl::UpdateNetworkLoad() {
+  const bool is_shedding = shedder_.GetDepth() > 0;
+  if (config_.get_congestion_delay && config_.get_congestion_delay() >= kMaxCongestionDelay) {
+    network_load_ = std::clamp(network_load_ + kNetworkLoadIncrease,
+                               is_shedding ? kMaxNetworkLoad : kInitialNetworkLoad, kMaxNetworkLoad);
+    return;
+  }
+  network_load_ = std::min(network_load_, LoadShedder::kTargetLoad) -
+                  (is_shedding ? kSheddingNetworkLoadDecrease : kNetworkLoadDecrease);
+  if (network_load_ < kMinNetworkLoad) network_load_ = 0;
+}
+
 void OverloadControl::TakeSample() {
   // A periodic timer would follow a late sample with a short one, which measures only the backlog.
   sample_timer_.StartAfter(kSampleInterval);
@@ -194,6 +220,7 @@ void OverloadControl::TakeSample() {
   packet_path_.AddSample(usage.packet_path_load, client_weight_);
   link_.AddSample(bit_rate, client_weight_);
   encoder_.AddSample(usage.encoder_load, 0);
+  UpdateNetworkLoad();
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
   growth_weight_ = 0;
@@ -203,7 +230,7 @@ void OverloadControl::TakeSample() {
   const bool was_shedding = shedder_.GetDepth() > 0;
   const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
   surge_weight_ *= kSurgeDecay;
-  shedder_.AddSample(std::max(usage.packet_path_load, GetLinkShare(bit_rate)), surge, usage.queue_delay);
+  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_load_}), surge, usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
           ? 0us
@@ -212,8 +239,9 @@ void OverloadControl::TakeSample() {
   if (is_shedding && !was_shedding) {
     counters_.Increment("overload_shedding_episodes");
     spdlog::warn(
-        "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} queue_delay_ms={}",
-        usage.packet_path_load, GetLinkShare(bit_rate), usage.queue_delay / 1ms);
+        "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} network_load={:.2f} "
+        "queue_delay_ms={}",
+        usage.packet_path_load, GetLinkShare(bit_rate), network_load_, usage.queue_delay / 1ms);
   }
   if (is_shedding) {
     spdlog::debug(

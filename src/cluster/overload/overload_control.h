@@ -33,6 +33,8 @@ class OverloadControl {
     std::optional<DataRate> link_rate;
     // Without it the node admits every client and sheds nothing, which shows what its machine carries.
     bool is_enabled = true;
+    // See Messenger. May be null.
+    std::function<TimeDelta()> get_congestion_delay;
   };
 
   // Each includes the clients whose media has not started yet, and those that new calls will bring.
@@ -40,6 +42,7 @@ class OverloadControl {
     double packet_path = 0;
     double link = 0;
     double encoder = 0;
+    double network = 0;
   };
 
   OverloadControl(Config config, Scheduler& scheduler, Membership& membership, Counters& counters);
@@ -86,6 +89,7 @@ class OverloadControl {
   Loads PredictLoads(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
   double GetLinkShare(double bits_per_second) const;
+  void UpdateNetworkLoad();
   void TakeSample();
 
   const Config config_;
@@ -101,6 +105,7 @@ class OverloadControl {
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.
   DemandForecast encoder_;
+  double network_load_ = 0;
   LinkCapacity link_capacity_;
   LoadShedder shedder_;
   std::function<void()> shedding_observer_;

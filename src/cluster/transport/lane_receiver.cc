@@ -88,7 +88,9 @@ bool LaneReceiver::ConsumeChunk(uint64_t offset, ByteView bytes, bool is_in_pack
   }
 }
 
-void LaneReceiver::WriteRecords(Timestamp now, RecordWriter& writer) {
+void LaneReceiver::WriteRecords(Timestamp now, RecordWriter& writer, TimeDelta congestion_delay) {
+  if (gap_report_time_ <= now && now < last_gap_report_time_ + congestion_delay)
+    gap_report_time_ = last_gap_report_time_ + congestion_delay;
   if (gap_report_time_ <= now) {
     gaps_reported_offset_ = 0;
     ack_time_ = now;
@@ -97,7 +99,9 @@ void LaneReceiver::WriteRecords(Timestamp now, RecordWriter& writer) {
         now - last_data_time_ < kSenderSilenceTimeout ? now + gap_report_interval_ : Timestamp::max();
   }
   if (ack_time_ == Timestamp::max() || (ack_time_ > now && writer.IsEmpty())) return;
-  writer.WriteAck({lane_, next_offset_, CollectUnreportedGaps()});
+  const AckRecord ack{lane_, next_offset_, CollectUnreportedGaps()};
+  if (!ack.missing_ranges.empty()) last_gap_report_time_ = now;
+  writer.WriteAck(ack);
   acked_offset_ = next_offset_;
   ack_time_ = Timestamp::max();
 }

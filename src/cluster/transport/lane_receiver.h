@@ -26,8 +26,9 @@ class LaneReceiver {
   [[nodiscard]] bool HandleData(const DataRecord& record, Timestamp now,
                                 std::vector<ReceivedMessage>& output);
 
-  // Writes an acknowledgement if one is due, or if it has news and `writer` holds other records.
-  void WriteRecords(Timestamp now, RecordWriter& writer);
+  // Writes an acknowledgement if one is due, or if it has news and `writer` holds other records. A gap is
+  // reported at most once per `congestion_delay`.
+  void WriteRecords(Timestamp now, RecordWriter& writer, TimeDelta congestion_delay);
   // Timestamp::max() means never.
   Timestamp GetNextDeadline() const { return std::min(ack_time_, gap_report_time_); }
 
@@ -50,6 +51,7 @@ class LaneReceiver {
   Timestamp ack_time_ = Timestamp::max();
   uint64_t gaps_reported_offset_ = 0;
   Timestamp gap_report_time_ = Timestamp::max();
+  Timestamp last_gap_report_time_ = Timestamp::min();
   TimeDelta gap_report_interval_{};
   Timestamp last_data_time_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace ronde {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 // Leaves 15 ms for the round trip. On a slower path each burst is followed by one small, needless probe.
 constexpr TimeDelta kMinProbeInterval = kMaxAckDelay + 15ms;
 constexpr TimeDelta kMaxProbeInterval = 140ms;
+// A call waits for it twice, within a timeout of 2 s.
+constexpr TimeDelta kMaxCoalescingDelay = 250ms;
 constexpr uint64_t kProbeSize = 1200;
 // Further requests are dropped; the receiver repeats them.
 constexpr size_t kMaxPendingRangeCount = 8 * kMaxMissingRangeCount;
@@ -25,17 +28,20 @@ bool LaneSender::EnqueueMessage(std::shared_ptr<const Bytes> message) {
   return true;
 }
 
-void LaneSender::HandleAck(const AckRecord& ack) {
+std::optional<TimeDelta> LaneSender::HandleAck(const AckRecord& ack, Timestamp now) {
   acked_offset_ = std::clamp(ack.next_offset, acked_offset_, sent_offset_);
   while (!IsEmpty() && messages_.front().GetEndOffset() <= acked_offset_) messages_.pop_front();
   if (missing_ranges_.size() < kMaxPendingRangeCount) {
     missing_ranges_.insert(missing_ranges_.end(), ack.missing_ranges.begin(), ack.missing_ranges.end());
   }
+  if (!timed_data_ || ack.next_offset < timed_data_->end_offset) return std::nullopt;
+  return now - std::exchange(timed_data_, std::nullopt)->send_time;
 }
 
 void LaneSender::Rewind() {
   acked_offset_ = sent_offset_ = GetFirstRetainedOffset();
   missing_ranges_.clear();
+  timed_data_.reset();
 }
 
 void LaneSender::ExpireMessages(Timestamp now) {
@@ -51,12 +57,15 @@ void LaneSender::ExpireMessages(Timestamp now) {
   sent_offset_ = std::max(sent_offset_, acked_offset_);
 }
 
-void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale) {
+void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale, TimeDelta congestion_delay) {
+  if (now < next_send_time_ && writer.IsEmpty()) return;
+  const TimeDelta min_probe_interval = std::max(kMinProbeInterval, congestion_delay * 3 / 2);
   const bool has_new_data = sent_offset_ < GetSendLimit();
   if (!has_new_data && acked_offset_ < sent_offset_ && probe_time_ <= now) {
     missing_ranges_.push_back({sent_offset_ - std::min(sent_offset_, kProbeSize), sent_offset_});
     const int growth = retry_scale > 1 ? 4 : 2;
-    probe_interval_ = std::min(growth * probe_interval_, kMaxProbeInterval * retry_scale);
+    probe_interval_ =
+        std::max(std::min(growth * probe_interval_, kMaxProbeInterval * retry_scale), min_probe_interval);
     probe_time_ = now + probe_interval_;
   }
 
@@ -73,15 +82,17 @@ void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_sca
 
   if (has_new_data) {
     WriteRange({sent_offset_, GetSendLimit()}, writer);
+    if (!timed_data_) timed_data_ = {sent_offset_ + 1, now};
     sent_offset_ = GetSendLimit();
-    probe_interval_ = kMinProbeInterval;
+    if (lane_ != Lane::kRealtime) next_send_time_ = now + std::min(congestion_delay, kMaxCoalescingDelay);
+    probe_interval_ = min_probe_interval;
     probe_time_ = now + probe_interval_;
   }
 }
 
 Timestamp LaneSender::GetNextDeadline() const {
-  if (!missing_ranges_.empty() || sent_offset_ < GetSendLimit()) return Timestamp::min();
-  return IsEmpty() ? Timestamp::max() : probe_time_;
+  if (!missing_ranges_.empty() || sent_offset_ < GetSendLimit()) return next_send_time_;
+  return IsEmpty() ? Timestamp::max() : std::max(probe_time_, next_send_time_);
 }
 
 void LaneSender::WriteRange(OffsetRange range, RecordWriter& writer) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "cluster/transport/peer_counters.h"
 #include "cluster/transport/records.h"
@@ -16,19 +17,21 @@ class LaneSender {
 
   // Returns false if the queue is full.
   bool EnqueueMessage(std::shared_ptr<const Bytes> message);
-  void HandleAck(const AckRecord& ack);
+  // Returns the time since the first transmission, if `ack` covers the data that was being timed.
+  std::optional<TimeDelta> HandleAck(const AckRecord& ack, Timestamp now);
   // Sends the retained messages again, to a peer that has restarted.
   void Rewind();
 
   // Starts the lifetime of new messages and drops those whose lifetime has ended.
   void ExpireMessages(Timestamp now);
-  // `retry_scale` multiplies the longest interval between probes.
-  void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale = 1);
+  // `retry_scale` multiplies the longest interval between probes. `congestion_delay` is the shortest, and
+  // also makes messages other than frames wait for one another, so that they share packets.
+  void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale, TimeDelta congestion_delay);
 
   void ReleaseUnusedMemory() { messages_.set_capacity(messages_.size()); }
 
   bool IsEmpty() const { return messages_.empty(); }
-  // When `WriteRecords` has output. Timestamp::min() means now, and Timestamp::max() never.
+  // When `WriteRecords` has output. Timestamp::max() means never.
   Timestamp GetNextDeadline() const;
 
  private:
@@ -38,6 +41,11 @@ class LaneSender {
     Timestamp expiry_time = Timestamp::max();
 
     uint64_t GetEndOffset() const { return offset + kMessagePrefixSize + bytes->size(); }
+  };
+
+  struct TimedData {
+    uint64_t end_offset = 0;
+    Timestamp send_time;
   };
 
   uint64_t GetFirstRetainedOffset() const { return IsEmpty() ? end_offset_ : messages_.front().offset; }
@@ -54,6 +62,8 @@ class LaneSender {
   uint64_t sent_offset_ = 0;
   uint64_t end_offset_ = 0;
   std::vector<OffsetRange> missing_ranges_;
+  std::optional<TimedData> timed_data_;
+  Timestamp next_send_time_ = Timestamp::min();
   Timestamp probe_time_;
   TimeDelta probe_interval_{};
 };

@@ -5,8 +5,6 @@
 namespace ronde {
 namespace {
 
-// Below the lifetime of a frame, so that a detour saves most frames. A false alarm costs four small probes.
-constexpr TimeDelta kStallTimeout = 100ms;
 constexpr TimeDelta kProbeInterval = 100ms;
 // Of a search for a peer that is heard, and so is probably only slow. The undelayed rounds try all
 // candidates.
@@ -33,10 +31,14 @@ PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, int retry_sc
   return {true, is_stalled ? std::optional(search_round_++) : std::nullopt};
 }
 
-void PathSelector::HandleDirectReply(Timestamp now) {
+void PathSelector::Reset() {
   detour_.reset();
-  direct_reply_time_ = now;
   HandleProgress();
+}
+
+void PathSelector::HandleDirectReply(Timestamp now) {
+  Reset();
+  direct_reply_time_ = now;
 }
 
 bool PathSelector::HearsPeerDirectly(Timestamp now) const {

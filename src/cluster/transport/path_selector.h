@@ -11,6 +11,9 @@ namespace ronde {
 // paths are probed. A path is selected only after a round trip on it. See docs/develop/peer-transport.md.
 class PathSelector {
  public:
+  // Below the lifetime of a frame, so that a detour saves most frames. A false alarm costs four small probes.
+  static constexpr TimeDelta kStallTimeout = 100ms;
+
   struct Probes {
     bool is_direct_due = false;
     std::optional<int> search_round;  // Present if detours are to be probed too. Counts from zero.
@@ -26,6 +29,8 @@ class PathSelector {
   Timestamp GetNextRoundTime() const {
     return search_round_ > 0 && wait_start_time_ ? next_probe_time_ : Timestamp::max();
   }
+  // Returns to the direct path, and ends a search.
+  void Reset();
   void HandleProgress() { wait_start_time_.reset(); }
   void HandleDirectReply(Timestamp now);
   // A detour is selected only if one direction of the direct path delivers nothing. For a peer that is slow

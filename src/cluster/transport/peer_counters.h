@@ -22,6 +22,8 @@ struct PeerCounters {
   uint64_t& detoured_packets = counters.GetCounter("peer_detoured_packets");
   uint64_t& forwarded_packets = counters.GetCounter("peer_forwarded_packets");
   uint64_t& rate_limited_packets = counters.GetCounter("peer_rate_limited_packets");
+  // Periods in which most peers acknowledged late.
+  uint64_t& congestion_episodes = counters.GetCounter("peer_congestion_episodes");
   // Dropped unread, because this process could not keep up.
   uint64_t& stale_packets = counters.GetCounter("peer_stale_packets");
 };

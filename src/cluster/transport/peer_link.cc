@@ -112,7 +112,8 @@ bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& out
 // A repeated report of a gap does not show that the peer receives anything.
 void PeerLink::HandleAck(const AckRecord& ack) {
   const auto lane_index = static_cast<size_t>(ack.lane);
-  senders_[lane_index].HandleAck(ack);
+  const std::optional<TimeDelta> ack_delay = senders_[lane_index].HandleAck(ack, last_activity_time_);
+  if (ack_delay) context_.congestion.AddSample(*ack_delay, congestion_window_number_, last_activity_time_);
   if (std::exchange(last_ack_offsets_[lane_index], ack.next_offset) != ack.next_offset ||
       ack.missing_ranges.empty())
     path_.HandleProgress();
@@ -159,7 +160,9 @@ void PeerLink::Flush() {
   context_.counters.expired_messages += std::erase_if(
       unreliable_messages_, [&](const UnreliableMessage& message) { return message.expiry_time <= now; });
 
-  SendProbes(now);
+  const TimeDelta congestion_delay = context_.congestion.GetSuspectedDelay(now);
+  // Every path is slow then, and a detour would double the packets.
+  congestion_delay >= PathSelector::kStallTimeout ? path_.Reset() : SendProbes(now);
   const bool has_detour = path_.GetDetour().has_value();
   const size_t payload_size =
       (has_detour ? kMaxDetourPacketSize : packet_size_.GetPacketSize()) - session_.GetOverhead();
@@ -169,11 +172,11 @@ void PeerLink::Flush() {
   if (session_.IsEstablished()) {
     for (const UnreliableMessage& message : unreliable_messages_) writer.WriteUnreliable(*message.bytes);
     unreliable_messages_.clear();
-    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer, context_.retry_scale);
-    for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer);
+    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer, context_.retry_scale, congestion_delay);
+    for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer, congestion_delay);
   } else if (needs_handshake || handshake_time_ <= now) {
     needs_handshake = true;
-    handshake_time_ = now + handshake_interval_;
+    handshake_time_ = now + std::max(handshake_interval_, congestion_delay);
     handshake_interval_ = std::min(2 * handshake_interval_, kMaxHandshakeInterval);
   }
   if (needs_handshake || !writer.IsEmpty()) {
@@ -182,7 +185,7 @@ void PeerLink::Flush() {
   }
   const bool has_large_packets =
       !has_detour && context_.payload_buffer.size() + session_.GetOverhead() > PacketSizeSelector::kBaseSize;
-  if (has_large_packets &&
+  if (has_large_packets && congestion_delay == 0us &&
       packet_size_.PollProbe(context_.counters.retransmitted_bytes > retransmitted_bytes, now))
     SendSizeProbe();
   session_.ClearReplyRequest();

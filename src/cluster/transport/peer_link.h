@@ -4,6 +4,7 @@
 
 #include "base/io/datagram_socket.h"
 #include "base/io/timer.h"
+#include "cluster/transport/congestion_detector.h"
 #include "cluster/transport/lane_receiver.h"
 #include "cluster/transport/lane_sender.h"
 #include "cluster/transport/packet_size_selector.h"
@@ -28,6 +29,7 @@ struct PeerContext {
   // Multiplies the intervals of repeated probes. It grows with the number of links, so that a slow process is
   // not flooded by its peers, and does not flood them; see journal/retry_storm.md.
   int retry_scale = 1;
+  CongestionDetector congestion{counters.congestion_episodes};
 };
 
 // The session and the lanes to one remote address. It sends from a task that runs after the current batch
@@ -73,6 +75,7 @@ class PeerLink {
   std::array<LaneSender, kReliableLaneCount> senders_;
   std::array<LaneReceiver, kReliableLaneCount> receivers_;
   std::array<uint64_t, kReliableLaneCount> last_ack_offsets_{};
+  uint64_t congestion_window_number_ = 0;
   PathSelector path_;
   PacketSizeSelector packet_size_;
   std::vector<RoutingRecord> waiting_probes_;

@@ -45,6 +45,8 @@ class PeerTransport {
     essential_addresses_ = std::move(addresses);
   }
 
+  // See CongestionDetector.
+  TimeDelta GetCongestionDelay() const { return context_.congestion.GetDelay(context_.scheduler.GetNow()); }
   size_t GetPeerCount() const { return links_.size(); }
 
  private:

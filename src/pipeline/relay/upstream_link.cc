@@ -78,17 +78,21 @@ void UpstreamLink::HandleTick() {
   ticks_since_frame_ = std::min(ticks_since_frame_ + 1, kFrameSilenceTicks);
   if (is_awaiting_response_) ++unanswered_ticks_;
   if (!route_.is_connected) ++disconnected_ticks_;
+  // On a congested network another parent would be as slow, and a move costs messages and a keyframe.
+  const auto congestion_ticks = static_cast<int>(2 * context_.messenger.GetCongestionDelay() / kRelayTickInterval);
   // The origin has no replacement.
   if (parent_ == location_.origin && is_awaiting_response_ && is_request_in_lane_) {
-    if (unanswered_ticks_ >= kResponseTimeoutTicks) route_ = {};
+    if (unanswered_ticks_ >= kResponseTimeoutTicks + congestion_ticks) route_ = {};
     if (ticks_since_request_ < kLaneLifetimeTicks) return;
     is_request_due_ = true;
   }
-  if (unanswered_ticks_ >= kResponseTimeoutTicks || disconnected_ticks_ >= kDisconnectedTimeoutTicks) {
+  if (unanswered_ticks_ >= kResponseTimeoutTicks + congestion_ticks ||
+      disconnected_ticks_ >= kDisconnectedTimeoutTicks + congestion_ticks) {
     return ReplaceFailedParent();
   }
-  is_request_due_ |= ticks_since_request_ >= (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) ||
-                     (has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
+  const int request_interval_ticks = (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) + congestion_ticks;
+  is_request_due_ |= ticks_since_request_ >= std::min(request_interval_ticks, kLaneLifetimeTicks) ||
+                     (congestion_ticks == 0 && has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
 }
 
 void UpstreamLink::SetParent(NodeIdentity parent) {

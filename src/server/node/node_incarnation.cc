@@ -53,6 +53,7 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
   return {{"packet_path", loads.packet_path},
           {"link", loads.link},
           {"encoder", loads.encoder},
+          {"network", loads.network},
           {"link_kbps", link_rate ? boost::json::value(link_rate->GetKbps()) : nullptr},
           {"shedding_depth", overload.GetSheddingDepth()}};
 }
@@ -67,7 +68,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       membership_(membership),
       call_history_(cluster_clock, messenger, membership,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
-      overload_({environment.measure_resources, config.link_rate, config.enable_overload_control},
+      overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
+                 std::bind_front(&Messenger::GetCongestionDelay, &messenger)},
                 environment.scheduler, membership, environment.counters),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
