@@ -32,6 +32,24 @@ std::vector<std::vector<int64_t>> RunGossip(uint64_t seed, size_t thread_count) 
   return logs;
 }
 
+TEST(ShardedWorldTest, PacketRateIsSharedByBothDirections) {
+  SimulatedWorld world(1, 1);
+  std::array<SimulatedHost*, 2> hosts{&world.AddHost(), &world.AddHost()};
+  hosts[0]->LimitResources({.packet_rate = 1000});
+  const std::array sockets{hosts[0]->BindDatagramSocket(kPort), hosts[1]->BindDatagramSocket(kPort)};
+  int received_count = 0;
+  for (size_t index = 0; index < 2; ++index) {
+    sockets[index]->SetReceiver([&](const SocketAddress&, ByteView, Timestamp) { ++received_count; });
+    for (TimeDelta time{}; time < 2s; time += 1ms) {
+      hosts[index]->ScheduleTask(world.GetNow() + time, [&, index] {
+        sockets[index]->SendDatagram(sockets[1 - index]->GetLocalAddress(), AsBytes("x"));
+      });
+    }
+  }
+  world.RunFor(3s);
+  EXPECT_NEAR(received_count, 2200, 10) << "2 s of packets and a queue of 200 ms";
+}
+
 TEST(ShardedWorldTest, RunDependsOnSeedAndNotOnThreadCount) {
   const auto logs = RunGossip(1, 1);
   EXPECT_THAT(logs, testing::Each(testing::SizeIs(testing::Gt(500))));

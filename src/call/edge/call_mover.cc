@@ -90,7 +90,7 @@ void CallMover::MoveCalls() {
   leaving_loads_.erase(leaving_loads_.begin(), leaving_loads_.upper_bound(now));
   if (!membership.HasLease() || membership.IsUnschedulable(membership.GetSelf().identity.id)) return;
   // A handover costs more packets than it saves for many seconds.
-  if context_.messenger.GetCongestionDelay() > 0us return;
+  if (context_.messenger.GetCongestionDelay() > 0us) return;
 
   const double load = overload_.GetNodeLoad();
   is_relieving_ =

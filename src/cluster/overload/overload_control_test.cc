@@ -32,7 +32,7 @@ class OverloadControlTest : public testing::Test {
   void Start(size_t zone_count = 3) {
     cluster_.emplace(world_, zone_count);
     simulation::FakeNode& node = cluster_->GetNode(0);
-    control_.emplace(OverloadControl::Config{[this] { return MeasureUsage(); }}, node.host, *node.membership,
+    control_.emplace(OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); }, .get_congestion_delay = [this] { return congestion_delay_; }}, node.host, *node.membership,
                      node.counters);
   }
 
@@ -61,10 +61,32 @@ class OverloadControlTest : public testing::Test {
   double encoder_load_ = 0;
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
+  TimeDelta congestion_delay_{};
   std::vector<double> weights_;
   std::optional<OverloadControl> control_;
   std::vector<Registration> clients_;
 };
+
+TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
+  Start();
+  OfferClients(ClientPriority::kNewCall, 6, 1s);
+  congestion_delay_ = 300ms;
+  world_.RunFor(1500ms);
+  const Status refusal = control_->AdmitClient(ClientPriority::kJoin, "call");
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.GetError().message, testing::HasSubstr("network"));
+  EXPECT_TRUE(control_->HasRoomFor(ClientPriority::kResume));
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+  world_.RunFor(7s);
+  EXPECT_EQ(control_->GetSheddingDepth(), LoadShedder::kMaxDepth);
+
+  congestion_delay_ = {};
+  world_.RunFor(3s);
+  EXPECT_GT(control_->GetSheddingDepth(), 3);
+  world_.RunFor(10s);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+  EXPECT_TRUE(control_->HasRoomFor(ClientPriority::kNewCall));
+}
 
 TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
   Start();

@@ -107,6 +107,66 @@ TEST(PeerTransportTest, LimitsWhatItForwardsAsDetour) {
   EXPECT_LT(detour.counters.GetCounter("peer_bytes_sent"), 250'000);
 }
 
+// One sender, which has sent a control message to each of 12 peers every 50 ms.
+class PeerCongestionTest : public testing::Test {
+ protected:
+  PeerCongestionTest() {
+    for (int index = 0; index < 12; ++index) peers_.emplace_back(world_);
+    sender_.transport->SetDetourSelector([this](const SocketAddress&, int) {
+      ++search_count_;
+      return std::vector{peers_.back().socket->GetLocalAddress()};
+    });
+    SendMessages(1s);
+  }
+
+  // Returns the number of packets that the sender has used.
+  uint64_t SendMessages(TimeDelta duration) {
+    const uint64_t start_count = sender_.counters.GetCounter("peer_packets_sent");
+    for (TimeDelta time{}; time < duration; time += 50ms, ++message_count_) {
+      for (const Endpoint& peer : peers_) sender_.SendMessage(peer, Lane::kControl, message_count_);
+      world_.RunFor(50ms);
+    }
+    return sender_.counters.GetCounter("peer_packets_sent") - start_count;
+  }
+
+  simulation::SimulatedWorld world_;
+  Endpoint sender_{world_};
+  std::deque<Endpoint> peers_;
+  uint32_t message_count_ = 0;
+  int search_count_ = 0;
+};
+
+TEST_F(PeerCongestionTest, SendsFewerPacketsAndSearchesNoDetourWhileAllLinksAreSlow) {
+  const uint64_t normal_count = SendMessages(4s);
+  world_.GetNetwork().SetDefaultConditions({.delay = 150ms, .loss_probability = 0.1});
+  SendMessages(2s);
+  EXPECT_GE(sender_.transport->GetCongestionDelay(), 250ms);
+  search_count_ = 0;
+  EXPECT_LT(SendMessages(4s), normal_count / 2);
+  EXPECT_EQ(search_count_, 0);
+
+  world_.GetNetwork().SetDefaultConditions({});
+  SendMessages(5s);
+  EXPECT_EQ(sender_.transport->GetCongestionDelay(), 0us);
+  EXPECT_EQ(peers_.front().received[Lane::kControl].back(), message_count_ - 1);
+}
+
+TEST_F(PeerCongestionTest, DeadPeersSlowMinorityAndOwnPauseAreNoCongestion) {
+  for (int index = 0; index < 3; ++index) {
+    peers_[index].transport.reset();
+    world_.GetNetwork().SetConditions(sender_.host, peers_[index + 3].host, {{.delay = 300ms}});
+  }
+  SendMessages(3s);
+  EXPECT_GT(search_count_, 0);
+  for (const Endpoint& peer : peers_) sender_.SendMessage(peer, Lane::kControl, message_count_);
+  world_.RunFor(1ms);
+  sender_.host.Pause();
+  world_.RunFor(450ms);
+  sender_.host.Resume();
+  SendMessages(2s);
+  EXPECT_EQ(sender_.counters.GetCounter("peer_congestion_episodes"), 0);
+}
+
 TEST(PeerTransportTest, ProbesOfStalledLinksDoNotGrowWithTheirNumber) {
   const auto count_packets = [](int peer_count) {
     simulation::SimulatedWorld world;
