@@ -1,5 +1,7 @@
 #include "platform/etcd_store.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "platform/etcd_messages.h"
@@ -15,6 +17,10 @@ constexpr TimeDelta kSlowResponseTime = 250ms;
 constexpr TimeDelta kRetryDelay = 50ms;
 // Each parallel attempt can cost a TLS handshake, so without a limit they would keep a slow etcd slow.
 constexpr size_t kMaxHedgeCount = 2;
+// Closing the connection at the timeout would add a handshake to each request just when etcd is short of
+// time.
+constexpr TimeDelta kGracePeriod = 6s;
+constexpr TimeDelta kLimiterPollInterval = 10ms;
 
 }  // namespace
 
@@ -73,37 +79,60 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   if (!request->callback) return;
   const bool is_hedge = request->running_attempt_count > 0;
   if (is_hedge && hedge_count_ >= kMaxHedgeCount) return;
+  if (!limiter_.CanStartAttempt(request->is_read_only)) {
+    if (is_hedge) return;
+    loop_.ScheduleTask(loop_.GetNow() + kLimiterPollInterval, guard_.Bind([this, request] {
+      if (loop_.GetNow() + limiter_.GetSlowResponseTime() < request->deadline) return StartAttempt(request);
+      std::exchange(request->callback, nullptr)(
+          Error{ErrorCode::kUnavailable,
+                fmt::format("etcd is overloaded: earlier requests are pending, and take response_time_ms={}",
+                            ToMilliseconds(limiter_.GetSlowResponseTime()))});
+    }));
+    return;
+  }
   if (is_hedge) ++hedge_count_;
   const size_t member_index = member_index_;
   ++request->attempt_count;
   ++request->running_attempt_count;
   const TaskId slow_response_task =
-      loop_.ScheduleTask(loop_.GetNow() + kSlowResponseTime, guard_.Bind([this, request, member_index] {
-        AvoidMember(member_index);
-        if (request->is_read_only && loop_.GetNow() < request->deadline) StartAttempt(request);
-      }));
-  http_client_.SendRequest(
-      member_addresses_[member_index], request->message,
-      std::max(request->deadline - loop_.GetNow(), kRetryDelay),
-      [this, request, member_index, slow_response_task, is_hedge](const Result<HttpResponse>& response,
-                                                                  bool was_sent) {
-        loop_.CancelTask(slow_response_task);
-        --request->running_attempt_count;
-        if (is_hedge) --hedge_count_;
-        if (!request->callback) return;
-        if (!response || (response->status != 200 && !IsQuotaResponse(*response))) {
-          AvoidMember(member_index);
-          if (request->running_attempt_count > 0) return;
-          const bool is_retry_safe =
-              request->is_read_only || !was_sent || (response && IsNoLeaderResponse(*response));
-          const bool is_round_complete = request->attempt_count % member_addresses_.size() == 0;
-          const Timestamp retry_time = loop_.GetNow() + (is_round_complete ? kRetryDelay : 0us);
-          if (is_retry_safe && retry_time < request->deadline) {
-            loop_.ScheduleTask(retry_time, guard_.Bind([this, request] { StartAttempt(request); }));
-            return;
-          }
-        }
-        std::exchange(request->callback, nullptr)(response);
+      loop_.ScheduleTask(loop_.GetNow() + kSlowResponseTime + 4 * limiter_.GetSlowResponseTime(),
+                         guard_.Bind([this, request, member_index] {
+                           AvoidMember(member_index);
+                           if (request->is_read_only && loop_.GetNow() < request->deadline)
+                             StartAttempt(request);
+                         }));
+  SendToMember(member_index, request->message, request->is_read_only,
+               std::max(request->deadline - loop_.GetNow(), kRetryDelay),
+               [this, request, member_index, slow_response_task, is_hedge](
+                   const Result<HttpResponse>& response, bool was_sent) {
+                 loop_.CancelTask(slow_response_task);
+                 --request->running_attempt_count;
+                 if (is_hedge) --hedge_count_;
+                 if (!request->callback) return;
+                 if (!response || (response->status != 200 && !IsQuotaResponse(*response))) {
+                   AvoidMember(member_index);
+                   if (request->running_attempt_count > 0) return;
+                   const bool is_retry_safe =
+                       request->is_read_only || !was_sent || (response && IsNoLeaderResponse(*response));
+                   const bool is_round_complete = request->attempt_count % member_addresses_.size() == 0;
+                   const Timestamp retry_time = loop_.GetNow() + (is_round_complete ? kRetryDelay : 0us);
+                   if (is_retry_safe && retry_time < request->deadline) {
+                     loop_.ScheduleTask(retry_time, guard_.Bind([this, request] { StartAttempt(request); }));
+                     return;
+                   }
+                 }
+                 std::exchange(request->callback, nullptr)(response);
+               });
+}
+
+void EtcdStore::SendToMember(size_t member_index, HttpRequest request, bool is_read_only, TimeDelta timeout,
+                             HttpClient::Callback callback) {
+  limiter_.StartAttempt(is_read_only);
+  http_client_.SendRequestWithGracePeriod(
+      member_addresses_[member_index], std::move(request), timeout, kGracePeriod, std::move(callback),
+      [this, is_read_only, start_time = loop_.GetNow()](bool was_answered) {
+        limiter_.EndAttempt(is_read_only);
+        if (was_answered) limiter_.AddResponseTime(loop_.GetNow() - start_time);
       });
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/io/metadata_store.h"
+#include "platform/etcd_load_limiter.h"
 #include "platform/http_client.h"
 
 namespace ronde {
@@ -32,6 +33,8 @@ class EtcdStore final : public BatchMetadataStore {
 
   void SendRequest(HttpRequest request, bool is_read_only, ResponseCallback callback);
   void StartAttempt(const std::shared_ptr<PendingRequest>& request);
+  void SendToMember(size_t member_index, HttpRequest request, bool is_read_only, TimeDelta timeout,
+                    HttpClient::Callback callback);
   void AvoidMember(size_t member_index);
 
   EventLoop& loop_;
@@ -40,6 +43,7 @@ class EtcdStore final : public BatchMetadataStore {
   size_t hedge_count_ = 0;  // The running attempts that began while another of their request was running.
   bool is_idle_ = false;
   std::vector<std::weak_ptr<EtcdWatch>> watches_;
+  EtcdLoadLimiter limiter_;
   HttpClient http_client_;
   CallbackGuard guard_;
 };

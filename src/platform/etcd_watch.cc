@@ -38,6 +38,8 @@ EtcdWatch::EtcdWatch(EtcdStore& store, std::string prefix,
   Connect();
 }
 
+TimeDelta EtcdWatch::GetExtraDelay() const { return 4 * store_.limiter_.GetSlowResponseTime(); }
+
 void EtcdWatch::Connect() {
   snapshot_ = {.is_snapshot = true};
   revision_ == 0 ? ReadPage() : OpenStream();
@@ -111,15 +113,17 @@ void EtcdWatch::DeliverChanges(const MetadataChanges& changes) {
 
 // A member answers a linearizable read only once it has applied every committed write.
 void EtcdWatch::ProbeMember() {
-  if (std::exchange(is_probe_pending_, true)) return;
+  if (store_.loop_.GetNow() < last_probe_time_ + 2 * GetExtraDelay() ||
+      std::exchange(is_probe_pending_, true))
+    return;
   const TimeDelta timeout =
-      kProbeTimeout * (1 << std::clamp(restart_count_ - 1, 0, kMaxProbeTimeoutDoublings));
-  const Timestamp now = store_.loop_.GetNow();
+      kProbeTimeout * (1 << std::clamp(restart_count_ - 1, 0, kMaxProbeTimeoutDoublings)) + GetExtraDelay();
+  const Timestamp now = last_probe_time_ = store_.loop_.GetNow();
   const bool has_listing = !IsWholeKeyspace() && now >= next_listing_time_;
   if (has_listing) next_listing_time_ = now + kListingIntervalPerKey * std::ssize(key_revisions_);
   const MetadataRange range = has_listing ? MetadataRange{prefix_, true} : MetadataRange{prefix_ + "probe"};
-  store_.http_client_.SendRequest(
-      store_.member_addresses_[member_index_], MakeRangeRequest(range, 0), timeout,
+  store_.SendToMember(
+      member_index_, MakeRangeRequest(range, 0), /*is_read_only=*/true, timeout,
       guard_.Bind(
           [this, start_revision = revision_, has_listing](const Result<HttpResponse>& response, bool) {
             HandleProbeResponse(start_revision, has_listing,
@@ -139,7 +143,7 @@ void EtcdWatch::HandleProbeResponse(Revision start_revision, bool has_listing,
   };
   if (IsWholeKeyspace() ||
       (has_listing && !std::ranges::equal(response->reads.at(0), key_revisions_, is_delivered)))
-    stall_timer_.StartNoLaterThan(store_.loop_.GetNow() + kEventTimeout);
+    stall_timer_.StartNoLaterThan(store_.loop_.GetNow() + kEventTimeout + GetExtraDelay());
 }
 
 void EtcdWatch::Restart(std::string_view reason, bool can_resume) {
@@ -155,7 +159,7 @@ void EtcdWatch::Restart(std::string_view reason, bool can_resume) {
   probe_timer_.Stop();
   stall_timer_.Stop();
   store_.AvoidMember(member_index_);
-  connect_timer_.StartAfter(AddJitter(kRetryDelay, store_.loop_));
+  connect_timer_.StartAfter(AddJitter(kRetryDelay + store_.limiter_.GetSlowResponseTime(), store_.loop_));
 }
 
 }  // namespace ronde

@@ -18,6 +18,8 @@ class EtcdWatch {
  private:
   // The stream of the whole keyspace has every revision, so it can resume and needs no list of keys.
   bool IsWholeKeyspace() const { return prefix_.empty(); }
+  // Lengthens the timeouts and intervals while all members are slow.
+  TimeDelta GetExtraDelay() const;
   void Connect();
   void ReadPage();
   void HandlePage(Result<MetadataResponse> response);
@@ -38,6 +40,7 @@ class EtcdWatch {
   MetadataChanges snapshot_;  // The pages so far.
   Revision revision_ = 0;     // Of the last delivery; zero if the next one must be a snapshot.
   std::map<std::string, Revision> key_revisions_;
+  Timestamp last_probe_time_ = Timestamp::min();
   Timestamp next_listing_time_;
   bool is_probe_pending_ = false;
   int restart_count_ = 0;  // Since the last answered probe.

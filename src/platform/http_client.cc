@@ -1,5 +1,7 @@
 #include "platform/http_client.h"
 
+#include <poll.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -43,19 +45,19 @@ class HttpClient::ConnectionPool {
       IdleConnection connection = std::move(connections.back());
       connections.pop_back();
       // A request on a connection that the server has closed would have an unknown outcome.
-      char byte = 0;
-      const bool is_open = recv(connection.stream->next_layer().socket().native_handle(), &byte, 1,
-                                MSG_PEEK | MSG_DONTWAIT) < 0 &&
-                           errno == EAGAIN;
+      // An unused one may have unread TLS session tickets.
+      pollfd descriptor{connection.stream->next_layer().socket().native_handle(),
+                        static_cast<int16_t>(connection.is_used ? POLLRDHUP | POLLIN : POLLRDHUP), 0};
+      const bool is_open = poll(&descriptor, 1, 0) == 0;
       if (is_open && ReadMonotonicClock() < connection.expiry_time) return std::move(connection.stream);
     }
     return nullptr;
   }
 
-  void ReturnConnection(const HostAddress& server, std::unique_ptr<NetworkStream> stream) {
+  void ReturnConnection(const HostAddress& server, std::unique_ptr<NetworkStream> stream, bool is_used) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     if (connections.size() < kMaxIdleConnectionsPerServer) {
-      connections.push_back({std::move(stream), ReadMonotonicClock() + kMaxIdleTime});
+      connections.push_back({std::move(stream), ReadMonotonicClock() + kMaxIdleTime, is_used});
     }
   }
 
@@ -63,6 +65,7 @@ class HttpClient::ConnectionPool {
   struct IdleConnection {
     std::unique_ptr<NetworkStream> stream;
     Timestamp expiry_time;
+    bool is_used = false;
   };
 
   const std::map<std::string, std::string> headers_;
@@ -97,14 +100,23 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     buffer_.reserve(kReadBufferSize);
   }
 
+  void SetGracePeriod(TimeDelta grace_period, std::function<void(bool)> on_end) {
+    grace_period_ = grace_period;
+    on_end_ = std::move(on_end);
+  }
+
   void Start(std::optional<TimeDelta> timeout) {
+    if (timeout) deadline_ = asio::steady_timer::clock_type::now() + *timeout;
     stream_ = pool_->TakeConnection(server_);
     const bool is_connected = stream_ != nullptr;
     if (!is_connected)
       stream_ = std::make_unique<NetworkStream>(beast::tcp_stream(loop_.GetNetworkThread().GetContext()));
     beast::tcp_stream& tcp_stream = stream_->next_layer();
     timeout ? tcp_stream.expires_after(*timeout) : tcp_stream.expires_never();
-    if (is_connected) return WriteRequest();
+    if (is_connected) {
+      StartGraceTimer();
+      return WriteRequest();
+    }
     const Result<SocketAddress> address = server_.ToSocketAddress();
     if (!address) return ResolveAndConnect(timeout);
     tcp_stream.async_connect(ToTcpEndpoint(*address), [self = shared_from_this()](beast::error_code error) {
@@ -144,12 +156,23 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   void HandleConnect(beast::error_code error) {
     if (!error) stream_->next_layer().socket().set_option(tcp::no_delay(true), error);
     if (error) return Finish(error);
+    StartGraceTimer();
     const std::optional<TlsClient>& tls = pool_->GetTls();
     if (!tls) return WriteRequest();
     stream_->ConnectTls(*tls->context, tls->host_name.empty() ? server_.host : tls->host_name,
                         [self = shared_from_this()](beast::error_code tls_error) {
-                          tls_error ? self->Finish(tls_error) : self->WriteRequest();
+                          tls_error || self->is_reported_ ? self->Finish(tls_error) : self->WriteRequest();
                         });
+  }
+
+  // From here on, the timeout only reports a failure, and the stream's later expiry closes the connection.
+  void StartGraceTimer() {
+    if (!on_end_) return;
+    stream_->next_layer().expires_at(deadline_ + grace_period_);
+    timeout_timer_.emplace(stream_->get_executor(), deadline_)
+        .async_wait([self = shared_from_this()](beast::error_code error) {
+          if (!error) self->ReportResult(beast::error::timeout);
+        });
   }
 
   void WriteRequest() {
@@ -171,9 +194,15 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void Finish(beast::error_code error) {
-    if (!error && parser_.keep_alive() && buffer_.size() == 0) {
-      pool_->ReturnConnection(server_, std::move(stream_));
-    }
+    timeout_timer_.reset();
+    if (!error && (!was_sent_ || (parser_.keep_alive() && buffer_.size() == 0)))
+      pool_->ReturnConnection(server_, std::move(stream_), was_sent_);
+    ReportResult(error);
+    if (on_end_) loop_.PostTask(std::bind_front(std::exchange(on_end_, nullptr), !error));
+  }
+
+  void ReportResult(beast::error_code error) {
+    if (std::exchange(is_reported_, true)) return;
     http::response<http::string_body>& response = parser_.get();
     Result<HttpResponse> result =
         error ? Result<HttpResponse>(MakeNetworkError("HTTP request to", server_.ToString(), error))
@@ -194,7 +223,12 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   http::response_parser<http::string_body> parser_;
+  asio::steady_timer::time_point deadline_;
+  TimeDelta grace_period_{};
+  std::function<void(bool)> on_end_;
+  std::optional<asio::steady_timer> timeout_timer_;
   bool was_sent_ = false;
+  bool is_reported_ = false;
   bool is_cancelled_ = false;
 };
 
@@ -206,8 +240,15 @@ HttpClient::~HttpClient() = default;
 
 void HttpClient::SendRequest(const HostAddress& server, HttpRequest request, TimeDelta timeout,
                              Callback callback) {
+  SendRequestWithGracePeriod(server, std::move(request), timeout, {}, std::move(callback), nullptr);
+}
+
+void HttpClient::SendRequestWithGracePeriod(const HostAddress& server, HttpRequest request, TimeDelta timeout,
+                                            TimeDelta grace_period, Callback callback,
+                                            std::function<void(bool)> on_end) {
   auto exchange = std::make_shared<Exchange>(*this, server, std::move(request),
                                              guard_.Bind(std::move(callback)), nullptr);
+  if (on_end) exchange->SetGracePeriod(grace_period, guard_.Bind(std::move(on_end)));
   asio::post(loop_.GetNetworkThread().GetContext(),
              [exchange = std::move(exchange), timeout] { exchange->Start(timeout); });
 }

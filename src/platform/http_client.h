@@ -26,6 +26,12 @@ class HttpClient {
 
   void SendRequest(const HostAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);
 
+  // The same, but a handshake or a request that is under way at the timeout continues for `grace_period`, and
+  // its connection is then reused. `on_end` follows `callback`, when the connection is free or closed.
+  void SendRequestWithGracePeriod(const HostAddress& server, HttpRequest request, TimeDelta timeout,
+                                  TimeDelta grace_period, Callback callback,
+                                  std::function<void(bool was_answered)> on_end);
+
   // Runs the loop until the response has arrived. For callers outside the loop.
   Result<HttpResponse> SendRequestAndWait(const HostAddress& server, HttpRequest request, TimeDelta timeout,
                                           bool* was_sent = nullptr);

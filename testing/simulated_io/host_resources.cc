@@ -183,7 +183,8 @@ ResourceUsage HostResources::MeasureResources() {
 
 void HostResources::DropBacklog() {
   SetBackgroundRate({});
-  for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_, &packet_queue_}) queue->DropBacklog();
+  for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_, &packet_queue_})
+    queue->DropBacklog();
   event_queue_.SetBusyUntil({});
   is_stream_task_scheduled_ = false;
   std::exchange(stream_messages_, {});

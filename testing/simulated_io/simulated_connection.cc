@@ -13,8 +13,8 @@ constexpr TimeDelta kHandshakeRetransmissionTimeout = 1s;
 constexpr TimeDelta kMaxRetransmissionTimeout = 6400ms;
 constexpr size_t kSegmentPayloadSize = 1448;
 
-// Passes one direction of a connection through the packet rate limit of a host, in order. A dropped segment is
-// repeated with TCP's back-off. Only that host's thread uses it.
+// Passes one direction of a connection through the packet rate limit of a host, in order. A dropped segment
+// is repeated with TCP's back-off. Only that host's thread uses it.
 class SegmentQueue : public std::enable_shared_from_this<SegmentQueue> {
  public:
   explicit SegmentQueue(SimulatedHost& host) : host_(host) {}
@@ -31,7 +31,8 @@ class SegmentQueue : public std::enable_shared_from_this<SegmentQueue> {
     is_handshake_pending_ = is_handshake;
     // Its segments, and one acknowledgement.
     messages_.emplace_back(size / kSegmentPayloadSize + 2, std::move(on_passed));
-    if (messages_.size() == 1) PassMessages(is_handshake ? kHandshakeRetransmissionTimeout : kRetransmissionTimeout);
+    if (messages_.size() == 1)
+      PassMessages(is_handshake ? kHandshakeRetransmissionTimeout : kRetransmissionTimeout);
   }
 
  private:
@@ -62,7 +63,7 @@ class SegmentQueue : public std::enable_shared_from_this<SegmentQueue> {
 // One direction of a connection. It outlives the sender's end, as the kernel's send queue does.
 class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel> {
  public:
-  Channel(SimulatedHost& source, SimulatedHost& destination) 
+  Channel(SimulatedHost& source, SimulatedHost& destination)
       : source_(source),
         destination_(destination),
         source_queue_(SegmentQueue::Create(source)),
@@ -78,9 +79,10 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
   void Send(Segment segment) {
     if (!source_queue_) return TransmitSegment(std::move(segment));
     const size_t size = segment.size;
-    source_queue_->AddMessage(size, /*is_handshake=*/false, [self = shared_from_this(), segment = std::move(segment)]() mutable {
-      self->TransmitSegment(std::move(segment));
-    });
+    source_queue_->AddMessage(size, /*is_handshake=*/false,
+                              [self = shared_from_this(), segment = std::move(segment)]() mutable {
+                                self->TransmitSegment(std::move(segment));
+                              });
   }
 
   SimulatedHost& GetSource() { return source_; }
@@ -112,7 +114,8 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
         if (segment.is_handshake) return segment.task();
         host.ScheduleTask(host.GetNow(), std::move(segment.task));
       };
-      segment = {[queue = destination_queue_, size = segment.size, is_handshake = segment.is_handshake, on_passed = std::move(on_passed)]() mutable {
+      segment = {[queue = destination_queue_, size = segment.size, is_handshake = segment.is_handshake,
+                  on_passed = std::move(on_passed)]() mutable {
                    queue->AddMessage(size, is_handshake, std::move(on_passed));
                  },
                  true};
@@ -171,9 +174,11 @@ void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnecti
     if (peer != nullptr && peer->channel_ != nullptr) on_arrival(*peer);
   };
   channel->Send({[&host = channel->GetDestination(), size, deliver = std::move(deliver)]() mutable {
-    HostResources* resources = host.GetResources();
-    resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver)) : deliver();
-  }, false, size});
+                   HostResources* resources = host.GetResources();
+                   resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver))
+                                        : deliver();
+                 },
+                 false, size});
 }
 
 void SimulatedConnection::Close() {

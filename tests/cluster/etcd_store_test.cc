@@ -184,6 +184,34 @@ TEST_F(EtcdStoreTest, SendsFewExtraAttemptsWhileAllMembersAreSlow) {
   EXPECT_LE(relay.held_responders.size(), kReadCount + 2) << "without a limit, each read has four attempts";
 }
 
+TEST_F(EtcdStoreTest, ConnectionOutlivesTheTimeoutOfItsRequest) {
+  HttpClient client(loop, {}, tls);
+  // Returns whether a request to a stopped member was sent, once the member has continued and answered.
+  const auto send_to_stopped_member = [&] {
+    std::optional<bool> was_sent;
+    std::optional<bool> was_answered;
+    members[0].SendSignal(SIGSTOP);
+    loop.RunUntil([] { return false; }, 200ms);
+    client.SendRequestWithGracePeriod(
+        member_addresses[0], {"GET", "/version"}, 500ms, kTimeout,
+        [&](const Result<HttpResponse>&, bool was_request_sent) { was_sent = was_request_sent; },
+        [&](bool was_request_answered) { was_answered = was_request_answered; });
+    EXPECT_TRUE(loop.RunUntil([&] { return was_sent.has_value(); }, kTimeout));
+    members[0].SendSignal(SIGCONT);
+    EXPECT_TRUE(loop.RunUntil([&] { return was_answered.has_value(); }, 2 * kTimeout));
+    EXPECT_EQ(was_answered, true);
+    return was_sent;
+  };
+  HttpClient other_client(loop, {}, tls);
+  const Timestamp deadline = loop.GetNow() + kTimeout;
+  while (!other_client.SendRequestAndWait(member_addresses[0], {"GET", "/version"}, kTimeout))
+    ASSERT_LT(loop.GetNow(), deadline) << "member 0 has not started";
+  EXPECT_EQ(send_to_stopped_member(), false);
+  // A stopped member completes no handshake, so these use the first request's connection.
+  EXPECT_EQ(send_to_stopped_member(), true);
+  EXPECT_EQ(send_to_stopped_member(), true);
+}
+
 TEST_F(EtcdStoreTest, FullQuotaHasItsOwnError) {
   for (int index = 0; index < kMemberCount; ++index) {
     std::vector<std::string> command = GetMemberCommand(index);

@@ -16,7 +16,8 @@ constexpr size_t kMaxCandidateCount = 8;
 }  // namespace
 
 NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
-                             const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff, Callback on_open)
+                             const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff,
+                             Callback on_open)
     : scheduler_(scheduler),
       network_(network),
       link_(link),

@@ -36,7 +36,8 @@ class NodeConnector {
   void StartFirstConnection(std::optional<HttpRequest> lookup);
 
   // Opens `parallel_count` connections at once, and passes the first that completes to `on_open`. If none
-  // does, it tries the next candidates with the SDK's timeouts and delays. The first candidate has a lead of kFirstStandbyPreference.
+  // does, it tries the next candidates with the SDK's timeouts and delays. The first candidate has a lead of
+  // kFirstStandbyPreference.
   void StartConnecting(size_t parallel_count);
 
  private:

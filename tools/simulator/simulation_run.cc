@@ -56,12 +56,13 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                       const ProgressCallback& on_progress) {
   const Workload& workload = history.plan.workload;
   const std::optional<double> media_share = options.media_share ? options.media_share : workload.media_share;
-  MediaSample sample = SelectMediaSample(media_share.value_or(GetDefaultMediaShare(history.plan)),
-                                         history, options.media_budget_bytes);
+  MediaSample sample = SelectMediaSample(media_share.value_or(GetDefaultMediaShare(history.plan)), history,
+                                         options.media_budget_bytes);
   if (media_share == 0) sample.remaining_bytes = 0;
   // Only the hosts of a sharded world have limits.
   const bool is_sharded =
-      workload.cluster.node_core_count || workload.cluster.node_link_rate || workload.cluster.node_packet_rate ||
+      workload.cluster.node_core_count || workload.cluster.node_link_rate ||
+      workload.cluster.node_packet_rate ||
       std::ranges::count(workload.events, EventAction::kSlowNode, &WorkloadEvent::action) > 0 ||
       history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
   simulation::SimulatedWorld world(workload.seed,

@@ -16,7 +16,8 @@ constexpr double kMinLoadIncrease = 0.05;
 constexpr double kMaxLoadIncrease = 0.15;
 constexpr double kMaxQueueIncrease = 1;
 constexpr TimeDelta kQueueDelayPerLevel = 250ms;
-// A higher gain restores video sooner, and overshoots more, since a paused layer takes half a second to return.
+// A higher gain restores video sooner, and overshoots more, since a paused layer takes half a second to
+// return.
 constexpr double kRestoreGain = 1.2;
 // Per sample, for the second level. Each viewer that leaves it needs keyframes of its larger layers.
 constexpr double kMaxLayerDecrease = 0.2;

@@ -42,13 +42,14 @@ constexpr TimeDelta kCallGrowthDuration = 8s;
 
 // Recovering one lost packet on an idle network takes 55 ms, and a frame is given up after 200 ms.
 constexpr TimeDelta kMaxCongestionDelay = 150ms;
-// The network's capacity in packets is unknown. Congestion raises its load above the admission limits at once,
-// and to that of shedding if it lasts for 2 s. A burst of resumes ends sooner, and shedding costs messages.
+// The network's capacity in packets is unknown. Congestion raises its load above the admission limits at
+// once, and to that of shedding if it lasts for 2 s. A burst of resumes ends sooner, and shedding costs
+// messages.
 constexpr double kInitialNetworkLoad = 0.8;
 constexpr double kNetworkLoadIncrease = 0.008;  // Per sample.
 constexpr double kMaxNetworkLoad = 1.05;
-// Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A faster
-// fall renews the congestion more often.
+// Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A
+// faster fall renews the congestion more often.
 constexpr double kSheddingNetworkLoadDecrease = 0.0008;
 constexpr double kNetworkLoadDecrease = 0.004;
 constexpr double kMinNetworkLoad = 0.7;
@@ -111,7 +112,8 @@ OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const
   const double usage = packet_path_.GetUsage();
   const double max_load = usage < kMinExtrapolatedLoad ? usage + min_cost * client_weight : HUGE_VAL;
   return {std::min(packet_path_.PredictUsage(client_weight, min_cost), max_load),
-          GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage(), network_load_};
+          GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage(),
+          network_load_};
 }
 
 double OverloadControl::GetNodeLoad() const {
@@ -230,7 +232,8 @@ void OverloadControl::TakeSample() {
   const bool was_shedding = shedder_.GetDepth() > 0;
   const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
   surge_weight_ *= kSurgeDecay;
-  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_load_}), surge, usage.queue_delay);
+  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_load_}), surge,
+                     usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
           ? 0us
@@ -239,7 +242,8 @@ void OverloadControl::TakeSample() {
   if (is_shedding && !was_shedding) {
     counters_.Increment("overload_shedding_episodes");
     spdlog::warn(
-        "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} network_load={:.2f} "
+        "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} "
+        "network_load={:.2f} "
         "queue_delay_ms={}",
         usage.packet_path_load, GetLinkShare(bit_rate), network_load_, usage.queue_delay / 1ms);
   }

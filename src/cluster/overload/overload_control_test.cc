@@ -32,8 +32,9 @@ class OverloadControlTest : public testing::Test {
   void Start(size_t zone_count = 3) {
     cluster_.emplace(world_, zone_count);
     simulation::FakeNode& node = cluster_->GetNode(0);
-    control_.emplace(OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); }, .get_congestion_delay = [this] { return congestion_delay_; }}, node.host, *node.membership,
-                     node.counters);
+    control_.emplace(OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); },
+                                             .get_congestion_delay = [this] { return congestion_delay_; }},
+                     node.host, *node.membership, node.counters);
   }
 
   // Offers `count` clients every 100 ms. The other nodes are as full as this one.

@@ -57,7 +57,8 @@ void LaneSender::ExpireMessages(Timestamp now) {
   sent_offset_ = std::max(sent_offset_, acked_offset_);
 }
 
-void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale, TimeDelta congestion_delay) {
+void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale,
+                              TimeDelta congestion_delay) {
   if (now < next_send_time_ && writer.IsEmpty()) return;
   const TimeDelta min_probe_interval = std::max(kMinProbeInterval, congestion_delay * 3 / 2);
   const bool has_new_data = sent_offset_ < GetSendLimit();

@@ -172,7 +172,8 @@ void PeerLink::Flush() {
   if (session_.IsEstablished()) {
     for (const UnreliableMessage& message : unreliable_messages_) writer.WriteUnreliable(*message.bytes);
     unreliable_messages_.clear();
-    for (LaneSender& sender : senders_) sender.WriteRecords(now, writer, context_.retry_scale, congestion_delay);
+    for (LaneSender& sender : senders_)
+      sender.WriteRecords(now, writer, context_.retry_scale, congestion_delay);
     for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer, congestion_delay);
   } else if (needs_handshake || handshake_time_ <= now) {
     needs_handshake = true;

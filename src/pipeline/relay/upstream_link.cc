@@ -79,7 +79,8 @@ void UpstreamLink::HandleTick() {
   if (is_awaiting_response_) ++unanswered_ticks_;
   if (!route_.is_connected) ++disconnected_ticks_;
   // On a congested network another parent would be as slow, and a move costs messages and a keyframe.
-  const auto congestion_ticks = static_cast<int>(2 * context_.messenger.GetCongestionDelay() / kRelayTickInterval);
+  const auto congestion_ticks =
+      static_cast<int>(2 * context_.messenger.GetCongestionDelay() / kRelayTickInterval);
   // The origin has no replacement.
   if (parent_ == location_.origin && is_awaiting_response_ && is_request_in_lane_) {
     if (unanswered_ticks_ >= kResponseTimeoutTicks + congestion_ticks) route_ = {};
@@ -91,8 +92,9 @@ void UpstreamLink::HandleTick() {
     return ReplaceFailedParent();
   }
   const int request_interval_ticks = (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) + congestion_ticks;
-  is_request_due_ |= ticks_since_request_ >= std::min(request_interval_ticks, kLaneLifetimeTicks) ||
-                     (congestion_ticks == 0 && has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
+  is_request_due_ |=
+      ticks_since_request_ >= std::min(request_interval_ticks, kLaneLifetimeTicks) ||
+      (congestion_ticks == 0 && has_frame_since_request_ && ticks_since_frame_ == kFrameSilenceTicks);
 }
 
 void UpstreamLink::SetParent(NodeIdentity parent) {
