@@ -126,6 +126,11 @@ void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrt
   timer_.Stop();
   const SipEncoding& encoding = remote_.encoding;
   constexpr size_t kIpAndUdpHeaderSize = 20 + 8;
+  RtpSessionCallbacks callbacks = callbacks_;
+  callbacks.on_frame = [this](const ReceivedFrame& received) {
+    if (received.frame->is_keyframe) keyframe_requests_.HandleKeyframe();
+    callbacks_.on_frame(received);
+  };
   session_ = std::make_unique<RtpSession>(
       RtpParameters{.tracks = {sent_track, received_track},
                     .cname = options_.cname,
@@ -140,7 +145,7 @@ void RtpChannel::StartSession(std::optional<DataRate> pacing_rate, const SentSrt
           .pacing_burst_duration = options_.pacing_burst_duration,
           .may_send = options_.may_send,
           .merges_keyframe_requests = options_.merges_keyframe_requests},
-      callbacks_, static_cast<PacketSink&>(*this), counters_);
+      std::move(callbacks), static_cast<PacketSink&>(*this), counters_);
 }
 
 SdesReceiver::Indexes RtpChannel::GetSrtpIndexes() const {
@@ -178,7 +183,7 @@ bool RtpChannel::SendFrame(const FramePointer& frame, uint32_t rtp_timestamp, st
   return was_sent;
 }
 
-bool RtpChannel::RequestKeyframe() { return session_ && session_->RequestKeyframe(kReceiveTrack, 0); }
+bool RtpChannel::RequestKeyframe() { return session_ && keyframe_requests_.RequestKeyframe(); }
 
 void RtpChannel::SendDueProbe(PathEstimator& estimator) {
   estimator.SendDueProbe(*session_, scheduler_.GetNow());
@@ -244,6 +249,7 @@ void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress&
   // The frames so far went to an address where the peer may not be.
   if (rtp_latch_.GetAddress() != previous_destination && callbacks_.on_keyframe_requested)
     callbacks_.on_keyframe_requested(kSendTrack, 0);
+  if (kind == DatagramKind::kRtp) keyframe_requests_.HandleRtpPacket(*packet);
   kind == DatagramKind::kRtp ? session_->ReceiveRtpPacket(*packet, arrival_time)
                              : session_->ReceiveRtcpPacket(*packet, arrival_time);
   ScheduleTimer();

@@ -4,6 +4,7 @@
 
 #include "base/io/timer.h"
 #include "rtc/congestion/path_estimator.h"
+#include "rtc/sip/keyframe_request_aligner.h"
 #include "rtc/sip/sdes_receiver.h"
 #include "rtc/sip/sip_sdp.h"
 #include "rtc/srtp/srtp_sender.h"
@@ -136,6 +137,8 @@ class RtpChannel : private PacketSink {
   bool is_rtp_stopped_ = false;
   Timestamp last_receive_time_;
   Timer timer_;
+  KeyframeRequestAligner keyframe_requests_{scheduler_,
+                                            [this] { return session_->RequestKeyframe(kReceiveTrack, 0); }};
 };
 
 }  // namespace ronde
