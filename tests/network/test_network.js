@@ -57,6 +57,7 @@ class ClientHost {
       ip address add ${ipv6}1/64 dev ${link} nodad
       ip link set ${link} up`);
     host.runShell(`
+      echo 0 >/proc/sys/net/ipv6/conf/eth0/accept_dad
       ip link set lo up
       ip address add ${ipv4}2/24 dev eth0
       ip address add ${ipv6}2/64 dev eth0 nodad

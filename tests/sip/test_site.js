@@ -15,6 +15,7 @@ export function runShell(script) {
 const links = execFileSync("ip", ["-brief", "link"], { encoding: "utf8" });
 assert.doesNotMatch(links, /\bUP\b/, "run this in a new network namespace, with `scripts/test sip`");
 runShell(`
+  echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad
   ip link set lo up
   ip link add name site type veth peer name site-peer
   ip address add ${SITE_IP}/24 dev site
