@@ -115,7 +115,7 @@ void RoomMedia::UpdateParticipant() {
   if (entry_) return;
   if (!participant_)
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
-  participant_->ApplyDescription(remote_, is_started_);
+  participant_->ApplyDescription(remote_, is_started_, is_silent_);
 }
 
 std::function<void()> RoomMedia::BindParticipant(void (RoomParticipant::*method)()) {
@@ -229,6 +229,8 @@ std::string RoomMedia::WriteDescription() {
 
 void RoomMedia::HandleFrame(const ReceivedFrame& received) {
   if (entry_) return entry_->HandleAudio(*received.frame);
+  if (is_silent_) SetSilent(false);
+  has_recent_frame_ = true;
   if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
     const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
     received.frame->is_delayed =
@@ -238,11 +240,13 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
 }
 
 void RoomMedia::Start() {
+  SetSilent(false);
   if (!std::exchange(is_started_, true)) entry_ ? entry_->Start() : UpdateParticipant();
 }
 
 void RoomMedia::SetSilent(bool is_silent) {
-  if (participant_) participant_->SetSilent(is_silent);
+  is_silent &= !std::exchange(has_recent_frame_, false);
+  if (std::exchange(is_silent_, is_silent) != is_silent && participant_) UpdateParticipant();
 }
 
 bool RoomMedia::IsReceivingVideo() const {

@@ -32,7 +32,8 @@ class RoomMedia {
   std::string CreateFullOffer();
   // Call once the room has this node's addresses.
   void Start();
-  // A silent room may be gone, so it does not keep a recording's meeting in progress.
+  // A silent room may be gone, so it has no tile, and does not keep a recording's meeting in progress. Its
+  // next frame ends that.
   void SetSilent(bool is_silent);
 
   void HandleKeyframeRequest();
@@ -63,6 +64,8 @@ class RoomMedia {
   SipDescription remote_;
   std::string last_local_sdp_;
   bool is_started_ = false;
+  bool is_silent_ = false;
+  bool has_recent_frame_ = false;  // Since the last `SetSilent`.
   RoomConnection connection_;
   // One of the two is present once a description is applied.
   std::optional<RoomEntry> entry_;

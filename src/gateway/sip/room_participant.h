@@ -30,15 +30,14 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
                   std::optional<CaptureTime> composite_time, Callbacks callbacks);
 
   // Follows the room's directions and limits. Until `is_started`, the composite is reserved but nothing is
-  // sent.
-  void ApplyDescription(const SipDescription& remote, bool is_started);
+  // sent. With `is_silent`, its sources are hidden.
+  void ApplyDescription(const SipDescription& remote, bool is_started, bool is_silent);
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded();
   // The request is repeated, under the rate limit, until a keyframe is sent: a room may ask only once.
   void HandleKeyframeRequest();
   void HandleFrameDropped();
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
-  void SetSilent(bool is_silent) { session_.SetUnconfirmed(is_silent || !is_started_); }
   // Without this, the room counts as disconnected once this object is destroyed.
   void MarkAsLeft() { session_.MarkAsLeft(); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }

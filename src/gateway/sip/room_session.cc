@@ -17,6 +17,7 @@ constexpr TimeDelta kAdmissionTimeout = 5s;
 constexpr TimeDelta kSilenceTimeout = 30s;
 // A room that sends no media still sends RTCP every 5 s, on average (RFC 3550, section 6.2).
 constexpr TimeDelta kPresenceTimeout = 8s;
+constexpr TimeDelta kTakeoverPresenceTimeout = 3s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
@@ -369,7 +370,7 @@ void RoomSession::RunMaintenance() {
   if (!IsOwner() || !context_.membership.HasLease()) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   media_.SetSilent(now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >=
-                   kPresenceTimeout);
+                   (state_ == State::kTakingOver ? kTakeoverPresenceTimeout : kPresenceTimeout));
   ReplicateRecord();
   ReportAdmission();
   if (state_ != State::kAdmitting) CheckTimeouts(now);
