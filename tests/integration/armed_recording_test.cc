@@ -70,6 +70,18 @@ TEST_F(ArmedRecordingTest, MeetingInPartitionCountsAfterRevocationOfItsNode) {
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
+TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterCrashOfAllNodes) {
+  world_.GetMetadataService().SetAvailable(false);
+  HoldMeeting(controller_index_);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  world_.GetMetadataService().SetAvailable(true);
+  for (int index = 0; index < kNodeCount; ++index)
+    ASSERT_TRUE(cluster_.RestartNode(index, index == api_node_index_ || index == controller_index_
+                                                ? EventDisk::kEmpty
+                                                : EventDisk::kKept));
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
 TEST_F(ArmedRecordingTest, OutageWithoutMeetingKeepsItWaiting) {
   world_.GetMetadataService().SetAvailable(false);
   cluster_.KillNode(controller_index_);

@@ -37,6 +37,7 @@ MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, Recording
   note_handler_ =
       context.messenger.RegisterHandler<MeetingNote>([this](const MessageSender&, const MeetingNote& note) {
         context_.meeting_notes->StoreNote(note, context_.scheduler.GetNow());
+        context_.meeting_notes->PersistNote(note.id);
       });
   tasks_.AddTask(WriteAbandonedNotes());
 }

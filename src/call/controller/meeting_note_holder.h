@@ -1,7 +1,7 @@
 #pragma once
 
 #include "call/controller/controller_context.h"
-#include "call/protocol/meeting_note.h"
+#include "call/protocol/meeting_note_store.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {

@@ -100,6 +100,13 @@ PendingStop MeetingTracker::CreatePendingStop() const {
     stop.deadline = time + kResumeTimeout;
     stop.reason = StopReason::kParticipantsLost;
   }
+  // The roster can keep someone who has left for a grace period, as a participant of a failed edge.
+  const TimeDelta roster_delay = last_occupied_time_ - std::max(rejoin_start_time_, WallTime());
+  if (stop.reason == StopReason::kParticipantsLeft && roster_delay > 0s &&
+      roster_delay <= kResumeGracePeriod + 1s) {
+    stop.empty_time -= roster_delay;
+    stop.deadline -= roster_delay;
+  }
   return stop;
 }
 

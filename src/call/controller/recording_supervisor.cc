@@ -19,6 +19,8 @@ constexpr TimeDelta kMinPendingStopAge = 5s;
 // A recording whose writer is silent for this long is not being saved. It outlasts the failover of a writer.
 constexpr TimeDelta kWriterTimeout = 4500ms;
 static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
+// Spares the notes of a failover whose reads succeed. The predecessor's note may not have left its node.
+constexpr TimeDelta kInheritedNoteDelay = 500ms;
 // How long a rendition runs without a controller.
 constexpr TimeDelta kMaxOrphanDuration = 10s;
 // Without any notice for this long, the announcers may have missed the stop.
@@ -73,7 +75,7 @@ void RecordingSupervisor::FillState(const Participant* earliest, bool has_resume
   meeting_.SetRoster(earliest != nullptr ? std::optional(earliest->join_time) : std::nullopt,
                      has_resumed_participant, context_.scheduler.GetWallTime());
   UpdateMeeting();
-  if (!std::exchange(has_video_, is_recording_ && !state.publishers.empty()))
+  if (!std::exchange(has_video_, is_recording_ && earliest != nullptr && !state.publishers.empty()))
     writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
   earliest_publisher_join_time_.reset();
   if (!state.publishers.empty()) {
@@ -186,14 +188,16 @@ void RecordingSupervisor::UpdateMeetingNote() {
   bool needs_note = time != WallTime::min();
   if (knowledge_ != Knowledge::kRead || announced_revision_ > known_revision_ ||
       (recording_id_ && !record_)) {
-    needs_note &= !is_meeting_inherited_;
+    needs_note &=
+        !is_meeting_inherited_ || context_.scheduler.GetNow() - creation_time_ >= kInheritedNoteDelay;
   } else {
     needs_note &= record_ && (record_->armed_time.value_or(WallTime::max()) <= time ||
                               (video_start_time_ && !record_->video_start_time));
   }
   if (needs_note) return meeting_note_.UpdateNote(time, earliest_publisher_join_time_);
   // Only the record itself shows that the note is superfluous.
-  if (knowledge_ == Knowledge::kRead) return meeting_note_.WithdrawNote();
+  if (knowledge_ == Knowledge::kRead && announced_revision_ <= known_revision_)
+    return meeting_note_.WithdrawNote();
   meeting_note_.AbandonNote();
 }
 

@@ -81,7 +81,7 @@ class RecordingSupervisor {
 
   MeetingTracker meeting_;
   MeetingNoteAuthor meeting_note_;
-  // The meeting began under an earlier supervisor, whose note covers it.
+  // The meeting began under an earlier supervisor.
   bool is_meeting_inherited_ = false;
   std::optional<WallTime> earliest_publisher_join_time_;
   bool is_recording_ = false;

@@ -19,6 +19,8 @@ constexpr double kMaxPrefetchedFrameRate = 15;
 constexpr size_t kReplayAllowancePerParticipant = 40;
 constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
+// Outlasts the failover of a controller, in which most resumes fall.
+constexpr TimeDelta kResumeNoteDelay = 1s;
 
 }  // namespace
 
@@ -53,8 +55,12 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
-  if (participant.generation == 1 && !controller_link_.IsAttached())
+  if (!controller_link_.IsAttached()) {
     unreported_presence_time_ = context_.scheduler.GetWallTime();
+    has_unreported_join_ |= participant.generation == 1;
+    meeting_note_time_ = std::min(
+        meeting_note_time_, context_.scheduler.GetNow() + (has_unreported_join_ ? 0s : kResumeNoteDelay));
+  }
   controller_link_.ScheduleReport();
   return true;
 }
@@ -151,7 +157,9 @@ void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participan
 // corrects.
 void EdgeCall::HandleAcknowledgement() {
   unreported_presence_time_.reset();
-  meeting_note_.IsOld() ? meeting_note_.AbandonNote() : meeting_note_.WithdrawNote();
+  meeting_note_time_ = Timestamp::max();
+  std::exchange(has_unreported_join_, false) && meeting_note_.IsOld() ? meeting_note_.AbandonNote()
+                                                                      : meeting_note_.WithdrawNote();
 }
 
 void EdgeCall::UpdateMeetingNote() {
@@ -162,7 +170,8 @@ void EdgeCall::UpdateMeetingNote() {
     if (!local.participant.sources.empty())
       video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
   }
-  meeting_note_.UpdateNote(*unreported_presence_time_, video_start_time);
+  if (context_.scheduler.GetNow() >= meeting_note_time_)
+    meeting_note_.UpdateNote(*unreported_presence_time_, video_start_time);
 }
 
 void EdgeCall::SampleQuality() {

@@ -131,7 +131,11 @@ class EdgeCall {
   std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
   MeetingNoteAuthor meeting_note_;
+  // While no controller has acknowledged a participant: when the last one was connected, and when the note is
+  // due.
   std::optional<WallTime> unreported_presence_time_;
+  Timestamp meeting_note_time_ = Timestamp::max();
+  bool has_unreported_join_ = false;
   CallAudio audio_;
   std::vector<VideoSource> sources_;
   std::optional<StreamPrefetcher> speaker_prefetcher_;

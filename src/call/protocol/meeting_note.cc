@@ -2,34 +2,18 @@
 
 #include <algorithm>
 
+#include "call/protocol/meeting_note_store.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
 namespace {
 
 // Longer than a healthy metadata store takes to read and write a record.
-constexpr TimeDelta kFirstSendDelay = 200ms;
-constexpr TimeDelta kSendInterval = 1s;
-constexpr TimeDelta kAbandonTimeout = 5 * kSendInterval / 2;
+constexpr TimeDelta kFirstSendDelay = 100ms;
 // Notes are not acknowledged, and during an outage a node that has failed stays in the view.
 constexpr size_t kOtherHolderCount = 4;
-// At the design peak, a node collects this many in a day without the metadata store.
-constexpr size_t kCapacity = 10'000;
 
 }  // namespace
-
-void MeetingNoteStore::StoreNote(const MeetingNote& note, Timestamp now) {
-  if (note.is_withdrawn) return RemoveNote(note.id);
-  if (entries_.size() < kCapacity || entries_.contains(note.id))
-    entries_[note.id] = {note, now + kAbandonTimeout};
-}
-
-std::optional<MeetingNote> MeetingNoteStore::FindAbandonedNote(Timestamp now) const {
-  for (const auto& [note_id, entry] : entries_) {
-    if (entry.abandon_time <= now) return entry.note;
-  }
-  return std::nullopt;
-}
 
 MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messenger& messenger,
                                      const Membership& membership, MeetingNoteStore* store)
@@ -37,21 +21,24 @@ MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messe
       messenger_(messenger),
       membership_(membership),
       store_(store),
-      note_{.call_id = std::move(call_id)} {}
+      note_{.call_id = std::move(call_id)},
+      send_timer_(scheduler, [this] { SendNote(); }) {}
 
 void MeetingNoteAuthor::UpdateNote(WallTime last_occupied_time, std::optional<WallTime> video_start_time) {
   if (store_ == nullptr) return;
-  const Timestamp now = scheduler_.GetNow();
   if (note_.id == 0) {
     note_ = {scheduler_.GenerateRandom() | 1, note_.call_id};
-    next_send_time_ = now + kFirstSendDelay;
+    send_timer_.StartAfter(kFirstSendDelay);
   }
   note_.last_occupied_time = last_occupied_time;
   if (video_start_time)
     note_.video_start_time = std::min(*video_start_time, note_.video_start_time.value_or(WallTime::max()));
-  store_->StoreNote(note_, now);
-  if (now < next_send_time_) return;
-  next_send_time_ = now + kSendInterval;
+  store_->StoreNote(note_, scheduler_.GetNow());
+}
+
+void MeetingNoteAuthor::SendNote() {
+  send_timer_.StartAfter(MeetingNote::kSendInterval);
+  store_->PersistNote(note_.id);
   ++send_count_;
   std::erase_if(holder_ids_, [this](NodeId node_id) { return membership_.FindNode(node_id) == nullptr; });
   if (holder_ids_.size() < kOtherHolderCount) {
@@ -74,6 +61,7 @@ void MeetingNoteAuthor::WithdrawNote() {
 }
 
 void MeetingNoteAuthor::AbandonNote() {
+  send_timer_.Stop();
   note_.id = 0;
   send_count_ = 0;
   holder_ids_.clear();

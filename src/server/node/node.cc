@@ -24,7 +24,7 @@ Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
     : config_(std::move(config)),
       keys_(std::move(keys)),
       environment_(std::move(environment)),
-      meeting_notes_(std::make_unique<MeetingNoteStore>()) {
+      meeting_notes_(std::make_unique<MeetingNoteStore>(environment_.disk)) {
   StartRegistration();
 }
 

@@ -1,0 +1,77 @@
+#include "call/protocol/meeting_note_store.h"
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+#include "base/record_format.h"
+
+namespace ronde {
+namespace {
+
+using NoteFormat = RecordFormat<MeetingNote, 1>;
+constexpr std::string_view kExtension = ".meeting";
+constexpr size_t kMaxFileSize = 4096;
+constexpr TimeDelta kAbandonTimeout = 5 * MeetingNote::kSendInterval / 2;
+// At the design peak, a node collects this many in a day without the metadata store.
+constexpr size_t kCapacity = 10'000;
+
+std::string GetFileName(uint64_t note_id) { return fmt::format("{:016x}{}", note_id, kExtension); }
+
+void IgnoreStatus(const Status& /*status*/) {}
+
+}  // namespace
+
+MeetingNoteStore::MeetingNoteStore(Disk& disk) : disk_(disk) {
+  disk_.ListFiles(guard_.Bind([this](const Result<std::vector<FileInfo>>& files) {
+    if (!files) return;
+    for (const FileInfo& file : *files) {
+      if (file.name.ends_with(kExtension)) LoadFile(file.name);
+    }
+  }));
+}
+
+void MeetingNoteStore::LoadFile(const std::string& file_name) {
+  disk_.ReadFile(file_name, 0, kMaxFileSize, guard_.Bind([this, file_name](const Result<Bytes>& file) {
+    if (!file) return;
+    ByteReader reader(*file);
+    const auto hash = reader.ReadInteger<uint64_t>();
+    const ByteView encoded = ByteView(*file).subspan(std::min(file->size(), sizeof hash));
+    // A crash tore the write.
+    if (encoded.empty() || ComputeHash(encoded) != hash) return disk_.RemoveFile(file_name, IgnoreStatus);
+    if (const Result<MeetingNote> note = NoteFormat::Decode(AsText(encoded), file_name))
+      entries_.try_emplace(note->id, Entry{*note, Timestamp::min()}).first->second.has_file = true;
+  }));
+}
+
+void MeetingNoteStore::StoreNote(const MeetingNote& note, Timestamp now) {
+  if (note.is_withdrawn) return RemoveNote(note.id);
+  if (entries_.size() >= kCapacity && !entries_.contains(note.id)) return;
+  Entry& entry = entries_[note.id];
+  entry.note = note;
+  entry.abandon_time = now + kAbandonTimeout;
+}
+
+void MeetingNoteStore::PersistNote(uint64_t note_id) {
+  const auto entry = entries_.find(note_id);
+  if (entry == entries_.end() || std::exchange(entry->second.has_file, true)) return;
+  const std::string encoded = NoteFormat::Encode(entry->second.note);
+  Bytes file;
+  AppendBigEndian(file, ComputeHash(AsBytes(encoded)));
+  AppendBytes(file, AsBytes(encoded));
+  disk_.WriteFile(GetFileName(note_id), 0, std::move(file), IgnoreStatus);
+  disk_.SyncFile(GetFileName(note_id), IgnoreStatus);
+}
+
+std::optional<MeetingNote> MeetingNoteStore::FindAbandonedNote(Timestamp now) const {
+  for (const auto& [note_id, entry] : entries_) {
+    if (entry.abandon_time <= now) return entry.note;
+  }
+  return std::nullopt;
+}
+
+void MeetingNoteStore::RemoveNote(uint64_t note_id) {
+  const auto entry = entries_.extract(note_id);
+  if (entry && entry.mapped().has_file) disk_.RemoveFile(GetFileName(note_id), IgnoreStatus);
+}
+
+}  // namespace ronde

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "base/io/disk.h"
+#include "call/protocol/meeting_note.h"
+
+namespace ronde {
+
+// The notes that a process holds, its own included. It outlives the process's incarnations, and a note's
+// first version also outlives the process, in a file:
+//
+//   <note ID>.meeting   | hash of the rest: 8 | format version, MeetingNote |
+class MeetingNoteStore {
+ public:
+  // Loads the files of earlier processes, as abandoned notes. `disk` must outlive this object.
+  explicit MeetingNoteStore(Disk& disk);
+
+  // Beyond the capacity, a new note is dropped.
+  void StoreNote(const MeetingNote& note, Timestamp now);
+  // Writes the note's file, unless it has one. After a failure the note is only in memory.
+  void PersistNote(uint64_t note_id);
+  // Returns a note whose author has ceased to repeat it.
+  std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;
+  void RemoveNote(uint64_t note_id);
+
+ private:
+  struct Entry {
+    MeetingNote note;
+    Timestamp abandon_time;
+    bool has_file = false;
+  };
+
+  void LoadFile(const std::string& file_name);
+
+  Disk& disk_;
+  std::map<uint64_t, Entry> entries_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde
