@@ -15,6 +15,9 @@ constexpr TimeDelta kMaxReplayDuration = 200ms;
 // The same before any video was sent, on a link so slow that this still fits a queue of eight packets.
 constexpr TimeDelta kMaxFirstReplayDuration = 300ms;
 constexpr int64_t kMinQueueSize = 12'000;
+// A composite is replayed only this soon after a viewer lost its previous connection. The viewers of a failed
+// node return within it, and then share one keyframe.
+constexpr TimeDelta kCompositeReplayPeriod = 500ms;
 
 }  // namespace
 
@@ -78,7 +81,9 @@ void ReceiveSlot::ApplyTarget() {
                                      : option.max_temporal_layer;
   const bool is_link_idle =
       client_.positions.empty() && estimate.GetBytesIn(kMaxFirstReplayDuration) < kMinQueueSize;
-  const TimeDelta max_replay_duration = is_link_idle ? kMaxFirstReplayDuration : kMaxReplayDuration;
+  TimeDelta max_replay_duration = is_link_idle ? kMaxFirstReplayDuration : kMaxReplayDuration;
+  if (source_ == kCompositeSource && now > client_.min_publish_time + kCompositeReplayPeriod)
+    max_replay_duration = {};
   const size_t replay_size = switcher_->SetTarget(
       {option.location, option.layer_index, max_temporal_layer, source_.kind == SourceKind::kScreen},
       std::max<int64_t>(estimate.GetBytesIn(now + max_replay_duration - replay_start_time), 0),

@@ -140,8 +140,9 @@ void VideoEgress::AdvancePositions(const SourcePositions& positions) {
   for (ReceiveSlot& slot : slots_) slot.RefreshPosition();
 }
 
-void VideoEgress::HandlePreviousConnectionEnd() {
-  if (client_.min_publish_time == Timestamp::min()) client_.min_publish_time = context_.scheduler.GetNow();
+void VideoEgress::HandlePreviousConnectionEnd(std::optional<Timestamp> time) {
+  if (client_.min_publish_time == Timestamp::min())
+    client_.min_publish_time = time.value_or(context_.scheduler.GetNow());
   for (ReceiveSlot& slot : slots_) slot.RefreshPosition();
 }
 
@@ -219,7 +220,12 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
   for (size_t index = 0; index < requests.size(); ++index) {
     const bool is_transcoded = plan.decisions[index].demanded_rendition.has_value();
     const std::optional<DeliveryOption>& option = (is_transcoded ? plan : full_plan).decisions[index].option;
-    if (!option || option->source == kCompositeSource) continue;
+    if (!option) continue;
+    if (option->source == kCompositeSource) {
+      if (client_.min_publish_time != Timestamp::min())
+        prefetcher_.AddStream(option->location, context_.scheduler.GetNow() - client_.min_publish_time);
+      continue;
+    }
     const bool is_small_view = is_transcoded || full_plan.allocated_rate <= link_.budget;
     const bool allows_long_replay = call_.GetReplayAllowance() >= KeyframeCache::kMaxFrameCount;
     const TimeDelta max_age = allows_long_replay ? kMaxPrefetchedKeyframeAge : kMaxShortReplayKeyframeAge;

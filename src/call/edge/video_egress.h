@@ -33,7 +33,7 @@ class VideoEgress {
   void AdvancePositions(const SourcePositions& positions);
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   // For a client that has resumed: its previous connection ended now, unless an earlier call said so.
-  void HandlePreviousConnectionEnd();
+  void HandlePreviousConnectionEnd(std::optional<Timestamp> time = {});
   void HandleConnected();
   void HandleEstimateChange();
   // Takes effect in a task of its own, so that a node with many clients still sends its heartbeats.

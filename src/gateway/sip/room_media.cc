@@ -113,8 +113,11 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
 
 void RoomMedia::UpdateParticipant() {
   if (entry_) return;
-  if (!participant_)
+  if (!participant_) {
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
+    if (const auto time = std::exchange(record_.claim_time, std::nullopt))
+      participant_->HandlePreviousOwnerEnd(*time);
+  }
   participant_->ApplyDescription(remote_, is_started_, is_silent_);
 }
 

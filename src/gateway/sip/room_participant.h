@@ -32,6 +32,9 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   // Follows the room's directions and limits. Until `is_started`, the composite is reserved but nothing is
   // sent. With `is_silent`, its sources are hidden.
   void ApplyDescription(const SipDescription& remote, bool is_started, bool is_silent);
+  // Call before `ApplyDescription`. The composite may then start at any keyframe that is published after
+  // `time`.
+  void HandlePreviousOwnerEnd(Timestamp time) { session_.GetEgress().HandlePreviousConnectionEnd(time); }
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded();
   // The request is repeated, under the rate limit, until a keyframe is sent: a room may ask only once.

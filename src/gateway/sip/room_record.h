@@ -44,6 +44,8 @@ struct RoomRecord {
   // False if the room may have seen a higher `origin.version`.
   bool is_sdp_version_current = false;
   Bytes unknown_fields;
+  // Not serialized. When this node sent its claim, by which time the previous owner had stopped sending.
+  std::optional<Timestamp> claim_time;
 
   ParticipantId GetId() const { return admission.participant.id; }
   // Each owner's first offer has the next version, so a successor can tell it even from a copy of an earlier

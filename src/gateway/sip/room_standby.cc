@@ -115,7 +115,7 @@ void RoomStandby::ClaimOrphanedRooms() {
     const Timestamp now = context_.scheduler.GetNow();
     if (std::optional<CaptureTime>& time = replica.record.composite_time)
       time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
-    replica.composite_update_time = now;
+    replica.record.claim_time = replica.composite_update_time = now;
   }
   if (!batch.revisions.empty()) SendClaims(std::move(batch));
 }

@@ -16,6 +16,10 @@ constexpr double kMaxSteadyJitter = 0.35;
 // behind those of its sender's screen. Jitter of 400 ms leaves about a tenth.
 constexpr double kMinRegularShare = 0.4;
 constexpr TimeDelta kMaxRegularChange = 4ms;
+// Frames that arrive this close to the reference for this long end the hold. Otherwise a delay that begins
+// just before its end would be adopted at once.
+constexpr TimeDelta kMaxUnqueuedExcess = 30ms;
+constexpr TimeDelta kUnqueuedDuration = 300ms;
 constexpr int kJitterSmoothingCount = 64;
 constexpr float kDriftSmoothingCount = 16;
 // `kSteadyDuration` at 240 frames/s.
@@ -56,6 +60,7 @@ bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
 void TransitWindow::HoldReference(Timestamp now) {
   if (arrivals_.empty()) hold_start_time_ = now;
   if (GetExcess() > kMaxExcess) last_late_time_ = now;
+  if (GetExcess() > kMaxUnqueuedExcess) last_queued_time_ = now;
   arrivals_.push_back({now, transit_time_});
   while (arrivals_.size() > kMaxArrivalCount ||
          (arrivals_.size() > 2 && now - arrivals_[1].time >= kSteadyDuration))
@@ -64,7 +69,7 @@ void TransitWindow::HoldReference(Timestamp now) {
     reference_ = transit_time_ - GetRecentExcess();
     hold_start_time_ = now;
   }
-  if (now - last_late_time_ > kSteadyDuration) {
+  if (now - last_late_time_ > kSteadyDuration || now - last_queued_time_ > kUnqueuedDuration) {
     arrivals_ = {};
   } else if (now - arrivals_.front().time >= kSteadyDuration) {
     AdoptSteadyTransitTime();

@@ -50,6 +50,7 @@ class TransitWindow {
   std::vector<Arrival> arrivals_;
   Timestamp hold_start_time_;
   Timestamp last_late_time_;
+  Timestamp last_queued_time_;
 };
 
 }  // namespace ronde

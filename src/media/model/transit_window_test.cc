@@ -68,6 +68,18 @@ TEST(TransitWindowTest, DoesNotTakeAnEarlierQueueForASlowClock) {
   EXPECT_TRUE(send_frames(6, 66ms));
 }
 
+TEST(TransitWindowTest, DoesNotAdoptADelayThatBeginsSoonAfterAKeyframe) {
+  for (int step_index = 22; step_index < 50; ++step_index) {
+    TransitWindow window;
+    for (int index = 0; index < step_index + 10; ++index) {
+      const TimeDelta keyframe_delay = index < 5 ? 0ms : std::max(240ms - (index - 5) * 24ms, 0ms);
+      const TimeDelta delay = index < step_index ? keyframe_delay : 300ms;
+      const bool is_late = window.AddFrame({1, CaptureTime(index * 66ms)}, Timestamp(index * 66ms + delay));
+      EXPECT_EQ(is_late, delay > TransitWindow::kMaxExcess) << step_index << " " << index;
+    }
+  }
+}
+
 TEST(TransitWindowTest, AdoptsStepInDelayWithinTwoSeconds) {
   for (const TimeDelta jitter : {0ms, 20ms, 80ms}) {
     for (int seed = 0; seed < 20; ++seed) {

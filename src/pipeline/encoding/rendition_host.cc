@@ -15,7 +15,8 @@ constexpr size_t kMaxWaitingRequests = 16;
 // Covers the keyframes of rate-limited senders. A source that has none by then is frozen anyway.
 constexpr TimeDelta kInputTimeout = 2s;
 constexpr TimeDelta kInputPollInterval = 50ms;
-constexpr TimeDelta kReleaseTimeout = 500ms;
+// Includes the wait for `GetEarliestHandoverTime`.
+constexpr TimeDelta kReleaseTimeout = 800ms;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
             responder(HandleStopRequest(sender, request));
           })),
       release_handler_(messenger.RegisterRequestHandler<ReleaseRenditionRequest>(
-          std::bind_front(&RenditionHost::HandleReleaseRequest, this))),
+          std::bind_front(&RenditionHost::ScheduleRelease, this))),
       hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
           [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
   idle_timer_.StartPeriodic(kIdleCheckInterval);
@@ -125,6 +126,17 @@ Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRe
   if (Status status = CheckController(sender, id, request.view_version); !status) return status;
   if (renditions_.contains(id)) StopRendition(id, "requested");
   return kOk;
+}
+
+void RenditionHost::ScheduleRelease(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
+                                    const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder) {
+  const auto entry = renditions_.find({request.call_id, request.key});
+  if (entry == renditions_.end() || !entry->second->IsRunning() ||
+      entry->second->output->GetEarliestHandoverTime() <= environment_.scheduler.GetNow())
+    return HandleReleaseRequest(sender, request, responder);
+  environment_.scheduler.ScheduleTask(
+      entry->second->output->GetEarliestHandoverTime(),
+      guard_.Bind([=, this] { HandleReleaseRequest(sender, request, responder); }));
 }
 
 void RenditionHost::HandleReleaseRequest(

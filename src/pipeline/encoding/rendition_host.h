@@ -44,6 +44,9 @@ class RenditionHost {
   void HideFrozenTile(const HideFrozenTileMessage& message);
   Status CheckSender(const NodeIdentity& sender) const;
   Status CheckController(const NodeIdentity& sender, const RenditionId& id, ViewVersion view_version) const;
+  // Calls `HandleReleaseRequest` at the rendition's earliest handover time.
+  void ScheduleRelease(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
+                       const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   void HandleReleaseRequest(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
                             const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   // Reserves a slot, or returns the refusal.
@@ -70,6 +73,7 @@ class RenditionHost {
   Registration stop_handler_;
   Registration release_handler_;
   Registration hide_tile_handler_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

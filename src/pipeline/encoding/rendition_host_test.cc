@@ -123,6 +123,22 @@ TEST(RenditionHostTest, KeepsRunningWhenSuccessorIsCutFromStore) {
   EXPECT_EQ(cluster.hosts[1].ListRenditions().size(), 1);
 }
 
+TEST(RenditionHostTest, HandoverRedirectsSubscribersAndSpacesKeyframesForSlowLinks) {
+  EncodingCluster cluster(3);
+  const VideoSource source = cluster.AddBrowser(0).source;
+  StartRenditionRequest request{
+      .call_id = kTestCallId, .key = {source.id, Codec::kH264, Rung::k180p}, .tiles = {source}};
+  request.predecessor = cluster.StartRendition(1, request);
+  const TestViewer& viewer = cluster.AddViewer(0, *request.predecessor);
+  ASSERT_TRUE(cluster.world.RunUntil([&] { return !viewer.frames.empty(); }, 1s));
+  const Epoch epoch = cluster.StartRendition(2, request).epoch;
+  cluster.world.RunFor(200ms);
+  const auto first_new =
+      std::ranges::find(viewer.frames, epoch, [](const auto& viewed) { return viewed.frame->epoch; });
+  ASSERT_NE(first_new, viewer.frames.end());
+  EXPECT_GE(first_new->arrival_time - viewer.frames.front().arrival_time, 290ms);
+}
+
 TEST(RenditionHostTest, KeepsRunningAndRefusesNewRenditionsDuringMetadataOutage) {
   EncodingCluster cluster(2);
   const TestViewer& viewer = cluster.AddViewer(0, cluster.StartRendition(1, kStartRequest));

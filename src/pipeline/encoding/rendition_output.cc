@@ -11,9 +11,8 @@ constexpr TimeDelta kRecordingKeyframeInterval = 1985ms;
 
 // A keyframe of 180p takes 200 ms on a link of 300 kbps, so the encoder's burst would overflow the queues of
 // the viewers that need such a rung.
-KeyframeRate SelectKeyframeRate(const RenditionKey& key) {
-  return key.GetFormat().height <= 180 ? kSenderKeyframeRate : kEncoderKeyframeRate;
-}
+bool IsForSlowLinks(const RenditionKey& key) { return key.GetFormat().height <= 180; }
+constexpr TimeDelta kSlowLinkKeyframeDuration = 300ms;
 
 FramePointer CopyWithPublishTime(const Frame& frame, WallTime publish_time) {
   auto copy = std::make_shared<Frame>(frame);
@@ -29,7 +28,11 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
       call_id_(call_id),
       key_(key),
       encoder_(environment.backend.create_encoder(call_id, key)),
-      keyframe_limiter_(SelectKeyframeRate(key)) {}
+      keyframe_limiter_(IsForSlowLinks(key) ? kSenderKeyframeRate : kEncoderKeyframeRate) {}
+
+Timestamp RenditionOutput::GetEarliestHandoverTime() const {
+  return last_keyframe_time_ + (IsForSlowLinks(key_) ? kSlowLinkKeyframeDuration : 0us);
+}
 
 void RenditionOutput::StartWriting(Epoch epoch) {
   publication_ = environment_.router.Publish(key_.GetStreamId(call_id_), epoch,

@@ -45,6 +45,8 @@ class RenditionOutput {
   const std::optional<std::string>& GetRecordingId() const { return recording_id_; }
   // Counts a dropped frame if it returns false.
   bool CheckLease();
+  // A successor starts with a keyframe, which must not queue behind this writer's last one on a slow link.
+  Timestamp GetEarliestHandoverTime() const;
 
  private:
   void WriteFrame(const FramePointer& frame);

@@ -82,7 +82,8 @@ size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age, si
       std::min(max_age, KeyframeCache::kMaxAge), /*includes_newest_frame=*/pending_->target.can_be_static);
   size_t size = 0;
   for (const FramePointer& frame : frames) size += frame->payload.size();
-  if (size == 0 || size > max_size || keyframe_filter_ || !CanStartAt(*frames.front())) {
+  if (size == 0 || size > max_size || !CanStartAt(*frames.front()) ||
+      (keyframe_filter_ && !keyframe_filter_(*frames.front()))) {
     return 0;
   }
   if (frames.size() > kShortReplayFrameCount) {
@@ -91,6 +92,7 @@ size_t StreamSwitcher::ReplayCachedFrames(size_t max_size, TimeDelta max_age, si
     *allowance -= excess_count;
   }
   current_ = std::exchange(pending_, std::nullopt);
+  current_epoch_ = frames.front()->epoch;
   newest_position_ = frames.back()->position;
   CaptureTime replay_time = newest_position_.capture_time - kReplayInterval * std::ssize(frames);
   for (const FramePointer& frame : frames) {
