@@ -168,7 +168,12 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   deadline += std::max(
       GetRedialDuration(viewer.call, viewer.client_index, fault_time, deadline),
       source.IsComposite() ? 0us : GetRedialDuration(viewer.call, source.client_index, fault_time, deadline));
-  deadline += GetKeyframeInterval(viewer.call, *subscription.source, fault_time, deadline);
+  // If the view changes during the interruption, only the new source can end it.
+  const auto successor = std::ranges::find(viewer.subscriptions, gap.end, &DemandedSubscription::GetStart);
+  const bool is_replaced = !gap.next_frame && successor != viewer.subscriptions.end() && successor->source;
+  deadline += std::max(
+      GetKeyframeInterval(viewer.call, source, fault_time, deadline),
+      is_replaced ? GetKeyframeInterval(viewer.call, *successor->source, fault_time, deadline) : 0us);
   const std::optional<RunTime> resume_time = FindResumeTime(viewer, subscription.source, gap);
   const RunTime end_time = resume_time.value_or(gap.end);
   // The subscription ended before its deadline, so the outcome is unknown.

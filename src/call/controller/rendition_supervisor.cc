@@ -193,7 +193,9 @@ StartRenditionRequest RenditionSupervisor::CreateRequest() const {
           .audio_locations = specification_->audio_locations,
           .version = static_cast<uint64_t>(context_.scheduler.GetNow().time_since_epoch().count()),
           .view_version = context_.membership.GetViewVersion(),
-          .stopped_epoch = stopped_epoch_};
+          .stopped_epoch = stopped_epoch_,
+          .failed_location =
+              location_ && context_.membership.IsRevoked(location_->origin) ? location_ : std::nullopt};
 }
 
 void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {

@@ -28,12 +28,25 @@ OwnershipRegistry::OwnershipRegistry(Scheduler& scheduler, MetadataStore& metada
 
 Registration OwnershipRegistry::AcquireOwnership(const RenditionId& id, Epoch stopped_epoch,
                                                  Callback callback) {
+  return StartAcquisition(id, stopped_epoch, std::nullopt, std::move(callback));
+}
+
+Registration OwnershipRegistry::ReplaceFailedOwner(const RenditionId& id,
+                                                   const StreamLocation& failed_location, Callback callback) {
+  return StartAcquisition(id, failed_location.epoch, failed_location.origin, std::move(callback));
+}
+
+Registration OwnershipRegistry::StartAcquisition(const RenditionId& id, Epoch expected_epoch,
+                                                 std::optional<NodeIdentity> previous_owner,
+                                                 Callback callback) {
   const auto acquisition = std::make_shared<Acquisition>(Acquisition{id, std::move(callback)});
   // Revisions of different generations are not comparable.
-  const Incarnation stopped{ToInteger(stopped_epoch)};
-  WriteOwner(acquisition,
-             GetGeneration(stopped) == GetGeneration(self_.incarnation) ? GetRevision(stopped) : 0,
-             std::nullopt);
+  const Incarnation expected{ToInteger(expected_epoch)};
+  if (GetGeneration(expected) == GetGeneration(self_.incarnation)) {
+    WriteOwner(acquisition, GetRevision(expected), previous_owner);
+  } else {
+    WriteOwner(acquisition, 0, std::nullopt);
+  }
   return Registration([acquisition] { acquisition->callback = nullptr; });
 }
 

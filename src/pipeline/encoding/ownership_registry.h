@@ -23,6 +23,9 @@ class OwnershipRegistry {
 
   // Destroying the result cancels the callback and any further transaction.
   Registration AcquireOwnership(const RenditionId& id, Epoch stopped_epoch, Callback callback);
+  // The same in one transaction, if the key is still that of `failed_location` and its node is revoked.
+  Registration ReplaceFailedOwner(const RenditionId& id, const StreamLocation& failed_location,
+                                  Callback callback);
   // Calls back with whether the store answers this node.
   void ProbeStore(const RenditionId& id, std::function<void(Status)> callback);
   // Deletes the key in the background if it names this node and is not in use. Retries after errors.
@@ -39,6 +42,8 @@ class OwnershipRegistry {
   using AcquisitionPointer = std::shared_ptr<Acquisition>;
 
   // Replaces the key's value at `expected_revision`, which names `previous_owner`.
+  Registration StartAcquisition(const RenditionId& id, Epoch expected_epoch,
+                                std::optional<NodeIdentity> previous_owner, Callback callback);
   void WriteOwner(const AcquisitionPointer& acquisition, Revision expected_revision,
                   std::optional<NodeIdentity> previous_owner);
   void HandleWriteResponse(const AcquisitionPointer& acquisition, Revision expected_revision,

@@ -104,6 +104,9 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
     CreateProducer(id);
     rendition.ApplyRequest();
     ContinueHandover(id, *rendition.request.predecessor, rendition.last_use_time + kInputTimeout);
+  } else if (is_new && rendition.request.failed_location) {
+    rendition.acquisition = ownership_registry_.ReplaceFailedOwner(
+        id, *rendition.request.failed_location, std::bind_front(&RenditionHost::CompleteStart, this, id));
   } else if (is_new) {
     AcquireOwnership(id, rendition.request.stopped_epoch);
   } else {

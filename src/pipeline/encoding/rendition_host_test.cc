@@ -58,6 +58,18 @@ TEST(RenditionHostTest, TakesOverOnlyAfterReleaseOrRevocation) {
   EXPECT_GT(cluster.StartRendition(3, kStartRequest).epoch, second.epoch);
 }
 
+TEST(RenditionHostTest, ReplacesNamedOwnerInOneTransactionOnlyIfItIsRevoked) {
+  EncodingCluster cluster(4);
+  StartRenditionRequest request = kStartRequest;
+  request.failed_location = cluster.StartRendition(1, kStartRequest);
+  EXPECT_EQ(cluster.CallNode(2, request)->outcome, StartOutcome::kOwnedElsewhere);
+  cluster.nodes.RevokeNode(1);
+  const uint64_t transaction_count = cluster.world.GetMetadataService().GetTransactionCount();
+  const StreamLocation location = cluster.StartRendition(2, request);
+  EXPECT_EQ(cluster.world.GetMetadataService().GetTransactionCount(), transaction_count + 1);
+  EXPECT_EQ(cluster.CallNode(3, request)->location, location);
+}
+
 TEST(RenditionHostTest, StartsNothingOnceRevoked) {
   EncodingCluster cluster(2);
   cluster.nodes.RevokeNode(1);

@@ -56,9 +56,11 @@ struct StartRenditionRequest {
   // An epoch whose owner has answered that it no longer runs the rendition. A stopped epoch never resumes, so
   // its key may be replaced although the owner is registered and could not delete it.
   Epoch stopped_epoch{};
+  // The last known location, if its node is revoked. It saves the transaction that would read the owner.
+  std::optional<StreamLocation> failed_location;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor, view_version, stopped_epoch)
+                  version, predecessor, view_version, stopped_epoch, failed_location)
 };
 
 // From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
