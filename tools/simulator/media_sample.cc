@@ -12,6 +12,13 @@ constexpr double kBytesPerStreamSecond = 2.2e3;
 constexpr size_t kMaxStreamCount = 9;
 constexpr size_t kStreamsPerComposite = 2;
 constexpr double kBytesPerRecordedSecond = 800e3;  // On three simulated disks.
+// Without media.
+constexpr double kBytesPerPlannedClient = 2e3;
+constexpr double kBytesPerParticipant = 25e3;
+constexpr double kBytesPerPeerLink = 2.6e3;
+constexpr double kBytesPerStoredRecording = 14e3;
+constexpr double kMaxRunBytes = 28.5 * (1 << 30);
+constexpr double kMinMediaBudget = kDefaultMediaBudget / 3;
 
 // All media of this many participant-seconds takes about an hour of CPU time.
 constexpr TimeDelta kMaxFullMediaTime = 1'000'000s;
@@ -72,17 +79,34 @@ double EstimateMediaBytes(const RunPlan& plan, uint32_t call_index, RunTime star
   return bytes;
 }
 
+double GetMaxMediaBudget(const RunPlan& plan) {
+  std::map<int64_t, int64_t> count_changes;  // By second.
+  for (const PlannedClient& client : plan.clients) {
+    ++count_changes[client.join_time / 1s];
+    --count_changes[client.leave_time / 1s];
+  }
+  int64_t count = 0;
+  int64_t peak_count = 0;
+  for (const auto& [second, change] : count_changes) peak_count = std::max(peak_count, count += change);
+  const WorkloadCluster& cluster = plan.workload.cluster;
+  const double bytes = kBytesPerPlannedClient * plan.clients.size() + kBytesPerParticipant * peak_count +
+                       kBytesPerPeerLink * cluster.node_count * cluster.node_count +
+                       kBytesPerStoredRecording * cluster.stored_recording_count;
+  return std::clamp(kMaxRunBytes - bytes, kMinMediaBudget, kDefaultMediaBudget);
+}
+
 double GetDefaultMediaShare(const RunPlan& plan) {
   TimeDelta participant_time{};
   for (const PlannedClient& client : plan.clients) participant_time += client.leave_time - client.join_time;
   if (participant_time <= kMaxFullMediaTime) return 1;
   double total_bytes = 0;
   for (uint32_t index = 0; index < plan.calls.size(); ++index) total_bytes += EstimateMediaBytes(plan, index);
-  return std::min(kLargeRunMediaShare, kMaxUniformBudgetShare * kDefaultMediaBudget / total_bytes);
+  return std::min(kLargeRunMediaShare, kMaxUniformBudgetShare * GetMaxMediaBudget(plan) / total_bytes);
 }
 
 MediaSample SelectMediaSample(double media_share, RunHistory& history, double budget_bytes) {
   const RunPlan& plan = history.plan;
+  budget_bytes = std::min(budget_bytes, GetMaxMediaBudget(plan));
   MediaSample sample{.plan = plan, .clients = std::vector<PacketlessClient>(history.clients.size())};
   std::set<uint32_t> named_calls = ListCallsNamedByEvents(plan);
   double named_bytes = 0;

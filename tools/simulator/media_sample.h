@@ -29,8 +29,10 @@ struct MediaSample {
 
 // The time that a call with late media has for its connections, bandwidth estimates and first saved segments.
 inline constexpr TimeDelta kMediaLeadTime = 10s;
-// With the 13 GiB of a peak's control plane and the checker's tables, a run then fits 32 GiB.
 inline constexpr double kDefaultMediaBudget = 12.0 * (1 << 30);
+
+// Returns the default, or as much less as lets a plan with a large control plane fit 32 GiB.
+double GetMaxMediaBudget(const RunPlan& plan);
 
 // Estimates the memory for the media and history of a call from `start_time` on.
 double EstimateMediaBytes(const RunPlan& plan, uint32_t call_index, RunTime start_time = {});

@@ -101,6 +101,15 @@ TEST(MediaSampleTest, EventOnEveryCallStaysWithinMemoryBudget) {
   EXPECT_EQ(GetFigure(figures, "/participants"), 24);
 }
 
+TEST(MediaSampleTest, LargeControlPlaneLeavesLessMemoryForMedia) {
+  RunPlan plan = CreatePlan("");
+  EXPECT_EQ(GetMaxMediaBudget(plan), kDefaultMediaBudget);
+  plan.workload.cluster.node_count = 1200;
+  plan.clients.resize(600'000, plan.clients.front());
+  plan.workload.cluster.stored_recording_count = 200'000;
+  EXPECT_LT(GetMaxMediaBudget(plan), 0.7 * kDefaultMediaBudget);
+}
+
 TEST(MediaSampleTest, StoredRecordingsGetTheirThirdCopyBackAfterNodeLoss) {
   std::string workload =
       boost::replace_first_copy(std::string(kWorkload), "nodes = 5", "nodes = 20\nstored_recordings = 400");
