@@ -301,8 +301,7 @@ void VideoEgress::UpdateSlots() {
   allocated_rate_ = plan.allocated_rate;
   desired_rate_ = plan.desired_rate;
   const ScreenBacklog::Level backlog_level = UpdateScreenBacklog(plan);
-  // A probe would delay the slide that is on its way.
-  // The same holds for the first keyframe of a view that needs no higher estimate.
+  // A probe would delay the first keyframe of a view that needs no higher estimate, and a slide on its way.
   const DataRate needed_rate =
       !link_.is_budget_measured && std::ranges::all_of(plan.decisions, IsTranscodedInFull) ? allocated_rate_
                                                                                            : desired_rate_;
