@@ -46,3 +46,12 @@ of three seeds a room took a recording's slot: a gap of 9.3 s, until the run end
 
 While the revoked nodes had more renditions than there are free slots, only recordings are now placed for 900 ms. A failure that the reserve covers
 is not delayed. The wait for a freed slot, which already favoured recordings among displaced renditions, now applies to new ones too.
+
+## Measuring the fallback
+
+`peak_zone_loss` reported resumes of 17 s, which were attributed to phones without video. They had it: the checker counted only frames of the demanded source. In one
+history at 600 nodes, the maximum is 17,241 ms by that rule and 7,331 ms with substitutes, which began after at most 2,082 ms. `resume_ms` now ends at a substitute's first
+decodable frame, if the client was told of the downgrade. `full_resume_ms` is the earlier figure. The rule for violations is unchanged, and such seconds are still not served.
+
+The 7,331 ms were real: a phone whose main view was a room's camera, which was never replaced. A layout's main view names no participant, so it now falls back to the previous
+speaker, whom `substitute` names. A camera that a manual view names, as the SDK's does, is still refused. So is a view for which the call has no other camera.

@@ -121,3 +121,10 @@ The first row alone is above 1%, and cannot meet 500 ms with a fresh keyframe. B
 cross a 40 ms link, the sender needs a frame interval (67 ms), and 6 kB take 200 ms up and 160 + 40 ms down: 587 ms without any speaker
 detection, which takes about 250 ms. The request at speech onset hides the detection, and that row is now 637 ms. The rest is the keyframe crossing two 300 kbps links
 one after the other. Forwarding its packets before the frame is complete would save about 150 ms, and would end whole-frame routing. It was not built.
+
+## Phones that join a transcode
+
+Those joins all took 868 ms. The view's desired rate was that of forwarding the source, so the edge probed at once and deferred the start by 150 ms. But the probe can only
+save the encoder slot. Such a view now starts without it, in 742 ms. With eight town halls, `join_ms.p99` fell from 872 to 808 ms.
+
+0.3% of those joins still take 1.0 to 1.5 s. They are phones that meet the keyframe limit when the cached frames no longer fit their link's queue of 12 kB.

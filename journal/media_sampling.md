@@ -77,4 +77,4 @@ an estimate of 12 GiB. Calls that an event selects get their media 10 s before i
 | Simulated disks, 0.6 MB per second of each recorded call | Part of the estimate |
 | Each node's sample listed all live nodes, which is quadratic | Omitted |
 | The call of 8,000 rooms, since a group's 1% is rounded up to one call: two runs died at 31 GiB | The uniform sample skips calls that large |
-| The control plane, 33 KB per participant, and 6 KB per peer link | None. It is why 1,200 nodes need about 31 GiB. |
+| The control plane, 33 KB per participant, and 6 KB per peer link | See [peak_memory.md](peak_memory.md) |

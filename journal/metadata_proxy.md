@@ -68,3 +68,16 @@ from that node's fault.
   amplifier is weaker and not gone.
 - Letting a handshake continue after its request's timeout removed the aborts and did not help: 1 of 4 starts was ready in 25 s. With one handshake per server at a
   time, 2 of 4 were in 18 s. Both were dropped: without them, that machine was ready in 9 to 12 s on one core, and in 3 s on two.
+
+## A share for background writes
+
+`peak_event` kept etcd fully busy for two seconds. I expected the paused node or the crash, but those took 15%. The two seconds were those in which the 8,000 rooms
+hang up and dial again to get their media, so the simulator caused them. A real event starts and ends in the same way, and the queue that it leaves delays a failover.
+
+| Option | Outcome |
+|---|---|
+| Spread the simulator's redials over more time | Not done: it hides a real case. |
+| Each node paces its rooms' records by the cluster's size | Not built. A large call is on few nodes, which would need a minute; and all nodes' first batches would still coincide. |
+| Each proxy gives background transactions 4% of etcd's time, by the measured cost of a write and a byte | Chosen |
+
+The cost is that a room's record reaches etcd some seconds later in such a burst. Only the loss of its node and both standbys in that time needs it.
