@@ -57,15 +57,10 @@ class CompositeInspector {
     });
   }
 
-  // Each viewer has its own pacer, so the exit times of two viewers do not give an interval.
-  const ReceivedFrameRecord& FindPreviousRecord(const RenditionFrame& previous) const {
-    const ReceivedFrameRecord& record = *current_->record;
-    if (&record == call_.history.clients[current_->viewer_index].received_frames.data())
-      return *previous.record;
-    const ReceivedFrameRecord& own_record = *std::prev(&record);
-    const bool is_previous_frame =
-        own_record.stream_index == record.stream_index && own_record.frame_number + 1 == record.frame_number;
-    return is_previous_frame ? own_record : *previous.record;
+  // Returns the frame that the current frame's viewer received before it, or null.
+  const ReceivedFrameRecord* FindViewersLastRecord() const {
+    const auto& frames = call_.history.clients[current_->viewer_index].received_frames;
+    return current_->record == frames.data() ? nullptr : std::prev(current_->record);
   }
 
   TimeDelta GetLinkRecoveryAllowance() const {
@@ -81,18 +76,23 @@ class CompositeInspector {
     if (call_.cluster.CanStopNode(writer_node_, start, record.exit_time) ||
         call_.cluster.IsLeaseUnobtainable(start, record.exit_time))
       return;
-    // With a fault on its path, pacing for a slow link or a retransmission, the exit time does not show when
-    // it was written.
+    // Each viewer has its own pacer, so the exit times of two viewers do not give an interval.
+    const ReceivedFrameRecord* last = FindViewersLastRecord();
+    const bool has_previous_frame = last != nullptr && last->stream_index == record.stream_index &&
+                                    last->frame_number + 1 == record.frame_number;
+    // With a fault on its path, pacing for a slow link, a retransmission or a replay after a reconnect, the
+    // exit time does not show when it was written.
     const NodeId edge_node =
         call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;
     const bool is_exit_time_usable =
-        !record.was_retransmitted &&
+        !record.was_retransmitted && (last == nullptr || last->connection_index == record.connection_index) &&
         !call_.links.IsImpaired(current_->viewer_index, LinkSide::kDownlink,
                                 start - GetLinkRecoveryAllowance(), record.exit_time) &&
         !call_.cluster.CanDelayPackets(edge_node, start, record.exit_time) &&
         !call_.cluster.CanDelayPackets(writer_node_, start, record.exit_time);
-    const TimeDelta interval = is_exit_time_usable ? record.exit_time - FindPreviousRecord(previous).exit_time
-                                                   : GetElapsedTime(*previous.record, record);
+    const TimeDelta interval = is_exit_time_usable
+                                   ? record.exit_time - (has_previous_frame ? last->exit_time : start)
+                                   : GetElapsedTime(*previous.record, record);
     // A frame that was stamped before its node stopped leaves at the end of that stop.
     if (!is_exit_time_usable && call_.cluster.CanStopNode(writer_node_, start - interval, start)) return;
     CheckFact(interval <= kTileDeadline, [&] {

@@ -80,6 +80,8 @@ void TransitWindow::AdoptSteadyTransitTime() {
   const int64_t interval_count = std::ssize(arrivals_) - 1;
   const TimeDelta duration = arrivals_.back().time - arrivals_.front().time;
   const TimeDelta rise = transit_time_ - arrivals_.front().transit_time;
+  // No clock is this slow, so the frames have stalled on their way.
+  if (duration - rise < duration / 10) return;
   TimeDelta deviation{};
   int64_t regular_count = 0;
   for (int64_t index = 0; index < interval_count; ++index) {
@@ -91,7 +93,7 @@ void TransitWindow::AdoptSteadyTransitTime() {
   if (deviation > duration * kMaxSteadyJitter && deviation > 2 * usual_jitter_ * interval_count &&
       static_cast<double>(regular_count) < kMinRegularShare * static_cast<double>(interval_count))
     return;
-  const double drift = ToSeconds(rise) / ToSeconds(std::max(duration - rise, duration / 10));
+  const double drift = ToSeconds(rise) / ToSeconds(duration - rise);
   recent_drift_ = static_cast<float>(std::max(drift, 0.0));
   max_drift_ = kInitialMaxDrift + recent_drift_;
   reference_ = transit_time_;

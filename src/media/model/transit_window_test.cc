@@ -80,6 +80,13 @@ TEST(TransitWindowTest, DoesNotAdoptADelayThatBeginsSoonAfterAKeyframe) {
   }
 }
 
+TEST(TransitWindowTest, DoesNotTakeAStallForASteadyDelay) {
+  TransitWindow window;
+  EXPECT_FALSE(window.AddFrame({1, CaptureTime(0ms)}, Timestamp(20ms)));
+  EXPECT_TRUE(window.AddFrame({1, CaptureTime(33ms)}, Timestamp(600ms)));
+  EXPECT_TRUE(window.AddFrame({1, CaptureTime(66ms)}, Timestamp(2700ms)));
+}
+
 TEST(TransitWindowTest, AdoptsStepInDelayWithinTwoSeconds) {
   for (const TimeDelta jitter : {0ms, 20ms, 80ms}) {
     for (int seed = 0; seed < 20; ++seed) {
