@@ -12,6 +12,9 @@ constexpr TimeDelta kMinProbeInterval = kMaxAckDelay + 15ms;
 constexpr TimeDelta kMaxProbeInterval = 140ms;
 // A call waits for it twice, within a timeout of 2 s.
 constexpr TimeDelta kMaxCoalescingDelay = 250ms;
+// Added to a frame's lifetime while the peer reports gaps. On a lossy path with a long round trip, the
+// lifetime alone allows one retransmission, and each lost frame costs a keyframe that is lost more often.
+constexpr TimeDelta kRepairExtension = 300ms;
 constexpr uint64_t kProbeSize = 1200;
 // Further requests are dropped; the receiver repeats them.
 constexpr size_t kMaxPendingRangeCount = 8 * kMaxMissingRangeCount;
@@ -31,6 +34,7 @@ bool LaneSender::EnqueueMessage(std::shared_ptr<const Bytes> message) {
 std::optional<TimeDelta> LaneSender::HandleAck(const AckRecord& ack, Timestamp now) {
   acked_offset_ = std::clamp(ack.next_offset, acked_offset_, sent_offset_);
   while (!IsEmpty() && messages_.front().GetEndOffset() <= acked_offset_) messages_.pop_front();
+  if (!ack.missing_ranges.empty()) gap_report_time_ = now;
   if (missing_ranges_.size() < kMaxPendingRangeCount) {
     missing_ranges_.insert(missing_ranges_.end(), ack.missing_ranges.begin(), ack.missing_ranges.end());
   }
@@ -44,12 +48,14 @@ void LaneSender::Rewind() {
   timed_data_.reset();
 }
 
-void LaneSender::ExpireMessages(Timestamp now) {
+void LaneSender::ExpireMessages(Timestamp now, bool is_congested) {
   for (auto message = messages_.rbegin();
        message != messages_.rend() && message->expiry_time == Timestamp::max(); ++message) {
     message->expiry_time = now + limits_.lifetime;
   }
-  while (!IsEmpty() && messages_.front().expiry_time <= now) {
+  const bool is_repairing = lane_ == Lane::kRealtime && !is_congested && gap_report_time_ > now - limits_.lifetime;
+  const Timestamp max_expiry_time = now - (is_repairing ? kRepairExtension : 0us);
+  while (!IsEmpty() && messages_.front().expiry_time <= max_expiry_time) {
     messages_.pop_front();
     ++counters_.expired_messages;
   }

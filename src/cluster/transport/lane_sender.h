@@ -22,8 +22,9 @@ class LaneSender {
   // Sends the retained messages again, to a peer that has restarted.
   void Rewind();
 
-  // Starts the lifetime of new messages and drops those whose lifetime has ended.
-  void ExpireMessages(Timestamp now);
+  // Starts the lifetime of new messages and drops those whose lifetime has ended. Unless `is_congested`, a
+  // frame lives longer while the peer reports gaps.
+  void ExpireMessages(Timestamp now, bool is_congested);
   // `retry_scale` multiplies the longest interval between probes. `congestion_delay` is the shortest, and
   // also makes messages other than frames wait for one another, so that they share packets.
   void WriteRecords(Timestamp now, RecordWriter& writer, int retry_scale, TimeDelta congestion_delay);
@@ -66,6 +67,7 @@ class LaneSender {
   Timestamp next_send_time_ = Timestamp::min();
   Timestamp probe_time_;
   TimeDelta probe_interval_{};
+  Timestamp gap_report_time_ = Timestamp::min();
 };
 
 }  // namespace ronde

@@ -156,7 +156,7 @@ void PeerLink::SendThroughDetour(ByteView payloads, size_t payload_size) {
 
 void PeerLink::Flush() {
   const Timestamp now = context_.scheduler.GetNow();
-  for (LaneSender& sender : senders_) sender.ExpireMessages(now);
+  for (LaneSender& sender : senders_) sender.ExpireMessages(now, context_.congestion.GetDelay(now) > 0us);
   context_.counters.expired_messages += std::erase_if(
       unreliable_messages_, [&](const UnreliableMessage& message) { return message.expiry_time <= now; });
 

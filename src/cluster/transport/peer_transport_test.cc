@@ -233,6 +233,18 @@ TEST(PeerTransportTest, RepairsRealtimeLossWithinLifetime) {
   EXPECT_LT(link.sender.counters.GetCounter("peer_retransmitted_bytes"), 1000 * 6000 / 20);
 }
 
+TEST(PeerTransportTest, RepairsRealtimeLossOnPathWithLongRoundTrip) {
+  Link link;
+  link.world.GetNetwork().SetDefaultConditions({.delay = 60ms, .loss_probability = 0.15});
+  link.sender.SendMessage(link.receiver, Lane::kControl, 0);
+  link.world.RunFor(2s);
+  for (uint32_t index = 0; index < 1000; ++index) {
+    link.sender.SendMessage(link.receiver, Lane::kRealtime, index, 6000);
+    link.world.RunFor(33ms);
+  }
+  EXPECT_GE(link.receiver.received[Lane::kRealtime].size(), 990);
+}
+
 TEST(PeerTransportTest, DropsExpiredRealtimeMessagesButNotControlMessages) {
   Link link;
   for (uint32_t index = 0; index < 3; ++index) {
