@@ -10,6 +10,8 @@ namespace {
 
 using NoteFormat = RecordFormat<MeetingNote, 1>;
 constexpr std::string_view kExtension = ".meeting";
+// When many calls start while the metadata store is slow, their notes must not delay the segments.
+constexpr int kMaxPendingSyncCount = 2;
 constexpr size_t kMaxFileSize = 4096;
 constexpr TimeDelta kAbandonTimeout = 5 * MeetingNote::kSendInterval / 2;
 // At the design peak, a node collects this many in a day without the metadata store.
@@ -53,13 +55,16 @@ void MeetingNoteStore::StoreNote(const MeetingNote& note, Timestamp now) {
 
 void MeetingNoteStore::PersistNote(uint64_t note_id) {
   const auto entry = entries_.find(note_id);
-  if (entry == entries_.end() || std::exchange(entry->second.has_file, true)) return;
+  if (entry == entries_.end() || pending_sync_count_ >= kMaxPendingSyncCount ||
+      std::exchange(entry->second.has_file, true))
+    return;
   const std::string encoded = NoteFormat::Encode(entry->second.note);
   Bytes file;
   AppendBigEndian(file, ComputeHash(AsBytes(encoded)));
   AppendBytes(file, AsBytes(encoded));
   disk_.WriteFile(GetFileName(note_id), 0, std::move(file), IgnoreStatus);
-  disk_.SyncFile(GetFileName(note_id), IgnoreStatus);
+  ++pending_sync_count_;
+  disk_.SyncFile(GetFileName(note_id), guard_.Bind([this](const Status&) { --pending_sync_count_; }));
 }
 
 std::optional<MeetingNote> MeetingNoteStore::FindAbandonedNote(Timestamp now) const {

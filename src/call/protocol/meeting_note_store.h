@@ -18,7 +18,7 @@ class MeetingNoteStore {
 
   // Beyond the capacity, a new note is dropped.
   void StoreNote(const MeetingNote& note, Timestamp now);
-  // Writes the note's file, unless it has one. After a failure the note is only in memory.
+  // Writes the note's file, unless it has one or the disk is busy with others. After a failure the note is only in memory.
   void PersistNote(uint64_t note_id);
   // Returns a note whose author has ceased to repeat it.
   std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;
@@ -35,6 +35,7 @@ class MeetingNoteStore {
 
   Disk& disk_;
   std::map<uint64_t, Entry> entries_;
+  int pending_sync_count_ = 0;
   CallbackGuard guard_;
 };
 
