@@ -18,7 +18,8 @@ class MeetingNoteStore {
 
   // Beyond the capacity, a new note is dropped.
   void StoreNote(const MeetingNote& note, Timestamp now);
-  // Writes the note's file, unless it has one or the disk is busy with others. After a failure the note is only in memory.
+  // Writes the note's file, unless it has one or the disk is busy with others. After a failure the note is
+  // only in memory.
   void PersistNote(uint64_t note_id);
   // Returns a note whose author has ceased to repeat it.
   std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;

@@ -53,7 +53,8 @@ void LaneSender::ExpireMessages(Timestamp now, bool is_congested) {
        message != messages_.rend() && message->expiry_time == Timestamp::max(); ++message) {
     message->expiry_time = now + limits_.lifetime;
   }
-  const bool is_repairing = lane_ == Lane::kRealtime && !is_congested && gap_report_time_ > now - limits_.lifetime;
+  const bool is_repairing =
+      lane_ == Lane::kRealtime && !is_congested && gap_report_time_ > now - limits_.lifetime;
   const Timestamp max_expiry_time = now - (is_repairing ? kRepairExtension : 0us);
   while (!IsEmpty() && messages_.front().expiry_time <= max_expiry_time) {
     messages_.pop_front();

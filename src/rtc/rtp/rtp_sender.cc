@@ -270,6 +270,10 @@ void RtpSender::WriteSenderReports(Timestamp now) {
   const uint64_t ntp_time = ConvertToNtp(options_.get_wall_time());
   for (Track& track : tracks_) {
     for (SendStream& stream : track.streams) {
+      if (stream.HasLostAllPackets(log_.GetDeliveredTime())) {
+        stream.DiscardHistory();
+        HandleKeyframeRequest({stream.GetSsrc()});
+      }
       stream.PruneHistory(now, log_.GetDeliveredTime());
       if (const auto sequence_number = stream.FindUnreportedLastPacket(now))
         PushGrowing(retransmission_queue_, {&stream, *sequence_number});

@@ -25,6 +25,8 @@ constexpr size_t kMinRetransmissionBudget = 6000;
 constexpr TimeDelta kMinPauseDuration = 250ms;
 // A client whose link is down for longer has reconnected.
 constexpr TimeDelta kMaxRepeatDuration = 15s;
+// Browsers report video about once a second.
+constexpr TimeDelta kMaxFirstReportDelay = 2s;
 constexpr int64_t kMaxPaddingSize = 255;
 constexpr size_t kMaxProbeIpSize = 1250;
 
@@ -206,6 +208,11 @@ std::optional<uint16_t> SendStream::FindUnreportedLastPacket(Timestamp now) cons
     return std::nullopt;
   const uint16_t sequence_number = history_.back().packet.sequence_number;
   return sequence_number != reported_sequence_number_ ? std::optional(sequence_number) : std::nullopt;
+}
+
+bool SendStream::HasLostAllPackets(Timestamp delivered_time) const {
+  return !reported_sequence_number_ && !history_.empty() &&
+         delivered_time > history_.back().send_time + kMaxFirstReportDelay;
 }
 
 void SendStream::DiscardHistory() {

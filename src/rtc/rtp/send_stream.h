@@ -72,6 +72,9 @@ class SendStream {
   // Returns the last packet of a stream that has paused, unless the peer has reported it. No later packet
   // would reveal its loss.
   std::optional<uint16_t> FindUnreportedLastPacket(Timestamp now) const;
+  // True if the stream has paused, and the peer has never reported it although it acknowledges much later
+  // packets. It has then lost every packet, and ignores RTX. `delivered_time` is as for `PruneHistory`.
+  bool HasLostAllPackets(Timestamp delivered_time) const;
   // Returns false for the repetition of a FIR.
   bool AcceptKeyframeRequest(const KeyframeRequest& request);
 
