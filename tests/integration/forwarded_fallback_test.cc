@@ -48,7 +48,7 @@ TEST(ForwardedFallbackTest, RoomSeesSpeakerWithoutSlotAndThenComposite) {
 // A zone's renditions outnumber the free slots, and its recordings alone do not. The senders of a paused
 // node resume after its revocation.
 TEST(ForwardedFallbackTest, RecordingsTakeFreeSlotsFirstAfterZoneLoss) {
-  const Result<Workload> workload = ParseWorkload(R"(
+  constexpr std::string_view kZoneLoss = R"(
 name = "test"
 duration_s = 9
 warmup_s = 2
@@ -58,13 +58,13 @@ nodes = 6
 encoder_slots = 4
 [[calls]]
 name = "recorded"
-count = 6
+count = 3
 members = { phone = 1 }
 recorded_share = 1.0
 join_spread_s = 0
 [[calls]]
 name = "rooms"
-count = 14
+count = 15
 members = { phone = 1, room = 1 }
 senders = { phone = 1 }
 join_spread_s = 0.5
@@ -72,10 +72,13 @@ join_spread_s = 0.5
 at_s = 4
 action = "pause_node"
 target = "zone"
-)",
-                                                  "test.toml", {});
-  const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*workload)));
-  EXPECT_TRUE(report.is_successful) << report.summary;
+)";
+  // Only some placements make a recording ask after the rooms.
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    const Result<Workload> workload = ParseWorkload(kZoneLoss, "test.toml", {.seed = seed});
+    const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*workload)));
+    EXPECT_TRUE(report.is_successful) << "seed=" << seed << "\n" << report.summary;
+  }
 }
 
 }  // namespace
