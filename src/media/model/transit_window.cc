@@ -82,6 +82,8 @@ void TransitWindow::AdoptSteadyTransitTime() {
   const TimeDelta rise = transit_time_ - arrivals_.front().transit_time;
   // No clock is this slow, so the frames have stalled on their way.
   if (duration - rise < duration / 10) return;
+  // Any two arrivals fit a trend.
+  if (interval_count == 1 && rise > kMaxExcess) return;
   TimeDelta deviation{};
   int64_t regular_count = 0;
   for (int64_t index = 0; index < interval_count; ++index) {

@@ -112,6 +112,13 @@ TEST(TransitWindowTest, AdoptsDelayOfCameraThatSharesItsUplinkWithScreen) {
   }
 }
 
+TEST(TransitWindowTest, DoesNotTakeTwoFramesOfCongestedLinkForSlowClock) {
+  TransitWindow window;
+  EXPECT_FALSE(window.AddFrame({1, CaptureTime()}, Timestamp()));
+  EXPECT_TRUE(window.AddFrame({1, CaptureTime(33ms)}, Timestamp(500ms)));
+  EXPECT_TRUE(window.AddFrame({1, CaptureTime(66ms)}, Timestamp(3s)));
+}
+
 TEST(TransitWindowTest, KeepsStreamWithJitterLate) {
   for (const int packet_count : {1, 3, 8}) {
     for (int seed = 0; seed < 20; ++seed) {
