@@ -42,6 +42,7 @@ constexpr TimeDelta kMaxProbeRoundTripTime = 700ms;
 constexpr double kMinActivePacketRate = 5;
 // Congestion that starts within this time shows that an increase was wrong.
 constexpr TimeDelta kTrialDuration = 8s;
+constexpr double kMaxOutageRatio = 0.5;
 // Reaches the next rung.
 constexpr double kTrialRatio = 1.8;
 // A wrong increase costs a report interval of loss. A shorter time follows a recovered path sooner.
@@ -168,7 +169,12 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   capacity_ =
       std::max(std::min(capacity, capacity_.value_or(kMaxCapacity) * kMinDecreaseRatio), kMinCapacity);
   if (const std::optional<Timestamp> increase_time = std::exchange(increase_time_, std::nullopt)) {
-    increase_backoff_ = window.start_time - *increase_time < kTrialDuration
+    // After a wrong increase, the path still delivers what it did before, and its queue is full. A policer
+    // has no queue either, so only the first loss without one is taken for an outage.
+    const bool is_outage =
+        send_rate * (1 - loss_share) < capacity_before_increase_ * kMaxOutageRatio ||
+        (loss_share >= kHeavyLossShare && !is_queue_standing_ && !std::exchange(has_assumed_outage_, true));
+    increase_backoff_ = window.start_time - *increase_time < kTrialDuration && !is_outage
                             ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff)
                             : 0s;
   }
@@ -181,6 +187,7 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
 }
 
 void ReportEstimator::RaiseCapacity(DataRate capacity, Timestamp now) {
+  capacity_before_increase_ = capacity_.value_or(capacity);
   capacity_ = capacity;
   increase_time_ = now;
   prober_.emplace(capacity);

@@ -77,6 +77,8 @@ class ReportEstimator {
   std::optional<Timestamp> probe_time_;  // Of the probe that awaits its result.
   Timestamp trial_time_;
   std::optional<Timestamp> increase_time_;
+  DataRate capacity_before_increase_;
+  bool has_assumed_outage_ = false;
   TimeDelta increase_backoff_{};  // Doubles while congestion follows each increase.
 };
 

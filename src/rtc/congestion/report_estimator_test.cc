@@ -49,5 +49,15 @@ TEST_F(ReportEstimatorTest, RecoversAfterProbesWhileNoVideoWasSent) {
   ExpectRecoveryWithin(8);
 }
 
+TEST_F(ReportEstimatorTest, TakesOnlyFirstLossWithoutQueueAfterIncreaseForOutage) {
+  SendReport(15, 0);
+  ExpectRecoveryWithin(5);
+  SendReport(150, 110);
+  ExpectRecoveryWithin(7);
+  SendReport(150, 110);
+  for (int index = 0; index < 30; ++index) SendReport(15, 0);
+  EXPECT_LT(estimator_.GetCapacity().value(), DataRate::FromKbps(300));
+}
+
 }  // namespace
 }  // namespace ronde
