@@ -16,15 +16,19 @@ constexpr TimeDelta kOverloadedIterationDuration = 3ms;
 // With more than this queued for all loops, as for a frame of a large call, they run in parallel. A higher
 // value saves wake-ups, and delays the last copy of such a frame. See journal/fan_out_delay.md.
 constexpr TimeDelta kMaxSerialCost = 500us;
+// Input is about a quarter of the loops' work, so above this they need more than a core, and inline work
+// would fill each iteration of the main thread, for which every frame waits twice. A lower value costs
+// wake-ups. See journal/media_thread_scaling.md.
+constexpr TimeDelta kMaxInlineInputCost = 400us;
 // A timer that is already due would fire again within the main loop's current iteration, and so in a loop.
 constexpr TimeDelta kMinInputDelay = 100us;
 
 }  // namespace
 
-LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop, TimeDelta& total_queued_cost)
+LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop, Totals& totals)
     : main_loop_(main_loop),
       loop_(loop),
-      total_queued_cost_(total_queued_cost),
+      totals_(totals),
       timer_(main_loop, [this] { HandleInput(); }),
       watch_(main_loop.WatchReadable(loop.GetDescriptor(), [this] { HandleInput(); })) {
   sem_init(&wake_count_, 0, 0);
@@ -38,16 +42,27 @@ LoopDriver::~LoopDriver() {
   sem_destroy(&wake_count_);
 }
 
+void LoopDriver::SetAffinity(const cpu_set_t& cores) {
+  // After a failure the thread keeps the cores that it has.
+  pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores);
+}
+
+void LoopDriver::HandleInput() {
+  const TimeDelta cost = input_cost_.load(std::memory_order_relaxed);
+  totals_.input_cost += cost - std::exchange(counted_input_cost_, cost);
+  RequestRun(kNeedsInput, FitsIteration(cost));
+}
+
 bool LoopDriver::FitsIteration(TimeDelta cost) const {
   return cost < kMinOffloadedCost ||
-         (main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
+         (totals_.input_cost <= kMaxInlineInputCost && main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
           ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun);
 }
 
 void LoopDriver::RunPostedTasks() {
   const TimeDelta cost = std::exchange(queued_cost_, {});
-  const bool is_burst = cost >= kMinOffloadedCost && total_queued_cost_ > kMaxSerialCost;
-  total_queued_cost_ -= cost;
+  const bool is_burst = cost >= kMinOffloadedCost && totals_.queued_cost > kMaxSerialCost;
+  totals_.queued_cost -= cost;
   RequestRun(kNeedsTasks, !is_burst && FitsIteration(cost));
 }
 

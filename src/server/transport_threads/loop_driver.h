@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <semaphore.h>
 
 #include <atomic>
@@ -17,14 +18,22 @@ namespace ronde {
 // It is used on the main thread. Both loops outlive it, and nothing else runs `loop`.
 class LoopDriver {
  public:
-  // The drivers of one main loop share `total_queued_cost`, which is the sum of their `queued_cost_`.
-  LoopDriver(EventLoop& main_loop, EventLoop& loop, TimeDelta& total_queued_cost);
+  // The sums over the drivers of one main loop.
+  struct Totals {
+    TimeDelta queued_cost{};
+    TimeDelta input_cost{};
+  };
+
+  LoopDriver(EventLoop& main_loop, EventLoop& loop, Totals& totals);
   ~LoopDriver();
+
+  // Restricts the loop's own thread.
+  void SetAffinity(const cpu_set_t& cores);
 
   // Announces a task that will be posted to the loop, and needs about `cost` of CPU time.
   void AddQueuedCost(TimeDelta cost) {
     queued_cost_ += cost;
-    total_queued_cost_ += cost;
+    totals_.queued_cost += cost;
   }
   // Call after posting tasks to the loop.
   void RunPostedTasks();
@@ -33,7 +42,7 @@ class LoopDriver {
   // The bits of `state_`. While it is not zero, the loop belongs to `thread_`.
   enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4 };
 
-  void HandleInput() { RequestRun(kNeedsInput, FitsIteration(input_cost_.load(std::memory_order_relaxed))); }
+  void HandleInput();
   bool FitsIteration(TimeDelta cost) const;
   void RequestRun(uint8_t request, bool may_run_inline);
   void ScheduleInput(Timestamp deadline);
@@ -43,7 +52,8 @@ class LoopDriver {
   EventLoop& main_loop_;
   EventLoop& loop_;
   TimeDelta queued_cost_{};
-  TimeDelta& total_queued_cost_;
+  TimeDelta counted_input_cost_{};  // This driver's part of `totals_`.
+  Totals& totals_;
   std::atomic<uint8_t> state_ = 0;
   std::atomic<TimeDelta> input_cost_{};  // A moving average of the runs with kNeedsInput.
   Timestamp next_run_time_;              // Belongs to the thread that has the loop.

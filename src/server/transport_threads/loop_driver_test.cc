@@ -24,8 +24,8 @@ class LoopDriverTest : public testing::Test {
 
   EventLoop main_loop_;
   EventLoop loop_;
-  TimeDelta total_queued_cost_{};
-  LoopDriver driver_{main_loop_, loop_, total_queued_cost_};
+  LoopDriver::Totals totals_;
+  LoopDriver driver_{main_loop_, loop_, totals_};
 };
 
 TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
@@ -35,11 +35,17 @@ TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
 
 TEST_F(LoopDriverTest, OffloadsItsPartOfLargeFanOutUnlessThatIsTiny) {
   EventLoop other_loop;
-  LoopDriver other_driver(main_loop_, other_loop, total_queued_cost_);
+  LoopDriver other_driver(main_loop_, other_loop, totals_);
   other_driver.AddQueuedCost(450us);
   EXPECT_EQ(RunTask(55us), std::this_thread::get_id());
   EXPECT_NE(RunTask(100us), std::this_thread::get_id());
-  EXPECT_EQ(total_queued_cost_, 450us);
+  EXPECT_EQ(totals_.queued_cost, 450us);
+}
+
+TEST_F(LoopDriverTest, OffloadsAllButTinyWorkWhileTheLoopsNeedSeveralCores) {
+  totals_.input_cost = 1ms;
+  EXPECT_EQ(RunTask(55us), std::this_thread::get_id());
+  EXPECT_NE(RunTask(100us), std::this_thread::get_id());
 }
 
 TEST_F(LoopDriverTest, RunsTimersThatEitherThreadStarted) {

@@ -41,7 +41,7 @@ Status MediaThread::Start(const MediaAddresses& addresses) {
                  std::bind_front(&MediaThread::UpdateDirectory, this));
   if (environment_.burst_rate) table_->GetSendQueue().LimitBursts(*environment_.burst_rate);
   progress_timer_.StartPeriodic(kProgressCheckInterval);
-  driver_.emplace(environment_.main_loop, loop_, environment_.total_queued_cost);
+  driver_.emplace(environment_.main_loop, loop_, environment_.driver_totals);
   return kOk;
 }
 

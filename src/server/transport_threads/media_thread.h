@@ -22,7 +22,7 @@ class MediaThread final : public RtpLoop {
     const DtlsContext& dtls_context;
     ConnectionDirectory& directory;
     std::optional<DataRate> burst_rate;  // See SendQueue::LimitBursts.
-    TimeDelta& total_queued_cost;        // See LoopDriver.
+    LoopDriver::Totals& driver_totals;
   };
 
   explicit MediaThread(const Environment& environment);
@@ -32,6 +32,8 @@ class MediaThread final : public RtpLoop {
   Status Start(const MediaAddresses& addresses);
   // Threads pass datagrams to each other, so all must be stopped before any is destroyed.
   void Stop();
+
+  void SetAffinity(const cpu_set_t& cores) { driver_->SetAffinity(cores); }
 
   // Returns false, and drops the frame, if the thread is congested.
   bool SendFrame(PeerConnection& connection, OutgoingFrame frame);

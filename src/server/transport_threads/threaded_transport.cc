@@ -1,8 +1,15 @@
 #include "server/transport_threads/threaded_transport.h"
 
 #include "server/transport_threads/connection_proxy.h"
+#include "server/transport_threads/core_partition.h"
 
 namespace ronde {
+namespace {
+
+// An operator or a container runtime may change the cores of a running process.
+constexpr TimeDelta kAffinityCheckInterval = 1s;
+
+}  // namespace
 
 Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& main_loop, Counters& counters,
                                                                     const MediaAddresses& addresses,
@@ -17,12 +24,23 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& m
                                              transport->GetDtlsContext(),
                                              transport->directory_,
                                              burst_rate,
-                                             transport->total_queued_cost_};
+                                             transport->driver_totals_};
   for (int index = 0; index < thread_count; ++index) {
     if (const Status status = transport->threads_.emplace_back(environment).Start(addresses); !status)
       return status.GetError();
   }
+  transport->PartitionCores();
+  transport->affinity_timer_.StartPeriodic(kAffinityCheckInterval);
   return {std::move(transport)};
+}
+
+void ThreadedTransport::PartitionCores() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0 || CPU_EQUAL(&cores, &partitioned_cores_)) return;
+  partitioned_cores_ = cores;
+  const auto thread_count = static_cast<int>(threads_.size());
+  for (int index = 0; index < thread_count; ++index)
+    threads_[index].SetAffinity(SelectCorePart(cores, index, thread_count));
 }
 
 ThreadedTransport::~ThreadedTransport() {

@@ -26,12 +26,18 @@ class ThreadedTransport final : public WebRtcTransport {
 
  private:
   ThreadedTransport(EventLoop& main_loop, std::vector<SocketAddress> announced_addresses)
-      : WebRtcTransport(main_loop, std::move(announced_addresses)), main_loop_(main_loop) {}
+      : WebRtcTransport(main_loop, std::move(announced_addresses)), main_loop_(main_loop),
+ affinity_timer_(main_loop, [this] { PartitionCores(); }) {}
+
+  // Divides the main thread's cores among the media threads.
+  void PartitionCores();
 
   EventLoop& main_loop_;
   ConnectionDirectory directory_;
-  TimeDelta total_queued_cost_{};
+  LoopDriver::Totals driver_totals_;
   std::deque<MediaThread> threads_;
+  cpu_set_t partitioned_cores_{};
+  Timer affinity_timer_;
 };
 
 }  // namespace ronde
