@@ -11,6 +11,7 @@
 #include "base/io/scheduler.h"
 #include "rtc/rtp/media_connection.h"
 #include "rtc/rtp/rtp_session.h"
+#include "rtc/webrtc/video_cadence.h"
 
 namespace ronde {
 
@@ -85,6 +86,7 @@ class PeerConnection final : public MediaConnection {
   using MediaConnection::SendFrame;
   // For SendQueue and ConnectionTable; see RtpSession.
   void SendFrames(std::span<OutgoingFrame> frames);
+  VideoCadence& GetVideoCadence() { return video_cadence_; }
   static constexpr int kPrefetchStageCount = RtpSession::kPrefetchStageCount + 1;
   void PrefetchTrack(int track_index, int stage) const;
   static constexpr int kInputPrefetchStageCount = RtpSession::kInputPrefetchStageCount + 1;
@@ -104,6 +106,7 @@ class PeerConnection final : public MediaConnection {
   class Implementation;
   SendQueue* const send_queue_;
   std::unique_ptr<Implementation> implementation_;
+  VideoCadence video_cadence_;
 };
 
 }  // namespace ronde

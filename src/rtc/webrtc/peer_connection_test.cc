@@ -19,6 +19,7 @@ using testing::HasSubstr;
 constexpr int kMicrophoneTrack = 0;
 constexpr int kCameraTrack = 1;
 constexpr int kSlotTrack = 2;
+constexpr int kAudioSlotTrack = 3;
 
 // One end of a connection, with what its callbacks reported.
 struct Endpoint {
@@ -49,7 +50,8 @@ class PeerConnectionTest : public testing::Test {
             client_context,
             {{MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}},
              {MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}, {"q", "h", "f"}},
-             {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}}}};
+             {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}},
+ {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}}}};
   }
 
   // Replaces `original` in the offer on its way to the server.
@@ -116,6 +118,45 @@ TEST_F(PeerConnectionTest, DropsQueuedFramesOfDestroyedConnection) {
   node.connection.reset();
   world.RunFor(100ms);
   EXPECT_TRUE(client.frames.empty());
+}
+
+TEST_F(PeerConnectionTest, AudioWaitsBrieflyForVideoThatIsExpected) {
+  Negotiate();
+  ASSERT_TRUE(WaitUntilConnected());
+  SyntheticVideoStream stream(Codec::kVp8, {320, 180, 30, 1, DataRate::FromKbps(150)}, 1);
+  const auto send_video = [&] {
+    node.connection->SendFrame(kSlotTrack, 0, std::make_shared<Frame>(stream.GenerateFrame({}, false)),
+                               rtp_timestamp += 3000);
+  };
+  // Returns the time for which the node has held the packet.
+  const auto send_audio = [&](std::optional<TimeDelta> video_delay) {
+    const Timestamp arrival_time = world.GetNow() + 15ms;
+    node.connection->SendFrame(kAudioSlotTrack, 0,
+                               std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = Bytes(80, 1)}),
+                               rtp_timestamp += 960);
+    if (video_delay) {
+      world.RunFor(*video_delay);
+      send_video();
+    }
+    world.RunFor(100ms);
+    EXPECT_EQ(client.frames.back().track_index, kAudioSlotTrack);
+    return ToMilliseconds(client.frames.back().arrival_time - arrival_time);
+  };
+  const auto send_video_every = [&](TimeDelta interval) {
+    for (int index = 0; index < 40; ++index) {
+      world.RunFor(interval);
+      send_video();
+    }
+    world.RunFor(1ms);
+  };
+  EXPECT_NEAR(send_audio(std::nullopt), 0, 0.1);
+  send_video_every(5ms);
+  EXPECT_NEAR(send_audio(4ms), 4, 0.1);
+  send_video_every(5ms);
+  EXPECT_NEAR(send_audio(std::nullopt), ToMilliseconds(SendQueue::kMaxAudioDelay), 0.1);
+  EXPECT_NEAR(send_audio(std::nullopt), 0, 0.1);
+  send_video_every(33ms);
+  EXPECT_NEAR(send_audio(std::nullopt), 0, 0.1);
 }
 
 TEST_F(PeerConnectionTest, SpacesLargeFramesAndKeepsOrder) {
@@ -200,7 +241,7 @@ TEST_F(PeerConnectionTest, ConnectsInThreeRoundTrips) {
       kMicrophoneTrack, 0, std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = {1}}), 0));
   EXPECT_TRUE(WaitUntilConnected(91ms));
   EXPECT_EQ(node.connection->GetParameters().FindTrack("2"), kSlotTrack);
-  EXPECT_EQ(node.connection->GetParameters().FindTrack("3"), std::nullopt);
+  EXPECT_EQ(node.connection->GetParameters().FindTrack("4"), std::nullopt);
 }
 
 TEST_F(PeerConnectionTest, ActsAsDtlsServerForActiveOffer) {

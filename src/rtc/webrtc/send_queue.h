@@ -14,12 +14,18 @@ class PeerConnection;
 // Collects the frames that one iteration of an event loop sends, and then sends them by connection. A
 // connection's frames can then share a GSO message, and the cache misses of several connections overlap. See
 // journal/packet_cost.md. The connections' `on_frame_sent` must not call it.
+//
+// Audio waits for the connection's next video frame if that is expected within `kMaxAudioDelay`, since a further
+// segment costs the kernel a third of a message. See journal/shared_messages.md.
 class SendQueue {
  public:
+  // A receiver delays audio by more than this to match the video. Half of it saves half as much.
+  static constexpr TimeDelta kMaxAudioDelay = 10ms;
+
   explicit SendQueue(Scheduler& scheduler)
       : scheduler_(scheduler),
         timer_(scheduler, [this] { SendFrames(); }),
-        burst_timer_(scheduler, [this] { SendFrames(); }) {}
+        deferral_timer_(scheduler, [this] { SendFrames(); }) {}
 
   // From now on, a connection with a large frame may wait for its turn, and its later frames with it.
   void LimitBursts(DataRate rate) { burst_limiter_.emplace(rate); }
@@ -32,11 +38,15 @@ class SendQueue {
     PeerConnection* connection = nullptr;  // Null once removed.
     std::vector<OutgoingFrame> frames;
     Timestamp queue_time;
+    bool has_video = false;
+    bool is_waiting = false;
   };
 
   void SendFrames();
   // Moves the entries that must wait to the front, in order, and returns their number.
-  size_t DeferBursts();
+  size_t DeferEntries();
+  // Returns the time until which `entry` waits, or nothing if it leaves now.
+  std::optional<Timestamp> DeferEntry(const Entry& entry, Timestamp now);
 
   Scheduler& scheduler_;
   // In the order of their first frames. The entries from `entry_count_` on are kept for their capacity.
@@ -45,7 +55,7 @@ class SendQueue {
   boost::unordered_flat_map<const PeerConnection*, size_t> entry_indexes_;
   std::optional<BurstLimiter> burst_limiter_;
   Timer timer_;
-  Timer burst_timer_;
+  Timer deferral_timer_;
 };
 
 }  // namespace ronde
