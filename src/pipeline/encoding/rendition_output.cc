@@ -68,7 +68,7 @@ void RenditionOutput::EncodePicture(Picture picture) {
   const bool force_keyframe =
       std::exchange(needs_keyframe_, false) ||
       (recording_sink_ && (follows_gap || now - last_keyframe_time_ >= kRecordingKeyframeInterval)) ||
-      keyframe_limiter_.PollDueRequest(now);
+      (!picture.defers_keyframe && keyframe_limiter_.PollDueRequest(now));
   if (force_keyframe) last_keyframe_time_ = now;
   const StreamLocation location = GetLocation();
   picture.stamp.source = key_.source;

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxQueuedPictures = 12;
 // A source that has been silent for this long, such as a static screen, may not send again by itself.
 constexpr TimeDelta kStaticSourceTimeout = 500ms;
+constexpr TimeDelta kMaxKeyframeInputDelay = 100ms;
 
 }  // namespace
 
@@ -39,7 +40,18 @@ void Transcoder::SetContent(const StartRenditionRequest& request) {
   reader_->SetTarget(SelectInputLayer(source, format_.height, format_.frame_rate));
 }
 
+// The keyframe of a moving screen takes 250 ms on its sender's uplink, and one of the rendition as long on a
+// phone's downlink. In the same picture, they would add up to a freeze for the viewers that are playing.
+bool Transcoder::IsDelayedScreenKeyframe(const Frame& frame) const {
+  const TimeDelta capture_interval = frame.position.capture_time - last_capture_time_;
+  const TimeDelta arrival_interval = environment_.scheduler.GetNow() - last_input_time_;
+  return frame.is_keyframe && output_.GetKey().source.kind == SourceKind::kScreen &&
+         capture_interval < kStaticSourceTimeout && arrival_interval - capture_interval > kMaxKeyframeInputDelay;
+}
+
 void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
+  const bool defers_keyframe = IsDelayedScreenKeyframe(frame);
+  last_capture_time_ = frame.position.capture_time;
   last_input_time_ = environment_.scheduler.GetNow();
   has_input_ = true;
   if (output_.IsWriting() && output_.NeedsKeyframe()) static_source_timer_.StartAfter(kStaticSourceTimeout);
@@ -51,7 +63,7 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   Picture picture{frame.position,
                   {.capture_time = *capture_time},
                   {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}},
-                  frame.publish_time};
+                  frame.publish_time, defers_keyframe};
   if (is_admitted) return QueuePicture(std::move(picture));
   skipped_picture_ = std::move(picture);
   skipped_picture_timer_.StartAfter(TimeDelta(2s) / format_.frame_rate);

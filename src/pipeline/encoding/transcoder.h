@@ -23,6 +23,7 @@ class Transcoder : public PictureProducer {
  private:
   void HandleFrame(const Frame& frame, const ImagePointer& image);
   void QueuePicture(Picture picture);
+  bool IsDelayedScreenKeyframe(const Frame& frame) const;
   // Returns false for the frames that exceed the output's frame rate.
   bool AdmitPosition(FramePosition position);
   void EncodeQueuedPictures();
@@ -33,6 +34,7 @@ class Transcoder : public PictureProducer {
   // Null while the request names no source.
   std::unique_ptr<SourceReader> reader_;
   Timestamp last_input_time_;
+  CaptureTime last_capture_time_;
   std::optional<FramePosition> next_position_;
   std::optional<FramePosition> predecessor_position_;
   bool has_input_ = false;

@@ -77,6 +77,28 @@ TEST(TranscoderTest, EncodesLastPictureOfScreenThatExceedsFrameRate) {
   }
 }
 
+TEST(TranscoderTest, KeyframeFollowsThePictureOfDelayedScreenKeyframe) {
+  for (const TimeDelta delay : {0ms, 220ms}) {
+    EncodingCluster cluster(2);
+    VideoSource source = AddRoom(cluster, 5).source;
+    source.id.kind = SourceKind::kScreen;
+    TestSender& screen =
+        cluster.senders.emplace_back(cluster.nodes.GetNode(0).host, cluster.routers[0], source);
+    TestViewer& source_viewer = cluster.AddViewer(0, source.GetLayerLocation(0));
+    TestViewer& viewer = ViewTranscode(cluster, screen, Codec::kVp8, Rung::k180p);
+    cluster.world.RunFor(3100ms);
+    screen.delay = delay;
+    for (TestViewer* requester : {&source_viewer, &viewer}) {
+      requester->frames.clear();
+      requester->subscription->RequestKeyframe();
+    }
+    cluster.world.RunFor(800ms);
+    ASSERT_TRUE(source_viewer.frames.at(0).frame->is_keyframe);
+    EXPECT_EQ(viewer.frames.at(0).frame->is_keyframe, delay == 0ms);
+    EXPECT_EQ(viewer.frames.at(1).frame->is_keyframe, delay > 0ms);
+  }
+}
+
 TEST(TranscoderTest, ReadsSmallestSufficientLayer) {
   EncodingCluster cluster(2);
   const TestSender& browser = cluster.AddBrowser(0);

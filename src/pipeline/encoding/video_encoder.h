@@ -16,6 +16,8 @@ struct Picture {
   FrameStamp stamp;
   Scene scene;
   std::optional<WallTime> source_publish_time;  // Of a transcode's input frame.
+  // A requested keyframe waits for the next picture.
+  bool defers_keyframe = false;
 };
 
 // Encodes the pictures of one rendition, in the format of its key.
