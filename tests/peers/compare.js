@@ -47,8 +47,8 @@ async function startProcess(cpus, command, pattern) {
 }
 
 async function startRonde(cpus, threadCount, directory) {
-  // One thread is the main thread alone. With more, the main thread keeps the calls and shares their cores.
-  const mediaThreads = threadCount > 1 ? threadCount : 0;
+  // One thread is the main thread alone. With more, these are the defaults of a node with that many cores.
+  const mediaThreads = threadCount > 1 ? threadCount - Number(threadCount >= 5) : 0;
   const command = ["up", "--nodes=1", `--media-threads=${mediaThreads}`, `--data-directory=${directory}`];
   if (options.capacity) command.push("--no-overload-control");
   const { child, line } = await startProcess(cpus, [`${binaryDirectory}/ronde`, ...command], /http:/);

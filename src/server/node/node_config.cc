@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/h264/picture_encoder.h"
+
 namespace ronde {
 namespace {
 
@@ -9,24 +11,30 @@ namespace {
 constexpr double kMaxDefaultEncoderSlots = 24;
 // The rest carries the packets of the calls that the renditions serve.
 constexpr double kEncoderCoreShare = 0.75;
-// Decoding, scaling and encoding one 720p30 composite.
-constexpr double kSoftwareCoresPerSlot = 0.36;
+// Decoding, scaling and encoding a 720p30 composite of a speaker and five thumbnails, with two rooms, which is the
+// most expensive of the usual layouts. See journal/slots_per_core.md.
+constexpr double kOwnEncoderCoresPerSlot = 0.29;
+constexpr double kOpenH264CoresPerSlot = 0.40;
 constexpr double kPixelsPerSlotSecond = 1280.0 * 720 * 30;
 
 }  // namespace
 
 int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel) {
+  const double software_cores_per_slot =
+      h264::PictureEncoder::IsSupported() ? kOwnEncoderCoresPerSlot : kOpenH264CoresPerSlot;
   const double cores_per_slot = encoder_kind == EncoderKind::kSoftware
-                                    ? kSoftwareCoresPerSlot
+                                    ? software_cores_per_slot
                                     : std::max(burn_ns_per_pixel * 1e-9 * kPixelsPerSlotSecond, 1e-3);
   return static_cast<int>(
       std::clamp(core_count * kEncoderCoreShare / cores_per_slot, 1.0, kMaxDefaultEncoderSlots));
 }
 
-// Idle media threads cost little. The main thread routes only, so each core needs a loop to be used in full.
+// Idle media threads cost little, so each core gets a loop. From five cores on, the main thread's routing needs
+// a core of its own.
 int GetDefaultMediaThreadCount(double core_count) {
   constexpr int kMaxThreadCount = 12;  // The main thread is saturated by then.
-  return core_count < 2 ? 0 : std::min(static_cast<int>(core_count), kMaxThreadCount);
+  if (core_count < 2) return 0;
+  return std::min(static_cast<int>(core_count) - (core_count >= 5 ? 1 : 0), kMaxThreadCount);
 }
 
 }  // namespace ronde

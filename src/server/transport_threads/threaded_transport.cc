@@ -39,8 +39,9 @@ void ThreadedTransport::PartitionCores() {
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0 || CPU_EQUAL(&cores, &partitioned_cores_)) return;
   partitioned_cores_ = cores;
   const auto thread_count = static_cast<int>(threads_.size());
+  // The last part is left free for the main thread.
   for (int index = 0; index < thread_count; ++index)
-    threads_[index].SetAffinity(SelectCorePart(cores, index, thread_count));
+    threads_[index].SetAffinity(SelectCorePart(cores, index, thread_count + 1));
 }
 
 ThreadedTransport::~ThreadedTransport() {
