@@ -46,7 +46,8 @@ bool Transcoder::IsDelayedScreenKeyframe(const Frame& frame) const {
   const TimeDelta capture_interval = frame.position.capture_time - last_capture_time_;
   const TimeDelta arrival_interval = environment_.scheduler.GetNow() - last_input_time_;
   return frame.is_keyframe && output_.GetKey().source.kind == SourceKind::kScreen &&
-         capture_interval < kStaticSourceTimeout && arrival_interval - capture_interval > kMaxKeyframeInputDelay;
+         capture_interval < kStaticSourceTimeout &&
+         arrival_interval - capture_interval > kMaxKeyframeInputDelay;
 }
 
 void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
@@ -63,7 +64,8 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   Picture picture{frame.position,
                   {.capture_time = *capture_time},
                   {.tiles = {{.cell = {0, 0, format_.width, format_.height}, .image = image}}},
-                  frame.publish_time, defers_keyframe};
+                  frame.publish_time,
+                  defers_keyframe};
   if (is_admitted) return QueuePicture(std::move(picture));
   skipped_picture_ = std::move(picture);
   skipped_picture_timer_.StartAfter(TimeDelta(2s) / format_.frame_rate);

@@ -192,6 +192,13 @@ void RtpSender::SetLinkRate(DataRate rate) {
   if (pacer_ && !options_.pacing_rate) pacer_->SetRate(rate);
 }
 
+bool RtpSender::IsFinishingLargeFrame() const {
+  // Covers a keyframe of 180p on a link of 300 kbps.
+  constexpr TimeDelta kMaxRemainingDuration = 300ms;
+  return !options_.pacing_rate && !packet_queue_.IsEmpty() &&
+         packet_queue_.GetByteCount() <= pacer_->GetRate().GetBytesIn(kMaxRemainingDuration);
+}
+
 void RtpSender::SetAudioRedundancy(int packet_count, DataRate max_rate) {
   if (packet_count > 0) {
     if (!redundancy_) redundancy_ = {.rate_limiter = Pacer(max_rate, options_.pacing_burst_duration)};

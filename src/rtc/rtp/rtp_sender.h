@@ -28,6 +28,7 @@ class RtpSender {
   void SetLargeFramePacing(int track_index, bool is_enabled) {
     tracks_.at(track_index).paces_large_frames = is_enabled;
   }
+  bool IsFinishingLargeFrame() const;
   void SetAudioRedundancy(int packet_count, DataRate max_rate);
 
   void DiscardHistory(int track_index);

@@ -229,6 +229,8 @@ void RtpSession::SetLargeFramePacing(int track_index, bool is_enabled) {
 
 void RtpSession::SetLinkRate(DataRate rate) { implementation_->sender.SetLinkRate(rate); }
 
+bool RtpSession::IsFinishingLargeFrame() const { return implementation_->sender.IsFinishingLargeFrame(); }
+
 void RtpSession::SetAudioRedundancy(int packet_count, DataRate max_rate) {
   implementation_->sender.SetAudioRedundancy(packet_count, max_rate);
 }

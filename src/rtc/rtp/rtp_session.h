@@ -125,6 +125,8 @@ class RtpSession {
   static constexpr TimeDelta kMaxUnpacedDuration = 100ms;
   void SetLargeFramePacing(int track_index, bool is_enabled);
   void SetLinkRate(DataRate rate);
+  // True while such frames are queued, and will have left within a few hundred milliseconds.
+  bool IsFinishingLargeFrame() const;
 
   // On the tracks that have negotiated RED, each audio packet repeats up to `packet_count` earlier ones. The
   // repetitions of all tracks together stay below `max_rate`.

@@ -45,6 +45,16 @@ class SlowLinkTest : public testing::Test {
   uint32_t rtp_timestamp_ = 0;
 };
 
+TEST_F(SlowLinkTest, ReportsOnlyTheEndOfLargeFrameAsFinishing) {
+  EXPECT_FALSE(pair_.sender->IsFinishingLargeFrame());
+  SendKeyframe(540, 28'000);
+  EXPECT_FALSE(pair_.sender->IsFinishingLargeFrame());
+  pair_.RunFor(650ms);
+  EXPECT_TRUE(pair_.sender->IsFinishingLargeFrame());
+  pair_.RunFor(300ms);
+  EXPECT_FALSE(pair_.sender->IsFinishingLargeFrame());
+}
+
 TEST_F(SlowLinkTest, PacesLargeFrameAtLinkRateAndLetsAudioOvertake) {
   SendKeyframe(540, 28'000);
   for (int index = 1; index <= 25; ++index) {

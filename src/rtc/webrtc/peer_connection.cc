@@ -124,7 +124,7 @@ class PeerConnection::Implementation : private PacketSink {
     Timestamp deadline = std::min({expiry_time_, ice_agent_->GetNextDeadline(), dtls_.GetNextDeadline()});
     if (IsConnected()) {
       deadline = std::min(deadline, rtp_session_.GetNextDeadline().value_or(deadline));
-      if (estimator_) deadline = std::min(deadline, estimator_->GetNextDeadline().value_or(deadline));
+      if (CanProbe()) deadline = std::min(deadline, estimator_->GetNextDeadline().value_or(deadline));
     }
     timer_.StartNoLaterThan(std::max(deadline, GetNow()));
   }
@@ -154,6 +154,10 @@ class PeerConnection::Implementation : private PacketSink {
     if (needs_reports) callbacks.on_reception_report = std::bind_front(&Implementation::HandleReport, this);
     return callbacks;
   }
+
+  // A probe inside a paced frame delays the frame's end by its own duration. A long queue does not hold
+  // probes back, because its cause may be a low estimate.
+  bool CanProbe() const { return estimator_ && !rtp_session_.IsFinishingLargeFrame(); }
 
   const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
 
@@ -285,7 +289,7 @@ class PeerConnection::Implementation : private PacketSink {
     ice_agent_->HandleTimeout(now);
     dtls_.HandleTimeout(now);
     if (IsConnected()) {
-      if (estimator_) estimator_->SendDueProbe(rtp_session_, now);
+      if (CanProbe()) estimator_->SendDueProbe(rtp_session_, now);
       if (rtp_session_.GetNextDeadline().value_or(Timestamp::max()) <= now) rtp_session_.HandleTimeout(now);
       UpdateEstimate();
     }

@@ -51,7 +51,7 @@ class PeerConnectionTest : public testing::Test {
             {{MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}},
              {MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}, {"q", "h", "f"}},
              {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}},
- {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}}}};
+             {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}}}};
   }
 
   // Replaces `original` in the offer on its way to the server.

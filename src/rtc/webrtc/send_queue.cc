@@ -36,9 +36,9 @@ std::optional<Timestamp> SendQueue::DeferEntry(const Entry& entry, Timestamp now
   if (!entry.has_video) {
     const Timestamp deadline = entry.queue_time + kMaxAudioDelay;
     // The prediction is made once, before the entry's first wait.
-    const bool should_wait =
-        now < deadline - kAudioDeadlineMargin &&
-        (entry.is_waiting || entry.connection->GetVideoCadence().ExpectsMessageBy(deadline - kAudioDeadlineMargin));
+    const bool should_wait = now < deadline - kAudioDeadlineMargin &&
+                             (entry.is_waiting || entry.connection->GetVideoCadence().ExpectsMessageBy(
+                                                      deadline - kAudioDeadlineMargin));
     return should_wait ? std::optional(deadline) : std::nullopt;
   }
   if (!burst_limiter_) return std::nullopt;

@@ -11,8 +11,8 @@ namespace {
 constexpr double kMaxDefaultEncoderSlots = 24;
 // The rest carries the packets of the calls that the renditions serve.
 constexpr double kEncoderCoreShare = 0.75;
-// Decoding, scaling and encoding a 720p30 composite of a speaker and five thumbnails, with two rooms, which is the
-// most expensive of the usual layouts. See journal/slots_per_core.md.
+// Decoding, scaling and encoding a 720p30 composite of a speaker and five thumbnails, with two rooms, which
+// is the most expensive of the usual layouts. See journal/slots_per_core.md.
 constexpr double kOwnEncoderCoresPerSlot = 0.29;
 constexpr double kOpenH264CoresPerSlot = 0.40;
 constexpr double kPixelsPerSlotSecond = 1280.0 * 720 * 30;
@@ -29,8 +29,8 @@ int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double b
       std::clamp(core_count * kEncoderCoreShare / cores_per_slot, 1.0, kMaxDefaultEncoderSlots));
 }
 
-// Idle media threads cost little, so each core gets a loop. From five cores on, the main thread's routing needs
-// a core of its own.
+// Idle media threads cost little, so each core gets a loop. From five cores on, the main thread's routing
+// needs a core of its own.
 int GetDefaultMediaThreadCount(double core_count) {
   constexpr int kMaxThreadCount = 12;  // The main thread is saturated by then.
   if (core_count < 2) return 0;

@@ -8,7 +8,8 @@ namespace ronde {
 namespace {
 
 TEST(NodeConfigTest, DefaultSlotsFollowTheCostOfTheEncoder) {
-  EXPECT_EQ(GetDefaultEncoderSlots(8, EncoderKind::kSoftware, 0), h264::PictureEncoder::IsSupported() ? 20 : 15);
+  EXPECT_EQ(GetDefaultEncoderSlots(8, EncoderKind::kSoftware, 0),
+            h264::PictureEncoder::IsSupported() ? 20 : 15);
   EXPECT_EQ(GetDefaultEncoderSlots(8, EncoderKind::kSynthetic, 9.5), 22);
   EXPECT_EQ(GetDefaultEncoderSlots(64, EncoderKind::kSoftware, 0), 24);
 }

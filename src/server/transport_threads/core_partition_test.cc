@@ -23,7 +23,9 @@ TEST(CorePartitionTest, PartsAreDisjointAndCoverTheCores) {
   EXPECT_THAT(ListPart({2, 3, 8, 9, 40}, 1, 2), ElementsAre(3, 9));
 }
 
-TEST(CorePartitionTest, MorePartsThanCoresShareAll) { EXPECT_THAT(ListPart({4, 5}, 2, 3), ElementsAre(4, 5)); }
+TEST(CorePartitionTest, MorePartsThanCoresShareAll) {
+  EXPECT_THAT(ListPart({4, 5}, 2, 3), ElementsAre(4, 5));
+}
 
 }  // namespace
 }  // namespace ronde

@@ -55,7 +55,8 @@ void LoopDriver::HandleInput() {
 
 bool LoopDriver::FitsIteration(TimeDelta cost) const {
   return cost < kMinOffloadedCost ||
-         (totals_.input_cost <= kMaxInlineInputCost && main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
+         (totals_.input_cost <= kMaxInlineInputCost &&
+          main_loop_.GetLastIterationDuration() < kOverloadedIterationDuration &&
           ReadMonotonicClock() + cost < main_loop_.GetNextPollTime() + kMaxOverrun);
 }
 

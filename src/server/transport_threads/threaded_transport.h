@@ -26,8 +26,9 @@ class ThreadedTransport final : public WebRtcTransport {
 
  private:
   ThreadedTransport(EventLoop& main_loop, std::vector<SocketAddress> announced_addresses)
-      : WebRtcTransport(main_loop, std::move(announced_addresses)), main_loop_(main_loop),
- affinity_timer_(main_loop, [this] { PartitionCores(); }) {}
+      : WebRtcTransport(main_loop, std::move(announced_addresses)),
+        main_loop_(main_loop),
+        affinity_timer_(main_loop, [this] { PartitionCores(); }) {}
 
   // Divides the main thread's cores among the media threads.
   void PartitionCores();
