@@ -53,7 +53,7 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     return true;
   }
   // A client that lost its session and joined again is still one of the recent speakers.
-  uint64_t speaker_rank = 0;
+  uint64_t speaker_rank = tombstone != tombstones_.end() ? tombstone->second.speaker_rank : 0;
   if (const auto holder = participant_ids_by_identity_.find(participant.identity);
       holder != participant_ids_by_identity_.end()) {
     // Reports arrive in any order, also that of a session that its client has given up.
@@ -71,7 +71,8 @@ void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_gener
   const auto entry = entries_.extract(participant_id);
   RemoveFromIndexes(entry.mapped().participant);
   participant_ids_by_identity_.erase(entry.mapped().participant.identity);
-  if (last_generation > 0) tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime};
+  if (last_generation > 0 || entry.mapped().speaker_rank > 0)
+    tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime, entry.mapped().speaker_rank};
   if (active_speaker_ == participant_id) active_speaker_.reset();
 }
 

@@ -55,6 +55,7 @@ class Roster {
   struct Tombstone {
     uint32_t generation = 0;
     Timestamp expiry_time;
+    uint64_t speaker_rank = 0;  // For a participant whose new edge reports late.
   };
 
   std::vector<Participant> ListAttendees(std::span<const Participant> publishers) const;
