@@ -65,6 +65,8 @@ uint64_t Messenger::GetBytesSent() const { return counters_.GetCounter("peer_byt
 
 TimeDelta Messenger::GetCongestionDelay() const { return transport_->GetCongestionDelay(); }
 
+bool Messenger::IsNetworkCongested() const { return transport_->IsNetworkCongested(); }
+
 std::shared_ptr<Bytes> Messenger::EncodeHeader(Kind kind, uint32_t type_id, uint64_t call_id) const {
   const NodeIdentity self = membership_ ? membership_->GetSelf().identity : NodeIdentity{};
   auto encoded = std::make_shared<Bytes>();

@@ -106,6 +106,8 @@ class Messenger {
   uint64_t GetBytesSent() const;
   // Zero unless most peers acknowledge late. Then it is their delay, within which a retry only adds load.
   TimeDelta GetCongestionDelay() const;
+  // Whether that delay is now too long for media.
+  bool IsNetworkCongested() const;
 
  private:
   enum class Kind : uint8_t { kOneWay, kRequest, kResponse, kError };

@@ -6,8 +6,6 @@
 namespace ronde {
 namespace {
 
-// Above this load, bursts no longer drain before the next ones.
-constexpr double kMaxLoad = 0.96;
 constexpr TimeDelta kMaxQueueDelay = 20ms;
 // A queue on a node with less load is caused by other processes, and shedding would not shorten it.
 constexpr double kMinQueuedLoad = 0.6;

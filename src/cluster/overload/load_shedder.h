@@ -11,6 +11,8 @@ class LoadShedder {
  public:
   // At this depth every viewer has audio only.
   static constexpr double kMaxDepth = 4;
+  // Above this load, bursts no longer drain before the next ones.
+  static constexpr double kMaxLoad = 0.96;
   // The depth falls in proportion to the distance from this load.
   static constexpr double kTargetLoad = 0.88;
 

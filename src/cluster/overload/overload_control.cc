@@ -40,19 +40,14 @@ constexpr double kMaxAssumedCoreCount = 6;
 constexpr double kMeanCallSize = 6;
 constexpr TimeDelta kCallGrowthDuration = 8s;
 
-// Recovering one lost packet on an idle network takes 55 ms, and a frame is given up after 200 ms.
-constexpr TimeDelta kMaxCongestionDelay = 150ms;
-// The network's capacity in packets is unknown. Congestion raises its load above the admission limits at
-// once, and to that of shedding if it lasts for 2 s. A burst of resumes ends sooner, and shedding costs
-// messages.
-constexpr double kInitialNetworkLoad = 0.8;
-constexpr double kNetworkLoadIncrease = 0.008;  // Per sample.
-constexpr double kMaxNetworkLoad = 1.05;
-// Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A
-// faster fall renews the congestion more often.
-constexpr double kSheddingNetworkLoadDecrease = 0.0008;
-constexpr double kNetworkLoadDecrease = 0.004;
-constexpr double kMinNetworkLoad = 0.7;
+// Sheds after 2 s of congestion. A burst of resumes ends sooner, and shedding costs messages.
+constexpr double kNetworkLoadIncrease = 0.008;
+constexpr double kSharedCoreLoadIncrease = 0.25;
+// Shedding needs four samples in a row, so a single skipped picture has no effect.
+constexpr TimeDelta kSkippedPictureHoldTime = 250ms;
+// Below this load of the packet path, or beyond this depth, shedding frees no time worth the video.
+constexpr double kMinSharedPacketPathLoad = 0.15;
+constexpr double kMaxSharedCoreDepth = 2.9;
 
 constexpr TimeDelta kResumeRetryDelay = 400ms;
 constexpr TimeDelta kMinRetryDelay = 1s;
@@ -85,6 +80,8 @@ OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership
       membership_(membership),
       counters_(counters),
       link_capacity_(config_.link_rate),
+      network_(kNetworkLoadIncrease),
+      shared_cores_(kSharedCoreLoadIncrease),
       sample_time_(scheduler.GetNow()),
       sample_timer_(scheduler, [this] { TakeSample(); }, Timer::Priority::kUrgent) {
   for (const std::string_view name : kClassNames)
@@ -113,7 +110,7 @@ OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const
   const double max_load = usage < kMinExtrapolatedLoad ? usage + min_cost * client_weight : HUGE_VAL;
   return {std::min(packet_path_.PredictUsage(client_weight, min_cost), max_load),
           GetLinkShare(link_.PredictUsage(client_weight, kMinBitRateCost)), encoder_.GetUsage(),
-          network_load_};
+          network_.GetLoad()};
 }
 
 double OverloadControl::GetNodeLoad() const {
@@ -198,16 +195,17 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
          encoder_.GetUsage() * (count + 1) / count <= kEncoderLimit;
 }
 
-void OverloadControl::UpdateNetworkLoad() {
-  const bool is_shedding = shedder_.GetDepth() > 0;
-  if (config_.get_congestion_delay && config_.get_congestion_delay() >= kMaxCongestionDelay) {
-    network_load_ = std::clamp(network_load_ + kNetworkLoadIncrease,
-                               is_shedding ? kMaxNetworkLoad : kInitialNetworkLoad, kMaxNetworkLoad);
-    return;
-  }
-  network_load_ = std::min(network_load_, LoadShedder::kTargetLoad) -
-                  (is_shedding ? kSheddingNetworkLoadDecrease : kNetworkLoadDecrease);
-  if (network_load_ < kMinNetworkLoad) network_load_ = 0;
+void OverloadControl::UpdateInferredLoads(const ResourceUsage& usage) {
+  const Timestamp now = scheduler_.GetNow();
+  const double depth = shedder_.GetDepth();
+  network_.AddSample(config_.is_network_congested && config_.is_network_congested(),
+                     depth > 0);
+  const uint64_t skipped_count = config_.count_skipped_pictures ? config_.count_skipped_pictures() : 0;
+  if (std::exchange(skipped_picture_count_, skipped_count) != skipped_count && usage.encoder_load > kEncoderLimit)
+    skipped_picture_time_ = now;
+  shared_cores_.AddSample(skipped_picture_time_ > now - kSkippedPictureHoldTime &&
+                              usage.packet_path_load > kMinSharedPacketPathLoad && depth < kMaxSharedCoreDepth,
+                          depth > 0);
 }
 
 void OverloadControl::TakeSample() {
@@ -222,7 +220,7 @@ void OverloadControl::TakeSample() {
   packet_path_.AddSample(usage.packet_path_load, client_weight_);
   link_.AddSample(bit_rate, client_weight_);
   encoder_.AddSample(usage.encoder_load, 0);
-  UpdateNetworkLoad();
+  UpdateInferredLoads(usage);
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
   growth_weight_ = 0;
@@ -232,7 +230,7 @@ void OverloadControl::TakeSample() {
   const bool was_shedding = shedder_.GetDepth() > 0;
   const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
   surge_weight_ *= kSurgeDecay;
-  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_load_}), surge,
+  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(), shared_cores_.GetSheddingLoad()}), surge,
                      usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
@@ -244,8 +242,8 @@ void OverloadControl::TakeSample() {
     spdlog::warn(
         "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} "
         "network_load={:.2f} "
-        "queue_delay_ms={}",
-        usage.packet_path_load, GetLinkShare(bit_rate), network_load_, usage.queue_delay / 1ms);
+        "encoder_load={:.2f} queue_delay_ms={}",
+        usage.packet_path_load, GetLinkShare(bit_rate), network_.GetLoad(), usage.encoder_load, usage.queue_delay / 1ms);
   }
   if (is_shedding) {
     spdlog::debug(

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "cluster/membership/membership.h"
 #include "cluster/overload/demand_forecast.h"
+#include "cluster/overload/inferred_load.h"
 #include "cluster/overload/link_capacity.h"
 #include "cluster/overload/load_shedder.h"
 
@@ -34,7 +35,9 @@ class OverloadControl {
     // Without it the node admits every client and sheds nothing, which shows what its machine carries.
     bool is_enabled = true;
     // See Messenger. May be null.
-    std::function<TimeDelta()> get_congestion_delay;
+    std::function<bool()> is_network_congested;
+    // The total of pictures for which an encoder was still busy. May be null.
+    std::function<uint64_t()> count_skipped_pictures;
   };
 
   // Each includes the clients whose media has not started yet, and those that new calls will bring.
@@ -89,7 +92,7 @@ class OverloadControl {
   Loads PredictLoads(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
   double GetLinkShare(double bits_per_second) const;
-  void UpdateNetworkLoad();
+  void UpdateInferredLoads(const ResourceUsage& usage);
   void TakeSample();
 
   const Config config_;
@@ -105,8 +108,11 @@ class OverloadControl {
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.
   DemandForecast encoder_;
-  double network_load_ = 0;
   LinkCapacity link_capacity_;
+  InferredLoad network_;
+  InferredLoad shared_cores_;  // Of the encoders and the packet path together.
+  uint64_t skipped_picture_count_ = 0;
+  Timestamp skipped_picture_time_ = Timestamp::min();
   LoadShedder shedder_;
   std::function<void()> shedding_observer_;
   Timestamp sample_time_;

@@ -33,7 +33,7 @@ class OverloadControlTest : public testing::Test {
     cluster_.emplace(world_, zone_count);
     simulation::FakeNode& node = cluster_->GetNode(0);
     control_.emplace(OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); },
-                                             .get_congestion_delay = [this] { return congestion_delay_; }},
+                                             .is_network_congested = [this] { return is_network_congested_; }, .count_skipped_pictures = [this] { return skipped_picture_count_; }},
                      node.host, *node.membership, node.counters);
   }
 
@@ -62,7 +62,8 @@ class OverloadControlTest : public testing::Test {
   double encoder_load_ = 0;
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
-  TimeDelta congestion_delay_{};
+  bool is_network_congested_ = false;
+  uint64_t skipped_picture_count_ = 0;
   std::vector<double> weights_;
   std::optional<OverloadControl> control_;
   std::vector<Registration> clients_;
@@ -71,7 +72,7 @@ class OverloadControlTest : public testing::Test {
 TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
   Start();
   OfferClients(ClientPriority::kNewCall, 6, 1s);
-  congestion_delay_ = 300ms;
+  is_network_congested_ = true;
   world_.RunFor(1500ms);
   const Status refusal = control_->AdmitClient(ClientPriority::kJoin, "call");
   ASSERT_FALSE(refusal);
@@ -81,12 +82,46 @@ TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
   world_.RunFor(7s);
   EXPECT_EQ(control_->GetSheddingDepth(), LoadShedder::kMaxDepth);
 
-  congestion_delay_ = {};
+  is_network_congested_ = false;
   world_.RunFor(3s);
   EXPECT_GT(control_->GetSheddingDepth(), 3);
   world_.RunFor(10s);
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
   EXPECT_TRUE(control_->HasRoomFor(ClientPriority::kNewCall));
+}
+
+TEST_F(OverloadControlTest, ShortCongestionDoesNotProlongSheddingForAnotherCause) {
+  Start();
+  OfferClients(ClientPriority::kResume, 6, 500ms);
+  world_.RunFor(3s);
+  stalled_sample_count_ = 10;
+  is_network_congested_ = true;
+  world_.RunFor(1s);
+  ASSERT_GT(control_->GetSheddingDepth(), 2);
+  is_network_congested_ = false;
+  world_.RunFor(1500ms);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+}
+
+TEST_F(OverloadControlTest, ShedsWhileEncodersSkipPicturesOnFullCores) {
+  Start();
+  OfferClients(ClientPriority::kResume, 6, 6s);
+  const auto skip_pictures = [&](TimeDelta duration) {
+    for (TimeDelta time{}; time < duration; time += 100ms, ++skipped_picture_count_) world_.RunFor(100ms);
+  };
+  skip_pictures(3s);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0) << "the cores have idle time";
+  world_.RunFor(1s);
+  encoder_load_ = 1;
+  skip_pictures(100ms);
+  world_.RunFor(1s);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+  skip_pictures(2s);
+  EXPECT_GT(control_->GetSheddingDepth(), 1);
+  skip_pictures(10s);
+  EXPECT_LE(control_->GetSheddingDepth(), 3) << "no viewer loses its main view";
+  world_.RunFor(10s);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
 }
 
 TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {

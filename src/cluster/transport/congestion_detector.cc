@@ -12,6 +12,8 @@ constexpr TimeDelta kMaxWindowDuration = 2s;
 constexpr size_t kMinSampleCount = 8;
 // Above the first probe of a lane, which a queue of this length makes needless.
 constexpr TimeDelta kMinDelay = 40ms;
+// Recovering one lost packet on an idle network takes 55 ms, and a frame is given up after 200 ms.
+constexpr TimeDelta kMinSevereDelay = 150ms;
 // Leaves the control lane a retransmission within its lifetime.
 constexpr TimeDelta kMaxDelay = 1s;
 // Without a new peak, the delay is held for the first duration, and falls to zero during the second.
@@ -50,6 +52,10 @@ TimeDelta CongestionDetector::GetDelay(Timestamp now) const {
 TimeDelta CongestionDetector::GetSuspectedDelay(Timestamp now) const {
   const bool is_suspected = previous_median_ >= kMinDelay && now < window_start_time_ + kHoldDuration;
   return std::max(GetDelay(now), is_suspected ? std::min(previous_median_, kMaxDelay) : 0us);
+}
+
+bool CongestionDetector::IsSevere(Timestamp now) const {
+  return std::min(GetDelay(now), previous_median_) >= kMinSevereDelay;
 }
 
 void CongestionDetector::StartWindow(Timestamp now) {

@@ -24,6 +24,8 @@ class CongestionDetector {
   TimeDelta GetDelay(Timestamp now) const;
   // The same, but already after one late window, until the next one confirms or refutes it.
   TimeDelta GetSuspectedDelay(Timestamp now) const;
+  // Whether the delay is too long for media, in the latest window too.
+  bool IsSevere(Timestamp now) const;
 
  private:
   void StartWindow(Timestamp now);

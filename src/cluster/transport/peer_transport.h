@@ -47,6 +47,7 @@ class PeerTransport {
 
   // See CongestionDetector.
   TimeDelta GetCongestionDelay() const { return context_.congestion.GetDelay(context_.scheduler.GetNow()); }
+  bool IsNetworkCongested() const { return context_.congestion.IsSevere(context_.scheduler.GetNow()); }
   size_t GetPeerCount() const { return links_.size(); }
 
  private:

@@ -141,12 +141,15 @@ TEST_F(PeerCongestionTest, SendsFewerPacketsAndSearchesNoDetourWhileAllLinksAreS
   world_.GetNetwork().SetDefaultConditions({.delay = 150ms, .loss_probability = 0.1});
   SendMessages(2s);
   EXPECT_GE(sender_.transport->GetCongestionDelay(), 250ms);
+  EXPECT_TRUE(sender_.transport->IsNetworkCongested());
   search_count_ = 0;
   EXPECT_LT(SendMessages(4s), normal_count / 2);
   EXPECT_EQ(search_count_, 0);
 
   world_.GetNetwork().SetDefaultConditions({});
-  SendMessages(5s);
+  SendMessages(1500ms);
+  EXPECT_FALSE(sender_.transport->IsNetworkCongested());
+  SendMessages(3500ms);
   EXPECT_EQ(sender_.transport->GetCongestionDelay(), 0us);
   EXPECT_EQ(peers_.front().received[Lane::kControl].back(), message_count_ - 1);
 }

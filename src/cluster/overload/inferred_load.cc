@@ -1,0 +1,35 @@
+#include "cluster/overload/inferred_load.h"
+
+#include <algorithm>
+
+#include "cluster/overload/load_shedder.h"
+
+namespace ronde {
+namespace {
+
+constexpr double kMinLoad = 0.7;
+constexpr double kInitialLoad = 0.8;
+constexpr double kMaxLoad = 1.05;
+// Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A
+// faster fall renews the excess more often.
+constexpr double kDecreaseWhileShedding = 0.0008;
+constexpr double kDecrease = 0.004;
+
+}  // namespace
+
+void InferredLoad::AddSample(bool has_excess, bool is_shedding) {
+  // Shedding for another cause must neither deepen nor last longer through a short excess.
+  is_cause_of_shedding_ = is_shedding && (is_cause_of_shedding_ || load_ > LoadShedder::kMaxLoad);
+  if (has_excess) {
+    load_ = is_cause_of_shedding_ ? kMaxLoad : std::clamp(load_ + increase_, kInitialLoad, kMaxLoad);
+    return;
+  }
+  load_ = std::min(load_, LoadShedder::kTargetLoad) - (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
+  if (load_ < kMinLoad) load_ = 0;
+}
+
+double InferredLoad::GetSheddingLoad() const {
+  return is_cause_of_shedding_ || load_ > LoadShedder::kMaxLoad ? load_ : 0;
+}
+
+}  // namespace ronde

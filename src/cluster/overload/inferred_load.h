@@ -1,0 +1,24 @@
+#pragma once
+
+namespace ronde {
+
+// The load of a resource whose capacity is unknown, inferred from whether it keeps up. An excess raises the
+// load above the admission limits at once, and then to that of shedding. Afterwards it falls slowly.
+class InferredLoad {
+ public:
+  // `increase` is per sample with an excess. Shedding begins when the increases sum to 0.16.
+  explicit InferredLoad(double increase) : increase_(increase) {}
+
+  void AddSample(bool has_excess, bool is_shedding);
+  // The load for LoadShedder, which restores video only as far as every load allows.
+  double GetSheddingLoad() const;
+  // Zero without a recent excess.
+  double GetLoad() const { return load_; }
+
+ private:
+  const double increase_;
+  double load_ = 0;
+  bool is_cause_of_shedding_ = false;
+};
+
+}  // namespace ronde
