@@ -24,7 +24,8 @@ void InferredLoad::AddSample(bool has_excess, bool is_shedding) {
     load_ = is_cause_of_shedding_ ? kMaxLoad : std::clamp(load_ + increase_, kInitialLoad, kMaxLoad);
     return;
   }
-  load_ = std::min(load_, LoadShedder::kTargetLoad) - (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
+  load_ = std::min(load_, LoadShedder::kTargetLoad) -
+          (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
   if (load_ < kMinLoad) load_ = 0;
 }
 

@@ -53,6 +53,8 @@ constexpr TimeDelta kResumeRetryDelay = 400ms;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kPredictedRetryPeriod = 2s;
 constexpr TimeDelta kMeasuredRetryPeriod = 8s;
+// For new calls in a lasting congestion, to which each attempt adds a handshake and an offer.
+constexpr TimeDelta kCongestedRetryPeriod = 32s;
 // A client that resumes costs more at first: handshakes, keyframes, and every layer until some are paused.
 constexpr double kSurgeFactor = 2.2;
 constexpr double kSurgeDecay = 0.85;  // Per sample, as the measurements take over.
@@ -159,8 +161,9 @@ Status OverloadControl::AdmitClient(ClientPriority priority, const CallId& call_
   const std::optional<Shortage> shortage = FindShortage(priority);
   if (!shortage) return kOk;
   counters_.Increment(fmt::format("overload_refused_{}", kClassNames.at(ToInteger(priority))));
-  const TimeDelta period = shortage->is_predicted ? kPredictedRetryPeriod : kMeasuredRetryPeriod;
-  const TimeDelta phase(ComputeHash(AsBytes(call_id)) % kMeasuredRetryPeriod.count());
+  TimeDelta period = shortage->is_predicted ? kPredictedRetryPeriod : kMeasuredRetryPeriod;
+  if (priority == ClientPriority::kNewCall && network_.GetSheddingLoad() > 0) period = kCongestedRetryPeriod;
+  const TimeDelta phase(ComputeHash(AsBytes(call_id)) % kCongestedRetryPeriod.count());
   const TimeDelta retry_after =
       priority == ClientPriority::kResume
           ? AddJitter(kResumeRetryDelay, scheduler_)
@@ -198,13 +201,14 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
 void OverloadControl::UpdateInferredLoads(const ResourceUsage& usage) {
   const Timestamp now = scheduler_.GetNow();
   const double depth = shedder_.GetDepth();
-  network_.AddSample(config_.is_network_congested && config_.is_network_congested(),
-                     depth > 0);
+  network_.AddSample(config_.is_network_congested && config_.is_network_congested(), depth > 0);
   const uint64_t skipped_count = config_.count_skipped_pictures ? config_.count_skipped_pictures() : 0;
-  if (std::exchange(skipped_picture_count_, skipped_count) != skipped_count && usage.encoder_load > kEncoderLimit)
+  if (std::exchange(skipped_picture_count_, skipped_count) != skipped_count &&
+      usage.encoder_load > kEncoderLimit)
     skipped_picture_time_ = now;
   shared_cores_.AddSample(skipped_picture_time_ > now - kSkippedPictureHoldTime &&
-                              usage.packet_path_load > kMinSharedPacketPathLoad && depth < kMaxSharedCoreDepth,
+                              usage.packet_path_load > kMinSharedPacketPathLoad &&
+                              depth < kMaxSharedCoreDepth,
                           depth > 0);
 }
 
@@ -230,8 +234,9 @@ void OverloadControl::TakeSample() {
   const bool was_shedding = shedder_.GetDepth() > 0;
   const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
   surge_weight_ *= kSurgeDecay;
-  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(), shared_cores_.GetSheddingLoad()}), surge,
-                     usage.queue_delay);
+  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(),
+                               shared_cores_.GetSheddingLoad()}),
+                     surge, usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
           ? 0us
@@ -243,7 +248,8 @@ void OverloadControl::TakeSample() {
         "the node is overloaded and sheds video: packet_path_load={:.2f} link_load={:.2f} "
         "network_load={:.2f} "
         "encoder_load={:.2f} queue_delay_ms={}",
-        usage.packet_path_load, GetLinkShare(bit_rate), network_.GetLoad(), usage.encoder_load, usage.queue_delay / 1ms);
+        usage.packet_path_load, GetLinkShare(bit_rate), network_.GetLoad(), usage.encoder_load,
+        usage.queue_delay / 1ms);
   }
   if (is_shedding) {
     spdlog::debug(

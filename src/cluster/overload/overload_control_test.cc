@@ -32,9 +32,11 @@ class OverloadControlTest : public testing::Test {
   void Start(size_t zone_count = 3) {
     cluster_.emplace(world_, zone_count);
     simulation::FakeNode& node = cluster_->GetNode(0);
-    control_.emplace(OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); },
-                                             .is_network_congested = [this] { return is_network_congested_; }, .count_skipped_pictures = [this] { return skipped_picture_count_; }},
-                     node.host, *node.membership, node.counters);
+    control_.emplace(
+        OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); },
+                                .is_network_congested = [this] { return is_network_congested_; },
+                                .count_skipped_pictures = [this] { return skipped_picture_count_; }},
+        node.host, *node.membership, node.counters);
   }
 
   // Offers `count` clients every 100 ms. The other nodes are as full as this one.
@@ -81,6 +83,12 @@ TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
   world_.RunFor(7s);
   EXPECT_EQ(control_->GetSheddingDepth(), LoadShedder::kMaxDepth);
+  TimeDelta max_retry_delay{};
+  for (int index = 0; index < 20; ++index) {
+    const Status status = control_->AdmitClient(ClientPriority::kNewCall, std::to_string(index));
+    max_retry_delay = std::max(max_retry_delay, status.GetError().retry_after);
+  }
+  EXPECT_GT(max_retry_delay, 20s);
 
   is_network_congested_ = false;
   world_.RunFor(3s);

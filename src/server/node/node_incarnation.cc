@@ -70,7 +70,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
                  std::bind_front(&Messenger::IsNetworkCongested, &messenger),
- [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; }},
+                 [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; }},
                 environment.scheduler, membership, environment.counters),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
