@@ -1,6 +1,6 @@
-# Overload of 600 nodes does not end by itself
+# Overload of 600 nodes did not end by itself
 
-One amplifier was removed, and the collapse stayed. `overload_shedding.md` has the later work on the suspects below, measured on three nodes.
+The first attempt removed one amplifier, and the collapse stayed. [A response to congestion](#a-response-to-congestion) in every retry loop ended it.
 
 ## Problem
 
@@ -62,4 +62,72 @@ Two amplifiers remain:
 - Node traffic alone kept the tunnels busy: 30 s after the clients had stopped, 192 of 600 nodes answered a request, and that number was still rising.
   Detours help against one broken link, and double the cost when all links are congested.
 
-Neither was changed, because no further run at this size could have checked the change.
+## The collapse in the simulator
+
+`cluster.node_packet_rate` puts one queue of 200 ms before all packets of a node, in both directions. TCP repeats a dropped segment with its back-off. The first version
+also repeated the handshakes of closed sockets, so the offered load grew without bound.
+
+`tests/faults/regressions/packet_rate_zone_loss.toml` has 24 nodes and 2,800 clients without media, and takes 15 s of CPU. The calls need 350 packets per node and second. With a
+limit of 2,500, the resumes after a zone's loss fill the queues, and 16 s after its return each node still offers 3,000. Retransmissions are 47% of the peer bytes, as on the real
+machines. A lane probed after 35 ms and searched for a detour after 100 ms, while the round trip had grown to 800 ms.
+
+## A response to congestion
+
+| Signal | Assessment |
+|---|---|
+| The number of stalled links | Not built. A dead zone stalls a third of them, and a partition needs its detours at once. |
+| A round trip estimate per link | Not built. A node has hundreds of links with a message or two per second, so each would learn late, and one slow peer would delay a failover. |
+| The heartbeats' round trip | Not built. It also grows with busy control hosts. |
+| **The median time to an acknowledgement, over at least eight peers** | Chosen. Loss and queues both raise it, and a dead peer gives no sample. Acknowledgements are never deferred, so the response does not feed the signal. |
+
+The table is for that workload with a limit of 2,000, one run each. It has the packets that a node offers per second from 6 to 16 s after the zone's return, and the 99th
+percentile of the time to rejoin. A time of about 20 s means that clients were still waiting at the end.
+
+| Change | Alone | All but this one |
+|---|---|---|
+| None, and all | 3,480; 22.9 s | 1,028; 4.5 s |
+| Probes, gap reports and handshakes wait for that delay | 2,594; 15.8 s | 1,150; 5.6 s |
+| Control messages wait up to 250 ms to share a packet | 3,128; 20.9 s | 1,046; 5.3 s |
+| No detours | 2,560; 18.3 s | 1,741; 8.4 s |
+| Outage probes wait for that delay | 3,322; 20.1 s | 1,064; 4.7 s |
+| No advice to reconnect, and no handovers | 3,402; 22.1 s | 1,076; 4.5 s |
+| Longer timeouts for relay parents | 3,442; 22.4 s | 994; 4.6 s |
+| Admission and shedding | 3,500; 22.0 s | 800; 4.5 s |
+| The SDK's timeouts in `NodeConnector` | 3,382; 20.2 s | 1,199; 6.4 s |
+
+No change ends the collapse alone, and without any one of them it still ends. The relay's change cut parent failures from 5,645 to 560 and saved hardly a packet: that counter was a
+symptom. `NodeConnector` also lost its second pair of handshakes after 300 ms, which the SDK never had.
+
+Shedding only adds messages where calls have no media. With media, 15 nodes whose busiest stayed above their limit for 36 s delivered this share of the audio:
+87% before, 93% with the transport's changes, and 98% with shedding too. Video then cycles: about every 12 s it returns, and congests the network again.
+
+### What did not work
+
+| Attempt | Result |
+|---|---|
+| One threshold of 150 ms | Queues of 35 to 150 ms still caused needless probes, a quarter of the bytes, and the cluster oscillated. The transport now reacts from 40 ms. |
+| Waiting for two late windows in the transport too | The longest rejoin took 4.0 s instead of 3.5. Only admission and the edge wait for the second. |
+| A decay of 5 s instead of 2 | No gain |
+| Treating a congested node as not isolated | Withdrawn on reading: an isolated node must stop publishing, since it cannot learn of a removal. Only the advice to its clients is withheld. |
+| Shedding as soon as the network is congested | A shedding node counts as full, so at the zone's return it handed over 1,000 clients a second, and congested the network again. It now sheds after 2 s, and moves 1% of its load at a time. |
+| Restoring video slowly after any congestion | On real machines, one second of it prolonged the shedding for a busy core, and resumes took 8 s. Only shedding that the network has caused ends slowly. |
+
+### On real machines behind a full link
+
+60 nodes ran on 15 machines that were limited to 30 Mbit/s, which carried about half of the 27,000 thinned clients. The limit was meant to bind only at the zone's loss, and was
+too low, so these runs show a lasting overload.
+
+| 25 s after the zone's return, one run each | Before | After |
+|---|---|---|
+| Peer packets per node and second, and those on a detour | 6,199 and 2,402 | 1,186 and 1 |
+| TCP connections attempted per machine and second | 2,865 | 160 |
+| Nodes with a lease | 36 | 60 |
+| Renditions | 271, falling | 866, as before the loss |
+| Rejoins without a fault, in the whole run | 13,342 | 473 |
+| False failovers | 1 | 1 |
+
+The link stayed full, since 11,000 refused clients each sent an offer every 8 s. New calls now wait up to 33 s during a lasting congestion. That was not measured again.
+
+### Limits
+
+A cluster of under nine nodes may have too few links for the signal. A link that breaks during congestion gets its detour only afterwards.

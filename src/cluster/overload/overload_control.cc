@@ -45,9 +45,10 @@ constexpr double kNetworkLoadIncrease = 0.008;
 constexpr double kSharedCoreLoadIncrease = 0.25;
 // Shedding needs four samples in a row, so a single skipped picture has no effect.
 constexpr TimeDelta kSkippedPictureHoldTime = 250ms;
-// Below this load of the packet path, or beyond this depth, shedding frees no time worth the video.
+// Below this load of the packet path, shedding frees no time worth the video.
 constexpr double kMinSharedPacketPathLoad = 0.15;
-constexpr double kMaxSharedCoreDepth = 2.9;
+// Beyond it viewers lose tiles, which is worse than a skipped picture; see journal/overload_shedding.md.
+constexpr double kMaxSharedCoreDepth = 1.9;
 
 constexpr TimeDelta kResumeRetryDelay = 400ms;
 constexpr TimeDelta kMinRetryDelay = 1s;
@@ -207,8 +208,7 @@ void OverloadControl::UpdateInferredLoads(const ResourceUsage& usage) {
       usage.encoder_load > kEncoderLimit)
     skipped_picture_time_ = now;
   shared_cores_.AddSample(skipped_picture_time_ > now - kSkippedPictureHoldTime &&
-                              usage.packet_path_load > kMinSharedPacketPathLoad &&
-                              depth < kMaxSharedCoreDepth,
+                              usage.packet_path_load > kMinSharedPacketPathLoad,
                           depth > 0);
 }
 
@@ -234,8 +234,10 @@ void OverloadControl::TakeSample() {
   const bool was_shedding = shedder_.GetDepth() > 0;
   const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
   surge_weight_ *= kSurgeDecay;
+  const double shared_core_load =
+      shedder_.GetDepth() < kMaxSharedCoreDepth ? shared_cores_.GetSheddingLoad() : 0;
   shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(),
-                               shared_cores_.GetSheddingLoad()}),
+                               shared_core_load}),
                      surge, usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth

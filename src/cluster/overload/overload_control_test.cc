@@ -127,7 +127,7 @@ TEST_F(OverloadControlTest, ShedsWhileEncodersSkipPicturesOnFullCores) {
   skip_pictures(2s);
   EXPECT_GT(control_->GetSheddingDepth(), 1);
   skip_pictures(10s);
-  EXPECT_LE(control_->GetSheddingDepth(), 3) << "no viewer loses its main view";
+  EXPECT_LE(control_->GetSheddingDepth(), 2) << "no viewer loses a tile";
   world_.RunFor(10s);
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
 }

@@ -51,6 +51,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
   page.AddGauge("load", loads.packet_path, {{"resource", "packet_path"}});
   page.AddGauge("load", loads.link, {{"resource", "link"}});
   page.AddGauge("load", loads.encoder, {{"resource", "encoder"}});
+  page.AddGauge("load", loads.network, {{"resource", "network"}});
   page.AddGauge("shedding_depth", overload.GetSheddingDepth());
   AddSubscriptions(page, edge);
   if (environment.measure_process) {
