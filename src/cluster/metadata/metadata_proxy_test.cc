@@ -112,6 +112,28 @@ class MetadataProxyTest : public testing::Test {
   std::deque<NodeProcess> nodes_;
 };
 
+TEST_F(MetadataProxyTest, RestartedProxyDoesNotRepeatWriteOfItsPredecessor) {
+  StartCluster(1, 1);
+  SimulatedHost& proxy_host = proxies_.front().host;
+  world_.GetNetwork().SetBlocked(proxy_host, nodes_.front().host, true);
+  nodes_.front().client.ExecuteTransaction({.writes = {{"key", "earlier"}}}, [](const auto&) {});
+  world_.RunFor(50ms);
+  const auto read_value = [&] {
+    return service_.ApplyTransaction({.reads = {{"key"}}})->reads.at(0).at(0).value;
+  };
+  ASSERT_EQ(read_value(), "earlier");
+  WriteDirectly("key", "later");
+
+  proxy_host.Crash();
+  proxies_.clear();
+  proxy_host.Restart();
+  proxies_.emplace_back(proxy_host);
+  world_.GetNetwork().SetBlocked(proxy_host, nodes_.front().host, false);
+  world_.RunFor(2s);
+  EXPECT_EQ(read_value(), "later");
+  EXPECT_TRUE(ExecuteAndWait(nodes_.front().client, {.writes = {{"key", "latest"}}}));
+}
+
 TEST_F(MetadataProxyTest, IsLinearizableWhileProxiesPauseAndResponsesAreLost) {
   service_.SetLatency(1ms, 8ms);
   StartCluster(3, 12);

@@ -102,7 +102,8 @@ void ProxyClient::SendTransaction(MetadataTransaction transaction, Callback call
   const uint64_t transaction_id = next_transaction_id_++;
   PendingTransaction& pending = pending_transactions_[transaction_id] = {*proxy, {}, std::move(callback)};
   if (transaction.writes.empty() && !is_repeat) pending.repeatable_read = transaction;
-  messenger_.Call(*proxy, ProxyTransactionRequest{std::move(transaction)}, kTransactionTimeout,
+  messenger_.Call(*proxy, ProxyTransactionRequest{std::move(transaction), selector_.GetProcessId()},
+                  kTransactionTimeout,
                   guard_.Bind(std::bind_front(&ProxyClient::FinishTransaction, this, transaction_id)));
 }
 

@@ -21,7 +21,8 @@ struct ProxyStatus {
   static constexpr MessageType kType{"metadata.status", Lane::kUnreliable};
 
   bool is_current = false;  // The proxy's cache has recently caught up with etcd.
-  RONDE_SERIALIZE(is_current)
+  uint64_t process_id = 0;  // Random, and new after each restart.
+  RONDE_SERIALIZE(is_current, process_id)
 };
 
 struct ProxyTransactionRequest {
@@ -29,7 +30,10 @@ struct ProxyTransactionRequest {
   using Response = MetadataResponse;
 
   MetadataTransaction transaction;
-  RONDE_SERIALIZE(transaction)
+  // The transport repeats an unacknowledged message to a restarted process, whose predecessor may have
+  // applied it. So only this process accepts a write, or any if it is zero.
+  uint64_t process_id = 0;
+  RONDE_SERIALIZE(transaction, process_id)
 };
 
 // The state that a watcher has. It is valid at every proxy.

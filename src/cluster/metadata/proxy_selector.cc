@@ -64,6 +64,7 @@ void ProxySelector::HandleStatus(const MessageSender& sender, const ProxyStatus&
   if (proxy == proxies_.end()) return;
   proxy->reply_round = round_;
   proxy->is_current = status.is_current;
+  proxy->process_id = status.process_id;
   UpdateSelection();
 }
 

@@ -18,6 +18,8 @@ class ProxySelector {
 
   // Returns nothing while the node should use etcd directly.
   std::optional<SocketAddress> FindProxy() const;
+  // Of the selected proxy, from its last status.
+  uint64_t GetProcessId() const { return proxies_.at(selected_index_).process_id; }
   bool IsAnswering(const SocketAddress& address) const;
 
  private:
@@ -26,6 +28,7 @@ class ProxySelector {
     SocketAddress address;
     std::optional<int64_t> reply_round;
     bool is_current = false;
+    uint64_t process_id = 0;
   };
 
   Health GetHealth(const Proxy& proxy) const;

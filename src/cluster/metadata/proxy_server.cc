@@ -1,5 +1,7 @@
 #include "cluster/metadata/proxy_server.h"
 
+#include "base/crypto/secure_random.h"
+
 namespace ronde {
 
 template <typename Request>
@@ -24,10 +26,15 @@ ProxyServer::ProxyServer(Messenger& messenger, MetadataProxy& proxy, Executors e
     : messenger_(messenger),
       proxy_(proxy),
       executors_(std::move(executors)),
+      // The top bit fixes the encoded size, on which a simulation depends.
+      process_id_(GenerateSecureInteger() | uint64_t{1} << 63),
       probe_handler_(messenger.RegisterHandler<ProxyProbe>(
           [this](const MessageSender& sender, const ProxyProbe&) { HandleProbe(sender.address); })),
-      transaction_handler_(
-          ForwardRequests<ProxyTransactionRequest>([&proxy](ProxyTransactionRequest request, auto responder) {
+      transaction_handler_(ForwardRequests<ProxyTransactionRequest>(
+          [&proxy, process_id = process_id_](ProxyTransactionRequest request, auto responder) {
+            if (!request.transaction.writes.empty() && request.process_id != 0 &&
+                request.process_id != process_id)
+              return responder(Error{ErrorCode::kUnavailable, "the metadata proxy has restarted"});
             proxy.ExecuteTransaction(std::move(request.transaction), std::move(responder));
           })),
       watch_handler_(
@@ -36,7 +43,9 @@ ProxyServer::ProxyServer(Messenger& messenger, MetadataProxy& proxy, Executors e
 // The proxy's thread answers, so that nodes leave a proxy that hangs.
 void ProxyServer::HandleProbe(const SocketAddress& sender) {
   executors_.proxy([this, sender] {
-    executors_.messenger([this, sender, status = proxy_.GetStatus()] { messenger_.Send(sender, status); });
+    executors_.messenger([this, sender, status = ProxyStatus{proxy_.GetStatus().is_current, process_id_}] {
+      messenger_.Send(sender, status);
+    });
   });
 }
 

@@ -28,6 +28,7 @@ class ProxyServer {
   Messenger& messenger_;
   MetadataProxy& proxy_;
   const Executors executors_;
+  const uint64_t process_id_;
   Registration probe_handler_;
   Registration transaction_handler_;
   Registration watch_handler_;
