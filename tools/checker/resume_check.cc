@@ -27,10 +27,15 @@ RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
 // it began before the resume deadline, and the interval ends within the link's recovery allowance.
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
+  // A keyframe request crosses the sender's downlink.
+  const auto is_impaired = [&](RunTime from, RunTime to) {
+    return viewer.IsPathImpaired(source, from, to) ||
+           (source && !source->IsComposite() &&
+            viewer.call.links.IsImpaired(source->client_index, LinkSide::kDownlink, from, to));
+  };
   return viewer.call.plan.workload.has_overlapping_faults &&
-         viewer.IsPathImpaired(source, start - kLinkRecoveryAllowance,
-                               GetResumeDeadline(viewer.call.cluster, start)) &&
-         viewer.IsPathImpaired(source, end - kLinkRecoveryAllowance, end);
+         is_impaired(start - kLinkRecoveryAllowance, GetResumeDeadline(viewer.call.cluster, start)) &&
+         is_impaired(end - kLinkRecoveryAllowance, end);
 }
 
 bool IsLinkDropped(const ViewerRecord& viewer, PlannedSource source, RunTime start, RunTime end) {
@@ -187,7 +192,11 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
   };
   const auto is_excused = [&] {
     // A subscription that ended may have been replaced by one that needs a new rendition.
-    const bool is_failover = gap.previous_frame->stream->rendition && (gap.next_frame || gap.end > deadline);
+    const ReceivedStreamRecord& stream = *gap.previous_frame->stream;
+    // So does a viewer whose link needs another rung than the one that keeps running.
+    const bool has_changed_rung = gap.next_frame && gap.next_frame->stream->rendition != stream.rendition &&
+                                  !cluster.HasFault(stream.writer.id, gap.start - kResumeDeadline, gap.end);
+    const bool is_failover = stream.rendition && !has_changed_rung && (gap.next_frame || gap.end > deadline);
     // Only a slowdown of the nodes can leave them without the capacity for any video.
     if (cluster.FindLatestTransition(fault_time)->action == EventAction::kSlowNode &&
         std::ranges::any_of(viewer.FindSlots(subscription.source, fault_time, deadline), IsShedForLoad)) {

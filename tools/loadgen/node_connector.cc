@@ -25,6 +25,7 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
       backoff_(backoff),
       on_open_(std::move(on_open)),
       preference_timer_(scheduler, [this] { CompleteOpenAttempt(); }),
+      spare_timer_(scheduler, [this] { StartSpareAttempts(); }),
       timeout_timer_(scheduler, [this] { FailAttempts(/*has_timed_out=*/true); }),
       retry_timer_(scheduler, [this] { RestartAttempts(); }) {}
 
@@ -57,6 +58,12 @@ void NodeConnector::RestartAttempts() {
   preference_timer_.Stop();
   retry_timer_.Stop();
   timeout_timer_.StartAfter(backoff_.GetJoinTimeout());
+  spare_timer_.StartAfter(kSpareStandbyDelay);
+}
+
+void NodeConnector::StartSpareAttempts() {
+  if (parallel_count_ == 1 || attempts_.empty() || std::ranges::any_of(attempts_, &Attempt::is_open)) return;
+  for (size_t index = 0; index < parallel_count_; ++index) StartAttempt();
 }
 
 void NodeConnector::FailAttempts(bool has_timed_out) {

@@ -12,6 +12,9 @@
 
 namespace ronde::tools {
 
+// If neither of two standbys has answered by then, the next two are tried as well.
+inline constexpr TimeDelta kSpareStandbyDelay = 400ms;
+
 // Finds a node that completes a WebSocket handshake. It tries the standbys first and then all nodes in random
 // order, as a load balancer would, and never gives up.
 class NodeConnector {
@@ -49,6 +52,7 @@ class NodeConnector {
   };
 
   void RestartAttempts();
+  void StartSpareAttempts();
   void FailAttempts(bool has_timed_out);
   void CompleteOpenAttempt();
   void StartAttempt();
@@ -66,6 +70,7 @@ class NodeConnector {
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
   Timer preference_timer_;
+  Timer spare_timer_;
   Timer timeout_timer_;
   Timer retry_timer_;
   CallbackGuard guard_;

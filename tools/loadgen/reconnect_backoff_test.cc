@@ -8,6 +8,7 @@
 
 #include "base/failover_budget.h"
 #include "testing/simulated_io/simulated_world.h"
+#include "tools/loadgen/node_connector.h"
 
 namespace ronde::tools {
 namespace {
@@ -19,6 +20,7 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"PING_TIMEOUT_MS", kPongTimeout},
                                     {"STANDBY_PROBE_DELAY_MS", kStandbyProbeDelay},
                                     {"FIRST_STANDBY_PREFERENCE_MS", kFirstStandbyPreference},
+                                    {"SPARE_STANDBY_DELAY_MS", kSpareStandbyDelay},
                                     {"STABLE_SESSION_MS", kStableSessionDuration}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const {} = {};", name, value / 1ms)));
   }

@@ -70,6 +70,21 @@ TEST(RenditionHostTest, ReplacesNamedOwnerInOneTransactionOnlyIfItIsRevoked) {
   EXPECT_EQ(cluster.CallNode(3, request)->location, location);
 }
 
+TEST(RenditionHostTest, EdgeThatSubscribesJustAfterFirstKeyframeNeedsNoSecondOne) {
+  for (const TimeDelta delay : {100ms, 300ms}) {
+    EncodingCluster cluster(2);
+    const StreamLocation location = cluster.StartRendition(1, kStartRequest);
+    cluster.world.RunFor(delay);
+    const TestViewer& viewer = cluster.AddViewer(0, location);
+    viewer.subscription->RequestKeyframe();
+    cluster.world.RunFor(500ms);
+    if (delay == 100ms) {
+      EXPECT_TRUE(viewer.AreFramesDecodable());
+    }
+    EXPECT_EQ(cluster.nodes.GetNode(1).counters.GetCounter("encoding_keyframes"), delay == 100ms ? 1 : 2);
+  }
+}
+
 TEST(RenditionHostTest, StartsNothingOnceRevoked) {
   EncodingCluster cluster(2);
   cluster.nodes.RevokeNode(1);

@@ -55,10 +55,13 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_capture_time_ = frame.position.capture_time;
   last_input_time_ = environment_.scheduler.GetNow();
   has_input_ = true;
-  if (output_.IsWriting() && output_.NeedsKeyframe()) static_source_timer_.StartAfter(kStaticSourceTimeout);
+  const bool is_screen = output_.GetKey().source.kind == SourceKind::kScreen;
+  // Without the lease this picture is lost, and a screen may send no other.
+  if (output_.IsWriting() && (is_screen || output_.NeedsKeyframe()))
+    static_source_timer_.StartAfter(kStaticSourceTimeout);
   if (!output_.IsWriting() || frame.position <= predecessor_position_) return;
   const bool is_admitted = AdmitPosition(frame.position);
-  if (!is_admitted && output_.GetKey().source.kind != SourceKind::kScreen) return;
+  if (!is_admitted && !is_screen) return;
   const std::optional<TimeDelta> capture_time = ReadSourceCaptureTime(frame);
   if (!capture_time) return environment_.counters.Increment("encoding_corrupt_input_frames");
   Picture picture{frame.position,

@@ -11,6 +11,8 @@ namespace {
 constexpr TimeDelta kKeyframeCoalescingInterval = 100ms;
 // Outlasts every message that names an older epoch.
 constexpr int kUnusedExpiryTicks = 5s / kRelayTickInterval;
+// Covers the call state that announces a successor, on a busy node.
+constexpr TimeDelta kMaxFirstKeyframeAge = 150ms;
 constexpr size_t kPrefetchedSubscriberCount = 16;
 
 }  // namespace
@@ -79,11 +81,28 @@ void RelayStream::HandleSubscribe(const NodeIdentity& sender, const SubscribeMes
     ScheduleUpdate();
   } else {
     if (children_.IsEmpty()) ScheduleUpdate();
+    const bool is_new_child = std::ranges::count(children_.GetNodeIds(), sender.id) == 0;
     response.redirect_node =
         children_.AdmitChild(sender, message.excluded_nodes, context_.options.max_child_count);
-    if (!response.redirect_node && message.needs_keyframe) RequestKeyframe();
+    if (!response.redirect_node && message.needs_keyframe &&
+        !(is_new_child && SendFirstFrames(sender.id, message.position)))
+      RequestKeyframe();
   }
   context_.messenger.Send(sender.id, response);
+}
+
+// The edges learn of a successor at about the time of its first keyframe. A second one for those that miss it
+// would come later, and go to every viewer.
+bool RelayStream::SendFirstFrames(NodeId child_id, std::optional<FramePosition> child_position) {
+  const auto frames = GetCachedFrames(kMaxFirstKeyframeAge, /*includes_newest_frame=*/false);
+  if (first_keyframe_sequence_ == 0 || frames.empty() || child_position >= frames.front()->position ||
+      frames.front()->participant_id != kCompositeSource.participant_id)
+    return false;
+  // These numbers do not exceed the original ones, so later frames follow them.
+  uint64_t sequence = first_keyframe_sequence_;
+  for (const FramePointer& frame : frames)
+    context_.messenger.Send(child_id, FrameMessage{stream_id_, location_->origin, sequence++, frame});
+  return true;
 }
 
 void RelayStream::HandleUnsubscribe(const NodeIdentity& sender) {
@@ -169,6 +188,7 @@ Route RelayStream::GetRoute() const {
 
 void RelayStream::DistributeFrame(const FrameMessage& message) {
   const FramePointer& frame = message.frame;
+  if (frame->is_keyframe) first_keyframe_sequence_ = last_sequence_ == 0 && publisher_ ? message.sequence : 0;
   last_sequence_ = message.sequence;
   highest_position_ = std::max(highest_position_, std::optional(frame->position));
   needs_keyframe_after_move_ = HasConsumers();

@@ -63,6 +63,8 @@ class RelayStream {
   void SetLocation(const StreamLocation& location);
   Route GetRoute() const;
   void DetectLostLastFrame(uint64_t parent_sequence);
+  // Returns false unless a composite has only just started at this location, after `child_position`.
+  bool SendFirstFrames(NodeId child_id, std::optional<FramePosition> child_position);
   void DistributeFrame(const FrameMessage& message);
 
   // Sends and callbacks that follow from a change of state run in a task of their own.
@@ -78,6 +80,7 @@ class RelayStream {
   // Has the highest epoch that this node has seen.
   std::optional<StreamLocation> location_;
   uint64_t last_sequence_ = 0;
+  uint64_t first_keyframe_sequence_ = 0;  // Zero once a later keyframe has followed.
   // The parent's newest frame, if it has not arrived, and how many answers have named it.
   uint64_t missing_sequence_ = 0;
   uint64_t missing_frame_report_count_ = 0;

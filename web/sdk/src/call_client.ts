@@ -149,13 +149,18 @@ export class CallClient {
     return url.startsWith("wss:") || !this.url.startsWith("wss:");
   }
 
-  private async connect(urls: string[], createCredentials: () => Credentials, timeoutMs: number) {
+  private async connect(
+    urls: string[],
+    createCredentials: () => Credentials,
+    timeoutMs: number,
+    spareUrls: string[] = [],
+  ) {
     const media = new MediaConnection(this.sources, this.options.maxVideoTracks, () => {
       if (media !== this.session?.media) return;
       if (!this.isReconnecting) this.transportFallback.selectNextTransport();
       this.reconnect();
     });
-    const connecting = SignallingConnection.connect(urls, timeoutMs);
+    const connecting = SignallingConnection.connect(urls, timeoutMs, spareUrls);
     try {
       const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
@@ -346,11 +351,14 @@ export class CallClient {
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
+      const spareUrls = attemptUrls.length > 1 ? urls.slice(2, 4) : [];
       urls.push(...urls.splice(0, attemptUrls.length).reverse());
       try {
         if (!isResumable) joinToken = await this.fetchToken();
         const timeoutMs = this.backoff.getJoinTimeout();
-        return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs)));
+        return this.startSession(
+          ...(await this.connect(attemptUrls, createCredentials, timeoutMs, spareUrls)),
+        );
       } catch (error) {
         const code = error instanceof RondeError && error.code;
         // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.

@@ -1,6 +1,6 @@
 import { RondeError } from "./error.js";
 import type { ClientMessage, NodeMessage } from "./protocol.js";
-import { FIRST_STANDBY_PREFERENCE_MS } from "./reconnect_policy.js";
+import { FIRST_STANDBY_PREFERENCE_MS, SPARE_STANDBY_DELAY_MS } from "./reconnect_policy.js";
 
 /** The node asks the client to join on the node that hosts its call. */
 export class Redirect extends Error {
@@ -16,21 +16,36 @@ export class UnansweredJoin extends RondeError {}
 export class SignallingConnection {
   private constructor(private readonly socket: WebSocket) {}
 
-  /** Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead. */
-  static async connect(urls: string[], timeoutMs: number): Promise<SignallingConnection> {
-    const sockets = urls.map((url) => new WebSocket(url));
-    const handshakes = sockets.map(
-      (socket) =>
-        new Promise<WebSocket>((resolve, reject) => {
-          socket.onopen = () => resolve(socket);
-          socket.onclose = reject;
-          setTimeout(reject, timeoutMs);
-        }),
-    );
+  /**
+   * Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead.
+   * `spareUrls` are added if the others hang.
+   */
+  static async connect(
+    urls: string[],
+    timeoutMs: number,
+    spareUrls: string[] = [],
+  ): Promise<SignallingConnection> {
+    const sockets: WebSocket[] = [];
+    const openSocket = (url: string, socketTimeoutMs: number) => {
+      const socket = new WebSocket(url);
+      sockets.push(socket);
+      return new Promise<WebSocket>((resolve, reject) => {
+        socket.onopen = () => resolve(socket);
+        socket.onclose = reject;
+        setTimeout(reject, socketTimeoutMs);
+      });
+    };
+    const handshakes = urls.map((url) => openSocket(url, timeoutMs));
     // Firefox opens one WebSocket per address at a time, so a node that hangs would block the next one.
     const [first, second] = sockets;
     if (first && second && new URL(first.url).hostname === new URL(second.url).hostname)
       setTimeout(() => first.readyState === WebSocket.CONNECTING && first.close(), timeoutMs / 2);
+    const outcome = await Promise.race([
+      Promise.any(handshakes).catch(() => undefined),
+      new Promise((resolve) => setTimeout(resolve, SPARE_STANDBY_DELAY_MS, "hanging")),
+    ]);
+    if (outcome === "hanging")
+      handshakes.push(...spareUrls.map((url) => openSocket(url, timeoutMs - SPARE_STANDBY_DELAY_MS)));
     const fastestSocket = await Promise.any(handshakes).catch(() => undefined);
     const lead = new Promise<undefined>((resolve) => setTimeout(resolve, FIRST_STANDBY_PREFERENCE_MS));
     const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
