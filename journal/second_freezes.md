@@ -24,7 +24,7 @@ Each row has a unit test, or a workload in `tests/faults/regressions/` that fail
 | 423200058, 423502032, 520004873, 423101092 | A room's keyframe took 230 to 270 ms | While the lease lapsed, the pacer discarded 8 to 14 packets. The room reported them as lost, the estimate fell to 1.7 Mbps or to 286 kbps, and a probe then delayed the keyframe. | The pacer keeps its packets |
 | 520006930 | A composite stopped for 0.3 s | A node was cut from two monitors, which voted against it. When two others died with etcd's leader, those votes could not be withdrawn. | Heartbeats are forwarded to any monitor that does not reply |
 | 525010245 | A phone kept an outdated slide | The transcoder dropped it while its lease lapsed | It asks the sender for a keyframe after 500 ms of silence |
-| 525008158 | A client resumed 3.6 s after an outage | Once the load generator followed the SDK, it waited 1 s and then 2 s for pairs of standbys that hung | Both add two standbys after 400 ms |
+| 525008158 | A client resumed 3.6 s after an outage | Once the load generator followed the SDK, it waited 1 s and then 2 s for pairs of standbys that hung | Both add two standbys after 400 ms, but only until the first timeout, so that a congestion gets no more handshakes |
 | 521011426 | A tile was 300 ms late without a flag | A keyframe had started the transit window's hold. 1.5 s later the window adopted a delay that was 0.2 s old. | The hold ends after 300 ms of frames on time |
 | 523010225 | A frame was 2.7 s late without a flag | Two frames in 2 s counted as a steady stream | A stall is not adopted |
 
@@ -63,7 +63,8 @@ Forwarding every heartbeat would add half to the monitors' load in a zone loss. 
 | 423800329 | Video 3 s after a node's fault, on a link that was dropped for half of that time. A few retransmitted frames had split the gap. | 3 s from the link's return |
 | 423301675, 521013440 | Video for a room that had hung up during an outage, and spent 2 to 3 s dialling nodes that were down. The cluster had sent its takeover in time. | Those attempts extend a deadline that was already extended |
 | 526001371 | A keyframe from a sender whose downlink lost the requests | That link counts as an overlapping fault, as it does for tiles |
-| 525007991 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
+| 525019633 | That a drain's handover ends within 3 s of another fault's end | 3 s from its start, as when the drain is the latest event |
+| 525007991, 525018391 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
 | 523004705 | A keyframe from a new speaker who ignores requests | That sender's interval counts, as for the interrupted source |
 
 ## Open

@@ -160,6 +160,11 @@ bool ClusterTimeline::CanDelayPackets(NodeId node_id, RunTime start, RunTime end
   return FindNodes(AffectsPackets, start, end).contains(node_id);
 }
 
+bool ClusterTimeline::IsDraining(NodeId node_id, RunTime time) const {
+  const auto is_drain = [](const WorkloadEvent& event) { return event.action == EventAction::kDrainNode; };
+  return FindNodes(is_drain, time, time).contains(node_id);
+}
+
 int ClusterTimeline::CountWritableNodes(RunTime time) const {
   return history_.plan.workload.cluster.node_count - std::ssize(FindNodes(PreventsAppends, time, time));
 }

@@ -38,6 +38,7 @@ class ClusterTimeline {
   // delay or drop its packets.
   bool CanStopNode(NodeId node_id, RunTime start, RunTime end) const;
   bool CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const;
+  bool IsDraining(NodeId node_id, RunTime time) const;
   // Returns true if a fault starts in the interval that can cost a recording its writer or a replica, or if
   // at some time of the interval there is an outage, or fewer than three nodes can store a segment.
   bool CanInterruptSaving(RunTime start, RunTime end) const;

@@ -77,7 +77,12 @@ std::optional<RunTime> FindFaultTime(const ViewerRecord& viewer, const DemandedS
   const bool is_freeze = excess > kFreezeThreshold;
   const TimeDelta delay = gap.start - fault->time;
   // A drain moves each subscription at a time of its own choice, and a fault can have a delayed effect.
-  if (delay > kResumeDeadline || (fault->action == EventAction::kDrainNode && delay > 0s)) {
+  const NodeId edge_node = viewer.client.connections.at(gap.previous_frame->record->connection_index).node_id;
+  const bool is_drain_after_other_fault = fault->is_undo && delay > kShortInterruptionWindow &&
+                                          ChangesPath(gap) &&
+                                          viewer.call.cluster.IsDraining(edge_node, gap.start);
+  if (delay > kResumeDeadline || (fault->action == EventAction::kDrainNode && delay > 0s) ||
+      is_drain_after_other_fault) {
     const bool is_during_fault = viewer.call.cluster.HasFault(gap.start - kResumeDeadline, gap.start);
     return is_freeze && is_during_fault ? std::optional(gap.start) : std::nullopt;
   }

@@ -58,7 +58,8 @@ void NodeConnector::RestartAttempts() {
   preference_timer_.Stop();
   retry_timer_.Stop();
   timeout_timer_.StartAfter(backoff_.GetJoinTimeout());
-  spare_timer_.StartAfter(kSpareStandbyDelay);
+  // After a timeout the network may be congested, and further handshakes would add to that.
+  backoff_.HasTimedOut() ? spare_timer_.Stop() : spare_timer_.StartAfter(kSpareStandbyDelay);
 }
 
 void NodeConnector::StartSpareAttempts() {

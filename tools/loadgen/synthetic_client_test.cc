@@ -109,11 +109,11 @@ TEST(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
   simulation::SimulatedWorld world;
   std::list<ScriptedNode> nodes;
   std::vector<SocketAddress> addresses;
-  for (int index = 0; index < 5; ++index) {
+  for (int index = 0; index < 7; ++index) {
     simulation::SimulatedHost& node_host = world.AddHost();
     nodes.emplace_back(node_host, "");
     addresses.push_back(node_host.GetAddress(7000));
-    if (index < 4) node_host.Pause();
+    if (index < 6) node_host.Pause();
   }
   simulation::SimulatedHost& host = world.AddHost();
   const AccessLink link{{host, {}}, {host, {}}};
@@ -124,7 +124,7 @@ TEST(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
   connector.SetStandbys(addresses);
   connector.StartConnecting(2);
   world.RunFor(2950ms);
-  EXPECT_FALSE(is_open) << "the first two pairs have timeouts of 1 and 2 s";
+  EXPECT_FALSE(is_open) << "the first two pairs share a timeout of 1 s, and the third has 2 s";
   world.RunFor(200ms);
   EXPECT_TRUE(is_open);
 }

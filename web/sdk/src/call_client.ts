@@ -351,7 +351,8 @@ export class CallClient {
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
-      const spareUrls = attemptUrls.length > 1 ? urls.slice(2, 4) : [];
+      // After a timeout the network may be congested, and further handshakes would add to that.
+      const spareUrls = attemptUrls.length > 1 && !this.backoff.hasTimedOut() ? urls.slice(2, 4) : [];
       urls.push(...urls.splice(0, attemptUrls.length).reverse());
       try {
         if (!isResumable) joinToken = await this.fetchToken();
