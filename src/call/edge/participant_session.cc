@@ -264,7 +264,7 @@ void ParticipantSession::DetectInterruption(Timestamp arrival_time) {
 void ParticipantSession::HandleKeyframeNeeded(int track_index, int layer_index) {
   const auto entry = sources_by_track_.find(track_index);
   if (entry != sources_by_track_.end() && entry->second.video_ingress)
-    entry->second.video_ingress->RequestKeyframe(layer_index);
+    entry->second.video_ingress->HandleKeyframeNeeded(layer_index);
 }
 
 }  // namespace ronde

@@ -233,6 +233,13 @@ void VideoIngress::RequestKeyframe(int layer_index) {
     keyframe_timer_.StartNoLaterThan(std::max(*first_request_time_, context_.scheduler.GetNow()));
 }
 
+void VideoIngress::HandleKeyframeNeeded(int layer_index) {
+  // The layer has not missed its start, but lost its first keyframe.
+  if (layer_index < std::ssize(layers_) && !source_.layers[layer_index].is_available)
+    started_layers_ |= 1 << layer_index;
+  RequestKeyframe(layer_index);
+}
+
 // A layer that has become unavailable by losing packets returns only with a keyframe.
 bool VideoIngress::NeedsKeyframes(int encoding_index) const {
   if (layers_[encoding_index].is_active && !source_.layers[encoding_index].is_available &&

@@ -33,6 +33,8 @@ class VideoIngress {
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
   void RequestKeyframe(int layer_index);
+  // Packets of the layer arrive, and cannot be decoded.
+  void HandleKeyframeNeeded(int layer_index);
 
   // Replaces the declared formats by measured ones from now on.
   void MeasureFormats();
