@@ -130,6 +130,15 @@ TEST_F(RecordingLifecycleTest, ContinuesWhenParticipantResumesAfter100Seconds) {
   EXPECT_GT(CountSegments(), segment_count + 25);
 }
 
+TEST_F(RecordingLifecycleTest, EndOfUnrecordedMeetingAddsNoSegment) {
+  LoseConnection(alice_);
+  world_.RunFor(30s);
+  const size_t segment_count = CountSegments();
+  Leave(Join("stranger", 3));
+  world_.RunFor(5s);
+  EXPECT_EQ(CountSegments(), segment_count);
+}
+
 TEST_F(RecordingLifecycleTest, ContinuesAfterPageReload) {
   Leave(alice_);
   world_.RunFor(3s);

@@ -40,7 +40,7 @@ void MeetingTracker::AdoptState(const CallState& state, WallTime now) {
 }
 
 void MeetingTracker::Reset() {
-  is_in_progress_ = is_armed_ = false;
+  is_in_progress_ = is_armed_ = has_had_newcomers_ = false;
   accepted_armed_time_.reset();
   missed_video_time_.reset();
   pending_stop_.reset();
@@ -63,6 +63,7 @@ void MeetingTracker::Update(const RecordingRecord* record) {
   }
   if (is_in_progress_ && !IsOccupied()) {
     is_in_progress_ = false;
+    has_had_newcomers_ = false;
     pending_stop_ = CreatePendingStop();
   }
   if (is_in_progress_) return;
@@ -76,6 +77,7 @@ void MeetingTracker::Update(const RecordingRecord* record) {
         has_resumed_participant_ ||
         *earliest_join_time_ <= record->meeting_time.value_or(record->start_time) + kRejoinTimeout;
   }
+  has_had_newcomers_ = !is_in_progress_;
   if (is_in_progress_) pending_stop_.reset();
 }
 

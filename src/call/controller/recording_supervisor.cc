@@ -58,6 +58,11 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report) {
   // Departures count also between two recordings.
   if (recording_id_ || knowledge_ != Knowledge::kRead || !report.departures.empty())
     meeting_.HandleReport(report, context_.scheduler.GetWallTime());
+  // A room that dials again replaces its earlier session before that reaches the roster.
+  for (const auto& [participant, reason] : report.departures) {
+    if (reason == DepartureReason::kReplaced && video_start_time_ && !participant.sources.empty())
+      UpdateVideoStart(participant);
+  }
 }
 
 void RecordingSupervisor::AdoptState(const CallState& state) {
