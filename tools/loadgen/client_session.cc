@@ -78,6 +78,10 @@ void ClientSession::CheckHandover() {
     callbacks_.on_joined();
 }
 
+void ClientSession::FlushUplink() {
+  if (socket_) socket_->FlushUplink();
+}
+
 void ClientSession::CommitHandover() {
   if (!handover_) return;
   handover_timer_.Stop();

@@ -49,6 +49,8 @@ class ClientSession {
   bool IsConnected() const { return connection_ && connection_->IsConnected(); }
   // Call after the previous session was destroyed. Does nothing without a handover.
   void CommitHandover();
+  // Call before a handover destroys this session.
+  void FlushUplink();
   void RequestKeyframes();
   void UpdatePacingRate();
   // Ends the media and sends `leave`, which needs the session for the link's delay.

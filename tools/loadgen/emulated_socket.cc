@@ -22,7 +22,7 @@ EmulatedSocket::EmulatedSocket(Scheduler& scheduler, AccessLink& link, std::uniq
     : scheduler_(scheduler),
       link_(link),
       socket_(std::move(socket)),
-      send_timer_(scheduler, [this] { SendDueDatagrams(); }),
+      send_timer_(scheduler, [this] { SendDueDatagrams(scheduler_.GetNow()); }),
       delivery_timer_(scheduler, [this] { DeliverDueDatagrams(); }) {
   socket_->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp exit_time) {
     ReceiveDatagram(source, datagram, exit_time);
@@ -79,8 +79,7 @@ void EmulatedSocket::ReceiveDatagram(const SocketAddress& source, ByteView datag
   ScheduleDelivery();
 }
 
-void EmulatedSocket::SendDueDatagrams() {
-  const Timestamp now = scheduler_.GetNow();
+void EmulatedSocket::SendDueDatagrams(Timestamp now) {
   AdmitQueuedMessage();
   while (!outgoing_.empty() && outgoing_.front().delivery_time <= now) {
     const DelayedDatagram& datagram = outgoing_.front();

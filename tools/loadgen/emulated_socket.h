@@ -32,6 +32,8 @@ class EmulatedSocket : public DatagramSocket {
   std::optional<Timestamp> FindClusterExitTime(Timestamp arrival_time) const;
 
   Timestamp GetLastArrivalTime() const { return last_arrival_time_; }
+  // Sends the datagrams that are on the uplink now. Destruction would lose them, unlike a real link.
+  void FlushUplink() { SendDueDatagrams(Timestamp::max()); }
 
  private:
   static constexpr size_t kExitTimeCapacity = 256;
@@ -55,7 +57,7 @@ class EmulatedSocket : public DatagramSocket {
   static void InsertDatagram(std::deque<DelayedDatagram>& queue, DelayedDatagram datagram);
   void ReceiveDatagram(const SocketAddress& source, ByteView datagram, Timestamp exit_time);
   void AdmitQueuedMessage();
-  void SendDueDatagrams();
+  void SendDueDatagrams(Timestamp now);
   void DeliverDueDatagrams();
   void ScheduleDelivery();
 

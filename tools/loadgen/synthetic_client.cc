@@ -142,6 +142,7 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
 
 void SyntheticClient::HandleJoined() {
   const bool is_resumed = session_ != nullptr;
+  if (is_resumed && is_handing_over_) session_->FlushUplink();
   session_ = std::move(joining_session_);
   backoff_.RecordJoin();
   if (is_resumed && !is_handing_over_) session_->SendPositions();

@@ -38,7 +38,9 @@ class MeetingTracker {
   // Includes the participants of whom only a departure was reported.
   WallTime GetLastPresenceTime() const { return std::max(last_occupied_time_, departed_join_time_); }
   // The participants, if there are any, belong to the recorded meeting.
-  bool MayRecord() const { return is_in_progress_ || (pending_stop_ && !IsOccupied() && !has_had_newcomers_); }
+  bool MayRecord() const {
+    return is_in_progress_ || (pending_stop_ && !IsOccupied() && !has_had_newcomers_);
+  }
   bool IsInProgress() const { return is_in_progress_; }
   // Nobody has been in the call since the start request.
   bool IsArmed() const { return is_armed_; }
