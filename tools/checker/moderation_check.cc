@@ -89,7 +89,7 @@ void CheckModeration(const CallRecord& call, const RecordingHistory* recording, 
       if (!source || !IsForbidden(event, record->client_index, std::nullopt, *source)) continue;
       findings.CheckFact(time <= success_time, success_time, [&, capture_time = time] {
         return describe(fmt::format("recording={} {}", recording->recording_id,
-                                    call.DescribeSource(*source, capture_time)),
+                                    call.DescribeSource(source, capture_time)),
                         capture_time);
       });
     }

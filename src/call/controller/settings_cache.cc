@@ -67,6 +67,7 @@ bool SettingsCache::IsComplete(const CallId& call_id) const {
       has_dropped_settings_[GetDropFilterIndex(call_id)])
     return false;
   std::vector<NodeRecord> candidates;
+  candidates.reserve(schedulable_ids_.size() + departure_times_.size());
   for (const NodeId node_id : schedulable_ids_) candidates.push_back({{node_id}});
   for (const auto& [node_id, time] : departure_times_) {
     if (time >= sweep_start_time_ && !std::ranges::binary_search(schedulable_ids_, node_id))
