@@ -11,6 +11,9 @@ namespace {
 // A request that succeeds within this time counts as applied when it was sent.
 constexpr TimeDelta kShortModeration = 200ms;
 
+// A node that has failed stays its calls' controller for this long.
+constexpr TimeDelta kMinRevocationDelay = 600ms;
+
 enum class ChangeType : uint8_t {
   kJoin,
   kForgetSpeakers,
@@ -110,11 +113,22 @@ bool HasUndisturbedEdge(const ClientHistory& client, const ClusterTimeline& clus
   });
 }
 
+// An edge gets the speaker order from a controller, so it has none until the failover that brought its client
+// has replaced the controller.
+bool HasJustFailedOver(const ClientHistory& client, const ClusterTimeline& cluster, RunTime time) {
+  return std::ranges::any_of(client.connections, [&](const ConnectionRecord& connection) {
+    return connection.joined_time && *connection.joined_time <= time &&
+           cluster.IsFailingOver(*connection.joined_time, *connection.joined_time) &&
+           time - *connection.joined_time < kMinRevocationDelay;
+  });
+}
+
 // Returns true if the event takes away the node of each client of the call at about the same time.
 bool LosesAllEdges(const RunHistory& history, const ClusterTimeline& cluster, const PlannedCall& call,
                    RunTime time) {
   return std::ranges::none_of(call.client_indexes, [&](ClientIndex index) {
-    return HasUndisturbedEdge(history.clients[index], cluster, time);
+    return HasUndisturbedEdge(history.clients[index], cluster, time) &&
+           !HasJustFailedOver(history.clients[index], cluster, time);
   });
 }
 

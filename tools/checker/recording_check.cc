@@ -222,8 +222,11 @@ class RecordingInspector {
   bool IsLosslessHandover(const RecordedFrameRecord& last, const RecordedFrameRecord& first) const {
     const std::optional<RunTime> time = FindRunTime(first) ? FindRunTime(first) : FindRunTime(last);
     const auto is_concurrent = [&](const NodeEventRecord& event) {
-      return !time || (event.apply_time <= *time + kMaxFrameInterval &&
-                       *time - kResumeDeadline <= event.undo_time.value_or(*time));
+      if (!time) return true;
+      // Neither a handover nor the node's return to etcd can complete during an outage.
+      const RunTime undo_time = event.undo_time.value_or(*time);
+      const RunTime end_time = call_.cluster.FindOutageEnd(undo_time, undo_time).value_or(undo_time);
+      return event.apply_time <= *time + kMaxFrameInterval && *time - kResumeDeadline <= end_time;
     };
     const bool was_drained =
         std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
