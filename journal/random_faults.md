@@ -162,7 +162,7 @@ seeds that were never used, and a failure is kept as a file in `tests/faults/reg
 | 1084023 | A recording started late | Checker: the first segment had no tile, and so no time | The first segment with a tile is the start |
 | 1086170 | A frame left late | Checker: a retransmission over the viewer's impaired link counted as the cluster's delay | No exit time behind such a link |
 | 5149, 5907, 7698 | A cached keyframe stood for 0.6 s | They passed before I changed anything | None |
-| 1088340 | A freeze with 10% loss between all nodes | A frame expires before its repair arrives | **None.** It passes since its history shifted. |
+| 1088340 | A freeze with 10% loss between all nodes | A frame expires before its repair arrives | None at first: it passed since its history shifted. [Fixed later](#loss-between-all-nodes). |
 
 ### A tile at two handovers
 
@@ -182,7 +182,7 @@ positions, and an edge checks the first keyframe of a new epoch as it does at a 
 | 18,000 | 73 | Rooms without transport feedback that stayed at 540p after a dip |
 | 15,000 | 179 | Phones that were forwarded a static screen whose keyframe took 4 s |
 | 20,400 | 125 | Two crashes, and rooms' pacers |
-| 20,400 | 64 | [Open](#open) |
+| 20,400 | 64 | [Below](#the-64-failures-of-20400-seeds) |
 
 Static screens found two faults that moving video hides, since the next frame repairs both: a relay never noticed the loss of a stream's last frame,
 and a transcoder deferred a keyframe until its next input. Several faults below appeared once in 10,000 seeds or fewer,
@@ -234,25 +234,69 @@ old node still forwarded between its own clients until they had resumed elsewher
 A node is isolated 900 ms after its last grant, and revoked after 500 ms at the earliest. It counts heartbeats and not time, so a node that wakes from a
 pause while it is cut off forwards for those 900 ms. No new seed has shown that, or any other leak on a revoked node.
 
+## The 38 failures of 20,000 seeds
+
+At `d08aacc2`, 38 of 20,000 new seeds failed: 2,500 from each of 423100000, 423200000, and so on to 423800000. The 21 of `resume` and
+`composite_deadline` have [their own entry](second_freezes.md). These are the other 17, and what each further run of new seeds added.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 423701672 | **The next meeting was recorded** | Only a revoked node had seen the first | [Meeting notes](recording_lifecycle.md#a-first-meeting-that-etcd-never-heard-of) |
+| 423401456 | **Members of an ended call had video** | A controller took "no copy" for "no settings" | [It must prove its copy](call_settings.md#a-controller-must-prove-its-copy) |
+| 511044820 | **Speech passed after a removal** | A node woke from a pause and published its backlog. Isolation counts heartbeats, and it had sent none. | After a stall, 900 ms by the clock count too. Dropping by the clock alone would silence a node that is only slow. |
+| 423101225, 510100510, 511054684 | The stop came over 160 s late | A room that had gone stayed in the call: in a takeover, without an ACK, or after a lost BYE | A room counts only while it answers or sends |
+| 423501672 | A late start without a marker | The stop overtook the controller's write of the first video's time | A stopped recording without that time has a marker from its start |
+| 423301602, 525003971 | The same | Only an isolated edge, or a room's replaced session, knew of the earlier video | Both correct the time |
+| 423100205, 423702277, 423800064 | A room stayed at 90p or 180p | [Probes that never ended](room_rung.md#probes-that-never-ended) | |
+| 511053771 | A room returned to 720p 0.3 s late | The test for random loss took 4 s without one loss | It ends once eight losses were expected |
+| 514001493 | A room stayed at 270p | A link outage after an increase counted as a wrong increase, with a back-off of 60 s | The first loss without a queue, or one far below the earlier capacity, does not |
+| 423700053 | A tile stayed late | [A camera behind a screen](late_tiles.md#a-camera-behind-a-screen) | |
+| 514000118 | A frame was 2.5 s late without a flag | Two arrivals always fit a trend | One interval shows no slow clock |
+| 423202246 | A speech packet was lost | A probe was sized by a delay that a keyframe had caused 13 s earlier, and overflowed a phone's queue | That delay expires after 4 s |
+| 511051469, 511055692, 524006710 | A static screen stayed outdated | Its last picture was lost whole, on the sender's link or the viewer's | A request after the sender's interruption; the last packet is repeated for 15 s; a keyframe if the viewer has no packet at all |
+| 525006687 | A viewer stayed at 360p | A layer that lost its first keyframe counted as never started, so nobody asked for one | Undecodable packets count as its start |
+| 510301777 | The wrong main view | The speaker left the roster for a moment, and returned last in the order while still the active speaker | The rank outlives the removal |
+| 511063889 | Two encodes of one composite for 0.4 s | Restarted nodes had not seen the revocations that made their zone the view's majority | A new incarnation counts the known nodes |
+| 423400406 | A screen lost one of 5 frames | Gathering moved its sender | Gathering waits for the share's end |
+
+For 524006710 I first repeated the packet on the media SSRC, since a receiver ignores RTX before its first packet. The seed passed. But the original may have been
+padded for GSO, so the repeat would have reused an SRTP nonce with other bytes. No check would have shown that.
+
+These were errors of the tools:
+
+| Seeds | Error | Now |
+|---|---|---|
+| 423101840 | A recording counted from a start request that only nodes without etcd had received | From the accepted one, if each earlier attempt went to a node with a fault |
+| 423300792 | The writers' clocks were estimated from capture times, so a sender's jitter of 400 ms looked like a hole | From the frames' entry into the cluster, with the same limit. This replaces the special case for a first segment. |
+| 515002840 | A lossless handover 4 s after its cause had none | The cause lasts until the end of an outage that delays it |
+| 515091168 | An edge without any state counted as a holder of the speaker order | Not in the first 600 ms after a failover brought its client |
+| 511053271, 513011574 | A handover lost one speech packet: the load generator dropped the new connection's jitter buffer, and the old one's packets in flight | It keeps both, as a browser and a link do |
+| 423800756 | The only call was ended before anybody could join | A workload that ends its call has a later one |
+
+The moderation check now also reads each source's tiles in a recording after a removal or a mute. It does not read the recording's audio.
+
+### Biased schedules
+
+A meeting inside an outage needs a fault in the first second and a repeated call, which 1% of the seeds have. A throwaway generator drew only those, with
+more kills. With notes in memory alone, 7 of 2,300 schedules recorded the next meeting, and 4 showed an absent room as the main view. With notes on disk and for
+resumed participants, 1 of 3,000 did. None of 2,000 schedules that combine a removal, mute or end with those faults failed.
+
+### Loss between all nodes
+
+1088340 had passed only because its history had shifted: its workload failed with 10 of 300 seeds, and later with 16 of 200. With 10% loss and a round trip of 120 ms,
+the 200 ms of a frame allow one retransmission, and the keyframe that follows a loss is lost more often still. A frame now lives 300 ms longer while the peer
+reports gaps and the network is not congested. None of 200 fails.
+
 ## Open
 
-At `d08aacc2`, 38 of 20,000 new seeds fail: 2,500 from each of 423100000, 423200000, and so on to 423800000, in under 3 minutes on 64 AMD EPYC cores.
-None crashes, loses a saved segment, or breaks order or single writer. Two runs shortly before had 28 failures in 20,000 seeds, and 13 in 8,000.
-
-| Seeds | Check | Example | What is known |
+| Build | New seeds | Failed | `resume` and `composite_deadline` among them |
 |---|---|---|---|
-| 10 | `resume` | 423400654 | A freeze that starts 1.8 to 3 s after a fault, and ends by 3.4 s. Those traced in earlier runs were gathering handovers, or 10% loss between nodes. |
-| 2 | `resume` | 423301675 | 3.9 s and 6.6 s. Not traced. |
-| 7 | `composite_deadline` | 423400961 | One interval of 204 to 341 ms. In two earlier seeds it was a segment's keyframe on its way to a room. |
-| 2 | `composite_deadline` | 423400314 | A screen's tile is frozen for over 2 s without a flag. Not traced. |
-| 4 | `liveness` | 423100205 | A room stays at 90p or 180p. Not traced. |
-| 3 | `liveness` | 423700053 | A tile that stays late, a lost speech packet, a screen's missing frame. Not traced. |
-| 3 | `recording` | 423101225 | The stop comes 162 s after the call's end. In 6102238 a room hung up while its node was down: its takeover timed out after 32 s, and the 125 s for a lost connection followed. |
-| 3 | `recording` | 423101840 | The video starts 5 to 7 s late without a marker, after faults of etcd or partitions. In this seed the start request itself took that long. |
-| 1 | `recording` | 423300792 | A change of writer without a marker. Not traced. |
-| 1 | `recording` | 423701672 | **The next meeting is recorded.** The first began and ended in a partition, and its node was revoked before it could report. Nothing that survives shows the meeting, so the recording still waits for one. |
-| 1 | `moderation` | 423401456 | **Two members of an ended call joined again and had video for 0.2 s.** Drains had moved the controller, and etcd lost 60% of its packets. It fits a controller without a copy of the settings, which admits after 0.8 s. |
-| 1 | none | 423800756 | The generator ended the only call before anybody could join, so the run reports `no client joined` |
+| `d08aacc2` | 20,000 | 38 | 21 |
+| After the first fixes above, without those of resumes | 32,000 | 46 | 33 |
+| `a4b23865` | 20,000 | 2 | 1 |
+| `e0a54120` | 24,000 | 7 | 5 |
 
-The two wrong answers remain. The first needs a durable note of a meeting's start that does not depend on etcd. Refusing joins without the
-settings would close the second, at the price that no new call starts while etcd is down.
+The other two of the last run are 515002840 and 515091168, above. A run of 20,000 seeds without a failure has not been shown.
+
+One wrong answer remains possible. If a meeting's only node crashes within 100 ms of the first join, and its client reaches no other node before it gives up, nothing
+knows of that meeting, and the recording waits for the next. Withholding `joined` until the note is durable would close it, at the cost of a disk sync in each first join.

@@ -67,12 +67,13 @@ the next meeting was recorded: once in 20,000 random fault schedules.
 | Admit nobody until that write has succeeded | A call with a recording cannot start during an outage |
 | Stop each waiting recording when a node is lost after an outage | It closes the kind, but loses every scheduled recording for a meeting that almost never took place |
 | The tokens | Those of the first meeting have left with their clients, and a new one says nothing of an earlier meeting |
-| A note on the node's disk | A further stored format, and the node may return too late or empty |
-| A note in the memory of five nodes, which outlives a revocation (built) | It is lost if all nodes that it reached crash |
+| A note on the node's disk | The node may return too late or empty |
+| A note in the memory of five nodes, which outlives a revocation (built first) | Biased schedules crashed all nodes that it had reached, in 3 of 2,300 |
+| Both (built) | A further stored format, and up to five syncs for a call that starts while etcd is slow. At most two run at once on a node. |
 
 The supervisor keeps the note while the record lacks the meeting, and an edge while no controller has answered a join. The author repeats it each second
-and withdraws it, so a holder reads etcd only 2.5 s after an author has vanished, one note at a time. A note that is withdrawn within 200 ms is never sent.
-What remains is a node that is cut off from all four others and crashes. It has served no media after its first 900 ms.
+and withdraws it, so a holder reads etcd only 2.5 s after an author has vanished, one note at a time. A note that is withdrawn within 100 ms is never sent or written,
+so a crash in those 100 ms still loses it.
 
 The note also carries the time of the first video. My first version applied it to the active recording only, and a seed whose stop came 0.3 s after the
 partition's end still lacked its gap marker. A stopped recording without any such time now has a marker from its start.
@@ -80,5 +81,6 @@ partition's end still lacked its gap marker. A stopped recording without any suc
 Two more faults showed on the way:
 
 - A room that had hung up while its node was down stayed in the call for the 32 s of its takeover. That made the stop 162 s late, and, worse,
-  a next meeting in those 32 s was recorded. A room now counts once it has answered. A new room whose ACK never came showed the same 510 seeds later.
+  a next meeting in those 32 s was recorded. A room now counts once it has answered. A new room whose ACK never came, and one whose BYE was lost, showed the same later.
+  Such a room also loses its tile after 3 or 8 s, since it was the main view of the next meeting.
 - The refused attempt of a removed participant counted as the awaited meeting, so the real one was not recorded.
