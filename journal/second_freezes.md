@@ -25,6 +25,7 @@ Each row has a unit test, or a workload in `tests/faults/regressions/` that fail
 | 520006930 | A composite stopped for 0.3 s | A node was cut from two monitors, which voted against it. When two others died with etcd's leader, those votes could not be withdrawn. | Heartbeats are forwarded to any monitor that does not reply |
 | 525010245 | A phone kept an outdated slide | The transcoder dropped it while its lease lapsed | It asks the sender for a keyframe after 500 ms of silence |
 | 525008158 | A client resumed 3.6 s after an outage | Once the load generator followed the SDK, it waited 1 s and then 2 s for pairs of standbys that hung | Both add two standbys after 400 ms, but only until the first timeout, so that a congestion gets no more handshakes |
+| 513003053 | A browser resumed 3.7 s after the nodes' return | One paused node held each pair of attempts for 1, 2 and 4 s, although the other was refused at once | A refused attempt is replaced every 400 ms |
 | 521011426 | A tile was 300 ms late without a flag | A keyframe had started the transit window's hold. 1.5 s later the window adopted a delay that was 0.2 s old. | The hold ends after 300 ms of frames on time |
 | 523010225 | A frame was 2.7 s late without a flag | Two frames in 2 s counted as a steady stream | A stall is not adopted |
 

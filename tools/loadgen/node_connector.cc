@@ -53,18 +53,23 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
 
 void NodeConnector::RestartAttempts() {
   attempts_.clear();
-  while (attempts_.size() < parallel_count_) StartAttempt();
+  while (attempts_.size() < parallel_count_) StartAttempt(TakeCandidate());
   attempts_.front().is_preferred = true;
   preference_timer_.Stop();
   retry_timer_.Stop();
   timeout_timer_.StartAfter(backoff_.GetJoinTimeout());
-  // After a timeout the network may be congested, and further handshakes would add to that.
-  backoff_.HasTimedOut() ? spare_timer_.Stop() : spare_timer_.StartAfter(kSpareStandbyDelay);
+  spare_timer_.StartAfter(kSpareStandbyDelay);
 }
 
 void NodeConnector::StartSpareAttempts() {
   if (parallel_count_ == 1 || attempts_.empty() || std::ranges::any_of(attempts_, &Attempt::is_open)) return;
-  for (size_t index = 0; index < parallel_count_; ++index) StartAttempt();
+  // After a timeout the network may be congested, so only handshakes that were refused are replaced.
+  const size_t max_count = parallel_count_ * (backoff_.HasTimedOut() ? 1 : 2);
+  for (size_t count = 0; count < kMaxCandidateCount && attempts_.size() < max_count; ++count) {
+    const SocketAddress node = TakeCandidate();
+    if (std::ranges::count(attempts_, node, &Attempt::node) == 0) StartAttempt(node);
+  }
+  spare_timer_.StartAfter(kSpareStandbyDelay);
 }
 
 void NodeConnector::FailAttempts(bool has_timed_out) {
@@ -74,14 +79,19 @@ void NodeConnector::FailAttempts(bool has_timed_out) {
   retry_timer_.StartAfter(backoff_.RecordFailedConnection(has_timed_out));
 }
 
-void NodeConnector::StartAttempt() {
+SocketAddress NodeConnector::TakeCandidate() {
   if (candidates_.empty()) {
     std::vector<SocketAddress> nodes = all_nodes_;
     ShuffleElements(nodes, [this] { return scheduler_.GenerateRandom(); });
     candidates_.assign(nodes.begin(), nodes.begin() + std::min(nodes.size(), kMaxCandidateCount));
   }
-  const auto attempt = attempts_.insert(attempts_.end(), {candidates_.front(), nullptr});
+  const SocketAddress node = candidates_.front();
   candidates_.pop_front();
+  return node;
+}
+
+void NodeConnector::StartAttempt(const SocketAddress& node) {
+  const auto attempt = attempts_.insert(attempts_.end(), {node, nullptr});
   attempt->web_socket = std::make_unique<EmulatedWebSocket>(
       scheduler_, network_, link_, attempt->node, "/v1/signal",
       EmulatedWebSocket::ConnectCallbacks{.on_open = [this, attempt] { HandleOpen(attempt); },

@@ -12,7 +12,7 @@
 
 namespace ronde::tools {
 
-// If neither of two standbys has answered by then, the next two are tried as well.
+// While a standby hangs, further ones are tried at this interval.
 inline constexpr TimeDelta kSpareStandbyDelay = 400ms;
 
 // Finds a node that completes a WebSocket handshake. It tries the standbys first and then all nodes in random
@@ -55,7 +55,8 @@ class NodeConnector {
   void StartSpareAttempts();
   void FailAttempts(bool has_timed_out);
   void CompleteOpenAttempt();
-  void StartAttempt();
+  SocketAddress TakeCandidate();
+  void StartAttempt(const SocketAddress& node);
   void HandleRefusal(std::list<Attempt>::iterator attempt);
   void HandleOpen(std::list<Attempt>::iterator attempt);
   void CompleteAttempt(std::list<Attempt>::iterator attempt);

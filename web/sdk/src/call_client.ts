@@ -14,7 +14,12 @@ import {
 } from "./protocol.js";
 import { ReconnectBackoff, waitForRetry } from "./reconnect_policy.js";
 import { RequestQueue } from "./request_queue.js";
-import { Redirect, SignallingConnection, UnansweredJoin } from "./signalling_connection.js";
+import {
+  Redirect,
+  SignallingConnection,
+  type SpareStandbys,
+  UnansweredJoin,
+} from "./signalling_connection.js";
 import { SilenceDetector } from "./silence_detector.js";
 import { TransportFallback } from "./transport_fallback.js";
 
@@ -153,14 +158,14 @@ export class CallClient {
     urls: string[],
     createCredentials: () => Credentials,
     timeoutMs: number,
-    spareUrls: string[] = [],
+    spares?: SpareStandbys,
   ) {
     const media = new MediaConnection(this.sources, this.options.maxVideoTracks, () => {
       if (media !== this.session?.media) return;
       if (!this.isReconnecting) this.transportFallback.selectNextTransport();
       this.reconnect();
     });
-    const connecting = SignallingConnection.connect(urls, timeoutMs, spareUrls);
+    const connecting = SignallingConnection.connect(urls, timeoutMs, spares);
     try {
       const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
@@ -351,15 +356,16 @@ export class CallClient {
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
-      // After a timeout the network may be congested, and further handshakes would add to that.
-      const spareUrls = attemptUrls.length > 1 && !this.backoff.hasTimedOut() ? urls.slice(2, 4) : [];
       urls.push(...urls.splice(0, attemptUrls.length).reverse());
+      // After a timeout the network may be congested, so only handshakes that were refused are replaced.
+      const spares = {
+        spareUrls: [...urls],
+        maxPendingCount: attemptUrls.length * (this.backoff.hasTimedOut() || attemptUrls.length < 2 ? 1 : 2),
+      };
       try {
         if (!isResumable) joinToken = await this.fetchToken();
         const timeoutMs = this.backoff.getJoinTimeout();
-        return this.startSession(
-          ...(await this.connect(attemptUrls, createCredentials, timeoutMs, spareUrls)),
-        );
+        return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs, spares)));
       } catch (error) {
         const code = error instanceof RondeError && error.code;
         // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.

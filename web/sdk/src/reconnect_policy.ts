@@ -6,7 +6,7 @@ export const PING_TIMEOUT_MS = 500;
 export const STANDBY_PROBE_DELAY_MS = 200;
 /** How long the first standby is awaited once another has answered, which keeps calls together. */
 export const FIRST_STANDBY_PREFERENCE_MS = 100;
-/** If neither of two standbys has answered by then, the next two are tried as well. */
+/** While a standby hangs, further ones are tried at this interval. */
 export const SPARE_STANDBY_DELAY_MS = 400;
 
 /** The initial delay in ms, the maximum delay in ms, and the number of retries without a delay. */

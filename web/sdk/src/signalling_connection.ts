@@ -12,18 +12,21 @@ export class Redirect extends Error {
 /** The node may still carry the join out. */
 export class UnansweredJoin extends RondeError {}
 
+/** While a handshake hangs, `spareUrls` are tried in turn, with up to `maxPendingCount` handshakes at a time. */
+export interface SpareStandbys {
+  spareUrls: string[];
+  maxPendingCount: number;
+}
+
 /** One WebSocket to one node. */
 export class SignallingConnection {
   private constructor(private readonly socket: WebSocket) {}
 
-  /**
-   * Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead.
-   * `spareUrls` are added if the others hang.
-   */
+  /** Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead. */
   static async connect(
     urls: string[],
     timeoutMs: number,
-    spareUrls: string[] = [],
+    { spareUrls, maxPendingCount }: SpareStandbys = { spareUrls: [], maxPendingCount: 0 },
   ): Promise<SignallingConnection> {
     const sockets: WebSocket[] = [];
     const openSocket = (url: string, socketTimeoutMs: number) => {
@@ -40,13 +43,23 @@ export class SignallingConnection {
     const [first, second] = sockets;
     if (first && second && new URL(first.url).hostname === new URL(second.url).hostname)
       setTimeout(() => first.readyState === WebSocket.CONNECTING && first.close(), timeoutMs / 2);
-    const outcome = await Promise.race([
-      Promise.any(handshakes).catch(() => undefined),
-      new Promise((resolve) => setTimeout(resolve, SPARE_STANDBY_DELAY_MS, "hanging")),
-    ]);
-    if (outcome === "hanging")
-      handshakes.push(...spareUrls.map((url) => openSocket(url, timeoutMs - SPARE_STANDBY_DELAY_MS)));
-    const fastestSocket = await Promise.any(handshakes).catch(() => undefined);
+    const deadline = performance.now() + timeoutMs;
+    const waitForHandshake = () =>
+      Promise.race([
+        Promise.any(handshakes).catch(() => undefined),
+        new Promise<"hanging">((resolve) => setTimeout(resolve, SPARE_STANDBY_DELAY_MS, "hanging")),
+      ]);
+    let fastestSocket;
+    let spareIndex = 0;
+    while ((fastestSocket = await waitForHandshake()) === "hanging") {
+      for (let count = 0; count < spareUrls.length && performance.now() < deadline; ++count) {
+        const pendingSockets = sockets.filter((socket) => socket.readyState === WebSocket.CONNECTING);
+        if (pendingSockets.length >= maxPendingCount) break;
+        const { href } = new URL(spareUrls[spareIndex++ % spareUrls.length]!);
+        if (!pendingSockets.some((socket) => socket.url === href))
+          handshakes.push(openSocket(href, deadline - performance.now()));
+      }
+    }
     const lead = new Promise<undefined>((resolve) => setTimeout(resolve, FIRST_STANDBY_PREFERENCE_MS));
     const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
