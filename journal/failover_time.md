@@ -62,3 +62,38 @@ The first version worked in simulation and in a small real run, and recovered al
 recoveries that share bulk lanes with a window of 128 KiB. It also chose the first replica of a sorted list, so that one link carried most of
 the extra traffic. In one overloaded run that writer fell 13 s behind, and lost that much in its crash; the two were not separated. The replica is
 now chosen by hash, a writer that is behind streams nothing, and the timeout is 4 s.
+
+## The tail after a pause
+
+`resume_ms.p99` stayed at 1,060 to 1,099 ms, against 1,000. I split real runs by kind of client, by whether it moved, and by whether its first frame was
+the successor's first keyframe. They ran on one 8-core virtual machine, with `--kill-watchdogs`, 28 s, 760 clients and 2 ns per pixel. Times are in ms after a pause.
+
+| Step | Rooms | Browsers |
+|---|---|---|
+| The failure is known | About 610 | 560 to 580 |
+| Connected | 640 to 740 | 750 to 1,020; about 725 in simulation |
+| Video | 770 to 1,200 | 100 to 230 after connecting |
+
+The rooms' tail was a second keyframe. The rooms of a call answer their re-INVITEs over 50 to 90 ms, and edges learn of a successor at about the time of its first
+picture. Whoever came just after a keyframe waited up to 200 ms for the next, which then went to every viewer.
+
+| Change | Measured alone |
+|---|---|
+| 1. A standby requests the keyframe when it claims a room, and a room that answers later starts from the cache | Simulated, 12 rooms, three seeds, longest resume: 893, 704 and 808 ms before; 716, 703 and 686 ms after. Real, at 440 clients: no gain in p99, with 924 to 1,007 before and 953 to 972 after. |
+| 2. The controller names the revoked owner, so the takeover is one transaction instead of two | Only the count of transactions |
+| 3. The origin sends a composite's first keyframe to an edge that subscribes within 150 ms | Rooms that did not move and needed a second keyframe: 130 and 271 in two runs before; 2, 23 and 17 after |
+
+| 760 clients, alternating | p99 before | p99 after | p50 before | p50 after |
+|---|---|---|---|---|
+| 1 and 2 | 1,101, 1,060, 1,277 | 975, 1,124, 1,124 | 856, 862, 974 | 807, 796, 802 |
+| All three | 1,096, 1,174, 1,123 | 1,051, 1,048, 1,146 | 881, 879, 839 | 802, 748, 815 |
+
+The binaries also differ in other commits. The load generator was saturated in all of those runs but the one with 975 ms, so **the target is not shown**, and the
+full workload was not run. What remains in the tail is mostly browsers whose handshakes compete with the failover for the machine's 8 cores. No timeout of the
+failure detection was changed, and no run had a false failover.
+
+## A failover on saturated nodes
+
+Three nodes with a third of a core each were offered 68 calls, and one was killed for 5 s. The longest resumes were 4.6 s before these changes, and 4.3 and 5.1 s after them.
+Before the kill, the nodes already used 0.28 to 0.33 of their 0.33 core and served 65 to 90%. The survivors then refused 85 to 225 resumes, and shed all video for 4 to 6 s.
+No timeout explains that: admission had left no reserve on so slow a core. It is not fixed.

@@ -73,4 +73,6 @@ Forwarding every heartbeat would add half to the monitors' load in a zone loss. 
 In 524005154 all control hosts and five of six nodes fail, and etcd answers 100 to 200 ms late after its return. Election, registration, grace period, revocation,
 settings and ownership then take 3.1 to 3.3 s. Skipping the second transaction when the key names a live owner would save about 0.25 s of that.
 
+In 527004593 all control hosts restart while two of the nodes are gone and the network is impaired. The encoder's lease lapses, and one interval is just over 200 ms.
+
 A room on the 270p rung whose estimate is just enough falls up to 1 s behind while it is probed, since each probe charges its pacer.
