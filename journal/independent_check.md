@@ -61,7 +61,7 @@ early. One more was lost with its machine. The table has the longest time for wh
 
 - **With control hosts on saturated cores, every etcd request timed out for 22 s** at d08aacc2, and for 103 s at 0c9e8b12. A node's failure in the 22 s cost a room
   20.9 s of video, and the recording a marked gap of 21.8 s. The monitors restarted their watches several times a second. That these reconnects prolong the
-  outage is a guess. One run with the control hosts at a higher priority had no such outage.
+  outage is a guess. One run with the control hosts at a higher priority had no such outage. [Confirmed and fixed later](slow_etcd.md).
 - **An overloaded node degrades running renditions.** In every overload run, some recorded segments had under 28 frames/s, and at worst about 10. When one of
   three full one-core nodes was paused, tiles in the rooms' composite stood for up to 8.2 s. The likely cause is that the encoders share a core with a packet path that shedding leaves at up to 96%.
 - **A room's camera took up to 4.9 s to return to the browsers** under overload, and 2.7 s at most under load. They miss its first keyframe while they reconnect,

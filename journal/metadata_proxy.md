@@ -56,6 +56,11 @@ etcd is now fully busy for two seconds after the loss, and for four after the zo
 **Wrong guess: the admission control kept clients out for 35 s.** `rejoined_ms.max` said so. The report counted a client's later move away from a restarted node
 from that node's fault.
 
+## A write that was applied twice
+
+The linearizability test against real etcd failed once with a value that was written twice. A monitor had applied the write, and was killed before its acknowledgement. The node's transport then sent
+the message to the restarted process, since it promises at most one delivery only per process. A write now names the process from whose status the node knows the proxy.
+
 ## The etcd client
 
 - A member whose `fdatasync` hangs still answers `/version`. A linearizable read does not pass it. A stream that stalls on a healthy member needs more: the

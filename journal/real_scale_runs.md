@@ -115,6 +115,40 @@ stopped, so the zone's return, the excess calls and the end of all calls were no
 An earlier rehearsal had 60 nodes on 20 machines with four cores, and 30,615 participants. Its machines were saturated after the loss, and it recovered: no false failover,
 36 `resume` and 1 `budget` violations. One tunnel there had 19 peers, not 149. A real network, or one node per machine, is the next thing to try.
 
+## 600 nodes through a zone loss
+
+The same workload ran once more after [the response to congestion](retry_storm.md#a-response-to-congestion), on half the cores: 150 machines with four cores, each with four nodes,
+a load generator and the tunnel. 45 calls had full media. The first start was abandoned, because the load generators began before the nodes had registered.
+
+| | Rehearsal, 60 nodes | 600 nodes | Simulator, 60 nodes | The same with 6,000 packets/s |
+|---|---|---|---|---|
+| Participants before the loss, and with the excess calls | 27,188; 31,192 | 270,423; 310,428 | | |
+| Rejoins of clients without media | 9,165 | 90,011 | 9,101 | 9,175 |
+| Their p50, p99 and maximum (s) | 1.9, 5.1, 6.1 | 3.5, 10.0, 19.0 | 0.2, 0.6, 0.6 | 1.5, 4.2, 4.2 |
+| Rejoins without a fault, which include handovers | 729 | 13,107 | 123 | 10,543 |
+| Renditions refused for lack of a slot | 835 | 7,919 | 807 | 816 |
+| False failovers, lost segments | 0 | 0 | 0 | 0 |
+| Violations of `resume`, `composite_deadline` and `budget` | 71, 4, 3 | 305, 109, 28 | No media | No media |
+| Other violations | 0 | 0 | 0 | 0 |
+
+| Seconds after the kill | -1 | 2 | 5 | 10 | 19 | 31 |
+|---|---|---|---|---|---|---|
+| Participants on the nodes that answered | 270,423 | 226,736 | 255,503 | 268,874 | 269,772 | 270,245 |
+| Nodes with a lease | 600 | 394 | 396 | 400 | 600 | 600 |
+| Renditions | 12,578 | 8,776 | 9,531 | 9,564 | 12,571 | 12,597 |
+| Mean shedding depth | 0 | 1.2 | 1.9 | 1.6 | 0.3 | 0.02 |
+| Peer packets per node and second | 714 | 713 | 1,352 | 2,795 | 1,880 | 1,850 |
+| Retransmitted share of the bytes | 1% | 8% | 5% | 4% | 4% | 5% |
+
+**The cluster recovered, but not within 3 s.** 365 of the 400 survivors detected congestion within a second. The busiest machines had no idle core for 10 s, the host took half a core
+of each, and the load generators were saturated. The sample's video resumed after 2.3 s at the median and 22 s at worst, which was on a node that shed it. Every rendition was back 4 s after the zone's return.
+The excess calls filled all 14,400 slots, and the rest got an explicit fallback or refusal. When all clients left at once, no node was revoked; 23 participants with their renditions, probably rooms whose `BYE` was lost, remained 9 s later.
+
+- The simulator without a packet rate is too optimistic by a factor of 15 here. The rate of 6,000 was a guess, and comes close to the rehearsal. It was not run at 600 nodes.
+- The survivors' calls stayed split, so peer traffic remained at 2.6 times its earlier rate. Resumes that miss their first standby scatter a call, and a call with a room cannot gather.
+- The sample's served share returned only to 93%. Most of the rest is a few synthetic rooms that sent about 9 frames/s until the end. That is their uplink's rate in keyframes, so the likely cause is
+  the load generator, which follows each frame that its full pacer drops with a keyframe. Eight attempts to provoke it in the simulator failed.
+
 ## One machine
 
 `scripts/run bench workloads/many_nodes.toml --media-share 0.01`, on a 32-core machine that other jobs shared.
