@@ -50,6 +50,20 @@ themselves take enough time to make the nodes shed: `admitted_served_share` was 
 
 The runs above 3 s violate the resume guarantee. Their nodes were already refusing joins before the fault, and a third of the clients then needed handshakes at once.
 
+## Encoders beside a full packet path
+
+Three one-core nodes ran three recorded composites and up to 150 meetings, and one node was killed for 25 s. Shedding left the packet path at 88 to 96%, and the encoders, whose priority is lower,
+skipped pictures. Their CPU time cannot show that, since it is what they got and not what they needed. A node now also sheds while pictures are skipped and its cores have no idle time.
+
+| Shedding for the encoders | Runs | Periods of 3 s under 27 frames/s | Seconds served in full | Longest resume (s) |
+|---|---|---|---|---|
+| None | 8 | 8 to 16 | 33 to 62% | 2.5 to 4.6, median 3.3 |
+| Up to the third level | 3 | 2 to 4 | 11 to 15% | 29: viewers lost their tiles |
+| **Up to the second level** | 6 | 2 to 5 | 12 to 20% | 2.9 to 5.5, median 3.6 |
+
+It is a trade: renditions keep their rate, which is a guarantee, and most viewers get half the frame rate or the smallest layer, with the reason. The period of the failover itself still fell to 21 frames/s.
+The resumes vary too much to show whether they suffer.
+
 ## What did not work
 
 | Attempt | Result |

@@ -96,7 +96,7 @@ percentile of the time to rejoin. A time of about 20 s means that clients were s
 | The SDK's timeouts in `NodeConnector` | 3,382; 20.2 s | 1,199; 6.4 s |
 
 No change ends the collapse alone, and without any one of them it still ends. The relay's change cut parent failures from 5,645 to 560 and saved hardly a packet: that counter was a
-symptom. `NodeConnector` also lost its second pair of handshakes after 300 ms, which the SDK never had.
+symptom. `NodeConnector` also lost its second pair of handshakes after 300 ms, which the SDK did not have; [both now have it](second_freezes.md) until their first timeout.
 
 Shedding only adds messages where calls have no media. With media, 15 nodes whose busiest stayed above their limit for 36 s delivered this share of the audio:
 87% before, 93% with the transport's changes, and 98% with shedding too. Video then cycles: about every 12 s it returns, and congests the network again.
