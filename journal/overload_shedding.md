@@ -59,7 +59,7 @@ skipped pictures. Their CPU time cannot show that, since it is what they got and
 |---|---|---|---|---|
 | None | 8 | 8 to 16 | 33 to 62% | 2.5 to 4.6, median 3.3 |
 | Up to the third level | 3 | 2 to 4 | 11 to 15% | 29: viewers lost their tiles |
-| **Up to the second level** | 6 | 2 to 5 | 12 to 20% | 2.9 to 5.5, median 3.6 |
+| **Up to the second level** | 7 | 2 to 5 | 12 to 20% | 2.9 to 5.5, median 3.6 |
 
 It is a trade: renditions keep their rate, which is a guarantee, and most viewers get half the frame rate or the smallest layer, with the reason. The period of the failover itself still fell to 21 frames/s.
 The resumes vary too much to show whether they suffer.

@@ -118,7 +118,7 @@ An earlier rehearsal had 60 nodes on 20 machines with four cores, and 30,615 par
 ## 600 nodes through a zone loss
 
 The same workload ran once more after [the response to congestion](retry_storm.md#a-response-to-congestion), on half the cores: 150 machines with four cores, each with four nodes,
-a load generator and the tunnel. 45 calls had full media. The first start was abandoned, because the load generators began before the nodes had registered.
+a load generator and the tunnel. 45 calls had full media, and 16 in the rehearsal, whose build still restored video slowly after any congestion. The first start was abandoned, because the load generators began before the nodes had registered.
 
 | | Rehearsal, 60 nodes | 600 nodes | Simulator, 60 nodes | The same with 6,000 packets/s |
 |---|---|---|---|---|
@@ -144,10 +144,10 @@ a load generator and the tunnel. 45 calls had full media. The first start was ab
 of each, and the load generators were saturated. The sample's video resumed after 2.3 s at the median and 22 s at worst, which was on a node that shed it. Every rendition was back 4 s after the zone's return.
 The excess calls filled all 14,400 slots, and the rest got an explicit fallback or refusal. When all clients left at once, no node was revoked; 23 participants with their renditions, probably rooms whose `BYE` was lost, remained 9 s later.
 
-- The simulator without a packet rate is too optimistic by a factor of 15 here. The rate of 6,000 was a guess, and comes close to the rehearsal. It was not run at 600 nodes.
-- The survivors' calls stayed split, so peer traffic remained at 2.6 times its earlier rate. Resumes that miss their first standby scatter a call, and a call with a room cannot gather.
-- The sample's served share returned only to 93%. Most of the rest is a few synthetic rooms that sent about 9 frames/s until the end. That is their uplink's rate in keyframes, so the likely cause is
-  the load generator, which follows each frame that its full pacer drops with a keyframe. Eight attempts to provoke it in the simulator failed.
+- The simulator without a packet rate predicts rejoins that are eight times faster than the rehearsal's. The rate of 6,000 was a guess, and comes close to the rehearsal. It was not run at 600 nodes.
+- The survivors' calls stayed split, so peer traffic remained at 2.6 times its earlier rate. The likely cause is that late resumes scatter a call, and a call with a room cannot gather.
+- The sample's served share returned only to 93%. The longest unserved intervals are of synthetic rooms that sent about 9 frames/s until the end. That is their uplink's rate in keyframes, so the likely cause is
+  the load generator, which follows each frame that its full pacer drops with a keyframe. Nine attempts to provoke it in the simulator failed.
 
 ## One machine
 
