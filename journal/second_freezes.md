@@ -65,7 +65,7 @@ Forwarding every heartbeat would add half to the monitors' load in a zone loss. 
 | 423301675, 521013440 | Video for a room that had hung up during an outage, and spent 2 to 3 s dialling nodes that were down. The cluster had sent its takeover in time. | Those attempts extend a deadline that was already extended |
 | 526001371 | A keyframe from a sender whose downlink lost the requests | That link counts as an overlapping fault, as it does for tiles |
 | 525019633 | That a drain's handover ends within 3 s of another fault's end | 3 s from its start, as when the drain is the latest event |
-| 525007991, 525018391 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
+| 525007991, 525018391, 515093084 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
 | 523004705 | A keyframe from a new speaker who ignores requests | That sender's interval counts, as for the interrupted source |
 
 ## Open
@@ -74,5 +74,9 @@ In 524005154 all control hosts and five of six nodes fail, and etcd answers 100 
 settings and ownership then take 3.1 to 3.3 s. Skipping the second transaction when the key names a live owner would save about 0.25 s of that.
 
 In 527004593 all control hosts restart while two of the nodes are gone and the network is impaired. The encoder's lease lapses, and one interval is just over 200 ms.
+
+In 515003072 a room's link is dropped for 0.8 s. Its repaired frames pass the transcoder in one burst, and a phone that watches it loses packets for 3 s.
+
+In 515080382 a phone's joins are refused by two cut-off nodes for 2.3 s after an outage, and it resumes 70 ms late.
 
 A room on the 270p rung whose estimate is just enough falls up to 1 s behind while it is probed, since each probe charges its pacer.

@@ -66,8 +66,9 @@ class CompositeInspector {
   TimeDelta GetLinkRecoveryAllowance() const {
     const auto& group = call_.plan.GetGroup(call_.call);
     // Transport-wide feedback needs the retransmission stream.
-    return group.has_room_nack && group.has_room_transport_feedback ? kLinkRecoveryAllowance
-                                                                    : kPacedRoomRecoveryAllowance;
+    const bool is_paced = call_.plan.clients[current_->viewer_index].kind == ClientKind::kRoom &&
+                          !(group.has_room_nack && group.has_room_transport_feedback);
+    return is_paced ? kPacedRoomRecoveryAllowance : kLinkRecoveryAllowance;
   }
 
   void CheckOutputInterval(const RenditionFrame& previous) {

@@ -201,7 +201,9 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
     // So does a viewer whose link needs another rung than the one that keeps running.
     const bool has_changed_rung = gap.next_frame && gap.next_frame->stream->rendition != stream.rendition &&
                                   !cluster.HasFault(stream.writer.id, gap.start - kResumeDeadline, gap.end);
-    const bool is_failover = stream.rendition && !has_changed_rung && (gap.next_frame || gap.end > deadline);
+    const bool has_kept_running = gap.next_frame && *gap.next_frame->stream == stream;
+    const bool is_failover =
+        stream.rendition && !has_changed_rung && !has_kept_running && (gap.next_frame || gap.end > deadline);
     // Only a slowdown of the nodes can leave them without the capacity for any video.
     if (cluster.FindLatestTransition(fault_time)->action == EventAction::kSlowNode &&
         std::ranges::any_of(viewer.FindSlots(subscription.source, fault_time, deadline), IsShedForLoad)) {
