@@ -63,8 +63,8 @@ Forwarding every heartbeat would add half to the monitors' load in a zone loss. 
 | 423601784, 423700797 | Unpaced exit times 5 s after a room's link had recovered, where the generator gives a room without transport feedback 12 s | 12 s for those rooms. The capture times are checked meanwhile. |
 | 423800329 | Video 3 s after a node's fault, on a link that was dropped for half of that time. A few retransmitted frames had split the gap. | 3 s from the link's return |
 | 423301675, 521013440 | Video for a room that had hung up during an outage, and spent 2 to 3 s dialling nodes that were down. The cluster had sent its takeover in time. | Those attempts extend a deadline that was already extended |
-| 526001371 | A keyframe from a sender whose downlink lost the requests | That link counts as an overlapping fault, as it does for tiles |
-| 525019633 | That a drain's handover ends within 3 s of another fault's end | 3 s from its start, as when the drain is the latest event |
+| 526001371 | A keyframe from a sender whose downlink lost the requests | That link is an overlapping fault while it has under a quarter of its capacity |
+| 525019633, 527012122 | That a drain's handover ends within 3 s of another fault's end | 3 s from its start, as when the drain is the latest event |
 | 525007991, 525018391, 515093084 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
 | 523004705 | A keyframe from a new speaker who ignores requests | That sender's interval counts, as for the interrupted source |
 

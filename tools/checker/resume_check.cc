@@ -27,11 +27,14 @@ RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
 // it began before the resume deadline, and the interval ends within the link's recovery allowance.
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
-  // A keyframe request crosses the sender's downlink.
   const auto is_impaired = [&](RunTime from, RunTime to) {
-    return viewer.IsPathImpaired(source, from, to) ||
-           (source && !source->IsComposite() &&
-            viewer.call.links.IsImpaired(source->client_index, LinkSide::kDownlink, from, to));
+    if (viewer.IsPathImpaired(source, from, to)) return true;
+    if (!source || source->IsComposite()) return false;
+    // Keyframe requests cross the sender's downlink, which loses them once most of its capacity is gone.
+    const DataRate full_rate =
+        GetClientProfile(viewer.call.plan.clients[source->client_index].kind).downlink_rate;
+    return viewer.call.links.GetMinCapacity(source->client_index, LinkSide::kDownlink, from, to) <
+           full_rate * 0.25;
   };
   return viewer.call.plan.workload.has_overlapping_faults &&
          is_impaired(start - kLinkRecoveryAllowance, GetResumeDeadline(viewer.call.cluster, start)) &&
