@@ -246,7 +246,7 @@ At `d08aacc2`, 38 of 20,000 new seeds failed: 2,500 from each of 423100000, 4232
 | 511044820 | **Speech passed after a removal** | A node woke from a pause and published its backlog. Isolation counts heartbeats, and it had sent none. | After a stall, 900 ms by the clock count too. Dropping by the clock alone would silence a node that is only slow. |
 | 423101225, 510100510, 511054684 | The stop came over 160 s late | A room that had gone stayed in the call: in a takeover, without an ACK, or after a lost BYE | A room counts only while it answers or sends |
 | 423501672 | A late start without a marker | The stop overtook the controller's write of the first video's time | A stopped recording without that time has a marker from its start |
-| 423301602, 525003971 | The same | Only an isolated edge, or a room's replaced session, knew of the earlier video | Both correct the time |
+| 423301602, 525003971, 527004042 | The same | Only an isolated edge, or a room's replaced session, knew of the earlier video | Both correct the time |
 | 423100205, 423702277, 423800064 | A room stayed at 90p or 180p | [Probes that never ended](room_rung.md#probes-that-never-ended) | |
 | 511053771 | A room returned to 720p 0.3 s late | The test for random loss took 4 s without one loss | It ends once eight losses were expected |
 | 514001493 | A room stayed at 270p | A link outage after an increase counted as a wrong increase, with a back-off of 60 s | The first loss without a queue, or one far below the earlier capacity, does not |

@@ -61,7 +61,7 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report) {
   // A room that dials again replaces its earlier session before that reaches the roster.
   for (const auto& [participant, reason] : report.departures) {
     if (reason == DepartureReason::kReplaced && video_start_time_ && !participant.sources.empty())
-      UpdateVideoStart(participant);
+      UpdateVideoStart(participant.join_time, /*is_earlier_session=*/true);
   }
 }
 
@@ -86,7 +86,7 @@ void RecordingSupervisor::FillState(const Participant* earliest, bool has_resume
   if (!state.publishers.empty()) {
     const Participant& publisher = *std::ranges::min_element(state.publishers, {}, &Participant::join_time);
     earliest_publisher_join_time_ = publisher.join_time;
-    if (has_video_) UpdateVideoStart(publisher);
+    if (has_video_) UpdateVideoStart(publisher.join_time, publisher.generation > 1);
   }
   is_meeting_inherited_ |= has_resumed_participant;
   UpdateMeetingNote();
@@ -207,11 +207,10 @@ void RecordingSupervisor::UpdateMeetingNote() {
 }
 
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
-void RecordingSupervisor::UpdateVideoStart(const Participant& earliest_publisher) {
-  const WallTime time = earliest_publisher.join_time;
+void RecordingSupervisor::UpdateVideoStart(WallTime time, bool is_earlier_session) {
   if (video_start_time_) {
     const bool is_young = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
-    if (!is_young || earliest_publisher.generation == 1 || time >= *video_start_time_) return;
+    if (!is_young || !is_earlier_session || time >= *video_start_time_) return;
     if (!corrected_video_start_time_) corrected_video_start_time_ = video_start_time_;
   }
   video_start_time_ = time;

@@ -52,7 +52,8 @@ class RecordingSupervisor {
   void ObserveRecord(const RecordingRecord& record);
   void UpdateMeeting();
   void UpdateMeetingNote();
-  void UpdateVideoStart(const Participant& earliest_publisher);
+  // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
+  void UpdateVideoStart(WallTime time, bool is_earlier_session);
   void SetSaveFault(std::optional<SaveFault> fault, std::string_view detail = {});
   // Returns true if it has changed `record`.
   bool EditRecord(RecordingRecord& record) const;
