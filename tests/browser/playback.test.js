@@ -28,7 +28,7 @@ function createHttpsOptions(context) {
 
 test("Chromium plays a link over HTTPS while the call is recorded, and to its end", async (context) => {
   const cluster = await Cluster.start(context, createHttpsOptions(context));
-  const client = spawn(RONDE, ["call", "join", "demo", "--publish-demo"], {
+  const client = spawn(RONDE, ["call", "join", "demo", "--publish-demo", "--count=2"], {
     cwd: cluster.directory,
     stdio: "ignore",
   });
@@ -67,13 +67,18 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
 
   cluster.runCommand("recording", "stop", id);
   await waitUntilPasses(async () => assert.ok((await readPlayer()).hasEnded));
-  // The player's time starts at the segment where it joined the live recording.
   const segments = await readSegments();
-  const playedSegments = segments.slice(segments.findIndex((segment) => playedIndexes.has(segment.index)));
+  assert.ok(playedIndexes.has(segments.at(-1).index), `playedIndexes=${[...playedIndexes]}`);
+
+  // A live player chooses where it starts, and skips ahead when it is late. A stopped recording plays whole.
+  await page.goto(new URL("/healthz", url).href);
+  playedIndexes.clear();
+  await page.setContent(`<video src="${url}" muted autoplay onplaying="this.playbackRate = 4"></video>`);
+  await waitUntilPasses(async () => assert.ok((await readPlayer()).hasEnded));
   assert.deepEqual(
-    playedSegments.filter((segment) => !playedIndexes.has(segment.index)),
+    segments.filter((segment) => !playedIndexes.has(segment.index)),
     [],
   );
   const { time } = await readPlayer();
-  assert.ok(time > sumSeconds(playedSegments) - 0.5, `ended at ${time} s of ${sumSeconds(playedSegments)} s`);
+  assert.ok(time > sumSeconds(segments) - 0.5, `ended at ${time} s of ${sumSeconds(segments)} s`);
 });

@@ -16,7 +16,7 @@ const CALLS_PER_TRANSPORT = 500;
 const CALL_ID_COUNT = 100;
 
 test("SIPp sets up and ends 1,000 calls, and no slot or dialog remains", async (context) => {
-  const site = await Site.start(context, ["--synthetic-encoder"]);
+  const site = await Site.start(context, ["--synthetic-encoder", "--encoder-slots=24"]);
   const [, username, password] = site.cluster
     .runCommand("sip", "credentials", "--any-call", "--identity=sipp")
     .match(/: (.*)\n.*: (.*)/);
