@@ -28,6 +28,9 @@ function createHttpsOptions(context) {
 
 test("Chromium plays a link over HTTPS while the call is recorded, and to its end", async (context) => {
   const cluster = await Cluster.start(context, createHttpsOptions(context));
+  const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--ignore-certificate-errors"] });
+  cluster.browsers.push(browser);
+  const page = await browser.newPage();
   const client = spawn(RONDE, ["call", "join", "demo", "--publish-demo", "--count=2"], {
     cwd: cluster.directory,
     stdio: "ignore",
@@ -36,17 +39,17 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
   const id = cluster.runCommand("recording", "start", "demo");
   const readSegments = async () =>
     (await (await cluster.fetchApi(`/v1/recordings/${id}`, cluster.getNodeUrl(0))).json()).segments;
-  // The player needs three entries of a live playlist.
-  await waitUntilPasses(async () => assert.ok((await readSegments()).length >= 3));
   const url = cluster.runCommand("recording", "link", id);
   assert.match(url, /^https:\/\/localhost:/);
 
-  const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--ignore-certificate-errors"] });
-  cluster.browsers.push(browser);
-  const page = await browser.newPage();
   const playedIndexes = new Set();
   page.on("request", (request) => playedIndexes.add(Number(request.url().match(/segments\/(\d+)/)?.[1])));
   await page.goto(new URL("/healthz", url).href);
+  // The player starts with the last three entries of a live playlist, and fails if they are very short.
+  await waitUntilPasses(async () => {
+    const lastSegments = (await readSegments()).slice(-3);
+    assert.equal(lastSegments.filter((segment) => sumSeconds([segment]) > 1.5).length, 3);
+  });
   await page.setContent(`<video src="${url}" muted autoplay></video>`);
   const readPlayer = () =>
     page.$eval("video", (video) => ({
