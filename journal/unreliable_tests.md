@@ -1,0 +1,31 @@
+# Tests that failed only sometimes
+
+## Problem
+
+A commit that had passed every suite failed two of them in CI: `tsan` and `browser`. CI's log kept only the first failure's text. Running a failed test again until it
+passes is not allowed, and would also have hidden the two product faults below.
+
+## Method
+
+The browser, network, SIP and storage files ran in random order for an hour, three at a time on ten cores, while the other cores compiled. That is under half of the cores per file
+that CI has. About half of the files also ran alone on two cores. Of about 130 runs, 7 failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `RecordingPlaybackTest` under ThreadSanitizer | It measured an empty interval. Most likely a slow start had left a gap, which the test took for that of the killed writer, so it stopped the recording before the failover. Not reproduced. | It waits for a later epoch, and selects the gap that ends at that epoch's first segment. |
+| `sdk_large_call` | Its nodes refused the browser at 92% load, as they should. It was the only browser test with overload control. | It runs without, like the others. |
+| `playback`, "ended at 18.7 s of 20.6 s" | Chromium probes the first segment and then seeks to the last three entries. With four entries it requested every segment, and played 2 s less. A browser that needs 2 s to start is enough, so this is the likeliest cause of the failure in CI. | The live part must reach the last segment. The stopped recording must then play whole. |
+| `path_change`, no "Join the call" button | A new interface's link-local address becomes valid 1.4 s after the link (seen with `ip monitor`), and Chromium aborts its requests when an address changes. That this hit the page's script is a guess. | The namespaces skip duplicate address detection. |
+| `sipp` on two cores | The default slots follow from the cores, so calls got 486. | It sets the slots. |
+| `room_links` | Another experiment had overloaded its cores. | None |
+| `sdk_call` on two cores | Four browsers starve: one showed no pictures for 60 s. | None, so this file does not pass on two cores. |
+
+`scripts/test` now repeats the first errors of each failed suite at its end, and runs four browser files at a time instead of five, the largest first.
+
+## Product faults that this found
+
+- **`ronde up` failed with "address already in use"** where the ephemeral range covers its ports: an outgoing connection took a port before its server had started.
+  With a range of 20000 to 21000, 5 of 8 starts failed. Each reservation now holds a bound TCP socket that does not listen, and none of 8 failed.
+- **Chromium gives up on a live playlist whose last three entries are very short**, as they are while a starved encoder leaves gap after gap: in 3 of 12 runs on
+  oversubscribed cores it reported "Segment queue never had any data" or "Loaded ranges conflict with media time", or never ended. A stopped recording plays. **Not fixed.** Joining short
+  entries into one of about 2 s would fix it, and needs a URL for several segments. Withholding them would stall every player instead.
