@@ -10,9 +10,6 @@ constexpr size_t kPrefetchedConnectionCount = 12;
 
 // Waiting audio leaves with other frames from this long before its deadline, so it rarely needs the timer.
 constexpr TimeDelta kAudioDeadlineMargin = 1ms;
-// A frame of up to this size waits for one more iteration if the connection has frequent video.
-constexpr size_t kMaxWaitingFrameSize = 4000;
-constexpr TimeDelta kMaxVideoDelay = 1900us;
 
 }  // namespace
 
@@ -22,11 +19,6 @@ void SendQueue::AddFrame(PeerConnection& connection, OutgoingFrame frame) {
   Entry& entry = entries_[position->second];
   entry.connection = &connection;
   if (is_new) entry.queue_time = scheduler_.GetNow();
-  if (is_new) entry.video_deadline = entry.queue_time + kMaxAudioDelay;
-  if (!IsAudioCodec(frame.frame->codec)) {
-    const TimeDelta delay = frame.frame->payload.size() <= kMaxWaitingFrameSize ? kMaxVideoDelay : 0us;
-    entry.video_deadline = std::min(entry.video_deadline, scheduler_.GetNow() + delay);
-  }
   entry.has_video = (!is_new && entry.has_video) || !IsAudioCodec(frame.frame->codec);
   entry.frames.push_back(std::move(frame));
   if (!timer_.IsRunning()) timer_.StartAfter({});
@@ -49,8 +41,6 @@ std::optional<Timestamp> SendQueue::DeferEntry(const Entry& entry, Timestamp now
                                                       deadline - kAudioDeadlineMargin));
     return should_wait ? std::optional(deadline) : std::nullopt;
   }
-  if (now < entry.video_deadline - kAudioDeadlineMargin && entry.connection->GetVideoCadence().IsFrequent())
-    return entry.video_deadline;
   if (!burst_limiter_) return std::nullopt;
   int64_t size = 0;
   for (const OutgoingFrame& outgoing : entry.frames) size += std::ssize(outgoing.frame->payload);

@@ -39,7 +39,6 @@ class SendQueue {
     std::vector<OutgoingFrame> frames;
     Timestamp queue_time;
     bool has_video = false;
-    Timestamp video_deadline;
     bool is_waiting = false;
   };
 

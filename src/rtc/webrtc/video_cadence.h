@@ -18,10 +18,7 @@ class VideoCadence {
     return time - last_time_ >= mean_interval_ && time - last_time_ < kMaxInterval;
   }
 
-  bool IsFrequent() const { return mean_interval_ <= kMaxFrequentInterval; }
-
  private:
-  static constexpr TimeDelta kMaxFrequentInterval = 8ms;
   // After this time the video counts as paused.
   static constexpr TimeDelta kMaxInterval = 50ms;
   static constexpr int kSmoothingCount = 8;
