@@ -14,8 +14,8 @@ constexpr TimeDelta kMaxOverrun = 1ms;
 // in a burst of joins.
 constexpr TimeDelta kOverloadedIterationDuration = 3ms;
 // With more than this queued for all loops, as for a frame of a large call, they run in parallel. A higher
-// value saves wake-ups, and delays the last copy of such a frame. See journal/fan_out_delay.md.
-constexpr TimeDelta kMaxSerialCost = 500us;
+// value saves wake-ups, and delays the last copy of such a frame. See journal/media_thread_scaling.md.
+constexpr TimeDelta kMaxSerialCost = 1ms;
 // Input is about a quarter of the loops' work, so above this they need more than a core, and inline work
 // would fill each iteration of the main thread, for which every frame waits twice. A lower value costs
 // wake-ups. See journal/media_thread_scaling.md.

@@ -36,10 +36,10 @@ TEST_F(LoopDriverTest, OffloadsOnlyWorkThatExceedsTheIteration) {
 TEST_F(LoopDriverTest, OffloadsItsPartOfLargeFanOutUnlessThatIsTiny) {
   EventLoop other_loop;
   LoopDriver other_driver(main_loop_, other_loop, totals_);
-  other_driver.AddQueuedCost(450us);
+  other_driver.AddQueuedCost(950us);
   EXPECT_EQ(RunTask(55us), std::this_thread::get_id());
   EXPECT_NE(RunTask(100us), std::this_thread::get_id());
-  EXPECT_EQ(totals_.queued_cost, 450us);
+  EXPECT_EQ(totals_.queued_cost, 950us);
 }
 
 TEST_F(LoopDriverTest, OffloadsAllButTinyWorkWhileTheLoopsNeedSeveralCores) {
