@@ -82,6 +82,8 @@ void TransitWindow::AdoptSteadyTransitTime() {
   const TimeDelta rise = transit_time_ - arrivals_.front().transit_time;
   // No clock is this slow, so the frames have stalled on their way.
   if (duration - rise < duration / 10) return;
+  // The hold has outlasted an earlier delay, and the frames have been late for only a part of this window.
+  if (arrivals_.front().transit_time - reference_ <= kMaxExcess / 2) return;
   // Any two arrivals fit a trend.
   if (interval_count == 1 && rise > kMaxExcess) return;
   TimeDelta deviation{};
