@@ -247,11 +247,12 @@ At `d08aacc2`, 38 of 20,000 new seeds failed: 2,500 from each of 423100000, 4232
 | 423101225, 510100510, 511054684 | The stop came over 160 s late | A room that had gone stayed in the call: in a takeover, without an ACK, or after a lost BYE | A room counts only while it answers or sends |
 | 423501672 | A late start without a marker | The stop overtook the controller's write of the first video's time | A stopped recording without that time has a marker from its start |
 | 423301602, 525003971, 527004042 | The same | Only an isolated edge, or a room's replaced session, knew of the earlier video | Both correct the time |
-| 423100205, 423702277, 423800064 | A room stayed at 90p or 180p | [Probes that never ended](room_rung.md#probes-that-never-ended) | |
+| 423100205, 423702277, 423800064, 517000810 | A room stayed at 90p or 180p | [Probes that never ended](room_rung.md#probes-that-never-ended) | |
 | 511053771 | A room returned to 720p 0.3 s late | The test for random loss took 4 s without one loss | It ends once eight losses were expected |
 | 514001493 | A room stayed at 270p | A link outage after an increase counted as a wrong increase, with a back-off of 60 s | The first loss without a queue, or one far below the earlier capacity, does not |
 | 423700053 | A tile stayed late | [A camera behind a screen](late_tiles.md#a-camera-behind-a-screen) | |
 | 514000118 | A frame was 2.5 s late without a flag | Two arrivals always fit a trend | One interval shows no slow clock |
+| 516006275 | The same by 364 ms | The start of a congestion passed as steady, since an earlier delay still held the reference | The whole window must be late |
 | 423202246 | A speech packet was lost | A probe was sized by a delay that a keyframe had caused 13 s earlier, and overflowed a phone's queue | That delay expires after 4 s |
 | 511051469, 511055692, 524006710 | A static screen stayed outdated | Its last picture was lost whole, on the sender's link or the viewer's | A request after the sender's interruption; the last packet is repeated for 15 s; a keyframe if the viewer has no packet at all |
 | 525006687 | A viewer stayed at 360p | A layer that lost its first keyframe counted as never started, so nobody asked for one | Undecodable packets count as its start |
@@ -295,8 +296,12 @@ reports gaps and the network is not congested. None of 200 fails.
 | After the first fixes above, without those of resumes | 32,000 | 46 | 33 |
 | `a4b23865` | 20,000 | 2 | 1 |
 | `e0a54120` | 24,000 | 7 | 5 |
+| `84345ba7` | 10,000 | 3 | 2 |
 
-The other two of the last run are 515002840 and 515091168, above. A run of 20,000 seeds without a failure has not been shown.
+The other two at `e0a54120` are 515002840 and 515091168, above. A run of 20,000 seeds without a failure has not been shown. Two seeds of the last run are not fixed:
+
+- 516005871 (`budget`): a composite ran at 14 frames/s over 6 s of overlapping outages of the control hosts. It was not traced.
+- 516005692 (`resume`): the call's only node failed, and a phone had another main view than expected for 6 s. It fits the documented loss of the speaker order.
 
 One wrong answer remains possible. If a meeting's only node crashes within 100 ms of the first join, and its client reaches no other node before it gives up, nothing
 knows of that meeting, and the recording waits for the next. Withholding `joined` until the note is durable would close it, at the cost of a disk sync in each first join.

@@ -43,6 +43,12 @@ TEST_F(ReportEstimatorTest, RecoversIfFirstRoundTripsWereAllDelayed) {
   ExpectRecoveryWithin(8);
 }
 
+TEST_F(ReportEstimatorTest, RecoversIfQueueDrainedDuringFirstProbes) {
+  SendReport(15, 0, 600ms);
+  SendReport(15, 0, 70ms);
+  ExpectRecoveryWithin(8);
+}
+
 TEST_F(ReportEstimatorTest, RecoversAfterProbesWhileNoVideoWasSent) {
   SendReport(15, 0);
   for (int index = 0; index < 15; ++index) SendReport(0, 0);

@@ -55,7 +55,7 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
   if (ComputeRate(size_ - kPacketSize, *delay) <= capacity_ * kMinIncreaseRatio) return std::nullopt;
   if (*delay < kTargetDelay && size_ < kMaxSize) {
     GrowProbe(sample);
-  } else if (*delay < kTargetDelay) {
+  } else if (*delay < kTargetDelay && (capacity || has_restarted_)) {
     size_ /= 2;
   } else if (!capacity) {
     // This size alone can never show the capacity, so the next pair starts below it.
