@@ -297,10 +297,13 @@ reports gaps and the network is not congested. None of 200 fails.
 | `a4b23865` | 20,000 | 2 | 1 |
 | `e0a54120` | 24,000 | 7 | 5 |
 | `84345ba7` | 10,000 | 3 | 2 |
+| `b54c087b` | 7,000 | 1 | 0 |
 
-The other two at `e0a54120` are 515002840 and 515091168, above. A run of 20,000 seeds without a failure has not been shown. Two seeds of the last run are not fixed:
+The other two at `e0a54120` are 515002840 and 515091168, above. A run of 20,000 seeds without a failure has not been shown. These seeds are not fixed:
 
 - 516005871 (`budget`): a composite ran at 14 frames/s over 6 s of overlapping outages of the control hosts. It was not traced.
+- 518004940 (`liveness`): a phone lost one speech packet. Two speaker changes and a handover sent it three keyframes in 0.3 s, which fits an overflow of its queue.
+- 527015156 (`liveness`): a phone's tile was late for 1.0 s, behind two keyframes in a row on its uplink.
 - 516005692 (`resume`): the call's only node failed, and a phone had another main view than expected for 6 s. It fits the documented loss of the speaker order.
 
 One wrong answer remains possible. If a meeting's only node crashes within 100 ms of the first join, and its client reaches no other node before it gives up, nothing
