@@ -233,7 +233,7 @@ TEST_F(RecordingLifecycleTest, RestoreOfMetadataKeepsLaterStopsStartsAndDeletion
     for (const MetadataEntry& entry : metadata.ReadRange({std::string(prefix), true}))
       backup.try_emplace(entry.key);
   }
-  backup[std::string(kGenerationKey)] = "1";
+  backup[std::string(kClusterGenerationKey)] = "1";
   for (const auto& [key, value] : backup) ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
   for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
   ASSERT_TRUE(cluster_.WaitUntilReady());

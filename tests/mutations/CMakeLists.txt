@@ -103,7 +103,8 @@ add_mutation_test(
 add_mutation_test(
   restored_generation integration_test
   RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
-  recording/repair/catalog_restore.cc "recording.record.generation >= context.GetClusterGeneration()" "true")
+  recording/repair/catalog_restore.cc "recording.record.cluster_generation >= context.GetClusterGeneration()"
+  "true")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"
@@ -137,7 +138,7 @@ add_mutation_test(
   cluster/metadata/synchronized_cache.cc "answered_barriers_.front().revision <= cache_.GetRevision()" "true")
 add_mutation_test(
   barrier_generation metadata_test MetadataProxyTest.DiscardsCacheOfEarlierGeneration
-  cluster/metadata/synchronized_cache.cc "if (generation != cache_.GetGeneration())" "if (false)")
+  cluster/metadata/synchronized_cache.cc "if (cluster_generation != cache_.GetGeneration())" "if (false)")
 add_mutation_test(barrier_regression metadata_test MetadataProxyTest.DiscardsCacheThatIsAheadOfStore
                   cluster/metadata/synchronized_cache.cc "response->revision < barrier.revision" "false")
 

@@ -39,7 +39,7 @@ CallController::CallController(const ControllerContext& context, RecordingSuperv
   recording_attachment_ = recording_.AttachController([this] { ScheduleUpdate(); });
 }
 
-bool CallController::IsYoung() const {
+bool CallController::IsInRecoveryPeriod() const {
   return context_.scheduler.GetNow() - creation_time_ < kResumeGracePeriod;
 }
 
@@ -115,7 +115,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
-    if (has_resumed_participant_ && IsYoung()) settings_loader_.ScheduleSecondRead();
+    if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
     if (report.previous_state) AdoptState(*report.previous_state);
     if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
@@ -135,7 +135,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
 void CallController::AdoptState(const CallState& state) {
   const bool is_own_state = state.controller == state_.controller &&
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
-  if (is_own_state || !IsYoung()) return;
+  if (is_own_state || !IsInRecoveryPeriod()) return;
   const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
   for (const Participant* participant : state.ListParticipants())
     edges_.try_emplace(participant->edge_node, adopted_edge);
@@ -227,7 +227,8 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
   const Timestamp now = context_.scheduler.GetNow();
   std::erase_if(edges_, [&](const auto& entry) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
-    if (entry.second.expiry_time > now || (IsYoung() && roster_.GetParticipantCount() > 0)) return false;
+    if (entry.second.expiry_time > now || (IsInRecoveryPeriod() && roster_.GetParticipantCount() > 0))
+      return false;
     if (entry.second.participant_count > 0 && context_.membership.IsLive(entry.first))
       edge_coverage.AddSilentEdge(entry.first);
     roster_.RemoveEdge(entry.first, now);
@@ -285,7 +286,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .recording_id = state.recording_id,
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
-                         .is_recovering = has_resumed_participant_ && IsYoung()};
+                         .is_recovering = has_resumed_participant_ && IsInRecoveryPeriod()};
   for (const auto& [node, edge] : edges_) {
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
     for (const auto& [key, viewer] : edge.composite_viewers) demand.AddConsumer(key, viewer);

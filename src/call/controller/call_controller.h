@@ -58,7 +58,7 @@ class CallController {
     std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
   };
 
-  bool IsYoung() const;
+  bool IsInRecoveryPeriod() const;
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   bool IsEvicted(const Participant& participant) const;
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;

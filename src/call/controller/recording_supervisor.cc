@@ -56,7 +56,7 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
 
 void RecordingSupervisor::HandleReport(const EdgeReport& report) {
   // Departures count also between two recordings.
-  if (recording_id_ || knowledge_ != Knowledge::kRead || !report.departures.empty())
+  if (recording_id_ || lookup_state_ != LookupState::kRead || !report.departures.empty())
     meeting_.HandleReport(report, context_.scheduler.GetWallTime());
   // A room that dials again replaces its earlier session before that reaches the roster.
   for (const auto& [participant, reason] : report.departures) {
@@ -67,8 +67,8 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report) {
 
 void RecordingSupervisor::AdoptState(const CallState& state) {
   is_meeting_inherited_ |= state.participant_count > 0;
-  if (knowledge_ != Knowledge::kRead) {
-    knowledge_ = Knowledge::kPresumed;
+  if (lookup_state_ != LookupState::kRead) {
+    lookup_state_ = LookupState::kCached;
     if (state.recording_id) SetRecordingId(state.recording_id);
   }
   if (recording_id_ && state.recording_id == recording_id_ && state.participant_count > 0)
@@ -111,10 +111,10 @@ void RecordingSupervisor::HandleChange(const RecordingChange& change) {
     return Reconcile();
   }
   // A recording may have started and stopped unseen.
-  if (!recording_id_ && knowledge_ != Knowledge::kRead && observer_ != nullptr)
+  if (!recording_id_ && lookup_state_ != LookupState::kRead && observer_ != nullptr)
     observer_->HandleRecordingChange(call_id_);
   known_revision_ = change.revision;
-  knowledge_ = Knowledge::kRead;
+  lookup_state_ = LookupState::kRead;
   SetRecordingId(std::nullopt);
   if (on_changed_) on_changed_();
 }
@@ -191,7 +191,7 @@ void RecordingSupervisor::UpdateMeeting() {
 void RecordingSupervisor::UpdateMeetingNote() {
   const WallTime time = meeting_.GetLastPresenceTime();
   bool needs_note = time != WallTime::min();
-  if (knowledge_ != Knowledge::kRead || announced_revision_ > known_revision_ ||
+  if (lookup_state_ != LookupState::kRead || announced_revision_ > known_revision_ ||
       (recording_id_ && !record_)) {
     needs_note &=
         !is_meeting_inherited_ || context_.scheduler.GetNow() - creation_time_ >= kInheritedNoteDelay;
@@ -201,7 +201,7 @@ void RecordingSupervisor::UpdateMeetingNote() {
   }
   if (needs_note) return meeting_note_.UpdateNote(time, earliest_publisher_join_time_);
   // Only the record itself shows that the note is superfluous.
-  if (knowledge_ == Knowledge::kRead && announced_revision_ <= known_revision_)
+  if (lookup_state_ == LookupState::kRead && announced_revision_ <= known_revision_)
     return meeting_note_.WithdrawNote();
   meeting_note_.AbandonNote();
 }
@@ -209,8 +209,8 @@ void RecordingSupervisor::UpdateMeetingNote() {
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
 void RecordingSupervisor::UpdateVideoStart(WallTime time, bool is_earlier_session) {
   if (video_start_time_) {
-    const bool is_young = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
-    if (!is_young || !is_earlier_session || time >= *video_start_time_) return;
+    const bool is_in_recovery_period = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
+    if (!is_in_recovery_period || !is_earlier_session || time >= *video_start_time_) return;
     if (!corrected_video_start_time_) corrected_video_start_time_ = video_start_time_;
   }
   video_start_time_ = time;
@@ -283,7 +283,7 @@ void RecordingSupervisor::Reconcile() {
 Task<Status> RecordingSupervisor::ReadRecord() {
   const Revision min_revision = announced_revision_;
   const Result<ActiveRecord> active = co_await recording_service_.ReadActiveRecord(call_id_);
-  knowledge_ = std::max(knowledge_, active ? Knowledge::kRead : Knowledge::kPresumed);
+  lookup_state_ = std::max(lookup_state_, active ? LookupState::kRead : LookupState::kCached);
   if (on_changed_) on_changed_();
   if (!active) co_return active.GetError();
   needs_read_ = false;

@@ -28,7 +28,7 @@ class RecordingSupervisor {
   // Presumes the recording of an earlier controller's `state`, until the catalog has been read.
   void AdoptState(const CallState& state);
   // Until then renditions must be left alone, because a request without the recording would end its writer.
-  bool IsRecordingKnown() const { return knowledge_ != Knowledge::kUnknown; }
+  bool IsRecordingKnown() const { return lookup_state_ != LookupState::kUnknown; }
   // Writes the recording into `state`, whose publishers are current. `earliest` is null if the call is empty.
   void FillState(const Participant* earliest, bool has_resumed_participant, CallState& state);
   void SetCompositeRefused(bool is_refused);
@@ -46,7 +46,7 @@ class RecordingSupervisor {
   }
 
  private:
-  enum class Knowledge { kUnknown, kPresumed, kRead };
+  enum class LookupState { kUnknown, kCached, kRead };
 
   void SetRecordingId(const std::optional<RecordingId>& recording_id);
   void ObserveRecord(const RecordingRecord& record);
@@ -71,7 +71,7 @@ class RecordingSupervisor {
   const Timestamp creation_time_;
   std::function<void()> on_changed_;
 
-  Knowledge knowledge_ = Knowledge::kUnknown;
+  LookupState lookup_state_ = LookupState::kUnknown;
   std::optional<RecordingId> recording_id_;
   std::optional<RecordingRecord> record_;
   // Of the newest change that is included above, and of the newest one that a notice has named.

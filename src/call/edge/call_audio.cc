@@ -21,8 +21,8 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
       location_(GetAudioLocation(call_id_, context.membership.GetSelf().identity)),
       publication_(context.router.Publish(location_.stream_id, location_.epoch, {})),
       subscriptions_(context.router, std::bind_front(&CallAudio::DistributePacket, this)),
-      local_selector_(kMaxAudioSlots) {
-  for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioSlots; ++slot_count)
+      local_selector_(kMaxAudioReceiveSlots) {
+  for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioReceiveSlots; ++slot_count)
     listener_selectors_.emplace_back(slot_count);
   ApplyState({});
 }
@@ -50,7 +50,8 @@ void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
 Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnection& connection) {
   Listener listener{participant_id, connection};
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
-  for (int index = 0; index < std::ssize(tracks) && listener.track_indexes.size() < kMaxAudioSlots; ++index) {
+  for (int index = 0; index < std::ssize(tracks) && listener.track_indexes.size() < kMaxAudioReceiveSlots;
+       ++index) {
     if (tracks[index].kind == MediaKind::kAudio && tracks[index].direction == TrackDirection::kSend &&
         !tracks[index].formats.empty()) {
       listener.track_indexes.push_back(index);
@@ -83,7 +84,7 @@ void CallAudio::DistributePacket(const FramePointer& packet) {
       speaker_detector_.IsSpeaking(packet->participant_id, now) &&
       onset_limiter_.AdmitOnset(packet->participant_id, now))
     callbacks_.on_speech_onset(packet->participant_id);
-  std::array<std::optional<AudioAssignment>, kMaxAudioSlots> assignments;
+  std::array<std::optional<AudioAssignment>, kMaxAudioReceiveSlots> assignments;
   for (size_t index = 0; index < listener_selectors_.size(); ++index)
     assignments[index] = listener_selectors_[index].AssignPacket(*packet, now);
 

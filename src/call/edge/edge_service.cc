@@ -20,7 +20,7 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             std::move(turn),
             std::bind_front(&EdgeService::GetCall, this),
             std::bind_front(&EdgeService::HasMembers, this)},
-      call_mover_(context_, overload, calls_, connections_),
+      call_migrator_(context_, overload, calls_, connections_),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       isolation_timer_(context.scheduler, [this] { CheckIsolation(); }),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "call/edge/call_mover.h"
+#include "call/edge/call_migrator.h"
 #include "call/edge/client_connection.h"
 
 namespace ronde {
@@ -39,7 +39,7 @@ class EdgeService {
   uint64_t next_connection_id_ = 0;
   bool has_membership_changed_ = false;
   bool is_shedding_ = false;
-  CallMover call_mover_;
+  CallMigrator call_migrator_;
   Timer maintenance_timer_;
   Timer isolation_timer_;
   Registration state_handler_;

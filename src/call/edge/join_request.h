@@ -11,7 +11,7 @@
 namespace ronde {
 
 inline constexpr size_t kMaxVideoReceiveSlots = 25;
-inline constexpr size_t kMaxAudioSlots = 3;
+inline constexpr size_t kMaxAudioReceiveSlots = 3;
 
 using SourcePositions = std::map<SourceId, FramePosition>;
 

@@ -138,7 +138,7 @@ void ReceiveSlot::SendFrame(const FramePointer& frame) {
   if (reports_frames_) client_.on_frame(*frame, source_.kind);
   const FramePosition playback_position{frame->position.generation,
                                         frame->position.capture_time + switcher_->GetReplayShift()};
-  const SlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, now);
+  const ReceiveSlotClock::Tick tick = clock_.AdvanceClock(source_, playback_position, now);
   if (tick.has_new_offset)
     client_.observer.HandleSlotTiming({GetMid(), source_, playback_position, tick.rtp_timestamp});
   if (position_ == nullptr) position_ = &client_.positions[source_];

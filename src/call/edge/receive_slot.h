@@ -6,7 +6,7 @@
 #include "call/edge/quality_meter.h"
 #include "call/edge/shown_tiles.h"
 #include "media/policy/delivery_decision.h"
-#include "pipeline/forwarding/slot_clock.h"
+#include "pipeline/forwarding/receive_slot_clock.h"
 #include "pipeline/forwarding/stream_switcher.h"
 #include "rtc/rtp/media_connection.h"
 
@@ -85,7 +85,7 @@ class ReceiveSlot {
   SourceId source_;
   std::optional<StreamSwitcher> switcher_;
   SlotMeter meter_;
-  SlotClock clock_;
+  ReceiveSlotClock clock_;
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};
   Timestamp drain_end_time_;

@@ -139,7 +139,7 @@ TEST(MembershipAgentTest, RegistersAgainUnderRaisedGeneration) {
   // Like a restart, this revocation does not wait for the leases.
   cluster.should_check_leases = false;
   ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(
-      {.writes = {{std::string(kGenerationKey), "1\n"}}}));
+      {.writes = {{std::string(kClusterGenerationKey), "1\n"}}}));
   cluster.RunFor(1s);
   ASSERT_TRUE(cluster.IsConverged());
   EXPECT_GT(cluster.nodes[0].agent->MakeEpoch(1), old_epoch);
@@ -263,7 +263,7 @@ TEST(MembershipAgentTest, RegistersAfterElectionWithoutWaitingForTimeout) {
 TEST(MembershipAgentTest, DoesNotRegisterUnderMalformedGeneration) {
   MembershipTestCluster cluster(3);
   ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(
-      {.writes = {{std::string(kGenerationKey), "two"}}}));
+      {.writes = {{std::string(kClusterGenerationKey), "two"}}}));
   cluster.CrashProcess(cluster.nodes[0]);
   cluster.StartNode(0);
   cluster.RunFor(1s);

@@ -35,8 +35,8 @@ std::optional<NodeId> ParseNodeId(std::string_view prefix, std::string_view key)
 
 }  // namespace
 
-uint64_t CombineGenerationAndRevision(uint32_t generation, Revision revision) {
-  return (uint64_t{generation} << kRevisionBitCount) + static_cast<uint64_t>(revision);
+uint64_t CombineGenerationAndRevision(uint32_t cluster_generation, Revision revision) {
+  return (uint64_t{cluster_generation} << kRevisionBitCount) + static_cast<uint64_t>(revision);
 }
 
 uint32_t GetGeneration(Incarnation incarnation) {
@@ -48,11 +48,11 @@ Revision GetRevision(Incarnation incarnation) {
 }
 
 Result<uint32_t> ParseGeneration(std::string_view text) {
-  const std::optional<uint32_t> generation = ParseDecimal(boost::trim_copy(std::string(text)));
-  if (generation && *generation <= kMaxGeneration) return *generation;
+  const std::optional<uint32_t> cluster_generation = ParseDecimal(boost::trim_copy(std::string(text)));
+  if (cluster_generation && *cluster_generation <= kMaxGeneration) return *cluster_generation;
   return Error{ErrorCode::kDataCorrupted,
-               fmt::format("key={} has value={:?}; expected an integer from 0 to {}", kGenerationKey, text,
-                           kMaxGeneration)};
+               fmt::format("key={} has value={:?}; expected an integer from 0 to {}", kClusterGenerationKey,
+                           text, kMaxGeneration)};
 }
 
 std::string GetNodeKey(NodeId node_id) { return fmt::format("{}{}", kNodePrefix, ToInteger(node_id)); }
@@ -81,8 +81,8 @@ MetadataWrite MakeDrainWrite(const DrainRecord& record) {
   return {GetDrainKey(record.node.id), DrainFormat::Encode(record)};
 }
 
-std::string EncodeNodeRecord(NodeRecord node, uint32_t generation) {
-  node.identity.incarnation = Incarnation{CombineGenerationAndRevision(generation, 0)};
+std::string EncodeNodeRecord(NodeRecord node, uint32_t cluster_generation) {
+  node.identity.incarnation = Incarnation{CombineGenerationAndRevision(cluster_generation, 0)};
   return NodeFormat::Encode(node);
 }
 

@@ -15,13 +15,13 @@ namespace ronde {
 inline constexpr std::string_view kMembershipPrefix = "/ronde/membership/";
 inline constexpr std::string_view kMonitorPrefix = "/ronde/membership/monitors/";
 // A decimal number, zero if absent. The operator raises it after restoring the store from a backup.
-inline constexpr std::string_view kGenerationKey = "/ronde/membership/generation";
+inline constexpr std::string_view kClusterGenerationKey = "/ronde/membership/generation";
 
 // Keeps every epoch below 2^53, so that it is exact as a JSON number.
 inline constexpr uint32_t kMaxGeneration = 8191;
 
 // An epoch or incarnation is the cluster generation in the high bits and a revision in the low 40.
-uint64_t CombineGenerationAndRevision(uint32_t generation, Revision revision);
+uint64_t CombineGenerationAndRevision(uint32_t cluster_generation, Revision revision);
 uint32_t GetGeneration(Incarnation incarnation);
 Revision GetRevision(Incarnation incarnation);
 
@@ -49,7 +49,7 @@ std::optional<DrainRecord> DecodeDrainRecord(const MetadataEntry& entry);
 MetadataWrite MakeDrainWrite(const DrainRecord& record);
 
 // The revision of the node's key completes its incarnation, so `node.identity.incarnation` is ignored.
-std::string EncodeNodeRecord(NodeRecord node, uint32_t generation);
+std::string EncodeNodeRecord(NodeRecord node, uint32_t cluster_generation);
 Result<NodeRecord> DecodeNodeRecord(const MetadataEntry& entry);
 
 }  // namespace ronde

@@ -121,7 +121,7 @@ void Messenger::LimitForwarding(size_t max_bytes_per_second) {
   transport_->LimitForwarding(max_bytes_per_second);
 }
 
-void Messenger::RememberSender(const MessageSender& sender) {
+void Messenger::CacheSenderAddress(const MessageSender& sender) {
   if (!membership_ || sender.incarnation == Incarnation{} || membership_->IsLive(sender) ||
       membership_->IsRevoked(sender)) {
     return;
@@ -221,7 +221,7 @@ void Messenger::DispatchMessage(const SocketAddress& source, Lane lane, ByteView
   const uint64_t call_id = kind == Kind::kOneWay ? 0 : reader.ReadInteger<uint64_t>();
   if (reader.HasFailed() || kind > Kind::kError) return counters_.Increment("messenger_malformed_messages");
   const ByteView body = reader.GetRemaining();
-  RememberSender(sender);
+  CacheSenderAddress(sender);
 
   if (kind == Kind::kResponse) return FinishCall(call_id, body);
   if (kind == Kind::kError) {

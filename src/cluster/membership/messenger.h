@@ -156,7 +156,7 @@ class Messenger {
   Registration AddHandler(const MessageType& type, Handler handler);
   void DispatchMessage(const SocketAddress& source, Lane lane, ByteView message);
   std::vector<SocketAddress> SelectDetours(const SocketAddress& peer, int search_round) const;
-  void RememberSender(const MessageSender& sender);
+  void CacheSenderAddress(const MessageSender& sender);
 
   Scheduler& scheduler_;
   Counters& counters_;

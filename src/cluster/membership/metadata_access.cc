@@ -77,7 +77,7 @@ bool MetadataAccess::IsDetached() const {
 }
 
 void MetadataAccess::SendProbe(const std::function<void()>& on_success) {
-  ExecuteTransaction({.reads = {{std::string(kGenerationKey)}}},
+  ExecuteTransaction({.reads = {{std::string(kClusterGenerationKey)}}},
                      [on_success](const Result<MetadataResponse>& response) {
                        if (response) on_success();
                      });

@@ -93,7 +93,8 @@ void Monitor::AddNode(const NodeIdentity& node) {
 void Monitor::HandleDirectoryUpdate() {
   activity_time_ = scheduler_.GetNow();
   // Revisions of different generations are not comparable.
-  if (std::exchange(generation_, directory_.GetClusterGeneration()) == directory_.GetClusterGeneration())
+  if (std::exchange(cluster_generation_, directory_.GetClusterGeneration()) ==
+      directory_.GetClusterGeneration())
     return;
   registration_revision_.reset();
   guard_.CancelCallbacks();

@@ -67,7 +67,7 @@ class Monitor {
   LoadTable load_table_;
   NodeDirectory directory_;
   ViewServer view_server_;
-  uint32_t generation_ = 0;
+  uint32_t cluster_generation_ = 0;
   std::optional<Revision> registration_revision_;
   Timestamp next_key_write_time_;
   RevocationVotes published_votes_;

@@ -24,10 +24,11 @@ bool NodeDirectory::IsLive(const NodeIdentity& node) const {
 }
 
 bool NodeDirectory::IsRevoked(const NodeIdentity& node) const {
-  if (node.incarnation > horizon_ || IsLive(node)) return false;
+  if (node.incarnation > max_observed_incarnation_ || IsLive(node)) return false;
   const auto unreadable = unreadable_record_revisions_.find(node.id);
   return unreadable == unreadable_record_revisions_.end() ||
-         node.incarnation != Incarnation{CombineGenerationAndRevision(generation_, unreadable->second)};
+         node.incarnation !=
+             Incarnation{CombineGenerationAndRevision(cluster_generation_, unreadable->second)};
 }
 
 Revision NodeDirectory::GetMonitorKeyRevision(const std::string& key) const {
@@ -36,25 +37,26 @@ Revision NodeDirectory::GetMonitorKeyRevision(const std::string& key) const {
 }
 
 void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
-  uint32_t generation = GetGeneration(watch_horizon_);
-  if (const auto entry = std::ranges::find(changes.updated, kGenerationKey, &MetadataEntry::key);
+  uint32_t cluster_generation = GetGeneration(max_watched_incarnation_);
+  if (const auto entry = std::ranges::find(changes.updated, kClusterGenerationKey, &MetadataEntry::key);
       entry != changes.updated.end()) {
     const Result<uint32_t> parsed = ParseGeneration(entry->value);
     if (!parsed) spdlog::error("{}", parsed.GetError().message);
-    if (parsed) generation = *parsed;
+    if (parsed) cluster_generation = *parsed;
   }
-  const Incarnation horizon{CombineGenerationAndRevision(generation, changes.revision)};
-  if (horizon < watch_horizon_) {
+  const Incarnation max_incarnation{CombineGenerationAndRevision(cluster_generation, changes.revision)};
+  if (max_incarnation < max_watched_incarnation_) {
     return spdlog::error(
         "the metadata store went back from generation={} revision={} to generation={} revision={}: "
         "after a restore, set key={} to a value above {}",
-        generation_, GetRevision(horizon_), generation, changes.revision, kGenerationKey, generation_);
+        cluster_generation_, GetRevision(max_observed_incarnation_), cluster_generation, changes.revision,
+        kClusterGenerationKey, cluster_generation_);
   }
-  watch_horizon_ = horizon;
-  if (horizon < horizon_) return;
+  max_watched_incarnation_ = max_incarnation;
+  if (max_incarnation < max_observed_incarnation_) return;
 
   if (changes.is_snapshot) unreadable_record_revisions_.clear();
-  if (std::exchange(generation_, generation) != generation) {
+  if (std::exchange(cluster_generation_, cluster_generation) != cluster_generation) {
     monitor_key_revisions_.clear();
     RemoveNodesIf([](const NodeRecord&) { return true; });
   } else if (changes.is_snapshot) {
@@ -71,7 +73,7 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
     if (ParseNodeKey(entry.key)) AddNode(entry);
     if (entry.key.starts_with(kMonitorPrefix)) monitor_key_revisions_[entry.key] = entry.revision;
   }
-  horizon_ = horizon;
+  max_observed_incarnation_ = max_incarnation;
   ApplyMarks(changes);
   callbacks_.on_updated();
 }
@@ -90,13 +92,13 @@ ViewChanges NodeDirectory::GetChangesSince(ViewVersion version) const {
 bool NodeDirectory::ApplyRelayedChanges(const ViewChanges& changes) {
   if (changes.version <= GetVersion()) return false;
   const std::vector<NodeRecord> previous_nodes = nodes_;
-  const Incarnation horizon{ToInteger(changes.version)};
-  generation_ = GetGeneration(horizon);
+  const Incarnation max_incarnation{ToInteger(changes.version)};
+  cluster_generation_ = GetGeneration(max_incarnation);
   RemoveNodesIf([&](const NodeRecord& node) {
     return !std::ranges::binary_search(changes.live_node_ids, node.identity.id);
   });
   for (const NodeRecord& node : changes.added_nodes) InsertNode(node);
-  horizon_ = horizon;
+  max_observed_incarnation_ = max_incarnation;
   for (const NodeRecord& node : nodes_) {
     const auto marks = std::ranges::lower_bound(changes.marks, node.identity.id, {}, &NodeMarks::node_id);
     const bool is_marked = marks != changes.marks.end() && marks->node_id == node.identity.id;
@@ -123,7 +125,7 @@ void NodeDirectory::AddNode(const MetadataEntry& entry) {
 
 void NodeDirectory::InsertNode(const NodeRecord& node) {
   if (IsLive(node.identity) || !RemoveNode(node.identity.id)) return;
-  if (GetGeneration(node.identity.incarnation) != generation_) return;
+  if (GetGeneration(node.identity.incarnation) != cluster_generation_) return;
   nodes_.insert(std::ranges::lower_bound(nodes_, node.identity.id, {}, GetNodeId), node);
   callbacks_.on_node_added(node);
 }

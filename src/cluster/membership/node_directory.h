@@ -30,13 +30,13 @@ class NodeDirectory {
   const std::vector<NodeRecord>& GetNodes() const { return nodes_; }
   bool IsLive(const NodeIdentity& node) const;
   bool IsRevoked(const NodeIdentity& node) const;
-  uint32_t GetClusterGeneration() const { return generation_; }
+  uint32_t GetClusterGeneration() const { return cluster_generation_; }
   // Zero if the key is absent.
   Revision GetMonitorKeyRevision(const std::string& key) const;
 
-  ViewVersion GetVersion() const { return ViewVersion{ToInteger(horizon_)}; }
+  ViewVersion GetVersion() const { return ViewVersion{ToInteger(max_observed_incarnation_)}; }
   // Of the last event that the watch delivered.
-  ViewVersion GetWatchVersion() const { return ViewVersion{ToInteger(watch_horizon_)}; }
+  ViewVersion GetWatchVersion() const { return ViewVersion{ToInteger(max_watched_incarnation_)}; }
   void RestartWatch();
   ViewChanges GetChangesSince(ViewVersion version) const;
   // `changes` are since a version that this directory has had. Returns whether a node or a mark has changed.
@@ -62,11 +62,11 @@ class NodeDirectory {
   std::map<std::string, Revision> monitor_key_revisions_;
   // Registered nodes whose record has a later format. They are neither listed nor revoked.
   std::map<NodeId, Revision> unreadable_record_revisions_;
-  uint32_t generation_ = 0;
+  uint32_t cluster_generation_ = 0;
   // Each incarnation up to this one is in `nodes_`, has an unreadable record, or is revoked.
-  Incarnation horizon_{};
-  // Below `horizon_` after relayed changes.
-  Incarnation watch_horizon_{};
+  Incarnation max_observed_incarnation_{};
+  // Below `max_observed_incarnation_` after relayed changes.
+  Incarnation max_watched_incarnation_{};
   std::optional<NodeIdentity> pinned_node_;
   bool is_pinned_node_revoked_ = false;
   Registration watch_;

@@ -16,8 +16,8 @@ class NodeDirectoryTest : public testing::Test, public MetadataStore {
     return {};
   }
 
-  static MetadataEntry MakeEntry(uint32_t node_id, Revision revision, uint32_t generation = 0) {
-    return {GetNodeKey(NodeId{node_id}), EncodeNodeRecord({{NodeId{node_id}}}, generation), revision};
+  static MetadataEntry MakeEntry(uint32_t node_id, Revision revision, uint32_t cluster_generation = 0) {
+    return {GetNodeKey(NodeId{node_id}), EncodeNodeRecord({{NodeId{node_id}}}, cluster_generation), revision};
   }
   static NodeIdentity GetIdentity(const MetadataEntry& entry) { return DecodeNodeRecord(entry)->identity; }
 
@@ -42,7 +42,7 @@ TEST_F(NodeDirectoryTest, IgnoresRestoredStoreUntilGenerationIsRaised) {
   EXPECT_TRUE(directory_.IsRevoked(GetIdentity(MakeEntry(1, 5))));
 
   deliver_changes_(
-      {true, 12, {{std::string(kGenerationKey), "1", 11}, MakeEntry(1, 5), MakeEntry(2, 12, 1)}});
+      {true, 12, {{std::string(kClusterGenerationKey), "1", 11}, MakeEntry(1, 5), MakeEntry(2, 12, 1)}});
   EXPECT_TRUE(directory_.IsRevoked(GetIdentity(MakeEntry(0, 90))));
   ASSERT_EQ(directory_.GetNodes().size(), 1);
   EXPECT_EQ(directory_.GetNodes()[0].identity, GetIdentity(MakeEntry(2, 12, 1)));

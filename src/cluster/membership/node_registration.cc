@@ -87,7 +87,7 @@ void NodeRegistration::HandleProbeReply(const MessageSender& sender, const Heart
   unanswered_probe_count_ = 0;
   // Each probe round reads again, since a request during an election is not answered before its timeout.
   metadata_store_.ExecuteTransaction(
-      {.reads = {{std::string(kGenerationKey)}, {GetNodeKey(self_.identity.id)}}},
+      {.reads = {{std::string(kClusterGenerationKey)}, {GetNodeKey(self_.identity.id)}}},
       guard_.Bind(std::bind_front(&NodeRegistration::HandleKeyRead, this)));
 }
 
@@ -100,16 +100,18 @@ void NodeRegistration::HandleKeyRead(const Result<MetadataResponse>& response) {
 }
 
 void NodeRegistration::ReplaceRecord(const MetadataResponse& response) {
-  const Result<uint32_t> generation =
+  const Result<uint32_t> cluster_generation =
       response.reads[0].empty() ? Result<uint32_t>(0) : ParseGeneration(response.reads[0][0].value);
-  if (!generation) return RetryAfter(kRetryInterval, generation.GetError().message);
-  if (response.reads[1].empty()) return StartWrite(*generation, response);
+  if (!cluster_generation) return RetryAfter(kRetryInterval, cluster_generation.GetError().message);
+  if (response.reads[1].empty()) return StartWrite(*cluster_generation, response);
   const Result<NodeRecord> previous = DecodeNodeRecord(response.reads[1][0]);
-  if (!previous || previous->peer_address == self_.peer_address) return StartWrite(*generation, response);
+  if (!previous || previous->peer_address == self_.peer_address)
+    return StartWrite(*cluster_generation, response);
   messenger_.Call(previous->peer_address, IdentityRequest{}, kIdentityTimeout,
-                  guard_.Bind([this, response, generation = *generation,
+                  guard_.Bind([this, response, cluster_generation = *cluster_generation,
                                address = previous->peer_address](const Result<NodeId>& node_id) {
-                    if (!node_id || *node_id != self_.identity.id) return StartWrite(generation, response);
+                    if (!node_id || *node_id != self_.identity.id)
+                      return StartWrite(cluster_generation, response);
                     RetryAfter(
                         kDuplicateRetryInterval,
                         fmt::format("duplicate node_id: the running node at peer_address={} has it too. "
@@ -118,15 +120,15 @@ void NodeRegistration::ReplaceRecord(const MetadataResponse& response) {
                   }));
 }
 
-void NodeRegistration::StartWrite(uint32_t generation, const MetadataResponse& response) {
+void NodeRegistration::StartWrite(uint32_t cluster_generation, const MetadataResponse& response) {
   const NodeId node_id = self_.identity.id;
-  const std::string generation_key(kGenerationKey);
+  const std::string generation_key(kClusterGenerationKey);
   KnownNode known{self_};
-  known.record.identity.incarnation = Incarnation{CombineGenerationAndRevision(generation, 0)};
-  generation_ = generation;
+  known.record.identity.incarnation = Incarnation{CombineGenerationAndRevision(cluster_generation, 0)};
+  cluster_generation_ = cluster_generation;
   write_ = {.conditions = {{generation_key, GetKeyRevision(response.reads[0])},
                            {GetNodeKey(node_id), GetKeyRevision(response.reads[1])}},
-            .writes = {{GetNodeKey(node_id), EncodeNodeRecord(self_, generation)},
+            .writes = {{GetNodeKey(node_id), EncodeNodeRecord(self_, cluster_generation)},
                        {GetDrainKey(node_id)},
                        {GetDetachmentKey(node_id)},
                        MakeKnownNodeWrite(known)},
@@ -151,7 +153,7 @@ void NodeRegistration::HandleWriteResponse(const Result<MetadataResponse>& respo
         [this](const MessageSender&, const IdentityRequest&, const auto& responder) {
           responder(self_.identity.id);
         });
-    return on_registered_(Incarnation{CombineGenerationAndRevision(generation_, response->revision)});
+    return on_registered_(Incarnation{CombineGenerationAndRevision(cluster_generation_, response->revision)});
   }
   // A copy that is still unanswered may be the one that has succeeded.
   if (unanswered_write_count_ > 0) return;

@@ -34,7 +34,7 @@ class NodeRegistration {
   void ReplaceRecord(const MetadataResponse& response);
   // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
   // one.
-  void StartWrite(uint32_t generation, const MetadataResponse& response);
+  void StartWrite(uint32_t cluster_generation, const MetadataResponse& response);
   // Sends the write again while it is unanswered. Its conditions let at most one copy succeed.
   void SendWrite();
   void HandleWriteResponse(const Result<MetadataResponse>& response);
@@ -54,7 +54,7 @@ class NodeRegistration {
   int unanswered_probe_count_ = 0;
   std::set<SocketAddress> replying_monitors_;
   MetadataTransaction write_;
-  uint32_t generation_ = 0;
+  uint32_t cluster_generation_ = 0;
   int unanswered_write_count_ = 0;
   std::string problem_;
   Timestamp next_log_time_;

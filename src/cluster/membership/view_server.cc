@@ -33,7 +33,7 @@ void ViewServer::HandleCheckRequest(const NodeIdentity& sender, const MetadataCh
   waiting_checks_.push_back({sender, request.should_detach, std::move(responder)});
   if (waiting_checks_.size() > 1) return;
   metadata_store_.ExecuteTransaction(
-      {.reads = {{std::string(kGenerationKey)}}},
+      {.reads = {{std::string(kClusterGenerationKey)}}},
       guard_.Bind(std::bind_front(&ViewServer::FinishChecks, this, scheduler_.GetNow())));
 }
 

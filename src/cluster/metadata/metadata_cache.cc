@@ -8,7 +8,7 @@
 namespace ronde {
 
 std::string MetadataCache::GetGeneration() const {
-  const auto value = values_.find(kGenerationKey);
+  const auto value = values_.find(kClusterGenerationKey);
   return value == values_.end() ? "" : value->second.bytes;
 }
 

@@ -69,7 +69,7 @@ void MetadataProxy::ExecuteTransaction(MetadataTransaction transaction, Metadata
 
 std::optional<MetadataChanges> MetadataProxy::FindChanges(const ProxyWatchRequest& request) {
   const MetadataCache& cache = cache_.GetCache();
-  if (request.position.generation != cache.GetGeneration()) return std::nullopt;
+  if (request.position.cluster_generation != cache.GetGeneration()) return std::nullopt;
   return cache.FindChanges(request.prefix, request.position.revision);
 }
 
@@ -92,7 +92,7 @@ void MetadataProxy::PollChanges(ProxyWatchRequest request, WatchCallback callbac
 
 void MetadataProxy::AnswerPoll(Poll poll) {
   if (std::optional<MetadataChanges> changes = FindChanges(poll.request))
-    return poll.callback(ProxyWatchResponse{poll.request.position.generation, *std::move(changes)});
+    return poll.callback(ProxyWatchResponse{poll.request.position.cluster_generation, *std::move(changes)});
   // The watcher may have come from a proxy that is ahead of this one, and must not go back.
   cache_.WaitForBarrier([this, poll = std::move(poll)](const Status& status) {
     if (!status) return poll.callback(status.GetError());

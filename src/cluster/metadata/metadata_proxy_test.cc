@@ -260,7 +260,7 @@ TEST_F(MetadataProxyTest, IdleProxyFindsStalledWatchAtReadOrAtEndOfIdleState) {
 }
 
 TEST_F(MetadataProxyTest, DiscardsCacheOfEarlierGeneration) {
-  EXPECT_EQ(ReadAfterRestore({{"key", "restored"}, {std::string(kGenerationKey), "1"}}), "restored");
+  EXPECT_EQ(ReadAfterRestore({{"key", "restored"}, {std::string(kClusterGenerationKey), "1"}}), "restored");
 }
 
 TEST_F(MetadataProxyTest, DiscardsCacheThatIsAheadOfStore) {

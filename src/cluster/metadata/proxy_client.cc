@@ -54,7 +54,7 @@ class ProxyClient::Watch {
   void HandleResponse(const Result<ProxyWatchResponse>& response) {
     if (!response) return poll_timer_.StartAfter(backoff_.TakeDelay(client_.scheduler_));
     backoff_.Reset();
-    request_.position = {response->generation, response->changes.revision};
+    request_.position = {response->cluster_generation, response->changes.revision};
     SendPoll();
     // The callback may destroy this watch.
     if (const auto callback = callback_; !response->changes.IsEmpty()) callback(response->changes);

@@ -38,17 +38,17 @@ struct ProxyTransactionRequest {
 
 // The state that a watcher has. It is valid at every proxy.
 struct WatchPosition {
-  std::string generation;  // The value of the generation key.
-  Revision revision = 0;   // Zero before the first snapshot.
+  std::string cluster_generation;  // The value of the generation key.
+  Revision revision = 0;           // Zero before the first snapshot.
 
-  RONDE_SERIALIZE(generation, revision)
+  RONDE_SERIALIZE(cluster_generation, revision)
 };
 
 struct ProxyWatchResponse {
-  std::string generation;
+  std::string cluster_generation;
   MetadataChanges changes;
 
-  RONDE_SERIALIZE(generation, changes)
+  RONDE_SERIALIZE(cluster_generation, changes)
 };
 
 // A long poll, so that a proxy keeps no state for a watcher and a lost message loses no change.

@@ -67,7 +67,7 @@ void SynchronizedCache::Reload(std::string_view reason) {
 }
 
 void SynchronizedCache::HandleChanges(const MetadataChanges& changes) {
-  const std::string generation = cache_.GetGeneration();
+  const std::string cluster_generation = cache_.GetGeneration();
   cache_.ApplyChanges(changes);
   if (changes.is_snapshot) {
     counters_.Increment("proxy_cache_loads");
@@ -75,7 +75,7 @@ void SynchronizedCache::HandleChanges(const MetadataChanges& changes) {
     barrier_guard_.CancelCallbacks();
     answered_barriers_.clear();
     SendBarrier();
-  } else if (cache_.GetGeneration() != generation) {
+  } else if (cache_.GetGeneration() != cluster_generation) {
     // The watch may have resumed on a restored store, whose earlier revisions differ from those in the cache.
     return Reload("the generation has changed");
   }
@@ -112,7 +112,7 @@ void SynchronizedCache::SendBarrier() {
   is_barrier_pending_ = true;
   pacer_.RecordRequest(scheduler_.GetNow());
   counters_.Increment("proxy_barriers");
-  store_.ExecuteTransaction({.reads = {{std::string(kGenerationKey)}}},
+  store_.ExecuteTransaction({.reads = {{std::string(kClusterGenerationKey)}}},
                             barrier_guard_.Bind(std::bind_front(&SynchronizedCache::HandleBarrierResponse,
                                                                 this, last_sent_barrier_)));
   timer_.StartNoLaterThan(GetNextBarrierTime());
@@ -121,8 +121,8 @@ void SynchronizedCache::SendBarrier() {
 void SynchronizedCache::HandleBarrierResponse(Barrier barrier, const Result<MetadataResponse>& response) {
   if (!response) return;
   const std::vector<MetadataEntry>& entries = response->reads.at(0);
-  const std::string generation = entries.empty() ? "" : entries.front().value;
-  if (generation != cache_.GetGeneration()) return Reload("etcd has another generation");
+  const std::string cluster_generation = entries.empty() ? "" : entries.front().value;
+  if (cluster_generation != cache_.GetGeneration()) return Reload("etcd has another generation");
   if (response->revision < barrier.revision) return Reload("etcd's revision went back");
   if (barrier.number == last_sent_barrier_.number) is_barrier_pending_ = false;
   barrier.revision = response->revision;

@@ -116,7 +116,7 @@ struct RecordingRecord {
   std::optional<WallTime> video_start_time;
   StopReason stop_reason = StopReason::kRequested;
   // The cluster generation in which the record was created, or last compared with its copies on the disks.
-  uint32_t generation = 0;
+  uint32_t cluster_generation = 0;
   // Of the last start request, until the controller has seen a participant. Meanwhile any meeting is
   // recorded.
   std::optional<WallTime> armed_time;
@@ -150,7 +150,7 @@ struct RecordingRecord {
   void DropReplicas();
 
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
-                  generation, armed_time, meeting_time, pending_stop, save_fault, trim_count,
+                  cluster_generation, armed_time, meeting_time, pending_stop, save_fault, trim_count,
                   lost_segment_count, has_failed_repair, upload)
 };
 

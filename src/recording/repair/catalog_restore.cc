@@ -109,7 +109,7 @@ Task<Result<StoredRecording>> ReconcileWithLocalFiles(RecordingContext& context,
 }
 
 Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, StoredRecording recording) {
-  if (recording.record.stop_time || recording.record.generation >= context.GetClusterGeneration())
+  if (recording.record.stop_time || recording.record.cluster_generation >= context.GetClusterGeneration())
     co_return recording;
   const ReadRecordCopyRequest request{recording.id};
   std::vector<Task<Result<std::optional<RecordingRecord>>>> calls;
@@ -131,7 +131,7 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
   }
   const RecordingCatalog::Mutation merge_copies = [&](RecordingRecord& record) -> Result<Change> {
     for (const RecordingRecord& copy : copies) MergeRecord(copy, record);
-    record.generation = context.GetClusterGeneration();
+    record.cluster_generation = context.GetClusterGeneration();
     return Change::kWrite;
   };
   co_return co_await context.catalog.UpdateRecording(recording.id, merge_copies);

@@ -63,7 +63,7 @@ Task<Result<std::vector<RecordingId>>> LocalRecordings::SweepRecordCopies() {
   for (const RecordCopy& copy : *copies) {
     if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
       std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
-    } else if (copy.generation != context_.GetClusterGeneration()) {
+    } else if (copy.cluster_generation != context_.GetClusterGeneration()) {
       recording_ids.push_back(copy.recording_id);
     }
   }

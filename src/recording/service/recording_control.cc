@@ -60,7 +60,7 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, CallId c
   const WallTime now = context.scheduler.GetWallTime();
   const StoredRecording recording{
       CreateRecordingId(call_id, now, context.scheduler.GenerateRandom()),
-      {.start_time = now, .generation = context.GetClusterGeneration(), .armed_time = now}};
+      {.start_time = now, .cluster_generation = context.GetClusterGeneration(), .armed_time = now}};
   const Status capacity = co_await CheckDiskCapacity(context, recording.id);
   for (int attempt_count = 0; attempt_count < kMaxStartAttemptCount; ++attempt_count) {
     Result<RecordingId> active_id = recording.id;

@@ -12,10 +12,10 @@ struct RecordCopy {
   RecordingId recording_id;
   RecordingRecord record;
   // The cluster generation and the time of the last change.
-  uint32_t generation = 0;
+  uint32_t cluster_generation = 0;
   WallTime write_time;
 
-  RONDE_SERIALIZE(recording_id, record, generation, write_time)
+  RONDE_SERIALIZE(recording_id, record, cluster_generation, write_time)
 };
 
 // The copies of records on one node's disk, from which a restored metadata store regains its later changes. A

@@ -23,7 +23,7 @@ NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
       metadata_store_(metadata_store),
       move_rooms_(std::move(move_rooms)),
       on_finishing_(std::move(on_finishing)),
-      client_mover_(edge),
+      client_migrator_(edge),
       timer_(context_.scheduler, [this] { ContinueDrain(); }),
       finish_timer_(context_.scheduler,
                     [this, on_finished = std::move(on_finished)] { on_finished(is_evacuated_); }),
@@ -66,7 +66,7 @@ void NodeDrain::ContinueDrain() {
   if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true))
     recording_service_.EvacuateSegments([this](const Status& status) { is_evacuated_ = status.IsOk(); });
   if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
-    progress_.client_count = static_cast<uint32_t>(client_mover_.MoveClients() + move_rooms_());
+    progress_.client_count = static_cast<uint32_t>(client_migrator_.MoveClients() + move_rooms_());
   progress_.rendition_count = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount());
   progress_.recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount());
   progress_.stored_recording_count = static_cast<uint32_t>(recording_service_.GetUnevacuatedCount());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "call/edge/client_mover.h"
+#include "call/edge/client_migrator.h"
 #include "pipeline/encoding/rendition_host.h"
 #include "recording/service/recording_service.h"
 
@@ -54,7 +54,7 @@ class NodeDrain {
   MetadataStore& metadata_store_;
   const std::function<size_t()> move_rooms_;
   const std::function<void()> on_finishing_;
-  ClientMover client_mover_;
+  ClientMigrator client_migrator_;
   DrainProgress progress_;
   std::optional<Timestamp> start_time_;
   std::optional<Timestamp> request_time_;

@@ -1,4 +1,4 @@
-#include "call/edge/call_mover.h"
+#include "call/edge/call_migrator.h"
 
 #include "call/protocol/placement_request.h"
 
@@ -38,8 +38,8 @@ bool HasSlowSender(const EdgeCall& call) {
 
 }  // namespace
 
-CallMover::CallMover(const EdgeContext& context, const OverloadControl& overload,
-                     const std::map<CallId, EdgeCall>& calls, Connections& connections)
+CallMigrator::CallMigrator(const EdgeContext& context, const OverloadControl& overload,
+                           const std::map<CallId, EdgeCall>& calls, Connections& connections)
     : context_(context),
       overload_(overload),
       calls_(calls),
@@ -54,7 +54,7 @@ CallMover::CallMover(const EdgeContext& context, const OverloadControl& overload
   if (context.placement == PlacementStrategy::kTogether) timer_.StartPeriodic(kMoveInterval);
 }
 
-std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
+std::map<CallId, CallMigrator::LocalCall> CallMigrator::ListLocalCalls() const {
   std::map<CallId, LocalCall> calls;
   for (const auto& [connection_id, connection] : connections_) {
     const Admission* admission = connection.FindAdmission();
@@ -82,7 +82,7 @@ std::map<CallId, CallMover::LocalCall> CallMover::ListLocalCalls() const {
   return calls;
 }
 
-void CallMover::MoveCalls() {
+void CallMigrator::MoveCalls() {
   const Timestamp now = context_.scheduler.GetNow();
   const Membership& membership = context_.membership;
   std::erase_if(attempts_, [this](const auto& entry) { return !calls_.contains(entry.first); });
@@ -117,14 +117,14 @@ void CallMover::MoveCalls() {
   }
 }
 
-bool CallMover::StartAttempt(const CallId& call_id) {
+bool CallMigrator::StartAttempt(const CallId& call_id) {
   Attempts& attempts = attempts_[call_id];
   if (context_.scheduler.GetNow() < attempts.next_time) return false;
   attempts.next_time = context_.scheduler.GetNow() + attempts.backoff.TakeDelay(context_.scheduler);
   return true;
 }
 
-void CallMover::GatherCall(const CallId& call_id, const LocalCall& call) {
+void CallMigrator::GatherCall(const CallId& call_id, const LocalCall& call) {
   RequestCallEdges(context_.messenger, context_.membership, call_id, guard_,
                    [this, call](const CallEdges& edges) {
                      // Every edge finds the same one, so two of them never swap their clients.
@@ -141,7 +141,7 @@ void CallMover::GatherCall(const CallId& call_id, const LocalCall& call) {
                    });
 }
 
-void CallMover::RelieveNode(const std::map<CallId, LocalCall>& calls) {
+void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
   const double load = overload_.GetNodeLoad();
   double excess = load - overload_.GetMeanNodeLoad();
   for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
@@ -161,7 +161,7 @@ void CallMover::RelieveNode(const std::map<CallId, LocalCall>& calls) {
 }
 
 // Only a few nodes are compared, so that the nodes of a large cluster do not all choose the same.
-const NodeRecord* CallMover::SelectReturnedNode() {
+const NodeRecord* CallMigrator::SelectReturnedNode() {
   const NodeRecord* target = nullptr;
   double min_load = overload_.GetMeanNodeLoad() - kReliefMargin;
   for (int index = 0; index < kTargetCandidateCount; ++index) {
@@ -176,7 +176,7 @@ const NodeRecord* CallMover::SelectReturnedNode() {
   return target;
 }
 
-void CallMover::OfferHandovers(const LocalCall& call, const NodeRecord& target) {
+void CallMigrator::OfferHandovers(const LocalCall& call, const NodeRecord& target) {
   for (const uint64_t connection_id : call.connection_ids) {
     const auto connection = connections_.find(connection_id);
     if (connection != connections_.end() && !connection->second.IsClosing())

@@ -1,4 +1,4 @@
-#include "pipeline/forwarding/slot_clock.h"
+#include "pipeline/forwarding/receive_slot_clock.h"
 
 #include <algorithm>
 
@@ -15,7 +15,8 @@ int64_t ConvertToTicks(TimeDelta duration) {
 
 }  // namespace
 
-SlotClock::Tick SlotClock::AdvanceClock(SourceId source, FramePosition position, Timestamp now) {
+ReceiveSlotClock::Tick ReceiveSlotClock::AdvanceClock(SourceId source, FramePosition position,
+                                                      Timestamp now) {
   const TimeDelta elapsed_time = source_ ? now - last_frame_time_ : TimeDelta();
   const bool has_new_offset =
       source != source_ || position.generation != last_position_.generation ||

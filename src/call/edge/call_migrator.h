@@ -9,13 +9,13 @@ namespace ronde {
 
 // Undoes what a failover has left, by handovers: it gathers the small calls that it has split, and gives
 // calls to a node that has returned while this one is above its admission limit.
-class CallMover {
+class CallMigrator {
  public:
   using Connections = std::map<uint64_t, ClientConnection>;
 
   // The arguments outlive this object.
-  CallMover(const EdgeContext& context, const OverloadControl& overload,
-            const std::map<CallId, EdgeCall>& calls, Connections& connections);
+  CallMigrator(const EdgeContext& context, const OverloadControl& overload,
+               const std::map<CallId, EdgeCall>& calls, Connections& connections);
 
  private:
   struct LocalCall {

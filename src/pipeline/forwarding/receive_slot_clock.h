@@ -8,7 +8,7 @@ namespace ronde {
 
 // The 90 kHz RTP timeline of one video receive slot. It follows the capture times of the slot's source,
 // and steps forward by the elapsed time when the source or its generation changes.
-class SlotClock {
+class ReceiveSlotClock {
  public:
   struct Tick {
     uint32_t rtp_timestamp = 0;

@@ -6,9 +6,9 @@ namespace ronde {
 
 // Offers each WebSocket client of a draining node a handover, at a limited rate. The clients of one call get
 // the same target, which the call's controller selects.
-class ClientMover {
+class ClientMigrator {
  public:
-  explicit ClientMover(EdgeService& edge) : edge_(edge) {}
+  explicit ClientMigrator(EdgeService& edge) : edge_(edge) {}
 
   // Call every 100 ms. Returns the number of clients that are still connected.
   size_t MoveClients();

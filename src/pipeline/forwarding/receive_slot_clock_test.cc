@@ -1,4 +1,4 @@
-#include "pipeline/forwarding/slot_clock.h"
+#include "pipeline/forwarding/receive_slot_clock.h"
 
 #include <gtest/gtest.h>
 
@@ -9,20 +9,20 @@ constexpr SourceId kFirstSource{ParticipantId{1}};
 constexpr SourceId kSecondSource{ParticipantId{2}};
 constexpr Timestamp kStartTime(1h);
 
-TEST(SlotClockTest, FollowsCaptureTimeWithoutAccumulatingError) {
-  SlotClock clock;
+TEST(ReceiveSlotClockTest, FollowsCaptureTimeWithoutAccumulatingError) {
+  ReceiveSlotClock clock;
   const uint32_t first_timestamp = clock.AdvanceClock(kFirstSource, {1, {}}, kStartTime).rtp_timestamp;
   for (int index = 1; index <= 3000; ++index) {
     const TimeDelta time = TimeDelta(1s) * index / 30;
-    const SlotClock::Tick tick =
+    const ReceiveSlotClock::Tick tick =
         clock.AdvanceClock(kFirstSource, {1, CaptureTime(time)}, kStartTime + time + 7ms * (index % 3));
     ASSERT_EQ(tick.rtp_timestamp, first_timestamp + 3000 * index);
     ASSERT_FALSE(tick.has_new_offset);
   }
 }
 
-TEST(SlotClockTest, StepsByElapsedTimeWhenSourceGenerationOrTimelineChanges) {
-  SlotClock clock;
+TEST(ReceiveSlotClockTest, StepsByElapsedTimeWhenSourceGenerationOrTimelineChanges) {
+  ReceiveSlotClock clock;
   uint32_t expected_timestamp =
       clock.AdvanceClock(kFirstSource, {1, CaptureTime(50s)}, kStartTime).rtp_timestamp;
   Timestamp now = kStartTime;
@@ -30,7 +30,7 @@ TEST(SlotClockTest, StepsByElapsedTimeWhenSourceGenerationOrTimelineChanges) {
        {FramePosition{1, CaptureTime(9s)}, {2, CaptureTime(1s)}, {2, CaptureTime(600s)}}) {
     now += 100ms;
     expected_timestamp += 9000;
-    const SlotClock::Tick tick = clock.AdvanceClock(kSecondSource, position, now);
+    const ReceiveSlotClock::Tick tick = clock.AdvanceClock(kSecondSource, position, now);
     EXPECT_EQ(tick.rtp_timestamp, expected_timestamp);
     EXPECT_TRUE(tick.has_new_offset);
   }

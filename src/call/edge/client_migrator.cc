@@ -1,4 +1,4 @@
-#include "call/edge/client_mover.h"
+#include "call/edge/client_migrator.h"
 
 #include "call/protocol/placement_request.h"
 
@@ -14,7 +14,7 @@ constexpr size_t kMaxBatchCount = 80;
 
 }  // namespace
 
-size_t ClientMover::MoveClients() {
+size_t ClientMigrator::MoveClients() {
   const Timestamp now = edge_.GetContext().scheduler.GetNow();
   std::map<CallId, std::vector<uint64_t>> due_connection_ids;
   size_t client_count = 0;
@@ -43,7 +43,7 @@ size_t ClientMover::MoveClients() {
   return client_count;
 }
 
-const NodeRecord* ClientMover::FindTarget(const CallId& call_id) {
+const NodeRecord* ClientMigrator::FindTarget(const CallId& call_id) {
   const EdgeContext& context = edge_.GetContext();
   const Timestamp now = context.scheduler.GetNow();
   Target& target = targets_[call_id];
