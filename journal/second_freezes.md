@@ -68,7 +68,29 @@ Forwarding every heartbeat would add half to the monitors' load in a zone loss. 
 | 525007991, 525018391, 515093084 | A failover's slot for a room that needed another rung, while its own kept running on a healthy node | The limit of a new request |
 | 523004705 | A keyframe from a new speaker who ignores requests | That sender's interval counts, as for the interrupted source |
 
+## Rates
+
+Each run used new seeds. The totals also reflect the fixes of recordings and liveness in [random_faults.md](random_faults.md).
+
+| Code | First seed | Seeds | `resume` | `composite_deadline` | All checks |
+|---|---|---|---|---|---|
+| ac6ad962 | 520000000 | 15,000 | 12 | 6 | 32 |
+| The first changes, uncommitted | 521000000 | 20,000 | 2 | 1 | 15 |
+| 21597bbe, with clients that back off as the SDK does | 525000000 | 20,000 | 5 | 3 | 14 |
+| 7d95acd2 | 530000000 | 20,000 | 2 | 0 | 5 |
+| a885a923 | 531000000 | 20,000 | 1 | 1 | 4 |
+
+The rest of the last two runs failed `liveness`. The product and the checker changed together, so their shares of the gain were not measured apart.
+
 ## Open
+
+531017086 (a phone resumes after 3,110 ms) and 531001895 (an interval of 201 ms) were not traced.
+
+In 530017647 and 530008175 a phone's reconnects meet paused or cut-off nodes for seconds, while other clients have resumed.
+
+In 527015156 and 530004512 a phone makes two keyframes in a row, and its tile is late for 1.0 to 1.3 s. The first is unrequested, probably at the return from H.264.
+
+In 528002653 a recorded composite leaves a detached node over an impaired network, and a room waits 507 ms.
 
 In 524005154 all control hosts and five of six nodes fail, and etcd answers 100 to 200 ms late after its return. Election, registration, grace period, revocation,
 settings and ownership then take 3.1 to 3.3 s. Skipping the second transaction when the key names a live owner would save about 0.25 s of that.
