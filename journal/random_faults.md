@@ -308,3 +308,26 @@ The other two at `e0a54120` are 515002840 and 515091168, above. A run of 20,000 
 
 One wrong answer remains possible. If a meeting's only node crashes within 100 ms of the first join, and its client reaches no other node before it gives up, nothing
 knows of that meeting, and the recording waits for the next. Withholding `joined` until the note is durable would close it, at the cost of a disk sync in each first join.
+
+## The last code, and how much the checker's changes excuse
+
+Several checks now excuse more than at `d08aacc2`. To separate that from the fixes, the histories of 20,000 further seeds (from 540000000, at `a885a923`) were also given to the checker of `d08aacc2`.
+
+| Product | Checker | Failed of 20,000 new seeds |
+|---|---|---|
+| `d08aacc2` | `d08aacc2` | 38 |
+| `a885a923` | `d08aacc2` | 9 |
+| `a885a923` | `a885a923` | 4, and 4 of those from 531000000 |
+
+The five that only the earlier checker rejects are three of `composite_deadline`, one of `resume` and one of `recording`. The load generator changed too, which this does not separate.
+The causes of the eight are read from their logs, and none was confirmed by a change:
+
+| Seed | Check | Cause |
+|---|---|---|
+| 540014141 | `order` | All nodes paused for 3.6 s. A room hung up and dialled again, and its new call got the 720p composite instead of the 90p one. There a frozen tile was 67 ms older. A new dialog carries no positions. |
+| 540011438 | `shared_encode` | In two overlapping partitions of zones, the old and the new writer both encoded. `single_writer` held. |
+| 540004830 | `composite_deadline`, `budget` | The encoder's node reached three of five monitors while etcd was stopped, and a control host was killed. Its composite stood for 3.4 s. |
+| 531017086 | `resume` | A kill met a drain. Two streams on the phone's link lowered its estimate to 131 kbps, so it changed to a transcode and back, and ended 110 ms late. |
+| 531001895 | `composite_deadline` | One interval of 201 ms, right after all nodes had paused for 453 ms |
+| 531004219, 540017151 | `liveness` | A room's estimate was still low 12 s after heavy loss: 90p and 360p. |
+| 531009344 | `liveness` | One speech packet was lost in a handover. |
