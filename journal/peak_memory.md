@@ -44,7 +44,7 @@ One run each, on eight virtual cores whose speed differed by up to a factor of t
 | Workload | GiB at 600 nodes, before and after | At 1,200 nodes; before, over 31 | Minutes at 600 and 1,200 nodes |
 |---|---|---|---|
 | `peak_spread` | 20, 17.2 | 27.7 | 14, 27 |
-| `peak_event` | 23, 19.9 | 26.5 | 19, 24 |
+| `peak_event` | 23, 19.9 | 27.1 | 19, 26 |
 | `peak_top_of_hour` | 17, 14.7 | 25.9 | 14, 33 |
 | `peak_zone_loss` | 18, 15.3 | 27.2 | 16, 32 |
 
