@@ -3,8 +3,9 @@
 `ronde bench FILE --report PATH` on a virtual machine with 32 vCPUs of an AMD EPYC and no other work. The versions alternated for three rounds, without a
 warm-up round, and no run was repeated. F is the first working version (`ee414e8`), L the last release (`de98b73`) and N this release. Times are in ms.
 
-N is slower than L: its participants per core are lower in every round, by 2% on `peak_mix` and 5 to 7% on the uneven workloads (medians), and its largest node needs about a fifth more memory.
+In the first two series, N is slower than L: its participants per core are lower in every round, by 2% on `peak_mix` and 5 to 7% on the uneven workloads (medians), and its largest node needs about a fifth more memory.
 Neither was profiled. Its p99 of the forwarding delay and of joins is lower on all three. Switches are faster on `peak_mix`, equal on `large_calls` and slower on `release_uneven`.
+The third series follows the changes that [the profile](idle_cost.md) led to. N is then within L's range, and still needs more memory.
 
 ## First series: N is `85f77d87`
 
@@ -71,6 +72,31 @@ No run lost a segment or had a false failover.
 | N3 | No | 1,064 (1,080) | 0.907 | 144.8 | 4.91 | 5.97 | 12.8 | 1,267 | 226 | No | 0 |
 
 In the failed run, composites ran at 26 to 27 frames/s by 3.6 s, before any fault. The host's contention is the probable cause, but that is not proven.
+
+## Third series: N is `a885a923`
+
+The vCPUs waited 3.1 s in round L2, 8.8 s in N3, and at most 0.6 s in the others. No run had a violation or a saturated load generator.
+
+| Workload | Run | Participants per core | `other_cores` | Forward p99 | Join p99 | Switch p99 | `max_node_mib` | Quality gate |
+|---|---|---|---|---|---|---|---|---|
+| `peak_mix` | L1 | 84.5 | 3.49 | 5.2 | 969 | 866 | 94 | Passed |
+| `peak_mix` | N1 | 84.0 | 3.57 | 3.7 | 683 | 655 | 115 | Passed |
+| `peak_mix` | L2 | 81.8 | 3.95 | 7.4 | 945 | 869 | 96 | Passed |
+| `peak_mix` | N2 | 84.3 | 3.53 | 3.6 | 679 | 656 | 117 | Passed |
+| `peak_mix` | L3 | 84.9 | 3.41 | 4.7 | 932 | 857 | 94 | Passed |
+| `peak_mix` | N3 | 81.9 | 3.94 | 4.9 | 684 | 661 | 115 | Passed |
+| `release_uneven` | L1 | 112.9 | 1.85 | 8.1 | 1,122 | 724 | 61 | **Failed**: frozen tiles 0.00125 |
+| `release_uneven` | N1 | 111.6 | 1.91 | 4.5 | 882 | 916 | 69 | Passed |
+| `release_uneven` | L2 | 106.3 | 2.19 | 9.6 | 1,159 | 725 | 59 | **Failed**: frozen tiles 0.00113 |
+| `release_uneven` | N2 | 109.9 | 2.00 | 4.0 | 957 | 915 | 69 | Passed |
+| `release_uneven` | L3 | 113.6 | 1.82 | 7.9 | 1,141 | 709 | 62 | **Failed**: frozen tiles 0.00125 |
+| `release_uneven` | N3 | 111.7 | 1.91 | 4.4 | 939 | 915 | 68 | Passed |
+| `large_calls` | N1 | 115.8 | 2.17 | 4.0 | 581 | 628 | 92 | **Failed** |
+| `large_calls` | N2 | 117.2 | 2.07 | 4.3 | 602 | 650 | 87 | **Failed** |
+| `large_calls` | N3 | 114.2 | 2.26 | 4.4 | 614 | 663 | 91 | **Failed** |
+
+L did not run `large_calls`, since its checkout lacks the file. Two further runs of N, and the simulator, fail it on two recordings that begin with a gap of 2.4 and 3.4 s. The second series' version
+does not have them. The switch p99 of `release_uneven` has risen from 786 ms; its cause was not investigated.
 
 ## Against mediasoup
 
