@@ -76,16 +76,19 @@ class RecordingPlaybackTest : public testing::Test {
     return response && response->status == 200 ? json::parse(response->body) : nullptr;
   }
 
-  // Waits until three segments have an epoch of at least `min_epoch`.
+  // Waits for 5 s of segments with an epoch of at least `min_epoch`. A slow encoder writes very short ones.
   json::value WaitForSegments(int node_index, int64_t min_epoch) {
     json::value timeline;
     const auto has_segments = [&] {
       std::this_thread::sleep_for(kPollInterval);
       timeline = GetTimeline(node_index);
-      return !timeline.is_null() &&
-             std::ranges::count_if(timeline.at("segments").as_array(), [&](const json::value& segment) {
-               return GetEpoch(segment) >= min_epoch;
-             }) >= 3;
+      if (timeline.is_null()) return false;
+      TimeDelta duration{};
+      for (const json::value& segment : timeline.at("segments").as_array()) {
+        if (GetEpoch(segment) >= min_epoch)
+          duration += TimeDelta(segment.at("end_us").as_int64() - segment.at("start_us").as_int64());
+      }
+      return duration >= 5s;
     };
     RONDE_CHECK(EventLoop().RunUntil(has_segments, kTimeout));
     return timeline;
@@ -165,9 +168,9 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
   EXPECT_EQ(gap->at("reason"), "writer_failed");
   const double gap_start_s = get_seconds(*gap, "start_us");
   const double gap_end_s = get_seconds(*gap, "end_us");
-  EXPECT_GT(MeasureAudioPower(path, 0, gap_start_s), 1e-3);
+  EXPECT_GT(MeasureAudioPower(path, 0, gap_start_s), 1e-3) << timeline;
   EXPECT_LT(MeasureAudioPower(path, gap_start_s, gap_end_s - 0.2), 1e-4) << timeline;
-  EXPECT_GT(MeasureAudioPower(path, gap_end_s, end_s), 1e-3);
+  EXPECT_GT(MeasureAudioPower(path, gap_end_s, end_s), 1e-3) << timeline;
 
   // Repair restores three copies on the three remaining nodes, after which verification succeeds.
   EXPECT_TRUE(EventLoop().RunUntil(
