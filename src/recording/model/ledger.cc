@@ -81,7 +81,7 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
   stop_time = std::max(time, start_time);
   stop_reason = reason;
   armed_time.reset();
-  meeting_time.reset();
+  if (video_start_time) meeting_time.reset();
   pending_stop.reset();
   save_fault.reset();
   return true;

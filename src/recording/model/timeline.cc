@@ -136,10 +136,11 @@ class TimelineBuilder {
 };
 
 // The controller writes `video_start_time` when it starts the composite. If the stop came first, the call may
-// have had video at any time since the start.
+// have had video at any time since the start. A call without cameras has only `meeting_time`.
 void MarkMissingStart(const RecordingRecord& record, RecordingTimeline& timeline) {
   if (!record.video_start_time && !record.stop_time) return;
-  const CaptureTime video_start_time = ToCaptureTime(record.video_start_time.value_or(record.start_time));
+  const CaptureTime video_start_time =
+      ToCaptureTime(record.video_start_time.value_or(record.meeting_time.value_or(record.start_time)));
   CaptureTime first_time = CaptureTime::max();
   if (!timeline.segments.empty()) first_time = timeline.segments.front().start_time;
   if (!timeline.gaps.empty()) first_time = std::min(first_time, timeline.gaps.front().start_time);

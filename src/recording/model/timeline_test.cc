@@ -35,5 +35,16 @@ TEST(TimelineTest, MarksLateStartIfStopPrecededWriteOfVideoStartTime) {
   EXPECT_TRUE(CreateTimeline({}, record, listings, WallTime(10s)).gaps.empty());
 }
 
+TEST(TimelineTest, DoesNotMarkWaitForMeetingWithoutCameras) {
+  RecordingRecord record{.start_time = WallTime(1s), .meeting_time = WallTime(6900ms)};
+  record.ledgers.emplace_back().state = LedgerState::kFinished;
+  record.ledgers[0].fragments.emplace_back().end_index = 1;
+  std::vector<LedgerListing> listings(1);
+  listings[0].segments[0].start_time = CaptureTime(7s);
+  listings[0].segments[0].end_time = CaptureTime(9s);
+  ASSERT_TRUE(record.SetStopTime(WallTime(9s), StopReason::kParticipantsLeft));
+  EXPECT_TRUE(CreateTimeline({}, record, listings, WallTime(10s)).gaps.empty());
+}
+
 }  // namespace
 }  // namespace ronde
