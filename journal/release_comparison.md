@@ -162,3 +162,9 @@ recorded_share = 1.0
 join_spread_s = 7
 churn_per_minute = 0.2
 ```
+
+## The gaps of `large_calls`
+
+The two recordings that began with a gap were of calls without any camera. Such a record has no video start time, and a new rule marked everything from the start request
+for a stopped recording without one, also the wait before anybody had joined. The gap now counts from the meeting's start, and the simulated run passes the gate. No random schedule had shown
+it, and no suite runs this workload.

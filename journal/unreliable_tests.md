@@ -29,3 +29,9 @@ that CI has. About half of the files also ran alone on two cores. Of about 130 r
 - **Chromium gives up on a live playlist whose last three entries are very short**, as they are while a starved encoder leaves gap after gap: in 3 of 12 runs on
   oversubscribed cores it reported "Segment queue never had any data" or "Loaded ranges conflict with media time", or never ended. A stopped recording plays. **Not fixed.** Joining short
   entries into one of about 2 s would fix it, and needs a URL for several segments. Withholding them would stall every player instead.
+
+## A wrong guess about the playback test
+
+Selecting the gap by epoch did not end its failures: the next full run found no audio after the gap. Under ThreadSanitizer the encoder is starved, and the recording is
+about 22 segments and 15 gaps in 16 s. So "three segments" could be a tenth of a second, and the short gap of the first failure was probably one of those. The test now waits for
+5 s of segments before and after the kill. In six runs the audio's power was at least 2.3 times the limit.
