@@ -1,6 +1,92 @@
 # Independent check of the promises
 
-All three checks are model-reviewed: no person took part.
+All four checks are model-reviewed: no person took part.
+
+## Fourth check
+
+A model that wrote none of the code repeated the [third check](#third-check) on **a885a923**, with its recorder, checker and faults. No run lost or changed a saved
+segment, leaked media after a removal or a mute, or recorded a later meeting. **A paused, overloaded node broke the order of a room's video when it woke.**
+Under overload, the promises of time and frame rate still do not hold.
+
+### Additions to the method
+
+| Promise | Fault | Check |
+|---|---|---|
+| A removal's webhook has the reason `removed` | The participant's node or the controller is killed, paused or cut off within 120 ms of the request. | The reason. Also signatures, one `left` per `joined`, and no `left` for a participant who resumed. |
+| A recording ends with its call | A meeting of 1 to 4 s ends in a partition or while all control hosts are down. In three of four, a node is then killed. | No segment shows a newcomer who joins 16 s later. |
+| A paused node forwards nothing that a mute forbids | The muted room's node is paused and cut off together. | As before |
+| An overload ends with its cause | For 15 s, all control hosts share one core with 0, 4 or 16 busy loops, and the writer is killed. | As before |
+
+Each of the five new checks failed on a record that was altered for it. Webhooks were on under load only. Six runs of d08aacc2 on the same
+machines show whether a setup reproduces a finding at all. The third check's assignment of cores was not kept, and was reconstructed from its description.
+
+### Runs
+
+15 runs of up to 6 minutes recorded 839,000 pictures, 18,900 listings, and 25,100 reads of 2,388 segments. Two trial runs on an earlier work tree are not counted, and two runs
+were stopped at their start to free their machines. The run of d08aacc2 with 22 pauses was fetched before its segments were decoded.
+
+| Setup | Commit | Runs | Longest freeze | Of a room's camera | Segments under 28 frames/s | Lowest rate |
+|---|---|---|---|---|---|---|
+| Load, scripted and random faults | a885a923 | 6 | 2,315 ms | 2,307 ms | 20 of 1,555 | 25.0 |
+| Overload, three nodes with one core each | a885a923 | 3 | 2,185 ms | 2,116 ms | **21 of 221** | 14.0 |
+| | d08aacc2 | 2 | 1,706 ms | 1,632 ms | **14 of 153** | 19.0 |
+| The same, with 22 pauses of a room's node | a885a923 | 1 | 2,178 ms | 2,154 ms | **12 of 91** | 18.0 |
+| | d08aacc2 | 1 | **5,776 ms** | **5,638 ms** | **15 of 112** | 17.1 |
+| Overload, five nodes on three cores | a885a923 | 2 | **3,118 ms** | 2,504 ms | 2 of 237 | 25.1 |
+| | d08aacc2 | 1 | 2,138 ms | 2,017 ms | 1 of 97 | 28.0 |
+| Overload, five nodes on two cores | a885a923 | 1 | **6,340 ms** | 2,965 ms | **49 of 94** | 16.3 |
+| Control hosts beside busy loops | a885a923 | 2 | 1,361 ms | 940 ms | 0 of 104 | 29.6 |
+| | d08aacc2 | 2 | **14,271 ms** | None | 0 of 101 | 29.5 |
+
+All 21 removals with webhooks had the reason `removed`, and none of 12 newcomers was recorded.
+
+### The third check's open findings
+
+| Finding | Result |
+|---|---|
+| Control hosts on saturated cores | Fixed in these runs. Beside 16 busy loops, the writer's failure left gaps of 0.3 and 1.5 s, against 13.0 and 26.3 s at d08aacc2. There, the first listing came 2.2 and 16.1 s after the loops had ended, and now within 40 ms. |
+| A room's camera returns late | Not seen again in a browser: at most 2,965 ms. Only the run with 22 pauses reproduced it at d08aacc2. |
+| An overloaded node degrades renditions | **Not fixed.** The share of slow segments is the same for both commits. Outside a failover, a room's frames were up to 447 ms apart. |
+
+### Not fixed
+
+- **A room's video stepped back by 1,480 ms.** Its overloaded node was paused for 1.5 s, and the room had moved. 130 ms after that node woke, baresip decoded a picture
+  from before the pause, and then unreadable ones for 1.2 s. A room with SRTP on the same node was unaffected. In the runs with 22 pauses, unreadable pictures began within 160 ms of the
+  wake once at a885a923 and twice at d08aacc2, so the fault is not new. Those had no readable old picture, and the check of order does not see them.
+  The cause is inferred from the code: the lease is compared with the time that the event loop cached before the pause, and queued messages are sent without another check.
+- After a kill of every process under overload, a tile in the rooms' composite took 3.1 s from the nodes' readiness, and 6.3 s with five nodes on two cores.
+- Under load, 17 of the segments lacked over 150 ms of frames, some of them while the recorder was starting its browsers on the same cores.
+
+### Review of the changed tests and checks
+
+This read the changes to `tests/`, `workloads/`, `tools/checker` and existing unit tests from ac6ad962 to 6259a4c7. It did not run them.
+
+| Change | Verdict |
+|---|---|
+| `resume_ms` ends at a substitute camera | **Looser as a figure**: earlier figures compare with `full_resume_ms`. The rule for violations is unchanged, and e231c531 moved the earlier limits to `full_resume_ms`. |
+| A room's attempts at failed nodes extend the 3 s after an outage | **Looser** than the design. No node could answer them, and the guarantees now state it. |
+| Exit times are ignored for 12 s after a link fault | It applied to browsers too. Since 69e0f144 it is looser only for rooms without transport-wide feedback. |
+| An impaired downlink of the sender excuses a late resume | It accepted any impairment. Since 29e4b200 it needs the loss of three quarters of the capacity. |
+| A dropped link, a drain or a new source's keyframe interval explains a freeze; a new rung is no failover | As strict as the promise |
+| Intervals use one viewer's exit times; a static screen is dated by the composite's writing | Corrections, with the same bound |
+| A start counts from the accepted request if each earlier one met a fault | As strict as the promise, although any kind of fault counts |
+| A handover's hole is measured from the tiles' entry; one may end after an outage | The first removes an exception, and the second keeps the bound of the hole. |
+| A client that has just failed over does not keep the order of speakers | Looser for 600 ms after its resume |
+| Moderation inspects recorded tiles; a stream switcher has 16 pictures instead of 35 | Stricter |
+| The browser's playback test | **Looser.** Only a stopped recording must play every segment. It also waits for three long segments, which avoids Chromium's known stop at short ones. |
+| The large call runs without overload control, and SIPp with 24 slots | The same assertions, but **no longer with default settings** |
+| `BurstCostsFewTransactions...` has 300 background writes instead of 1,000 | Looser, because they are paced now. A new test bounds that rate. |
+| `RecordingsTakeFreeSlotsFirst...` has 3 recordings instead of 6; `delayed_writer` has slower disks | Other workloads with the same expectations. The first now has eight seeds. |
+| The cluster's playback test finds its gap by epoch; the etcd watch test starts idle | As strict |
+| The load generator follows the SDK's handshakes, and keeps packets across a commit | The first is closer to a real client. The second counts more speech as delivered, and was not compared with a browser. |
+| A large simulation samples as little as a third of the media | The same checks on fewer calls |
+
+6259a4c7 changed the product after the runs, and was only read. A recording without a video start time now dates its initial gap from `meeting_time`. A meeting note sets that
+to the meeting's last occupied time, so the gap can then omit that meeting.
+
+### Not covered
+
+Everything that the third check omits, except webhooks under load. Also: webhooks under overload, a meeting note whose disk is lost, and the gap marker of a start that an outage delays.
 
 ## Third check
 
