@@ -54,6 +54,7 @@ All 21 removals with webhooks had the reason `removed`, and none of 12 newcomers
   from before the pause, and then unreadable ones for 1.2 s. A room with SRTP on the same node was unaffected. In the runs with 22 pauses, unreadable pictures began within 160 ms of the
   wake once at a885a923 and twice at d08aacc2, so the fault is not new. Those had no readable old picture, and the check of order does not see them.
   The cause is inferred from the code: the lease is compared with the time that the event loop cached before the pause, and queued messages are sent without another check.
+  Since then, a room's sockets read the clock before each `sendmmsg`, and drop what was queued over 250 ms earlier. A unit test shows that; the runs with pauses were not repeated.
 - After a kill of every process under overload, a tile in the rooms' composite took 3.1 s from the nodes' readiness, and 6.3 s with five nodes on two cores.
 - Under load, 17 of the segments lacked over 150 ms of frames, some of them while the recorder was starting its browsers on the same cores.
 

@@ -31,8 +31,9 @@ Result<std::unique_ptr<SipListeners>> SipListeners::Bind(EventLoop& loop, Counte
                        get_announced_address(sip.tls_address.value_or(sip.address))},
                       sip.rtp_ports,
                       [&loop, &counters, ip = sip.address.ip](uint16_t port) {
-                        return CreateUdpSocket(loop, counters, {ip, port},
-                                               {.kernel_buffer_size = kRtpSocketBufferSize});
+                        return CreateUdpSocket(
+                            loop, counters, {ip, port},
+                            {.drops_stale_output = true, .kernel_buffer_size = kRtpSocketBufferSize});
                       },
                       std::move(rtp_loops),
                       sip.address};

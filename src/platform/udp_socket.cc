@@ -23,6 +23,8 @@ constexpr TimeDelta kMaxEssentialDatagramAge = 450ms;
 // A client's packet that is dropped costs a retransmission or a keyframe. So it may wait this much longer
 // than a peer's, which gives shedding the time to shorten the queue.
 constexpr TimeDelta kExtraQueueDelay = 200ms;
+// Less than the lease that a healthy node has left.
+constexpr TimeDelta kMaxOutputAge = 250ms;
 constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
@@ -93,6 +95,7 @@ class UdpSocket final : public DatagramSocket {
         local_address_(local_address),
         enable_gro_(options.enable_gro),
         drops_stale_datagrams_(options.drops_stale_datagrams),
+        drops_stale_output_(options.drops_stale_output),
         watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {
     if (options.probes_link) link_probe_ = std::make_unique<LinkProbe>(socket_);
   }
@@ -120,6 +123,7 @@ class UdpSocket final : public DatagramSocket {
         SendQueuedMessages();
       });
     }
+    if (queue_.empty()) first_queue_time_ = loop_.GetNow();
     const size_t offset = std::exchange(queued_size_, queued_size_ + size);
     if (send_buffer_.size() < queued_size_) send_buffer_.resize(queued_size_);
     queue_.push_back(
@@ -164,6 +168,10 @@ class UdpSocket final : public DatagramSocket {
         link_probe_->AttachSampleRequest(headers[queue_.size() - 1].msg_hdr, loop_.GetNow());
     int sent_count = 0;
     for (size_t index = 0; index < queue_.size(); index += std::max(sent_count, 1)) {
+      if (drops_stale_output_ && ReadMonotonicClock() - first_queue_time_ > kMaxOutputAge) {
+        counters_.GetCounter("udp_stale_output_messages") += static_cast<int64_t>(queue_.size() - index);
+        break;
+      }
       sent_count = sendmmsg(socket_.GetValue(), &headers[index], queue_.size() - index, 0);
       if (sent_count <= 0) HandleSendError(queue_[index]);
     }
@@ -263,6 +271,7 @@ class UdpSocket final : public DatagramSocket {
   const NativeAddress local_address_;
   const bool enable_gro_;
   const bool drops_stale_datagrams_;
+  const bool drops_stale_output_;
   StaleInputFilter stale_input_filter_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
@@ -275,6 +284,7 @@ class UdpSocket final : public DatagramSocket {
   Bytes send_buffer_;
   size_t queued_size_ = 0;
   std::vector<QueuedMessage> queue_;
+  Timestamp first_queue_time_;  // The loop's cached time, which a lease check uses too.
   bool is_flush_scheduled_ = false;
 
   const Registration watch_;

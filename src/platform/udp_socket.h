@@ -19,13 +19,15 @@ struct UdpSocketOptions {
   bool probes_link = false;
   // While the thread cannot keep up, drops the datagrams that have waited, the large ones first.
   bool drops_stale_datagrams = false;
+  // Drops what was queued before a pause of the process. A lease that was checked then may have ended since.
+  bool drops_stale_output = false;
   // Of each direction. Without CAP_NET_ADMIN the kernel caps it at net.core.rmem_max and wmem_max.
   int kernel_buffer_size = 32 << 20;
 };
 
 // Binds `address`. The socket batches with recvmmsg and sendmmsg, and takes arrival times from the kernel.
-// It counts udp_send_errors, udp_oversized_datagrams, udp_stale_datagrams and udp_receive_overflows (kernel
-// drops).
+// It counts udp_send_errors, udp_oversized_datagrams, udp_stale_datagrams, udp_stale_output_messages and
+// udp_receive_overflows (kernel drops).
 Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counters& counters,
                                                         const SocketAddress& address,
                                                         const UdpSocketOptions& options = {});

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <thread>
 
 #include "platform/fault_injector.h"
 #include "platform/files.h"
@@ -51,6 +52,16 @@ TEST_P(UdpSocketTest, KeepsOrderAcrossBatches) {
   }
   ASSERT_TRUE(WaitForDatagrams(150));
   EXPECT_EQ(datagrams, expected_datagrams);
+}
+
+TEST_P(UdpSocketTest, DropsOutputThatWasQueuedBeforeAPause) {
+  sender = *CreateUdpSocket(loop, counters, loopback, {.drops_stale_output = true});
+  sender->SendDatagram(receiver->GetLocalAddress(), Bytes{1});
+  std::this_thread::sleep_for(300ms);
+  ASSERT_TRUE(loop.RunUntil([&] { return counters.GetCounter("udp_stale_output_messages") == 1; }, kTimeout));
+  sender->SendDatagram(receiver->GetLocalAddress(), Bytes{2});
+  ASSERT_TRUE(WaitForDatagrams(1));
+  EXPECT_THAT(datagrams, ::testing::ElementsAre(Bytes{2}));
 }
 
 TEST_P(UdpSocketTest, CountsFailedSendAndSendsTheRest) {

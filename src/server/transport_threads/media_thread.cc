@@ -68,7 +68,8 @@ void MediaThread::DestroyConnection(std::shared_ptr<ConnectionLink> link) {
 }
 
 Result<RtpLoop::SocketOpener> MediaThread::BindSocket(const SocketAddress& address) {
-  return BindUdpSocket(loop_, counters_, address, {.kernel_buffer_size = kRtpSocketBufferSize});
+  return BindUdpSocket(loop_, counters_, address,
+                       {.drops_stale_output = true, .kernel_buffer_size = kRtpSocketBufferSize});
 }
 
 bool MediaThread::PostSendTask(size_t payload_size, std::function<void()> task) {
