@@ -331,3 +331,15 @@ The causes of the eight are read from their logs, and none was confirmed by a ch
 | 531001895 | `composite_deadline` | One interval of 201 ms, right after all nodes had paused for 453 ms |
 | 531004219, 540017151 | `liveness` | A room's estimate was still low 12 s after heavy loss: 90p and 360p. |
 | 531009344 | `liveness` | One speech packet was lost in a handover. |
+
+### A recording that took its own meeting for the next one
+
+Of 8,000 further seeds, 2 failed: a resume 40 ms late (550007857), and 550006246, in which **nothing was recorded after all nodes had returned from pauses, and nobody was told**.
+The new controller asked when the recording was last active while every node with a segment was still paused. The timeline had no readable segment, so the answer was the meeting's
+start. A room that had dialled again 10.1 s after that was then a newcomer, and so was a phone that resumed later. Unreachable had been taken for missing.
+
+My first guess was a writer that hung while it opened its ledger. There was no writer.
+
+The last ledger's opening now counts as activity. If segments are unreachable and that time does not settle who belongs to the meeting, the controller asks again, for up to 125 s.
+`tests/faults/regressions/unreachable_last_activity.toml` fails without it. With it, **1 of 20,004** new seeds failed (from 560000000): in 560017910 a phone waited 3,845 ms for a
+transcode of a room, which was not traced.

@@ -34,6 +34,7 @@ class MeetingTracker {
   void SetLastActivityTime(WallTime time, WallTime now);
 
   bool IsOccupied() const { return earliest_join_time_.has_value(); }
+  bool HasJoinedBy(WallTime time) const { return earliest_join_time_ && *earliest_join_time_ <= time; }
   WallTime GetLastOccupiedTime() const { return last_occupied_time_; }
   // Includes the participants of whom only a departure was reported.
   WallTime GetLastPresenceTime() const { return std::max(last_occupied_time_, departed_join_time_); }

@@ -297,15 +297,23 @@ Task<Status> RecordingSupervisor::ReadRecord() {
 
 Task<Status> RecordingSupervisor::ReadLastActivityTime() {
   const RecordingId recording_id = *recording_id_;
-  const Result<WallTime> time = co_await recording_service_.FindLastActivityTime(recording_id);
-  if (!time) co_return time.GetError();
+  const Result<RecordingService::LastActivity> activity =
+      co_await recording_service_.FindLastActivityTime(recording_id);
+  if (!activity) co_return activity.GetError();
   if (recording_id != recording_id_) co_return kOk;
   // A composite that has lost its controller records frozen tiles until it stops by itself. What it saved
   // since this takeover does not show that anybody was in the call.
   const WallTime now = context_.scheduler.GetWallTime();
   const WallTime takeover_time = now - (context_.scheduler.GetNow() - creation_time_);
-  const WallTime activity_time = std::clamp(takeover_time, *time - kMaxOrphanDuration, *time);
-  meeting_.SetLastActivityTime(std::max(activity_time, record_->meeting_time.value_or(activity_time)), now);
+  WallTime activity_time = std::clamp(takeover_time, activity->time - kMaxOrphanDuration, activity->time);
+  activity_time = std::max(activity_time, record_->meeting_time.value_or(activity_time));
+  // Only a controller with participants starts a writer.
+  if (!record_->ledgers.empty()) activity_time = std::max(activity_time, record_->ledgers.back().open_time);
+  // A time that is too early would take the meeting's own participants for those of the next one.
+  if (activity->is_lower_bound && now < takeover_time + kResumeTimeout &&
+      !meeting_.HasJoinedBy(activity_time + kRejoinTimeout))
+    co_return Error{ErrorCode::kUnavailable, "the recording's last segments are unreachable"};
+  meeting_.SetLastActivityTime(activity_time, now);
   UpdateMeeting();
   co_return kOk;
 }

@@ -158,13 +158,17 @@ Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recordi
   return components_->context.catalog.UpdateRecording(std::move(recording_id), std::move(mutation));
 }
 
-Task<Result<WallTime>> RecordingService::FindLastActivityTime(RecordingId recording_id) {
+Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityTime(
+    RecordingId recording_id) {
   const Result<RecordingTimeline> timeline =
       co_await components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
   if (!timeline) co_return timeline.GetError();
-  if (timeline->segments.empty()) co_return timeline->summary.start_time;
+  const bool is_lower_bound = timeline->unreachable_segment_count > 0 ||
+                              std::ranges::any_of(timeline->gaps, &TimelineGap::is_pending);
+  if (timeline->segments.empty()) co_return LastActivity{timeline->summary.start_time, is_lower_bound};
   const TimelineSegment& segment = timeline->segments.back();
-  co_return WallTime((segment.end_time - segment.time_offset).time_since_epoch());
+  co_return LastActivity{WallTime((segment.end_time - segment.time_offset).time_since_epoch()),
+                         is_lower_bound};
 }
 
 Registration RecordingService::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {

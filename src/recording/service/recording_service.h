@@ -87,8 +87,12 @@ class RecordingService {
   // For the controller of the call. The tasks must not outlive the service.
   Task<Result<ActiveRecord>> ReadActiveRecord(CallId call_id);
   Task<Result<StoredRecording>> UpdateRecord(RecordingId recording_id, RecordingCatalog::Mutation mutation);
+  struct LastActivity {
+    WallTime time;
+    bool is_lower_bound = false;  // Later segments may be on nodes that do not answer.
+  };
   // Returns the latest time at which the recording is known to have had participants.
-  Task<Result<WallTime>> FindLastActivityTime(RecordingId recording_id);
+  Task<Result<LastActivity>> FindLastActivityTime(RecordingId recording_id);
   // Reports the active recordings of all calls, and then each change. The registration must not outlive the
   // service.
   Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
