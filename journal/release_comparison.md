@@ -98,6 +98,57 @@ The vCPUs waited 3.1 s in round L2, 8.8 s in N3, and at most 0.6 s in the others
 L did not run `large_calls`, since its checkout lacks the file. Two further runs of N, and the simulator, fail it on two recordings that begin with a gap of 2.4 and 3.4 s. The second series' version
 does not have them. The switch p99 of `release_uneven` has risen from 786 ms; its cause was not investigated.
 
+## Fourth series: N is `1899b102`
+
+The workloads are cut as before. The host was contended: the vCPUs waited **294, 135 and 155 s** in L's rounds of about 90 s, and **167, 117** and 6 s in N's. That favours N, so the series does not
+establish that N is faster. No run had a violation, a lost segment or a false failover. `large_calls` passes the gate again, without recording gaps.
+
+| `large_calls` | Participants per core | `other_cores` | Forward p99 | Join p99 | Switch p99 | `max_node_mib` | Quality gate |
+|---|---|---|---|---|---|---|---|
+| L1 | 110.5 | 2.52 | 9.0 | 1,018 | 631 | 70 | Passed |
+| N1 | 115.6 | 2.18 | 4.4 | 600 | 662 | 94 | Passed |
+| L2 | 108.3 | 2.67 | 9.9 | 1,024 | 592 | 77 | Passed |
+| N2 | 111.7 | 2.43 | 5.1 | 611 | 656 | 88 | Passed |
+| L3 | 111.6 | 2.44 | 8.8 | 932 | 629 | 71 | Passed |
+| N3 | 111.9 | 2.42 | 4.9 | 645 | 646 | 89 | Passed |
+
+The resume time is L's `resume_ms` and N's `full_resume_ms`.
+
+| `encoder_crash` | `--kill-watchdogs` | Resume p99 (maximum) | `served_share` | Participants per core | Forward p99 | Saturated |
+|---|---|---|---|---|---|---|
+| L1 | Yes | 1,189 (1,237) | 0.841 | 135.8 | 51.7 | **Yes** |
+| L1 | No | 1,078 (1,206) | 0.889 | 134.7 | 42.0 | **Yes** |
+| N1 | Yes | 938 (1,062) | 0.812 | 145.0 | 25.7 | No |
+| N1 | No | 1,089 (1,295) | 0.885 | 131.5 | 34.9 | **Yes** |
+| L2 | Yes | 1,097 (1,172) | 0.865 | 144.9 | 34.5 | No |
+| L2 | No | 1,142 (1,211) | 0.883 | 137.4 | 29.5 | No |
+| N2 | Yes | 1,054 (1,058) | 0.852 | 145.3 | 16.7 | No |
+| N2 | No | 919 (1,107) | 0.917 | 134.0 | 29.5 | No |
+| L3 | Yes | 1,070 (1,158) | 0.836 | 142.2 | 36.7 | No |
+| L3 | No | 1,173 (1,225) | 0.895 | 136.9 | 29.6 | No |
+| N3 | Yes | 904 (907) | 0.862 | 155.0 | 16.1 | No |
+| N3 | No | 923 (928) | 0.917 | 152.3 | 13.8 | No |
+
+## Overload: `f7f5e284` alone
+
+Three rounds of variants of `workloads/overload.toml`, in which the vCPUs waited 2, 5 and 12 s. No run had a violation, a false failover or a saturated load generator.
+The faults last from 24 to 29 s, with 170 calls and `warmup_s = 22`. The timeline already shows them in its second 23.
+
+| Variant | Figure | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| `kill_node` of `most_participants`, 40 s | Longest resume | 2,133 | 2,083 | 2,485 |
+| | First second from which all are served | 28 | 28 | 28 |
+| | Clients refused | 0 | 2 | 0 |
+| `slow_node` of all three by 20, 37 s | Longest resume, which includes the 5 s | 6,736 | 6,370 | 6,129 |
+| | First second from which all are served | 32 | 32 | 32 |
+| 500 calls with `start_s = [0, 1]`, 5 nodes of 4 cores, 10 s with `warmup_s = 6` | Join p99 | 399 | 386 | 366 |
+| | Clients refused, of 3,000 | 658 | 713 | 865 |
+| | Longest refusal | 229 | 187 | 168 |
+| | `served_share` | 1 | 1 | 1 |
+
+Both faults made the nodes shed for all 1,020 clients. The workload files of the earlier figures were not found, so these variants are reconstructions. In particular, the earlier join p99 of 1.25 s
+may have had other call sizes, and is not comparable. The rows for three times the capacity were not rerun: a build timed out and used their time.
+
 ## Against mediasoup
 
 `tests/peers/compare.js` on two virtual machines with 8 vCPUs of an AMD EPYC, with one core for the server. The binaries are a development build based on `4b730e45`.
