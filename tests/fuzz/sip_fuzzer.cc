@@ -10,10 +10,15 @@ void RunFuzzInput(ByteView input) {
   const std::string_view text = AsText(input);
   if (const Result<size_t> size = MeasureSipMessage(text)) RONDE_CHECK(*size <= text.size());
   const Result<SipMessage> message = SipMessage::Parse(text, {});
-  if (message && message->IsRequest())
-    RONDE_CHECK(!CreateSipResponse(*message, 200, "tag").ToString().empty());
+  if (message && message->IsRequest()) {
+    // No byte of a request adds a header or a body to its response.
+    const std::string response = CreateSipResponse(*message, 400, "tag").ToString();
+    constexpr std::ptrdiff_t kFixedLineCount = 7;
+    RONDE_CHECK(std::ranges::count(response, '\n') == kFixedLineCount + std::ssize(message->vias));
+    RONDE_CHECK(*MeasureSipMessage(response) == response.size());
+  }
   if (const Result<SipDescription> description = ParseSipDescription(message ? message->body : text))
-    RONDE_CHECK(!WriteSipDescription(*description, {}).empty());
+    RONDE_CHECK(WriteSipDescription(*description, {}).starts_with("v=0\r\n"));
 }
 
 }  // namespace ronde

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sofia-sip/msg.h>
 #include <sofia-sip/msg_header.h>
-#include <sofia-sip/msg_mime.h>
 #include <sofia-sip/sip_header.h>
 #include <sofia-sip/sip_status.h>
 
@@ -13,6 +12,7 @@
 #include <memory>
 
 #include "rtc/sdp/sdp_document.h"
+#include "rtc/sip/multipart_body.h"
 
 namespace ronde {
 namespace {
@@ -99,15 +99,10 @@ std::vector<DigestParameters> ReadDigests(su_home_t* home, const msg_auth_t* hea
 }
 
 // Replaces a multipart body by its first session description, if it has one (RFC 5621).
-void SelectSdpPart(su_home_t* home, const sip_content_type_t* type, sip_payload_t* payload,
-                   SipMessage& message) {
-  for (const msg_multipart_t* part = msg_multipart_parse(home, type, payload); part != nullptr;
-       part = part->mp_next) {
-    if (part->mp_content_type == nullptr || part->mp_payload == nullptr || message.HasSdp()) continue;
-    const std::string part_type = CopyLowerCase(part->mp_content_type->c_type);
-    if (part_type == kSdpContentType)
-      message.SetBody(part_type, {part->mp_payload->pl_data, part->mp_payload->pl_len});
-  }
+void SelectSdpPart(su_home_t* home, const sip_content_type_t& type, SipMessage& message) {
+  const std::string boundary = RemoveQuotes(home, msg_params_find(type.c_params, "boundary="));
+  if (const auto content = FindMultipartContent(message.body, boundary, kSdpContentType))
+    message.SetBody(kSdpContentType, std::string(*content));
 }
 
 // Returns the first word of a request if it is a method with other token characters than letters.
@@ -152,8 +147,7 @@ void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message)
     message.retry_after_s = static_cast<uint32_t>(sip.sip_retry_after->af_delta);
   if (sip.sip_content_type != nullptr) message.content_type = CopyLowerCase(sip.sip_content_type->c_type);
   if (sip.sip_payload != nullptr) message.body.assign(sip.sip_payload->pl_data, sip.sip_payload->pl_len);
-  if (message.content_type.starts_with("multipart/") && sip.sip_payload != nullptr)
-    SelectSdpPart(home, sip.sip_content_type, sip.sip_payload, message);
+  if (message.content_type.starts_with("multipart/")) SelectSdpPart(home, *sip.sip_content_type, message);
   if (sip.sip_content_encoding != nullptr &&
       ReadTokens(sip.sip_content_encoding) != std::vector<std::string>{"identity"})
     message.content_type += " (encoded)";
