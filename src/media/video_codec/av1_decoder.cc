@@ -35,6 +35,7 @@ class Av1Decoder : public ImageDecoder {
                    fmt::format("dav1d rejected payload_size={} with errno={}", payload.size(), -status)};
     }
     if (picture_.data[0] == nullptr) return ImagePointer();
+    if (const Status status = CheckImageSize(picture_.p.w, picture_.p.h); !status) return status.GetError();
     if (picture_.p.layout != DAV1D_PIXEL_LAYOUT_I420 || picture_.p.bpc != 8) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("AV1 pixel_layout={} bit_depth={} is not 8-bit 4:2:0",

@@ -7,6 +7,8 @@ namespace {
 
 // The width of the widest vector that libyuv and the codecs load.
 constexpr int kStrideAlignment = 32;
+// libyuv's box filter divides by a box's area in 16 bits, so a larger box gives wrong colours.
+constexpr int kMaxBoxSize = 32;
 
 int ComputeStride(int width) { return (width + kStrideAlignment - 1) / kStrideAlignment * kStrideAlignment; }
 
@@ -48,9 +50,11 @@ void FillImage(const ImageView& destination, Color color) {
 void ScaleImage(const ImageView& source, const ImageView& destination) {
   const auto& [width, height, planes, strides] = destination;
   // libyuv applies the box filter below half the size, and the bilinear filter otherwise.
+  const bool is_box_exact = source.width <= kMaxBoxSize * width && source.height <= kMaxBoxSize * height;
   libyuv::I420Scale(source.planes[0], source.strides[0], source.planes[1], source.strides[1],
                     source.planes[2], source.strides[2], source.width, source.height, planes[0], strides[0],
-                    planes[1], strides[1], planes[2], strides[2], width, height, libyuv::kFilterBox);
+                    planes[1], strides[1], planes[2], strides[2], width, height,
+                    is_box_exact ? libyuv::kFilterBox : libyuv::kFilterBilinear);
 }
 
 }  // namespace ronde

@@ -1,6 +1,15 @@
 #include "media/video_codec/image_decoder.h"
 
+#include <fmt/format.h>
+
 namespace ronde {
+
+Status CheckImageSize(int64_t width, int64_t height) {
+  if (std::max(width, height) <= kMaxDecodedDimension && width * height <= kMaxDecodedPixelCount) return kOk;
+  return Error{ErrorCode::kResourceExhausted,
+               fmt::format("width={} height={} exceeds max_dimension={} or max_pixel_count={}", width, height,
+                           kMaxDecodedDimension, kMaxDecodedPixelCount)};
+}
 
 std::unique_ptr<ImageDecoder> CreateImageDecoder(Codec codec) {
   if (codec == Codec::kVp8) return CreateVp8Decoder();

@@ -10,6 +10,11 @@ namespace ronde {
 
 // A 5K screen. A frame header can ask for far more memory than any camera or screen needs.
 inline constexpr int64_t kMaxDecodedPixelCount = 5120 * 2880;
+// libyuv scales in 16.16 fixed point, which overflows near 32,768.
+inline constexpr int kMaxDecodedDimension = 8192;
+
+// Each decoder checks its images with this before any other code sees them.
+Status CheckImageSize(int64_t width, int64_t height);
 
 // Decodes the frames of one stream, in order. The size may change between them.
 class ImageDecoder {

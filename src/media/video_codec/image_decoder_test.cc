@@ -189,5 +189,14 @@ TEST(ImageDecoderLimitTest, RejectsOversizedKeyframeBeforeAllocating) {
               testing::HasSubstr("16000x16000"));
 }
 
+TEST_P(ImageDecoderTest, RejectsNarrowPicturesAboveTheLimitOfADimension) {
+  for (const auto& [width, height] : {std::pair(16, 8208), {8208, 16}}) {
+    const auto image =
+        CreateImageDecoder(GetParam().codec)->DecodeFrame(EncodeWithFfmpeg(GetParam(), width, height)[0]);
+    ASSERT_FALSE(image) << width;
+    EXPECT_THAT(image.GetError().message, testing::HasSubstr("max_dimension=8192"));
+  }
+}
+
 }  // namespace
 }  // namespace ronde

@@ -93,6 +93,7 @@ class LibavcodecDecoder : public ImageDecoder {
 
  private:
   Result<ImagePointer> CreateImage(const AvFramePointer& frame) {
+    if (const Status status = CheckImageSize(frame->width, frame->height); !status) return status.GetError();
     ImageView view{frame->width,
                    frame->height,
                    {frame->data[0], frame->data[1], frame->data[2]},

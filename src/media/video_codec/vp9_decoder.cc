@@ -37,10 +37,7 @@ class Vp9Decoder : public ImageDecoder {
   Result<ImagePointer> DecodeFrame(ByteView payload) override {
     vpx_codec_stream_info_t header{.sz = sizeof(header)};
     vpx_codec_peek_stream_info(vpx_codec_vp9_dx(), payload.data(), payload.size(), &header);
-    if (int64_t{header.w} * header.h > kMaxDecodedPixelCount) {
-      return Error{ErrorCode::kResourceExhausted, fmt::format("width={} height={} exceeds max_pixel_count={}",
-                                                              header.w, header.h, kMaxDecodedPixelCount)};
-    }
+    if (const Status status = CheckImageSize(header.w, header.h); !status) return status.GetError();
     if (vpx_codec_decode(&context_, payload.data(), payload.size(), nullptr, 0) != VPX_CODEC_OK) {
       return Error{ErrorCode::kDataCorrupted, fmt::format("libvpx rejected payload_size={}: {}",
                                                           payload.size(), vpx_codec_error(&context_))};
@@ -48,6 +45,7 @@ class Vp9Decoder : public ImageDecoder {
     vpx_codec_iter_t iterator = nullptr;
     const vpx_image_t* image = vpx_codec_get_frame(&context_, &iterator);
     if (image == nullptr) return ImagePointer();
+    if (const Status status = CheckImageSize(image->d_w, image->d_h); !status) return status.GetError();
     if (image->fmt != VPX_IMG_FMT_I420) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("VP9 pixel_format={:#x} is not 8-bit 4:2:0", static_cast<int>(image->fmt))};
