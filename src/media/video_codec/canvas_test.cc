@@ -4,6 +4,7 @@
 #include <libyuv.h>
 #include <rapidcheck/gtest.h>
 
+#include "media/video_codec/image_decoder.h"
 #include "media/video_codec/label.h"
 #include "media/video_codec/test_pattern.h"
 
@@ -70,6 +71,49 @@ TEST(ImageScalerTest, EnlargesPatternWithoutDistortion) {
                                     view.strides[0], width, 240),
               45);
     EXPECT_EQ(actual.GetView().GetPixel(width - 1, 239).v, GetPatternColor(0).v);
+  }
+}
+
+TEST(CanvasTest, DrawsImagesOfEachExtremeSize) {
+  const std::array sizes = {1, 3, 384, kMaxDecodedDimension - 1, kMaxDecodedDimension};
+  for (const int width : sizes) {
+    for (const int height : sizes) {
+      if (!CheckImageSize(width, height)) continue;
+      const auto image = std::make_shared<Image>(width, height);
+      FillImage(image->GetView(), GetPatternColor(1));
+      for (const Rectangle& cell : {Rectangle{0, 0, 1280, 720}, Rectangle{0, 0, 16, 10}}) {
+        Canvas canvas(1280, 720);
+        const Rectangle area = FitRectangle(cell, width, height);
+        EXPECT_NEAR(canvas.DrawScene({{{cell, image}}}).GetPixel(area.x, area.y).y, GetPatternColor(1).y, 2)
+            << width << "x" << height << " in cell_width=" << cell.width;
+      }
+    }
+  }
+}
+
+TEST(LabelTest, DrawsControlCharactersAsSpaces) {
+  for (const auto& [text, expected_text] : {std::pair("\u0080\U0001f642\ufe0e", " \U0001f642\ufe0e"),
+                                            {"\u2067\u2020\u2029\x1f", "\u2020  "},
+                                            {"A\u202eda\tB", "Ada B"}}) {
+    for (const int height : {2, 10, 12, 24}) {
+      EXPECT_TRUE(HaveSamePixels(RenderLabel(text, height, 400, kBlack)->GetView(),
+                                 RenderLabel(expected_text, height, 400, kBlack)->GetView()))
+          << expected_text << " at height=" << height;
+    }
+  }
+}
+
+// The tests' packages include a font whose emoji are bitmaps of 128 pixels.
+TEST(LabelTest, DrawsEmojiAndMissingGlyphsAtTheSizeOfText) {
+  for (const std::string emoji : {"\U0001f642", "\U0001f680", "\u2764\ufe0f", "\U0010fffd\U0001f642\ufe0e"}) {
+    for (const int height : {2, 10, 12, 24}) {
+      const int name_width = RenderLabel("Ada", height, 400, kBlack)->GetView().width;
+      const ImagePointer label = RenderLabel("Ada" + emoji, height, 400, kBlack);
+      const ImageView& view = label->GetView();
+      EXPECT_LE(view.width, name_width + 2 * height) << emoji;
+      for (int x = 0; x < view.width && height == 24; ++x)
+        ASSERT_EQ(view.GetPixel(x, 0).y, kBlack.y) << emoji;
+    }
   }
 }
 

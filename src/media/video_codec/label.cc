@@ -1,8 +1,10 @@
 #include "media/video_codec/label.h"
 
+#include <pango/pangofc-fontmap.h>
 #include <pango/pangoft2.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <mutex>
 
 #include "base/bytes.h"
@@ -24,8 +26,46 @@ constexpr double kFontSizePerHeight = 0.7;
 
 using LayoutPointer = std::unique_ptr<PangoLayout, decltype(&g_object_unref)>;
 
+// Pango's FreeType renderer does not scale bitmap fonts, and does not draw colours.
+PangoContext* CreateContext() {
+  constexpr const char* kRejectedFonts =
+      "<fontconfig><selectfont><rejectfont>"
+      "<pattern><patelt name='outline'><bool>false</bool></patelt></pattern>"
+      "<pattern><patelt name='color'><bool>true</bool></patelt></pattern>"
+      "</rejectfont></selectfont></fontconfig>";
+  FcConfig* config = FcInitLoadConfig();
+  FcConfigParseAndLoadFromMemory(config, reinterpret_cast<const FcChar8*>(kRejectedFonts), FcTrue);
+  FcConfigBuildFonts(config);
+  PangoFontMap* font_map = pango_ft2_font_map_new();
+  pango_fc_font_map_set_config(PANGO_FC_FONT_MAP(font_map), config);
+  FcConfigDestroy(config);
+  return pango_font_map_create_context(font_map);
+}
+
+// Returns one line of valid UTF-8 without directional embeddings, overrides and isolates. FriBidi reads freed
+// memory if an isolate meets a paragraph separator.
+std::string SanitizeText(std::string_view text) {
+  std::u32string line;
+  for (const char32_t character : boost::locale::conv::utf_to_utf<char32_t>(std::string(text))) {
+    if ((character >= 0x202a && character <= 0x202e) || (character >= 0x2066 && character <= 0x2069))
+      continue;
+    line += g_unichar_iscntrl(character) || character == 0x2028 || character == 0x2029 ? U' ' : character;
+  }
+  return boost::locale::conv::utf_to_utf<char>(line);
+}
+
+// Pango writes outside its own box for a missing glyph if that is one pixel high. Glyph 0 is the font's box.
+void ReplaceMissingGlyphs(PangoLayout* layout) {
+  for (const GSList* run = pango_layout_get_line(layout, 0)->runs; run != nullptr; run = run->next) {
+    const PangoGlyphString& glyphs = *static_cast<PangoGlyphItem*>(run->data)->glyphs;
+    for (PangoGlyphInfo& info : std::span(glyphs.glyphs, glyphs.num_glyphs)) {
+      if ((info.glyph & PANGO_GLYPH_UNKNOWN_FLAG) != 0) info.glyph = 0;
+    }
+  }
+}
+
 LayoutPointer CreateLayout(std::string_view text, int height, int max_width) {
-  static PangoContext* const context = pango_font_map_create_context(pango_ft2_font_map_new());
+  static PangoContext* const context = CreateContext();
   LayoutPointer layout(pango_layout_new(context), g_object_unref);
   PangoFontDescription* font = pango_font_description_from_string("Sans");
   pango_font_description_set_absolute_size(font, height * kFontSizePerHeight * PANGO_SCALE);
@@ -34,7 +74,8 @@ LayoutPointer CreateLayout(std::string_view text, int height, int max_width) {
   pango_layout_set_single_paragraph_mode(layout.get(), TRUE);
   pango_layout_set_ellipsize(layout.get(), PANGO_ELLIPSIZE_END);
   pango_layout_set_width(layout.get(), max_width * PANGO_SCALE);
-  pango_layout_set_text(layout.get(), text.data(), static_cast<int>(text.size()));
+  pango_layout_set_text(layout.get(), SanitizeText(text).c_str(), -1);
+  ReplaceMissingGlyphs(layout.get());
   return layout;
 }
 
