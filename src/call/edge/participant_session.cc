@@ -94,6 +94,7 @@ void ParticipantSession::AnnounceSources() {
   participant_.has_microphone = false;
   participant_.sources.clear();
   for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.video_ingress && !IsPublished(source)) source.video_ingress->ClearCaches();
     if (are_sources_hidden_ || !IsPublished(source)) continue;
     if (source.video_ingress) {
       participant_.sources.push_back(source.video_ingress->GetSource());

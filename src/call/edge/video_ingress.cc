@@ -178,7 +178,16 @@ void VideoIngress::RaiseProfile(StreamProfile profile) {
   on_source_changed_();
 }
 
+void VideoIngress::ClearCaches() {
+  for (Layer& layer : layers_) {
+    layer.publication->ClearCache();
+    if (layer.static_picture) *layer.static_picture = {};
+  }
+}
+
 void VideoIngress::ReplayStaticPictures() {
+  // Without its lease, this node may have missed a mute.
+  if (!context_.membership.HasLease()) return;
   for (Layer& layer : layers_) {
     if (!layer.static_picture) continue;
     for (const std::shared_ptr<Frame>& frame :

@@ -32,6 +32,8 @@ class VideoIngress {
   void DetectIgnoredKeyframeRequests() { is_detecting_ignored_requests_ = true; }
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
+  // Call when the source is turned off or muted. What it has sent is never replayed after that.
+  void ClearCaches();
   void RequestKeyframe(int layer_index);
   // Packets of the layer arrive, and cannot be decoded.
   void HandleKeyframeNeeded(int layer_index);

@@ -173,6 +173,20 @@ TEST_F(VideoPathTest, ReplaysStaticScreenWhoseSenderIgnoresKeyframeRequests) {
   EXPECT_EQ(sender_.keyframe_request_count, request_count);
 }
 
+TEST_F(VideoPathTest, ReplaysNothingOfAScreenThatWasTurnedOff) {
+  StartSender(SourceKind::kScreen);
+  SendPictures(3);
+  ingress_->ClearCaches();
+  const Viewer& local_viewer = AddViewer(720, 0, DataRate::FromKbps(20'000));
+  const Viewer& remote_viewer = AddViewer(720);
+  world_.RunFor(5s);
+  EXPECT_THAT(local_viewer.connection.sent_frames, testing::IsEmpty());
+  EXPECT_THAT(remote_viewer.connection.sent_frames, testing::IsEmpty());
+  SendPictures(3);
+  EXPECT_EQ(local_viewer.GetHeight(), 720);
+  EXPECT_EQ(remote_viewer.GetHeight(), 720);
+}
+
 TEST_F(VideoPathTest, StartsNoViewerAtRecoveryPointAndHasItsSourceTranscoded) {
   StartSender(SourceKind::kCamera);
   const Viewer& viewer = AddViewer(180);

@@ -85,6 +85,7 @@ void Compositor::SetContent(const StartRenditionRequest& request) {
   }
   for (Tile* tile : previous_tiles) {
     if (std::ranges::count(visible_tiles_, tile) > 0) continue;
+    if (tile->is_screen) output_.ClearCache();
     tile->reader.reset();
     tile->has_input = false;
     tile->state.ClearFrames();

@@ -36,6 +36,10 @@ class RenditionOutput {
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);
   }
+  // Call when a source is withdrawn, so that no later subscriber gets a picture with it.
+  void ClearCache() {
+    if (publication_) publication_->ClearCache();
+  }
   void RequestKeyframe() { keyframe_limiter_.AddRequest(); }
   bool NeedsKeyframe() const { return needs_keyframe_ || keyframe_limiter_.HasPendingRequest(); }
 

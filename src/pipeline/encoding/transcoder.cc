@@ -32,7 +32,12 @@ Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput&
 }
 
 void Transcoder::SetContent(const StartRenditionRequest& request) {
-  if (request.tiles.empty()) return reader_.reset();
+  if (request.tiles.empty()) {
+    queue_.clear();
+    skipped_picture_.reset();
+    output_.ClearCache();
+    return reader_.reset();
+  }
   const VideoSource& source = request.tiles.front();
   if (!reader_) {
     reader_ = environment_.backend.create_reader(source.id, std::bind_front(&Transcoder::HandleFrame, this));

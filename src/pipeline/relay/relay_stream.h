@@ -28,6 +28,7 @@ class RelayStream {
   void RemovePublisher(const Publisher& publisher);
   bool HasDemand(const Publisher& publisher) const { return IsCurrent(publisher) && HasConsumers(); }
   void PublishFrame(Publisher& publisher, FramePointer frame);
+  void ClearCache() { cache_.Clear(); }
 
   // The result is valid until it is removed.
   Subscriber& AddSubscriber(const StreamLocation& location, SubscriptionCallbacks callbacks);

@@ -23,6 +23,9 @@ class PublicationHandle : public Publication {
   void SendFrame(FramePointer frame) override {
     if (const auto stream = stream_.lock()) stream->PublishFrame(*publisher_, std::move(frame));
   }
+  void ClearCache() override {
+    if (const auto stream = stream_.lock()) stream->ClearCache();
+  }
   bool HasSubscribers() const override {
     const auto stream = stream_.lock();
     return stream && stream->HasDemand(*publisher_);

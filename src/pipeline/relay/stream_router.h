@@ -40,6 +40,9 @@ class Publication {
 
   // `frame->epoch` must be the publication's epoch. The frame is dropped if this node has seen a higher one.
   virtual void SendFrame(FramePointer frame) = 0;
+  // Later subscribers on this node get none of the frames so far. Other nodes cache only while they
+  // subscribe.
+  virtual void ClearCache() = 0;
   virtual bool HasSubscribers() const = 0;
   virtual StreamLocation GetLocation() const = 0;
 };
