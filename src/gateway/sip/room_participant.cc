@@ -82,6 +82,7 @@ void RoomParticipant::HandleEviction(DepartureReason reason) {
 }
 
 void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
+  if (is_evicted_) return;
   if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
     has_received_video_ = true;
     if (received.frame->is_keyframe) camera_.SetLayerSize(0, received.frame->width, received.frame->height);
@@ -105,6 +106,7 @@ void RoomParticipant::HandleFrameDropped() {
 
 bool RoomParticipant::SendFrame(int track_index, int /*layer_index*/, const FramePointer& frame,
                                 uint32_t rtp_timestamp, std::optional<uint32_t> csrc) {
+  if (is_evicted_) return false;
   const auto send_frame = [&] { return connection_.SendFrame(track_index, frame, rtp_timestamp, csrc); };
   if (track_index != SipMediaConnection::kVideoSendTrack) return send_frame();
   // A decoder that joins packets up to a marker bit may hold the start of the previous owner's last frame. A
