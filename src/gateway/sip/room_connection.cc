@@ -1,14 +1,13 @@
 #include "gateway/sip/room_connection.h"
 
-#include <fmt/format.h>
-
+#include "gateway/sip/rtp_port_pool.h"
 #include "rtc/rtp/rtp_time.h"
 
 namespace ronde {
 namespace {
 
-// With nine tenths of the ports in use, all attempts fail for one call in 38,000.
-constexpr int kMaxBindAttempts = 100;
+// Another node of the machine may bind a port between the pool and the RTP loop.
+constexpr int kMaxBindAttempts = 3;
 constexpr TimeDelta kMinKeepAliveInterval = 500ms;
 // Starts a jitter buffer. baresip does not flush one that has not started when the SSRC changes, and then
 // drops the new stream as late.
@@ -122,31 +121,31 @@ RoomConnection::~RoomConnection() {
   });
 }
 
-// Random ports keep the stream of a call that has ended out of a new one.
 Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
   if (rtp_ports_[kind] != 0) return rtp_ports_[kind];
-  const RtpPortRange& range = context_.network.rtp_ports;
-  const int first_pair = (range.first + 1) / 2;
-  const int pair_count = (range.last + 1) / 2 - first_pair;
-  Error error;
-  for (int attempt = 0; attempt < kMaxBindAttempts; ++attempt) {
-    const auto port =
-        static_cast<uint16_t>(2 * (first_pair + context_.scheduler.GenerateRandom() % pair_count));
-    SocketAddress address{context_.network.rtp_address.ip, port};
+  for (int attempt = 1;; ++attempt) {
+    Result<RtpPortPool::PortPair> pair = context_.port_pool.TakePorts();
+    if (!pair) return pair.GetError();
+    SocketAddress address{context_.network.rtp_address.ip, pair->rtp_port};
     Result<RtpLoop::SocketOpener> rtp = loop_.BindSocket(address);
     ++address.port;
     Result<RtpLoop::SocketOpener> rtcp = rtp ? loop_.BindSocket(address) : rtp.GetError();
     if (!rtcp) {
-      error = rtcp.GetError();
-      continue;
+      if (attempt < kMaxBindAttempts) continue;
+      return Error{ErrorCode::kUnavailable, rtcp.GetError().message};
     }
-    loop_.PostTask([link = link_.get(), kind, open_rtp = *std::move(rtp), open_rtcp = *std::move(rtcp)] {
-      link->sockets[kind] = {open_rtp(), open_rtcp()};
+    loop_.PostTask([link = link_.get(), kind, open_rtp = *std::move(rtp), open_rtcp = *std::move(rtcp),
+                    foreign_ssrcs = std::move(pair->foreign_ssrcs)] {
+      link->sockets[kind] = {open_rtp(), open_rtcp(), foreign_ssrcs};
     });
-    return rtp_ports_[kind] = port;
+    return rtp_ports_[kind] = pair->rtp_port;
   }
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("no free RTP port from {} to {}: {}", range.first, range.last, error.message)};
+}
+
+void RoomConnection::SetPeerAddresses(std::vector<SocketAddress> addresses) {
+  loop_.PostTask([link = link_.get(), addresses = std::move(addresses)] {
+    link->connection->SetPeerAddresses(addresses);
+  });
 }
 
 void RoomConnection::Negotiate(const SipDescription& local, const SipDescription& remote,

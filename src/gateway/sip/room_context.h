@@ -10,6 +10,7 @@ namespace ronde {
 class EntryGate;
 class EntryScreens;
 class RoomRecordStore;
+class RtpPortPool;
 
 // What the rooms of one incarnation share. Everything in it outlives them.
 struct RoomContext : EdgeContext {
@@ -21,6 +22,7 @@ struct RoomContext : EdgeContext {
   SharedLease& lease;
   EntryGate& entry_gate;
   EntryScreens& entry_screens;
+  RtpPortPool& port_pool;
   // Returns the loop for a new room's packets.
   std::function<RtpLoop&()> select_rtp_loop;
 };

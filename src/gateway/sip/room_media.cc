@@ -11,6 +11,8 @@ constexpr uint32_t kGenerationsPerTerm = 1000;
 constexpr uint32_t kTermsWithNewSsrcs = 4;
 // Exceeds the offers and answers that a room has seen in any term.
 constexpr uint64_t kSdpVersionStep = 1'000'000;
+// The addresses of several requests, the newest first.
+constexpr size_t kMaxPeerAddressCount = 16;
 
 bool HasOtherAddress(const SipStream& previous, const SipStream& next) {
   return previous.rtp_address.port != 0 && next.rtp_address.port != 0 &&
@@ -67,6 +69,15 @@ Status RoomMedia::ApplyDescription(const std::string& sdp, SdpRole role) {
   Status status = Negotiate(*std::move(remote), role);
   if (status) record_.remote_sdp = sdp;
   return status;
+}
+
+void RoomMedia::AddPeerAddresses(std::vector<SocketAddress> addresses) {
+  for (const SocketAddress& address : record_.peer_addresses) {
+    if (addresses.size() < kMaxPeerAddressCount && std::ranges::count(addresses, address) == 0)
+      addresses.push_back(address);
+  }
+  record_.peer_addresses = addresses;
+  connection_.SetPeerAddresses(std::move(addresses));
 }
 
 Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {

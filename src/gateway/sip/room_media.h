@@ -23,6 +23,8 @@ class RoomMedia {
   Status Initialize();
   // After an error, the previous description stays in effect.
   Status ApplyDescription(const std::string& sdp, SdpRole role);
+  // The room has sent a request through these addresses, so its packets may come from them too.
+  void AddPeerAddresses(std::vector<SocketAddress> addresses);
   // What the room's latest description asks for and does not get.
   const std::vector<std::string>& GetWarnings() const { return remote_.warnings; }
   std::string CreateAnswer();

@@ -2,11 +2,21 @@
 
 #include <fmt/format.h>
 
+#include "base/crypto/hmac.h"
 #include "base/hash.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
+namespace {
+
+uint64_t CreatePortSeed(const RoomContext& context, const KeyRing& key) {
+  const Bytes input = Serialize(std::tuple(std::string("rtp-ports"), context.membership.GetSelf().identity,
+                                           context.scheduler.GetWallTime()));
+  return ComputeHash(ComputeHmacSha256(AsBytes(key.GetCurrentKey()), input));
+}
+
+}  // namespace
 
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
                          KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool)
@@ -20,11 +30,13 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                lease_,
                entry_gate_,
                entry_screens_,
+               port_pool_,
                std::bind_front(&RoomService::SelectRtpLoop, this)},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       lease_(context_.scheduler, context_.membership),
       entry_gate_(context_.scheduler, pin_store),
       entry_screens_(worker_pool),
+      port_pool_(context_.scheduler, network, CreatePortSeed(context_, token_key_)),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
       record_store_(context_, token_key_),

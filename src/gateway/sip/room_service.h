@@ -5,6 +5,7 @@
 #include "gateway/sip/room_recovery.h"
 #include "gateway/sip/room_session.h"
 #include "gateway/sip/room_standby.h"
+#include "gateway/sip/rtp_port_pool.h"
 #include "rtc/sip/sip_request_limiter.h"
 
 namespace ronde {
@@ -48,6 +49,7 @@ class RoomService {
   SharedLease lease_;
   EntryGate entry_gate_;
   EntryScreens entry_screens_;
+  RtpPortPool port_pool_;
   SipEndpoint endpoint_;
   RoomRecordStore record_store_;
   std::map<SessionKey, RoomSession> sessions_;

@@ -48,6 +48,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       reinvite_backoff_(kReinviteBackoff),
       refresh_time_(start_time_),
       eviction_timer_(context.scheduler, [this] { Evict(); }),
+      port_timer_(context.scheduler, [this] { InitializeMedia(); }),
       admission_timer_(context.scheduler, [this] { ReportAdmission(); }),
       reinvite_timer_(context.scheduler, [this] { SendReinvite(); }),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
@@ -76,9 +77,18 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
                                std::optional<RoomEntry::Options> entry) {
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
+  context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
+  port_reservation_ = context_.port_pool.ReservePorts();
+  if (port_reservation_->ready_time > start_time_) return port_timer_.StartAt(port_reservation_->ready_time);
+  InitializeMedia();
+}
+
+void RoomSession::InitializeMedia() {
+  port_reservation_.reset();
+  if (state_ != State::kAdmitting) return;
+  const SipMessage& invite = first_invite_->first;
   if (const Status status = media_.Initialize(); !status)
     return RefuseInvite(CreateRefusal(invite, status.GetError(), GetLocalTag()));
-  context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
   SipMessage unsent_response;
   record_.session_timer = AcceptSessionTimer(invite, unsent_response);
   ReplicateRecord();
@@ -214,6 +224,7 @@ SipMessage RoomSession::HandleSessionRequest(const SipMessage& request, const Si
       return CreateRefusal(request, status.GetError());
   }
   record_.dialog.RefreshTarget(request, peer);
+  media_.AddPeerAddresses(request.via_addresses);
   SipMessage response = CreateAcceptance(request);
   ReplicateRecord();
   return response;
@@ -356,18 +367,19 @@ void RoomSession::ReplicateRecord() {
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
 void RoomSession::Evict() {
-  if (!IsOwner()) return;
+  if (state_ == State::kEnded) return;
   if (state_ == State::kAdmitting)
     return RefuseInvite(CreateRefusal(first_invite_->first, *eviction_, GetLocalTag()));
   SendBye(eviction_->message);
-  EndSession(eviction_->message);
+  // A successor that has claimed the room learns of the eviction itself.
+  state_ == State::kHandingOver ? FinishHandover(true) : EndSession(eviction_->message);
 }
 
 void RoomSession::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
   if (state_ == State::kAdmitting && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
     return HangUp("the composite or the standbys were not ready in time");
-  if (!IsOwner() || !context_.membership.HasLease()) return;
+  if (!IsOwner() || !context_.membership.HasLease() || port_reservation_) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   media_.SetSilent(now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >=
                    (state_ == State::kTakingOver ? kTakeoverPresenceTimeout : kPresenceTimeout));

@@ -4,6 +4,7 @@
 #include "gateway/sip/room_handover.h"
 #include "gateway/sip/room_media.h"
 #include "gateway/sip/room_replicator.h"
+#include "gateway/sip/rtp_port_pool.h"
 
 namespace ronde {
 
@@ -45,6 +46,7 @@ class RoomSession {
     bool has_answer = false;
   };
 
+  void InitializeMedia();
   void HandleDecision(const std::optional<DeliveryDecision>& decision);
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.
   void ReportAdmission();
@@ -87,6 +89,7 @@ class RoomSession {
   State state_ = State::kAdmitting;
   std::optional<std::pair<SipMessage, SipPeer>> first_invite_;  // Present in kAdmitting.
   std::optional<NodeIdentity> relay_node_;                      // Only in kTakingOver.
+  std::optional<RtpPortPool::Reservation> port_reservation_;    // Until `InitializeMedia`.
   std::optional<PendingAck> pending_ack_;
   bool is_reinvite_pending_ = false;
   Backoff reinvite_backoff_;
@@ -95,6 +98,7 @@ class RoomSession {
   std::optional<DeliveryDecision> decision_;
   std::optional<Error> eviction_;
   Timer eviction_timer_;
+  Timer port_timer_;
   Timer admission_timer_;
   Timer reinvite_timer_;
   Timer maintenance_timer_;

@@ -1,6 +1,7 @@
 #include "rtc/sip/rtp_channel.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "rtc/ice/datagram_kind.h"
 #include "rtc/rtp/rtp_time.h"
@@ -8,14 +9,19 @@
 namespace ronde {
 namespace {
 
-// A shorter time follows a NAT's new port sooner, and lets a stray stream displace a silent peer sooner.
-constexpr TimeDelta kLatchTimeout = 1s;
-
 std::optional<SrtpMasterKey> GetKey(const SipStream& stream) {
   return stream.crypto ? std::optional(stream.crypto->key) : std::nullopt;
 }
 
 }  // namespace
+
+std::optional<uint32_t> ReadSenderSsrc(ByteView datagram) {
+  const DatagramKind kind = ClassifyDatagram(datagram);
+  const size_t offset = kind == DatagramKind::kRtp ? 8 : 4;
+  if ((kind != DatagramKind::kRtp && kind != DatagramKind::kRtcp) || datagram.size() < offset + 4)
+    return std::nullopt;
+  return boost::endian::load_big_u32(&datagram[offset]);
+}
 
 std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local,
                                                const SipStream& remote) {
@@ -49,21 +55,6 @@ bool SentSrtpStream::SkipAhead(MediaKind kind, TimeDelta duration) {
   next_rtcp_index += step;
   rtp_timestamp += ConvertToRtpTicks(duration, clock_rate);
   return step <= kMaxStep;
-}
-
-void RemoteAddressLatch::SetSignalledAddress(const SocketAddress& address) {
-  if (std::exchange(signalled_address_, address) == address) return;
-  address_ = address;
-  last_receive_time_.reset();
-}
-
-bool RemoteAddressLatch::AcceptSource(const SocketAddress& source, bool is_trusted, Timestamp now) {
-  const bool is_replaceable =
-      !last_receive_time_ || (address_ != signalled_address_ && now - *last_receive_time_ >= kLatchTimeout);
-  if (source != address_ && source != signalled_address_ && !(is_trusted && is_replaceable)) return false;
-  address_ = source;
-  last_receive_time_ = now;
-  return true;
 }
 
 RtpChannel::RtpChannel(Scheduler& scheduler, Counters& counters, MediaKind kind, const RtpSockets& sockets,
@@ -102,8 +93,8 @@ void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
   if (srtp_receiver_) srtp_receiver_->HandleNegotiation(scheduler_.GetNow());
   local_ = local;
   remote_ = remote;
-  rtp_latch_.SetSignalledAddress(remote.rtp_address);
-  rtcp_latch_.SetSignalledAddress(remote.rtcp_address);
+  rtp_latch_.SetSignalledAddress(remote.rtp_address, scheduler_.GetNow());
+  rtcp_latch_.SetSignalledAddress(remote.rtcp_address, scheduler_.GetNow());
   if (session_)
     session_->SetReceivedFormats(kReceiveTrack, CreateSipTracks(kind_, local, remote)[kReceiveTrack]);
 }
@@ -229,21 +220,28 @@ void RtpChannel::SendRtcpPacket(ByteView packet) {
                : socket.SendDatagram(destination, packet);
 }
 
+RemoteAddressLatch::Trust RtpChannel::AssessSource(const SocketAddress& source, uint32_t ssrc) const {
+  using enum RemoteAddressLatch::Trust;
+  const std::vector<SocketAddress>& addresses = options_.peer_addresses;
+  if (addresses.empty()) return kNone;
+  if (srtp_receiver_) return kAuthenticated;
+  const bool has_peer_address =
+      source.ip == remote_.rtp_address.ip || std::ranges::count(addresses, source.ip, &SocketAddress::ip) > 0;
+  return has_peer_address && !sockets_.foreign_ssrcs.contains(ssrc) ? kPeerAddress : kNone;
+}
+
 void RtpChannel::ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source,
                                  MutableByteView datagram, Timestamp arrival_time) {
   const DatagramKind kind = ClassifyDatagram(datagram);
-  if (!session_ || (kind != DatagramKind::kRtp && kind != DatagramKind::kRtcp)) return;
+  const std::optional<uint32_t> ssrc = ReadSenderSsrc(datagram);
+  if (!session_ || !ssrc) return;
   std::optional<ByteView> packet = datagram;
   if (srtp_receiver_)
     packet = kind == DatagramKind::kRtp ? srtp_receiver_->DecryptRtpPacket(datagram, arrival_time)
                                         : srtp_receiver_->DecryptRtcpPacket(datagram);
   if (!packet) return;
-  const std::vector<SocketAddress>& addresses = options_.peer_addresses;
-  const bool is_trusted =
-      !addresses.empty() && (srtp_receiver_ || source.ip == remote_.rtp_address.ip ||
-                             std::ranges::count(addresses, source.ip, &SocketAddress::ip) > 0);
   const SocketAddress previous_destination = rtp_latch_.GetAddress();
-  if (!latch.AcceptSource(source, is_trusted, arrival_time))
+  if (!latch.AcceptSource(source, *ssrc, AssessSource(source, *ssrc), arrival_time))
     return counters_.Increment("sip_foreign_rtp_packets");
   last_receive_time_ = arrival_time;
   // The frames so far went to an address where the peer may not be.

@@ -5,6 +5,7 @@
 #include "base/io/timer.h"
 #include "rtc/congestion/path_estimator.h"
 #include "rtc/sip/keyframe_request_aligner.h"
+#include "rtc/sip/remote_address_latch.h"
 #include "rtc/sip/sdes_receiver.h"
 #include "rtc/sip/sip_sdp.h"
 #include "rtc/srtp/srtp_sender.h"
@@ -15,25 +16,12 @@ namespace ronde {
 struct RtpSockets {
   std::unique_ptr<DatagramSocket> rtp;
   std::unique_ptr<DatagramSocket> rtcp;  // May be null if RTCP is always multiplexed.
+  // Streams that arrived before the ports were announced, and so belong to another dialog.
+  std::set<uint32_t> foreign_ssrcs;
 };
 
-// Decides where the packets of one socket go, and from where they are accepted (symmetric RTP, RFC 4961).
-// The signalled address always wins. Behind a NAT it is private, so the source of the peer's packets replaces
-// it; another source replaces that one only after it has been silent.
-class RemoteAddressLatch {
- public:
-  // Forgets the learned source if `address` has changed.
-  void SetSignalledAddress(const SocketAddress& address);
-  // `is_trusted` says that the packet is authenticated, or comes from an IP address of the peer.
-  bool AcceptSource(const SocketAddress& source, bool is_trusted, Timestamp now);
-  // The port is zero if the address is unknown.
-  const SocketAddress& GetAddress() const { return address_; }
-
- private:
-  SocketAddress signalled_address_;
-  SocketAddress address_;
-  std::optional<Timestamp> last_receive_time_;
-};
+// Of an RTP or RTCP packet, which may be encrypted.
+std::optional<uint32_t> ReadSenderSsrc(ByteView datagram);
 
 // Returns the sent and the received track of a media section, without SSRCs.
 std::array<TrackParameters, 2> CreateSipTracks(MediaKind kind, const SipStream& local,
@@ -83,6 +71,9 @@ class RtpChannel : private PacketSink {
 
   // Applies addresses, keys and the received formats. The RTP session continues.
   void SetTransport(const SipStream& local, const SipStream& remote);
+  void SetPeerAddresses(std::vector<SocketAddress> addresses) {
+    options_.peer_addresses = std::move(addresses);
+  }
   // Starts a new RTP session, with a new SSRC unless it continues `predecessor`. Call `SetTransport` first.
   void StartSession(std::optional<DataRate> pacing_rate, const SentSrtpStream* predecessor);
 
@@ -111,6 +102,7 @@ class RtpChannel : private PacketSink {
  private:
   void SendRtpPackets(std::span<const OutgoingPacket> packets) override;
   void SendRtcpPacket(ByteView packet) override;
+  RemoteAddressLatch::Trust AssessSource(const SocketAddress& source, uint32_t ssrc) const;
   void ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source, MutableByteView datagram,
                        Timestamp arrival_time);
   // Returns the RTP timestamp that a frame would have now. Requires `last_timestamp_`.
@@ -122,7 +114,7 @@ class RtpChannel : private PacketSink {
   Counters& counters_;
   const MediaKind kind_;
   const RtpSockets& sockets_;
-  const Options options_;
+  Options options_;
   const RtpSessionCallbacks callbacks_;
   SipStream local_;
   SipStream remote_;

@@ -77,6 +77,13 @@ void SipMediaConnection::Negotiate(const SipDescription& local, const SipDescrip
   ApplyEstimate();
 }
 
+void SipMediaConnection::SetPeerAddresses(const std::vector<SocketAddress>& addresses) {
+  options_.peer_addresses = addresses;
+  for (const std::unique_ptr<RtpChannel>& channel : channels_) {
+    if (channel) channel->SetPeerAddresses(addresses);
+  }
+}
+
 std::unique_ptr<RtpChannel> SipMediaConnection::CreateChannel(MediaKind kind) {
   RtpChannel::Options options = options_;
   RtpSessionCallbacks callbacks{.on_frame = [this, kind](ReceivedFrame received) {

@@ -55,6 +55,8 @@ class SipMediaConnection : public MediaConnection {
 
   void Negotiate(const SipDescription& local, const SipDescription& remote,
                  const std::optional<Restart>& restart = {});
+  // Replaces `peer_addresses` of the options.
+  void SetPeerAddresses(const std::vector<SocketAddress>& addresses);
   // Null for a rejected media section.
   RtpChannel* FindChannel(MediaKind kind) const { return channels_[kind].get(); }
   Timestamp GetLastReceiveTime() const;
@@ -84,7 +86,7 @@ class SipMediaConnection : public MediaConnection {
   Scheduler& scheduler_;
   Counters& counters_;
   const PerMediaKind<RtpSockets>& sockets_;
-  const RtpChannel::Options options_;
+  RtpChannel::Options options_;
   const Callbacks callbacks_;
   SipDescription remote_;
   RtpParameters parameters_;

@@ -1,0 +1,27 @@
+# LEAK-8: two calls heard each other through a reused RTP port
+
+Found by a model tester. Rooms behind one NAT kept sending to a node that had restarted. A new room behind that NAT got one of their ports, in 1 dial of 250.
+
+**Cause.** Without SRTP, a port latched to the first packet from an IP address of its dialog, and behind a shared NAT that address proves nothing.
+
+**Options.**
+
+| Option | Outcome |
+|---|---|
+| Keep the used ports on disk, or split the range by incarnation | Not built. Neither covers a dialog that ended without a restart, with a lost BYE, and a disk can be empty. |
+| Delay each answer and listen meanwhile | Not built. It delays every call and every takeover. |
+| Listen on ports before they are needed | Chosen. |
+
+**Fix.** `RtpPortPool` keeps 16 pairs bound, and notes the SSRCs that reach them. No peer knows such a port yet, so the dialog that takes it never latches to those SSRCs. A new call
+waits until its ports were observed for 450 ms, which only a burst makes necessary; a takeover does not wait. A learned source is now replaced only by the same SSRC, or after an offer and answer.
+
+**What remains.** An old room that sent neither RTP nor RTCP while the port was observed, and then sends before the new room's first packet, is still latched. Plain RTP has nothing that tells
+the two apart. SRTP is not affected.
+
+**A wrong turn.** The pool first drew from the scheduler's random numbers, which changed the history of every simulated workload, also of those without rooms. It now has its own sequence.
+Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` saw a refusal after 1,040 ms (limit 1,000). That has nothing to do with rooms, and is not traced.
+
+**Tests.** `SipIsolationTest.StreamOfAnEarlierDialogBehindTheSameNatIsNotLatched`, which failed before, and `RemoteAddressLatchTest`. The tester's script holds.
+
+**Cost.** 32 sockets per node with SIP. Beyond 16 media sections in 450 ms on one node, an answer waits up to 450 ms. A device behind NAT that changes its port and its SSRC
+without a re-INVITE is not heard until the node's own re-INVITE, after 30 s.

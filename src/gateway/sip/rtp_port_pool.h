@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+#include <random>
+#include <set>
+
+#include "base/io/scheduler.h"
+#include "base/lifetime.h"
+#include "gateway/sip/room_network.h"
+#include "rtc/sip/rtp_channel.h"
+
+namespace ronde {
+
+// Selects the RTP ports of new media sections, and listens on them before a dialog announces them. A room
+// whose dialog has ended unnoticed, as with a crash of this node, still sends to its port. Behind a shared
+// NAT, only that earlier arrival distinguishes its packets from those of the port's next room.
+class RtpPortPool {
+ public:
+  struct PortPair {
+    uint16_t rtp_port = 0;
+    std::set<uint32_t> foreign_ssrcs;  // Of the packets that arrived before the port was announced.
+  };
+
+  struct Reservation {
+    // From then on, `TakePorts` has two pairs that were observed for long enough.
+    Timestamp ready_time;
+    Registration registration;
+  };
+
+  // `random_seed` is secret, and differs between incarnations.
+  RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, uint64_t random_seed);
+
+  // For a call that can wait before it takes its ports.
+  Reservation ReservePorts();
+  // Closes the pair that was observed longest, for the caller to bind.
+  Result<PortPair> TakePorts();
+
+ private:
+  struct ObservedPair : PortPair {
+    Timestamp bind_time;
+    RtpSockets sockets;
+  };
+
+  // Binds pairs until there are `pair_count`.
+  Status FillPool(size_t pair_count);
+
+  Scheduler& scheduler_;
+  const RoomNetwork& network_;
+  const int first_range_pair_;
+  const int range_pair_count_;
+  const size_t idle_pair_count_;
+  std::mt19937_64 random_engine_;
+  size_t reserved_pair_count_ = 0;
+  std::list<ObservedPair> pairs_;  // The oldest is first.
+};
+
+}  // namespace ronde

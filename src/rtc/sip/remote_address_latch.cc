@@ -1,0 +1,43 @@
+#include "rtc/sip/remote_address_latch.h"
+
+#include <utility>
+
+namespace ronde {
+namespace {
+
+// A shorter time follows a NAT's new port sooner, and lets a stray stream displace a silent peer sooner.
+constexpr TimeDelta kLatchTimeout = 1s;
+constexpr size_t kMaxSsrcCount = 16;
+
+}  // namespace
+
+void RemoteAddressLatch::SetSignalledAddress(const SocketAddress& address, Timestamp now) {
+  ssrcs_.clear();
+  if (signalled_address_ == address) return;
+  // A NAT may give the new address the mapping of the previous one.
+  previous_address_expiry_time_ = address_ == signalled_address_ ? Timestamp::max() : now + kLatchTimeout;
+  // The stream of a peer that was on hold, or not heard yet, may come from anywhere.
+  previous_address_ = last_receive_time_ && address.port != 0 ? address_ : SocketAddress();
+  address_ = signalled_address_ = address;
+  last_receive_time_.reset();
+}
+
+bool RemoteAddressLatch::CanLatch(const SocketAddress& source, uint32_t ssrc, Trust trust,
+                                  Timestamp now) const {
+  if (trust == Trust::kNone || (source == previous_address_ && now < previous_address_expiry_time_))
+    return false;
+  if (!last_receive_time_) return true;
+  return address_ != signalled_address_ && now - *last_receive_time_ >= kLatchTimeout &&
+         (trust == Trust::kAuthenticated || ssrcs_.empty() || ssrcs_.contains(ssrc));
+}
+
+bool RemoteAddressLatch::AcceptSource(const SocketAddress& source, uint32_t ssrc, Trust trust,
+                                      Timestamp now) {
+  if (source != address_ && source != signalled_address_ && !CanLatch(source, ssrc, trust, now)) return false;
+  address_ = source;
+  last_receive_time_ = now;
+  if (ssrcs_.insert(ssrc).second && ssrcs_.size() > kMaxSsrcCount) ssrcs_ = {ssrc};
+  return true;
+}
+
+}  // namespace ronde
