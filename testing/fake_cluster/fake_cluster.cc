@@ -61,9 +61,9 @@ void FakeCluster::RevokeNode(size_t index) {
 }
 
 void FakeCluster::StartIncarnation(FakeNode& node) {
-  const MetadataWrite write{GetNodeKey(node.record.identity.id), EncodeNodeRecord(node.record, 0)};
+  const MetadataWrite write{GetNodeKey(node.record.identity.id), EncodeNodeRecord(node.record, generation_)};
   const Revision revision = world_.GetMetadataService().ApplyTransaction({.writes = {write}})->revision;
-  node.record.identity.incarnation = Incarnation{CombineGenerationAndRevision(0, revision)};
+  node.record.identity.incarnation = Incarnation{CombineGenerationAndRevision(generation_, revision)};
 
   node.socket = node.host.BindDatagramSocket(kPeerPort);
   node.membership = std::make_unique<FakeMembership>(node.record);

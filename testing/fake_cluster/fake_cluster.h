@@ -45,6 +45,8 @@ class FakeCluster {
   // Revokes the incarnation in the store and, from a task on each host, in the other nodes' views. The node
   // itself is not told and keeps its lease, like a stale writer; see `FakeMembership::SetLease`.
   void RevokeNode(size_t index);
+  // Applies to later incarnations.
+  void RaiseGeneration() { ++generation_; }
 
  private:
   void StartIncarnation(FakeNode& node);
@@ -53,6 +55,7 @@ class FakeCluster {
   SimulatedWorld& world_;
   std::deque<FakeNode> nodes_;
   std::set<NodeIdentity> revoked_nodes_;
+  uint32_t generation_ = 0;
 };
 
 }  // namespace ronde::simulation

@@ -88,8 +88,8 @@ add_mutation_test(
   trim_count recording_service_test StorageFaultTest.RepairDoesNotCountOnCopiesThatWereTrimmedMeanwhile
   recording/repair/fragment_repair.cc "record.trim_count != trim_count_" "false")
 add_mutation_test(
-  purge_time recording_service_test StorageFaultTest.OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone
-  recording/repair/catalog_restore.cc "if (*was_purged)" "if (false)")
+  tombstone_copy recording_service_test StorageFaultTest.OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone
+  recording/repair/catalog_restore.cc "MergeRecord(entry.second, *record);" "")
 add_mutation_test(
   upload_verification recording_service_test UploadTest.KeepsReplicasWhileStoreCorruptsUploads
   recording/upload/upload_attempt.cc "ComputeHash(*data) == range.hash" "true")
@@ -103,8 +103,7 @@ add_mutation_test(
 add_mutation_test(
   restored_generation integration_test
   RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
-  recording/repair/catalog_restore.cc "recording.record.cluster_generation >= context.GetClusterGeneration()"
-  "true")
+  recording/repair/catalog_restore.cc "record.cluster_generation < context.GetClusterGeneration()" "false")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/hash.h"
 #include "base/record_format.h"
@@ -39,6 +38,12 @@ std::string GetRecordKey(const RecordingId& recording_id) {
   return key;
 }
 
+RecordingId GetRecordingId(std::string_view record_key) {
+  RecordingId recording_id(record_key.substr(kRecordingPrefix.size()));
+  std::ranges::replace(recording_id, '/', '-');
+  return recording_id;
+}
+
 bool IsArchivePage(const RecordingId& recording_id) {
   return std::string_view(recording_id).substr(0, recording_id.rfind('-')) == kArchiveCallId;
 }
@@ -48,9 +53,7 @@ std::string EncodeRecord(const RecordingRecord& record) { return RecordingFormat
 Result<StoredRecording> DecodeEntry(const MetadataEntry& entry) {
   Result<RecordingRecord> record = RecordingFormat::Decode(entry.value, entry.key);
   if (!record) return record.GetError();
-  RecordingId recording_id = entry.key.substr(kRecordingPrefix.size());
-  std::ranges::replace(recording_id, '/', '-');
-  return StoredRecording{std::move(recording_id), std::move(*record), entry.revision};
+  return StoredRecording{GetRecordingId(entry.key), std::move(*record), entry.revision};
 }
 
 MetadataRange CreatePageLookup(const std::string& key) {
@@ -69,13 +72,6 @@ Result<PageReference> DecodePageLookup(const std::vector<MetadataEntry>& entries
   if (!page_id) return page_id.GetError();
   if (const Result<CallId> call_id = ParseCallId(*page_id); !call_id) return call_id.GetError();
   return PageReference{entry.key.substr(kPageIndexPrefix.size()), *page_id, entry.revision};
-}
-
-WallTime DecodePurgeTime(const std::vector<MetadataEntry>& entries) {
-  int64_t time_us = TimeDelta::min().count();
-  for (const MetadataEntry& entry : entries)
-    std::from_chars(entry.value.data(), entry.value.data() + entry.value.size(), time_us);
-  return WallTime(TimeDelta(time_us));
 }
 
 Segment EncodePage(const ArchivePage& page) {

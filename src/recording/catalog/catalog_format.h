@@ -15,8 +15,6 @@ inline constexpr std::string_view kRecordingPrefix = "recordings/";
 // Followed by a call ID. The value is the ID of the call's active recording. The key is written again
 // whenever the record changes in a way that the call's controller must learn of.
 inline constexpr std::string_view kActivePrefix = "active-recordings/";
-// The latest deletion time of a tombstone that was removed, in microseconds and decimal.
-inline constexpr std::string_view kPurgeTimeKey = "recording-purge-time";
 // Followed by a page's end key.
 inline constexpr std::string_view kPageIndexPrefix = "recording-pages/";
 // Appended to a prefix, it sorts after every record key with that prefix.
@@ -51,6 +49,7 @@ struct PageReference {
 // "recordings/<call_id>/<suffix>": a call ID contains no '/', so a call's recordings share a prefix.
 // `recording_id` must be valid.
 std::string GetRecordKey(const RecordingId& recording_id);
+RecordingId GetRecordingId(std::string_view record_key);
 bool IsArchivePage(const RecordingId& recording_id);
 
 std::string EncodeRecord(const RecordingRecord& record);
@@ -60,9 +59,6 @@ Result<StoredRecording> DecodeEntry(const MetadataEntry& entry);
 MetadataRange CreatePageLookup(const std::string& key);
 std::string EncodePageReference(const RecordingId& page_id);
 Result<PageReference> DecodePageLookup(const std::vector<MetadataEntry>& entries);
-
-// Returns the minimum if `entries`, the result of reading kPurgeTimeKey, is empty.
-WallTime DecodePurgeTime(const std::vector<MetadataEntry>& entries);
 
 Segment EncodePage(const ArchivePage& page);
 Result<ArchivePage> DecodePage(const Segment& segment);

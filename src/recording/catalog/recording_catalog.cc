@@ -31,6 +31,7 @@ Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording reco
   const bool is_active = !recording.record.stop_time;
   const std::string active_key = GetActiveKey(*ParseCallId(recording.id));
   const std::string record_key = GetRecordKey(recording.id);
+  assign_holders_(recording.id, recording.record);
   MetadataTransaction transaction;
   transaction.conditions = {{.key = record_key}};
   transaction.writes = {{record_key, EncodeRecord(recording.record)}};
@@ -41,12 +42,13 @@ Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording reco
   }
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  if (response->conditions_held) {
-    recording.revision = response->revision;
-    on_written_(recording, is_active);
-  }
   // Without an active recording, an earlier attempt has added the record.
-  co_return is_active && !response->reads.at(0).empty() ? response->reads[0].front().value : recording.id;
+  const RecordingId id =
+      is_active && !response->reads.at(0).empty() ? response->reads[0].front().value : recording.id;
+  if (response->conditions_held) recording.revision = response->revision;
+  if (response->conditions_held || (is_active && id == recording.id))
+    on_written_(recording, response->conditions_held && is_active);
+  co_return id;
 }
 
 Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_id) {
@@ -179,6 +181,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     has_sent_write = true;
     stored->record = std::move(record);
     stored->record.UpdateStorageNodes();
+    assign_holders_(recording_id, stored->record);
 
     const CallId call_id = *ParseCallId(recording_id);
     const std::string record_key = GetRecordKey(recording_id);
@@ -232,8 +235,11 @@ Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::
   }
   for (const auto& [key, entry] : newest_entries) {
     Result<StoredRecording> stored = DecodeEntry(entry);
-    if (!stored) co_return stored.GetError();
-    range.recordings.push_back(std::move(*stored));
+    if (stored) {
+      range.recordings.push_back(std::move(*stored));
+    } else {
+      range.unreadable_records.emplace(GetRecordingId(key), stored.GetError());
+    }
   }
   co_return range;
 }

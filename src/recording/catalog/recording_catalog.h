@@ -16,6 +16,8 @@ struct CatalogRange {
   // After an error, `recordings` is empty.
   Result<std::shared_ptr<const ArchivePage>> page = std::shared_ptr<const ArchivePage>();
   std::vector<StoredRecording> recordings;
+  // The records that this release cannot decode, which `recordings` omits.
+  std::map<RecordingId, Error> unreadable_records;
 };
 
 struct ActiveRecording {
@@ -39,6 +41,9 @@ class RecordingCatalog {
   // written.
   using WriteObserver = std::function<void(const StoredRecording&, bool affects_controller)>;
 
+  // Completes `storage_nodes` before each write of a record.
+  using HolderAssigner = std::function<void(const RecordingId&, RecordingRecord&)>;
+
   static constexpr size_t kMaxBatchSize = 64;
 
   RecordingCatalog(Scheduler& scheduler, MetadataStore& store, PageFetcher fetch_page,
@@ -47,6 +52,8 @@ class RecordingCatalog {
         store_(store),
         fetch_page_(std::move(fetch_page)),
         on_written_(std::move(on_written)) {}
+
+  void SetHolderAssigner(HolderAssigner assign_holders) { assign_holders_ = std::move(assign_holders); }
 
   // Adds `recording`, and returns its ID. If both are active, it adds nothing and returns the ID of the
   // call's active recording. It never replaces a record.
@@ -75,6 +82,7 @@ class RecordingCatalog {
   MetadataStore& store_;
   const PageFetcher fetch_page_;
   const WriteObserver on_written_;
+  HolderAssigner assign_holders_ = [](const RecordingId&, RecordingRecord&) {};
   RetryBudget retry_budget_;
   std::map<RecordingId, PagePointer> cached_pages_;  // A page never changes.
 };

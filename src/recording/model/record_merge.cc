@@ -40,18 +40,27 @@ bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
     upload.is_announced = copy.upload->is_announced;
     has_changed = true;
   }
-  if (copy.AreReplicasDropped() && !record.AreReplicasDropped()) {
+  if (copy.AreReplicasDropped() && !record.AreReplicasDropped() &&
+      record.CountSealedSegments() <= copy.CountSealedSegments()) {
     record.DropReplicas();
     has_changed = true;
   }
   return has_changed;
 }
 
+// A stop that a restore has inferred yields to the actual one.
+bool MergeStop(const RecordingRecord& copy, RecordingRecord& record) {
+  if (!copy.stop_time) return false;
+  if (record.stop_reason == StopReason::kCatalogRestored && copy.stop_reason != record.stop_reason)
+    record.stop_time.reset();
+  return record.SetStopTime(*copy.stop_time, copy.stop_reason);
+}
+
 }  // namespace
 
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   if (record.deletion_time) return false;
-  bool has_changed = copy.stop_time && record.SetStopTime(*copy.stop_time, copy.stop_reason);
+  bool has_changed = MergeStop(copy, record);
   for (size_t number = 0; number < copy.ledgers.size(); ++number) {
     if (number == record.ledgers.size()) {
       record.ledgers.push_back(copy.ledgers[number]);
@@ -66,20 +75,30 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   return has_changed || copy.deletion_time;
 }
 
-bool AddStoredSegments(const LedgerId& ledger_id, uint32_t end_index, NodeId node_id,
-                       RecordingRecord& record) {
-  if (end_index == 0 || record.deletion_time || record.AreReplicasDropped()) return false;
-  if (record.ledgers.size() <= ledger_id.number)
-    record.ledgers.resize(ledger_id.number + 1,
-                          {.state = LedgerState::kRecovered, .open_time = record.start_time});
-  Ledger& ledger = record.ledgers[ledger_id.number];
-  if (IsPlaceholder(ledger)) ledger.epoch = ledger_id.epoch;
-  // One segment past the end that a writer or a recovery determined is an unsaved tail.
-  const uint32_t tail_count = ledger.writer == NodeIdentity() ? 0 : 1;
-  if (ledger.epoch != ledger_id.epoch || !ledger.IsFinal() ||
-      end_index <= ledger.GetSealedCount() + tail_count)
+bool ContainsSegments(const RecordingRecord& record, const StoredSegments& segments) {
+  if (segments.end_index == 0 || record.deletion_time) return true;
+  if (segments.ledger_id.number >= record.ledgers.size()) return false;
+  const Ledger& ledger = record.ledgers[segments.ledger_id.number];
+  // One unconfirmed segment past the end that a writer or a recovery determined is an unsaved tail.
+  const uint32_t tail_count = ledger.writer == NodeIdentity() || segments.is_confirmed ? 0 : 1;
+  return ledger.epoch == segments.ledger_id.epoch &&
+         segments.end_index <= ledger.GetSealedCount() + (ledger.IsClosed() ? tail_count : 0);
+}
+
+void ReserveLedger(const LedgerId& ledger_id, RecordingRecord& record) {
+  if (record.ledgers.size() > ledger_id.number || record.deletion_time) return;
+  record.ledgers.resize(ledger_id.number + 1,
+                        {.state = LedgerState::kRecovered, .open_time = record.start_time});
+}
+
+bool AddStoredSegments(const StoredSegments& segments, NodeId node_id, RecordingRecord& record) {
+  if (segments.end_index == 0 || record.deletion_time) return false;
+  ReserveLedger(segments.ledger_id, record);
+  Ledger& ledger = record.ledgers[segments.ledger_id.number];
+  if (IsPlaceholder(ledger)) ledger.epoch = segments.ledger_id.epoch;
+  if (ledger.epoch != segments.ledger_id.epoch || !ledger.IsClosed() || ContainsSegments(record, segments))
     return record.storage_nodes.insert(node_id).second;
-  ledger.ExtendFragments({0, end_index, {node_id}});
+  ledger.ExtendFragments({0, segments.end_index, {node_id}});
   return true;
 }
 

@@ -1,27 +1,21 @@
 #include "recording/repair/catalog_restore.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "recording/model/record_merge.h"
-#include "recording/repair/replica_client.h"
+#include "recording/repair/record_copies.h"
 
 namespace ronde {
 namespace {
 
 using Change = RecordingCatalog::Change;
 
-// The nodes register again within this time after a restore. Those that have not are taken for lost.
+// After a restore, an active recording waits this long for each of its storage nodes. It then continues
+// without up to two of them, since each change is on three.
 constexpr TimeDelta kRegistrationTimeout = 20s;
-
-// Only a recording that started before some deletion whose tombstone is gone can itself have been purged. A
-// restored or empty store has an older purge time, or none.
-Task<Result<bool>> WasPurged(RecordingContext& context, RecordingId recording_id) {
-  MetadataTransaction transaction;
-  transaction.reads = {{.key = std::string(kPurgeTimeKey)}};
-  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
-  if (!response) co_return response.GetError();
-  co_return GetCreationTime(recording_id) <= DecodePurgeTime(response->reads.at(0));
-}
+// If three stay away for this long, the recording is stopped. Their return still adds its segments.
+constexpr TimeDelta kConfirmationTimeout = 10min;
 
 // A call has one active recording, so of two the earlier was stopped.
 Task<Result<StoredRecording>> InsertLostRecord(RecordingContext& context, StoredRecording recording) {
@@ -42,99 +36,134 @@ Task<Result<StoredRecording>> InsertLostRecord(RecordingContext& context, Stored
   }
 }
 
+// The catalog lacks the recording because of a restore, or because its tombstone has expired and the local
+// files are from an old disk. Only a copy of that tombstone proves the latter.
 Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, RecordingId recording_id,
                                             std::optional<RecordCopy> copy) {
-  const Result<bool> was_purged = co_await WasPurged(context, recording_id);
-  if (!was_purged) co_return was_purged.GetError();
-  if (*was_purged) co_return CreateNotFoundError(recording_id);
-  StoredRecording recording{recording_id, {.start_time = GetCreationTime(recording_id)}};
-  if (copy) {
-    recording.record = copy->record;
-  } else {
-    recording.record.SetStopTime(recording.record.start_time, StopReason::kCatalogRestored);
+  const bool predates_restore = copy && copy->cluster_generation != context.GetClusterGeneration();
+  std::optional<RecordingRecord> record = copy ? std::optional(copy->record) : std::nullopt;
+  if (!IsArchivePage(recording_id) && !(record && record->deletion_time)) {
+    const ReadRecordCopyRequest request{recording_id};
+    const std::set<NodeId> nodes = predates_restore ? record->storage_nodes : ListLiveNodeIds(context);
+    const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
+    for (const auto& entry : collected.copies) {
+      if (entry.second.storage_nodes.empty()) continue;
+      if (!record) record = entry.second;
+      MergeRecord(entry.second, *record);
+    }
   }
+  if (!record) {
+    record.emplace().start_time = GetCreationTime(recording_id);
+    record->SetStopTime(record->start_time, StopReason::kCatalogRestored);
+  }
+  const StoredRecording recording{recording_id, *record};
+  if (record->deletion_time && !predates_restore) co_return recording;
   spdlog::warn("event=recording_restored_from_disk recording_id={}", recording_id);
   context.counters.Increment("recording_records_restored");
-  Result<StoredRecording> stored = co_await InsertLostRecord(context, recording);
-  // Never kNotFound, which would have the files removed.
-  if (!stored) co_return Error{ErrorCode::kUnavailable, stored.GetError().message};
-  co_return stored;
+  co_return co_await InsertLostRecord(context, recording);
 }
 
 // Returns the ends of the local ledgers for which `record` may lack segments.
-Task<Result<std::map<LedgerId, uint32_t>>> FindLocalEnds(RecordingContext& context, LocalFiles files,
-                                                         RecordingRecord record) {
-  std::map<LedgerId, uint32_t> end_indexes;
+Task<Result<std::vector<StoredSegments>>> FindLocalEnds(RecordingContext& context, LocalFiles files,
+                                                        RecordingRecord record) {
+  std::vector<StoredSegments> ends;
   for (const LedgerId& ledger_id : files.ledger_ids) {
     const Ledger* ledger = record.FindLedger(ledger_id);
     // A writer of this generation has registered with this store, which has therefore lost nothing of it.
-    if (ledger != nullptr && ledger->writer != NodeIdentity() &&
-        GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration())
+    if (record.deletion_time || (ledger != nullptr && ledger->writer != NodeIdentity() &&
+                                 GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration()))
       continue;
     const Result<uint32_t> end_index = co_await files.ledger_files.FindEndIndex(ledger_id, 0);
     if (!end_index) co_return end_index.GetError();
-    end_indexes[ledger_id] = *end_index;
+    const bool is_confirmed = co_await files.ledger_files.HasConfirmation(ledger_id, *end_index);
+    ends.push_back({ledger_id, *end_index, is_confirmed});
   }
-  co_return end_indexes;
+  co_return ends;
 }
 
 }  // namespace
 
-Task<Result<StoredRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
-                                                      Result<StoredRecording> stored) {
-  if (!stored && stored.GetError().code != ErrorCode::kNotFound) co_return stored;
+Task<Result<ReconciledRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
+                                                          Result<StoredRecording> stored) {
+  if (!stored && stored.GetError().code != ErrorCode::kNotFound) co_return stored.GetError();
   const Result<std::optional<RecordCopy>> copy = co_await files.record_files.ReadCopy(files.recording_id);
   if (!copy) co_return copy.GetError();
-  if (!*copy && files.ledger_ids.empty()) co_return stored;
-  if (!stored) stored = co_await RestoreRecord(context, files.recording_id, *copy);
+  const bool has_files = *copy || !files.ledger_ids.empty();
+  if (!stored && has_files) stored = co_await RestoreRecord(context, files.recording_id, *copy);
+  if (!stored)
+    co_return Error{has_files ? ErrorCode::kUnavailable : ErrorCode::kNotFound, stored.GetError().message};
   // The record of a page loses its stop time when it is put into use, so it cannot be merged.
-  if (!stored || IsArchivePage(files.recording_id)) co_return stored;
+  if (!has_files || IsArchivePage(files.recording_id)) co_return ReconciledRecording{*stored};
 
-  const Result<std::map<LedgerId, uint32_t>> end_indexes =
-      co_await FindLocalEnds(context, files, stored->record);
-  if (!end_indexes) co_return end_indexes.GetError();
+  const Result<std::vector<StoredSegments>> ends = co_await FindLocalEnds(context, files, stored->record);
+  if (!ends) co_return ends.GetError();
   bool has_changed = false;
   const RecordingCatalog::Mutation merge_files = [&](RecordingRecord& record) -> Result<Change> {
     has_changed = *copy && MergeRecord((*copy)->record, record);
-    for (const auto& [ledger_id, end_index] : *end_indexes)
-      has_changed |= AddStoredSegments(ledger_id, end_index, context.GetSelfId(), record);
+    for (const StoredSegments& segments : *ends)
+      has_changed |= AddStoredSegments(segments, context.GetSelfId(), record);
     return has_changed ? Change::kWrite : Change::kNone;
   };
   if (RecordingRecord merged = stored->record; *merge_files(merged) == Change::kWrite)
     stored = co_await context.catalog.UpdateRecording(files.recording_id, merge_files);
-  if (stored && has_changed) context.counters.Increment("recording_records_merged");
+  if (!stored) co_return Error{ErrorCode::kUnavailable, stored.GetError().message};
+  if (has_changed) context.counters.Increment("recording_records_merged");
   // A full disk must not prevent the repair. The next check writes the copy.
-  if (stored) std::ignore = co_await files.record_files.SaveCopy(stored->id, stored->record);
-  co_return stored;
+  std::ignore = co_await files.record_files.SaveCopy(stored->id, stored->record);
+  ReconciledRecording result{*std::move(stored)};
+  for (const StoredSegments& segments : *ends) {
+    if (!ContainsSegments(result.stored.record, segments)) result.unlisted_ledgers.insert(segments.ledger_id);
+  }
+  co_return result;
 }
 
+// It asks every node, since the record in the backup need not name those that got its later changes.
 Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, StoredRecording recording) {
-  if (recording.record.stop_time || recording.record.cluster_generation >= context.GetClusterGeneration())
-    co_return recording;
+  if (!PredatesRestore(context, recording.record)) co_return recording;
   const ReadRecordCopyRequest request{recording.id};
-  std::vector<Task<Result<std::optional<RecordingRecord>>>> calls;
-  calls.reserve(recording.record.storage_nodes.size());
-  for (const NodeId node_id : recording.record.storage_nodes)
-    calls.push_back(context.CallNode(node_id, request, kStoreTimeout));
-  std::vector<RecordingRecord> copies;
-  size_t error_count = 0;
-  for (const auto& call : calls) {
-    const Result<std::optional<RecordingRecord>> copy = co_await call;
-    error_count += copy ? 0 : 1;
-    if (copy && *copy) copies.push_back(**copy);
+  std::set<NodeId> holders = recording.record.storage_nodes;
+  std::set<NodeId> nodes = ListLiveNodeIds(context);
+  nodes.insert(holders.begin(), holders.end());
+  const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
+  for (const auto& entry : collected.copies)
+    holders.insert(entry.second.storage_nodes.begin(), entry.second.storage_nodes.end());
+  std::vector<uint32_t> absent_ids;
+  bool has_all_copies = !holders.empty();
+  for (const NodeId node_id : holders) {
+    has_all_copies &= collected.copies.contains(node_id);
+    if (collected.failed_nodes.contains(node_id)) absent_ids.push_back(ToInteger(node_id));
   }
-  if (error_count >= kReplicaCount &&
-      context.scheduler.GetNow() < context.start_time + kRegistrationTimeout) {
-    co_return Error{
-        ErrorCode::kUnavailable,
-        fmt::format("the replicas of recording_id={} have not answered since the restore", recording.id)};
-  }
+  const TimeDelta elapsed_time = context.scheduler.GetNow() - context.start_time;
+  const bool is_overdue = elapsed_time >= kRegistrationTimeout;
+  const bool is_confirmed =
+      has_all_copies ||
+      (is_overdue && absent_ids.size() < std::clamp<size_t>(holders.size(), 1, kReplicaCount));
+
   const RecordingCatalog::Mutation merge_copies = [&](RecordingRecord& record) -> Result<Change> {
-    for (const RecordingRecord& copy : copies) MergeRecord(copy, record);
-    record.cluster_generation = context.GetClusterGeneration();
+    bool has_changed = false;
+    for (const auto& entry : collected.copies) has_changed |= MergeRecord(entry.second, record);
+    if (!PredatesRestore(context, record)) return has_changed ? Change::kWrite : Change::kNone;
+    if (is_confirmed) {
+      record.cluster_generation = context.GetClusterGeneration();
+    } else if (elapsed_time >= kConfirmationTimeout) {
+      record.SetStopTime(context.scheduler.GetWallTime(), StopReason::kCatalogRestored);
+    } else if (is_overdue && !record.save_fault) {
+      record.save_fault = SaveFault::kStorageUnavailable;
+    } else if (!has_changed) {
+      return Change::kNone;
+    }
     return Change::kWrite;
   };
-  co_return co_await context.catalog.UpdateRecording(recording.id, merge_copies);
+  Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording.id, merge_copies);
+  if (!stored || !PredatesRestore(context, stored->record)) co_return stored;
+  co_return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("recording_id={} waits for its storage nodes after a restore; absent node_ids={}",
+                  recording.id, absent_ids)};
+}
+
+bool PredatesRestore(const RecordingContext& context, const RecordingRecord& record) {
+  return !record.stop_time && record.cluster_generation < context.GetClusterGeneration();
 }
 
 }  // namespace ronde

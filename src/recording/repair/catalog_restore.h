@@ -16,13 +16,22 @@ struct LocalFiles {
   std::set<LedgerId> ledger_ids;
 };
 
+struct ReconciledRecording {
+  StoredRecording stored;
+  // The local ledgers with saved segments that the record does not contain yet.
+  std::set<LedgerId> unlisted_ledgers;
+};
+
 // Adds what only `files` know to `stored`, the result of reading the catalog, and then updates the local copy
-// of the record. Returns kNotFound if the recording was deleted so long ago that its tombstone is gone.
-Task<Result<StoredRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
-                                                      Result<StoredRecording> stored);
+// of the record. Returns kNotFound only if neither the catalog nor the disk has anything of the recording.
+Task<Result<ReconciledRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
+                                                          Result<StoredRecording> stored);
+
+// True if `record` is active and has not been compared with its copies since the last restore.
+bool PredatesRestore(const RecordingContext& context, const RecordingRecord& record);
 
 // Returns `recording` once it is known not to predate a restore: an active one may have been stopped after
-// the backup, and must then record nothing more.
+// the backup, and must then record nothing more. It may also have later ledgers, whose numbers are taken.
 Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, StoredRecording recording);
 
 }  // namespace ronde

@@ -1,5 +1,9 @@
 #include "recording/repair/local_recordings.h"
 
+#include <spdlog/spdlog.h>
+
+#include "recording/model/record_merge.h"
+#include "recording/repair/record_copies.h"
 #include "recording/repair/surplus_copies.h"
 
 namespace ronde {
@@ -7,12 +11,6 @@ namespace {
 
 // Bounds the memory that a stalled disk can hold. A later check writes a copy that was dropped.
 constexpr size_t kMaxPendingCopyCount = 1024;
-
-Task<Result<std::optional<RecordingRecord>>> ReadRecordCopy(RecordFiles& files, RecordingId recording_id) {
-  const Result<std::optional<RecordCopy>> copy = co_await files.ReadCopy(recording_id);
-  if (!copy) co_return copy.GetError();
-  co_return *copy ? std::optional((*copy)->record) : std::nullopt;
-}
 
 }  // namespace
 
@@ -26,15 +24,36 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
       on_record_(std::move(on_record)),
       files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
           [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
-            if (!has_listed_disk_)
-              return responder(Error{ErrorCode::kUnavailable, "the disk is not listed yet"});
-            responder(entries_.contains(request.recording_id));
+            tasks_.AddTask(HasFiles(request.recording_id), responder);
           })),
       copy_handler_(context_.messenger.RegisterRequestHandler<ReadRecordCopyRequest>(
           [this](const MessageSender&, const ReadRecordCopyRequest& request, const auto& responder) {
-            tasks_.AddTask(ReadRecordCopy(record_files_, request.recording_id), responder);
+            tasks_.AddTask(ReadRecordCopy(request), responder);
           })),
-      tasks_(context_.scheduler) {}
+      tasks_(context_.scheduler) {
+  context_.catalog.SetHolderAssigner(std::bind_front(AssignRecordHolders, std::cref(context_)));
+}
+
+// The result also has a placeholder for each ledger of which the node has only the files. Without a copy, it
+// has no storage nodes.
+Task<Result<std::optional<RecordingRecord>>> LocalRecordings::ReadRecordCopy(ReadRecordCopyRequest request) {
+  const Result<std::optional<RecordCopy>> copy = co_await record_files_.ReadCopy(request.recording_id);
+  if (!copy) co_return copy.GetError();
+  std::optional<RecordingRecord> record = *copy ? std::optional((*copy)->record) : std::nullopt;
+  if (!has_listed_disk_) co_return Error{ErrorCode::kUnavailable, "the disk is not listed yet"};
+  for (const LedgerId& ledger_id : ListLedgers(request.recording_id)) {
+    if (!record) record.emplace().start_time = GetCreationTime(request.recording_id);
+    ReserveLedger(ledger_id, *record);
+  }
+  co_return record;
+}
+
+Task<Result<bool>> LocalRecordings::HasFiles(RecordingId recording_id) {
+  if (!has_listed_disk_) co_return Error{ErrorCode::kUnavailable, "the disk is not listed yet"};
+  const Result<std::optional<RecordCopy>> copy = co_await record_files_.ReadCopy(recording_id);
+  if (!copy) co_return copy.GetError();
+  co_return entries_.contains(recording_id) || (*copy && !(*copy)->record.deletion_time);
+}
 
 bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
   Entry& entry = entries_[ledger_id.recording_id];
@@ -53,18 +72,34 @@ Task<Status> LocalRecordings::LoadLedgers() {
   co_return kOk;
 }
 
-Task<Result<std::vector<RecordingId>>> LocalRecordings::SweepRecordCopies() {
+Task<Result<std::vector<RecordCopy>>> LocalRecordings::ListCopiesWithoutLedgers() {
   std::vector<RecordingId> recording_ids;
   recording_ids.reserve(entries_.size());
   for (const auto& entry : entries_) recording_ids.push_back(entry.first);
-  const Result<std::vector<RecordCopy>> copies = co_await record_files_.ListCopies(recording_ids);
+  return record_files_.ListCopies(std::move(recording_ids));
+}
+
+Task<Result<std::set<RecordingId>>> LocalRecordings::ListStoredRecordings() {
+  const Status status = co_await LoadLedgers();
+  if (!status) co_return status.GetError();
+  std::set<RecordingId> recording_ids;
+  for (const auto& entry : entries_) recording_ids.insert(entry.first);
+  const Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
   if (!copies) co_return copies.GetError();
-  recording_ids.clear();
+  for (const RecordCopy& copy : *copies) recording_ids.insert(copy.recording_id);
+  co_return recording_ids;
+}
+
+Task<Result<std::vector<RecordingId>>> LocalRecordings::SweepRecordCopies() {
+  const Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
+  if (!copies) co_return copies.GetError();
+  std::vector<RecordingId> recording_ids;
   for (const RecordCopy& copy : *copies) {
-    if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
-      std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
-    } else if (copy.cluster_generation != context_.GetClusterGeneration()) {
+    if (copy.cluster_generation != context_.GetClusterGeneration()) {
       recording_ids.push_back(copy.recording_id);
+    } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
+      spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", copy.recording_id);
+      std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
     }
   }
   co_return recording_ids;
@@ -85,18 +120,38 @@ bool LocalRecordings::HandleRecordChange(const StoredRecording& recording) {
   return needs_check;
 }
 
+bool LocalRecordings::MayHaveUnlistedSegments(const StoredRecording& recording) const {
+  if (context_.GetClusterGeneration() == 0 || recording.record.deletion_time) return false;
+  const auto entry = entries_.find(recording.id);
+  return !has_listed_disk_ || (entry != entries_.end() && !entry->second.is_reconciled);
+}
+
+Task<Result<ReconciledRecording>> LocalRecordings::ReconcileRecording(RecordingId recording_id,
+                                                                      Result<StoredRecording> stored) {
+  const LocalFiles files{record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
+  Result<ReconciledRecording> recording = co_await ReconcileWithLocalFiles(context_, files, stored);
+  if (!recording) co_return recording;
+  if (const auto entry = entries_.find(recording_id); entry != entries_.end())
+    entry->second.is_reconciled = recording->unlisted_ledgers.empty();
+  ObserveRecord(recording->stored);
+  co_return recording;
+}
+
 Task<RepairResult> LocalRecordings::CheckRecording(RecordingId recording_id, Result<StoredRecording> stored,
                                                    ReplicaSelector& selector, RepairOptions options) {
-  const LocalFiles files{record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
-  stored = co_await ReconcileWithLocalFiles(context_, files, stored);
+  std::set<LedgerId> ledger_ids = ListLedgers(recording_id);
+  const Result<ReconciledRecording> recording = co_await ReconcileRecording(recording_id, stored);
   RepairResult result;
-  if (stored) ObserveRecord(*stored);
-  if (stored ? stored->record.deletion_time.has_value() : stored.GetError().code == ErrorCode::kNotFound) {
-    const Status status = co_await RemoveLedgers(files.ledger_ids);
+  if (!recording) {
+    result.is_healthy = recording.GetError().code == ErrorCode::kNotFound;
+    co_return result;
+  }
+  stored = recording->stored;
+  if (stored->record.deletion_time) {
+    const Status status = co_await RemoveDeletedLedgers(ledger_ids);
     result.is_healthy = status.IsOk();
     co_return result;
   }
-  if (!stored) co_return result;
 
   result = co_await RepairRecording(repair_context_, *stored, selector, options);
   const auto entry = entries_.find(recording_id);
@@ -108,9 +163,15 @@ Task<RepairResult> LocalRecordings::CheckRecording(RecordingId recording_id, Res
   watched_nodes.insert(result.nodes.begin(), result.nodes.end());
   if (!result.is_healthy) co_return result;
 
+  // Their segments can be added once the ledger is closed, which the repair may just have done.
+  for (const LedgerId& ledger_id : recording->unlisted_ledgers) {
+    spdlog::warn("event=recording_ledger_unlisted recording_id={} ledger={} epoch={}", recording_id,
+                 ledger_id.number, ToInteger(ledger_id.epoch));
+    ledger_ids.erase(ledger_id);
+  }
   const Result<std::vector<LedgerId>> removed_ids =
-      co_await RemoveSurplusCopies(context_, ledger_files_, store_, *stored, files.ledger_ids);
-  result.is_healthy = removed_ids.IsOk();
+      co_await RemoveSurplusCopies(context_, ledger_files_, store_, *stored, ledger_ids);
+  result.is_healthy = removed_ids && recording->unlisted_ledgers.empty();
   if (!removed_ids) co_return result;
   for (const LedgerId& ledger_id : *removed_ids) ForgetLedger(ledger_id);
   co_return result;
@@ -136,12 +197,14 @@ void LocalRecordings::ObserveRecord(const StoredRecording& recording) {
 
 void LocalRecordings::ForgetLedger(const LedgerId& ledger_id) {
   const auto entry = entries_.find(ledger_id.recording_id);
+  if (entry == entries_.end()) return;
   entry->second.ledgers.erase(ledger_id);
   if (entry->second.ledgers.empty()) entries_.erase(entry);
 }
 
-Task<Status> LocalRecordings::RemoveLedgers(std::set<LedgerId> ledger_ids) {
+Task<Status> LocalRecordings::RemoveDeletedLedgers(std::set<LedgerId> ledger_ids) {
   for (const LedgerId& ledger_id : ledger_ids) {
+    LogRemoval(ledger_id, "all", "deleted");
     const Status status = co_await ledger_files_.RemoveLedger(ledger_id);
     if (!status) co_return status;
     ForgetLedger(ledger_id);

@@ -19,6 +19,8 @@ class LocalRecordings {
     // As of the last record that this node saw.
     std::set<NodeId> replicas;
     bool is_stopped = false;
+    // The catalog was found to list all segments in `ledgers`.
+    bool is_reconciled = false;
   };
   // Runs for each record that the node learns of.
   using RecordObserver = std::function<void(const StoredRecording&, bool has_ledgers)>;
@@ -31,11 +33,19 @@ class LocalRecordings {
   bool AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
   // Adds the ledgers on the disk.
   Task<Status> LoadLedgers();
-  // Removes the old record copies without ledgers, and returns the IDs of those that predate a restore.
+  // Lists the recordings with a ledger or a copy of their record on the disk.
+  Task<Result<std::set<RecordingId>>> ListStoredRecordings();
+  // Of the record copies without ledgers, it returns the IDs of those that predate a restore, and removes the
+  // others once they are old.
   Task<Result<std::vector<RecordingId>>> SweepRecordCopies();
   // Stores a record that another node has written. Returns true if it calls for a check.
   bool HandleRecordChange(const StoredRecording& recording);
 
+  // False if the catalog lists all local segments of the recording, which needs no access to the disk.
+  bool MayHaveUnlistedSegments(const StoredRecording& recording) const;
+  // `stored` is the result of reading the catalog.
+  Task<Result<ReconciledRecording>> ReconcileRecording(RecordingId recording_id,
+                                                       Result<StoredRecording> stored);
   // `stored` is the result of reading the catalog. `selector` must outlive the task.
   Task<RepairResult> CheckRecording(RecordingId recording_id, Result<StoredRecording> stored,
                                     ReplicaSelector& selector, RepairOptions options);
@@ -44,7 +54,10 @@ class LocalRecordings {
   std::set<LedgerId> ListLedgers(const RecordingId& recording_id) const;
   void ObserveRecord(const StoredRecording& recording);
   void ForgetLedger(const LedgerId& ledger_id);
-  Task<Status> RemoveLedgers(std::set<LedgerId> ledger_ids);
+  Task<Result<std::vector<RecordCopy>>> ListCopiesWithoutLedgers();
+  Task<Result<std::optional<RecordingRecord>>> ReadRecordCopy(ReadRecordCopyRequest request);
+  Task<Result<bool>> HasFiles(RecordingId recording_id);
+  Task<Status> RemoveDeletedLedgers(std::set<LedgerId> ledger_ids);
 
   RepairContext& repair_context_;
   RecordingContext& context_;

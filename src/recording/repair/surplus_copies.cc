@@ -1,5 +1,7 @@
 #include "recording/repair/surplus_copies.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace ronde {
@@ -38,6 +40,8 @@ Task<Result<Surplus>> FindSurplus(LedgerFiles& files, LedgerId ledger_id, Ledger
 Task<Status> RaiseTrimCount(RecordingContext& context, StoredRecording recording,
                             std::vector<Surplus> surpluses) {
   const RecordingCatalog::Mutation raise_trim_count = [&](RecordingRecord& record) -> Result<Change> {
+    if (record.lost_segment_count > 0)
+      return Error{ErrorCode::kConflict, "the check has found a lost segment"};
     for (const Surplus& surplus : surpluses) {
       const Ledger* ledger = record.FindLedger(surplus.ledger_id);
       if (ledger == nullptr || ledger->fragments != recording.record.FindLedger(surplus.ledger_id)->fragments)
@@ -54,6 +58,11 @@ Task<Status> RaiseTrimCount(RecordingContext& context, StoredRecording recording
 
 }  // namespace
 
+void LogRemoval(const LedgerId& ledger_id, std::string_view segments, std::string_view reason) {
+  spdlog::info("event=recording_files_removed recording_id={} ledger={} segments={} reason={}",
+               ledger_id.recording_id, ledger_id.number, segments, reason);
+}
+
 bool IsFullReplica(const RecordingRecord& record, const LedgerId& ledger_id, NodeId node_id) {
   if (ledger_id.number >= record.ledgers.size()) return true;
   const Ledger& ledger = record.ledgers[ledger_id.number];
@@ -64,6 +73,7 @@ bool IsFullReplica(const RecordingRecord& record, const LedgerId& ledger_id, Nod
 Task<Result<std::vector<LedgerId>>> RemoveSurplusCopies(RecordingContext& context, LedgerFiles& files,
                                                         SegmentStore& store, StoredRecording recording,
                                                         std::set<LedgerId> ledger_ids) {
+  if (recording.record.lost_segment_count > 0 && !recording.record.AreReplicasDropped()) ledger_ids.clear();
   std::vector<Surplus> surpluses;
   for (const LedgerId& ledger_id : ledger_ids) {
     const Ledger* ledger = recording.record.FindLedger(ledger_id);
@@ -82,6 +92,8 @@ Task<Result<std::vector<LedgerId>>> RemoveSurplusCopies(RecordingContext& contex
   for (const Surplus& surplus : surpluses) {
     if (!status) break;
     context.counters.Increment("recording_ledgers_trimmed");
+    LogRemoval(surplus.ledger_id, surplus.is_whole_ledger ? "all" : std::to_string(surplus.segments.size()),
+               recording.record.AreReplicasDropped() ? "uploaded" : "three_other_copies");
     if (surplus.is_whole_ledger) {
       status = co_await files.RemoveLedger(surplus.ledger_id);
       removed_ids.push_back(surplus.ledger_id);

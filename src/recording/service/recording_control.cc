@@ -5,6 +5,7 @@
 #include "recording/model/messages.h"
 #include "recording/model/timeline.h"
 #include "recording/repair/catalog_restore.h"
+#include "recording/repair/record_copies.h"
 #include "recording/repair/saved_record.h"
 #include "recording/store/disk_probe.h"
 
@@ -90,6 +91,8 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
   };
   Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording_id, set_stop_time);
   if (!stored) co_return stored.GetError();
+  // The stop may be that of an earlier request, which failed before it sent the copies.
+  SendRecordCopies(context, *stored);
 
   RecordingRecord& record = stored->record;
   const Timestamp deadline = context.scheduler.GetNow() + kStopTimeout;
@@ -129,6 +132,7 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
   const Result<StoredRecording> stored =
       co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
   if (!stored) co_return stored.GetError();
+  SendRecordCopies(context, *stored);
   co_return kOk;
 }
 

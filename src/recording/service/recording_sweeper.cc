@@ -25,7 +25,10 @@ Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone)
   for (const NodeId node_id : tombstone.record.storage_nodes) {
     if (!context.IsNodeLive(node_id)) co_return false;
     const Result<bool> has_files = co_await context.CallNode(node_id, request, kStoreTimeout);
-    if (!has_files || *has_files) co_return false;
+    if (has_files && !*has_files) continue;
+    // A node that has missed the deletion would return the recording to a restored catalog.
+    context.messenger.Send(node_id, RecordChangeMessage{tombstone.id, tombstone.record});
+    co_return false;
   }
   co_return true;
 }
@@ -51,30 +54,19 @@ bool IsDueForArchive(const StoredRecording& stored, WallTime now) {
          now - record.deletion_time.value_or(*record.stop_time) >= kMinArchiveAge;
 }
 
-// It must precede the removal of the tombstones, or files that turn up later would restore their recordings.
-Task<Status> RaisePurgeTime(RecordingContext& context, WallTime time) {
-  MetadataTransaction transaction;
-  transaction.reads = {{.key = std::string(kPurgeTimeKey)}};
-  Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
-  while (response && DecodePurgeTime(response->reads.at(0)) < time) {
-    const std::vector<MetadataEntry>& entries = response->reads[0];
-    transaction.conditions = {{std::string(kPurgeTimeKey), entries.empty() ? 0 : entries.front().revision}};
-    transaction.writes = {{std::string(kPurgeTimeKey), std::to_string(time.time_since_epoch().count())}};
-    response = co_await context.catalog.ExecuteTransaction(transaction);
-  }
-  if (!response) co_return response.GetError();
-  co_return kOk;
-}
-
 Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, CatalogRange range,
                         std::optional<TimeDelta> retention) {
   if (!range.page) co_return range.page.GetError();
   ArchivePage page = **range.page;
   std::vector<StoredRecording> page_changes;
   std::vector<StoredRecording> unarchived_tombstones;
-  std::optional<WallTime> purge_time;
   // After a failure, the rest of the range does not wait for the object store.
   Status object_status = kOk;
+  for (const auto& [recording_id, error] : range.unreadable_records) {
+    context.counters.Increment("recording_sweep_failures");
+    spdlog::error("event=recording_record_unreadable recording_id={} error={:?}", recording_id,
+                  error.message);
+  }
   for (const StoredRecording& stored : range.recordings) {
     const WallTime now = context.scheduler.GetWallTime();
     if (HasExpired(stored, retention, now)) {
@@ -93,7 +85,6 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
     if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
     if (is_removable) {
-      purge_time = std::max(purge_time, deletion_time);
       (page.erase(GetRecordKey(stored.id)) > 0 ? page_changes : unarchived_tombstones).push_back(stored);
     } else if (IsDueForArchive(stored, now)) {
       page[GetRecordKey(stored.id)] = EncodeRecord(stored.record);
@@ -105,9 +96,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     spdlog::warn("event=recording_object_deletion_failed error={:?}", object_status.GetError().message);
   }
   const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
-  Status status = kOk;
-  if (purge_time) status = co_await RaisePurgeTime(context, *purge_time);
-  if (status) status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
+  Status status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
   if (!status) co_return status;
   context.counters.GetCounter("recording_tombstones_removed") += unarchived_tombstones.size();
 
@@ -130,9 +119,11 @@ Task<Status> SweepRecordings(RecordingContext& context, UploadScheduler* uploads
     const std::vector<NodeRecord>& nodes = context.membership.GetSchedulableNodes();
     if (nodes.empty() || nodes.front().identity != context.membership.GetSelf().identity) continue;
     Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, cursor, kMaxRangeKeyCount);
-    if (!range) continue;
-    cursor = range->is_last ? prefix : range->end_key;
-    const Status status = co_await SweepRange(context, uploads, std::move(*range), retention);
+    // Other components report an outage of the metadata store.
+    if (!range && range.GetError().code == ErrorCode::kUnavailable) continue;
+    Status status = range ? Status(kOk) : range.GetError();
+    cursor = !range || range->is_last ? prefix : range->end_key;
+    if (range) status = co_await SweepRange(context, uploads, std::move(*range), retention);
     if (status) continue;
     // The next pass retries.
     context.counters.Increment("recording_sweep_failures");

@@ -114,6 +114,36 @@ void RecordingCluster::RestartNode(size_t index) {
   StartService(index);
 }
 
+void RecordingCluster::RestoreBackup(const std::vector<MetadataEntry>& backup) {
+  std::vector<size_t> running_nodes;
+  for (size_t index = 0; index < GetNodeCount(); ++index) {
+    if (IsRunning(index)) {
+      running_nodes.push_back(index);
+      CrashNode(index);
+    }
+  }
+  std::map<std::string, std::optional<std::string>> values;
+  for (const MetadataEntry& entry : SaveBackup()) values.try_emplace(entry.key);
+  for (const MetadataEntry& entry : backup) values[entry.key] = entry.value;
+  for (const auto& [key, value] : values)
+    RequireValue(world_.GetMetadataService().ApplyTransaction({.writes = {{key, value}}}));
+  for (size_t index = 0; index < GetNodeCount(); ++index) RevokeNode(index);
+  cluster_.RaiseGeneration();
+  for (const size_t index : running_nodes) RestartNode(index);
+}
+
+void RecordingCluster::MarkDecommissioning(size_t index) {
+  for (size_t viewer = 0; viewer < GetNodeCount(); ++viewer) {
+    if (IsRunning(viewer))
+      GetNode(viewer).membership->SetDrainState(GetNode(index).record.identity.id,
+                                                DrainState::kDecommissioning);
+  }
+}
+
+void RecordingCluster::StepWallClocks(TimeDelta step) {
+  for (size_t index = 0; index < GetNodeCount(); ++index) GetNode(index).host.StepWallClock(step);
+}
+
 TestEncoder& RecordingCluster::StartEncoder(size_t index, const RecordingId& recording_id,
                                             std::optional<Epoch> epoch) {
   return encoders_

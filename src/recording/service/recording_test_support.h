@@ -61,6 +61,14 @@ class RecordingCluster {
   // Crashes the node first if it is running.
   void RestartNode(size_t index);
 
+  std::vector<MetadataEntry> SaveBackup() { return world_.GetMetadataService().ReadRange({"", true}); }
+  // Kills all nodes, replaces the metadata with `backup`, raises the generation and restarts the nodes that
+  // were running.
+  void RestoreBackup(const std::vector<MetadataEntry>& backup);
+  // Marks the node as being decommissioned in the views of the running nodes.
+  void MarkDecommissioning(size_t index);
+  void StepWallClocks(TimeDelta step);
+
   // Each encoder has a higher epoch than the last, unless `epoch` is given.
   TestEncoder& StartEncoder(size_t index, const RecordingId& recording_id, std::optional<Epoch> epoch = {});
   void StopEncoders(size_t index) { encoders_.erase(index); }

@@ -140,13 +140,20 @@ Task<Result<std::vector<SegmentInfo>>> LedgerFiles::ListSegments(LedgerId ledger
 }
 
 Task<Result<uint32_t>> LedgerFiles::FindEndIndex(LedgerId ledger_id, uint32_t begin_index) {
-  for (uint32_t end_index = begin_index;;) {
-    const Result<std::vector<SegmentInfo>> page =
-        co_await ReadIndex(ledger_id, end_index, kMaxLedgerSegments);
+  const std::string file_name = GetFileName(ledger_id, kIndexExtension);
+  uint32_t end_index = begin_index;
+  // The file can have holes of any length, so only its end completes the search.
+  for (uint32_t index = begin_index; index < kMaxLedgerSegments; index += kMaxListedSegments) {
+    const Result<std::vector<SegmentInfo>> page = co_await ReadIndex(ledger_id, index, kMaxLedgerSegments);
     if (!page) co_return page.GetError();
-    if (page->empty()) co_return end_index;
-    end_index = page->back().index + 1;
+    if (!page->empty()) end_index = page->back().index + 1;
+    Channel<Result<Bytes>> reads;
+    disk_.ReadFile(file_name, (index + kMaxListedSegments) * kEntrySize, 1, reads.CreateCallback());
+    const Result<Bytes> next_byte = co_await reads.Receive();
+    if (!next_byte && next_byte.GetError().code != ErrorCode::kNotFound) co_return next_byte.GetError();
+    if (!next_byte || next_byte->empty()) break;
   }
+  co_return end_index;
 }
 
 void LedgerFiles::WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index) {

@@ -43,17 +43,30 @@ Task<Result<std::optional<RecordCopy>>> RecordFiles::ReadFile(std::string file_n
   co_return file.GetError();
 }
 
+Task<Result<std::optional<RecordCopy>>> RecordFiles::ReadCopy(RecordingId recording_id) {
+  if (const auto entry = write_queues_.find(recording_id); entry != write_queues_.end()) {
+    Channel<bool> completions;
+    entry->second.idle_callbacks.emplace_back(completions.CreateCallback());
+    co_await completions.Receive();
+  }
+  const std::string file_name = GetFileName(recording_id);
+  co_return co_await ReadFile(file_name);
+}
+
 Task<Status> RecordFiles::SaveCopy(RecordingId recording_id, RecordingRecord record) {
-  const auto [entry, is_idle] = queued_records_.try_emplace(recording_id);
-  if (entry->second) MergeRecord(*entry->second, record);
-  entry->second = std::move(record);
+  const auto [entry, is_idle] = write_queues_.try_emplace(recording_id);
+  WriteQueue& queue = entry->second;
+  if (queue.next_record) MergeRecord(*queue.next_record, record);
+  queue.next_record = std::move(record);
   Status status = kOk;
   if (!is_idle) co_return status;
-  while (entry->second) {
-    RecordingRecord next_record = *std::exchange(entry->second, std::nullopt);
+  while (queue.next_record) {
+    RecordingRecord next_record = *std::exchange(queue.next_record, std::nullopt);
     status = co_await MergeIntoFile(recording_id, next_record);
   }
-  queued_records_.erase(entry);
+  const std::vector<std::function<void(bool)>> callbacks = std::move(queue.idle_callbacks);
+  write_queues_.erase(entry);
+  for (const auto& callback : callbacks) callback(true);
   co_return status;
 }
 
@@ -61,12 +74,14 @@ Task<Status> RecordFiles::MergeIntoFile(RecordingId recording_id, RecordingRecor
   const std::string file_name = GetFileName(recording_id);
   const Result<std::optional<RecordCopy>> existing = co_await ReadFile(file_name);
   if (!existing) co_return existing.GetError();
-  if (*existing) {
-    MergeRecord((*existing)->record, record);
-    if (EncodeRecord(record) == EncodeRecord((*existing)->record)) co_return kOk;
+  uint32_t generation = context_.GetClusterGeneration();
+  if (const std::optional<RecordCopy>& copy = *existing) {
+    if (MergeRecord(copy->record, record)) generation = copy->cluster_generation;
+    if (generation == copy->cluster_generation && EncodeRecord(record) == EncodeRecord(copy->record))
+      co_return kOk;
   }
-  const std::string encoded = CopyFormat::Encode(
-      {recording_id, std::move(record), context_.GetClusterGeneration(), context_.scheduler.GetWallTime()});
+  const std::string encoded =
+      CopyFormat::Encode({recording_id, std::move(record), generation, context_.scheduler.GetWallTime()});
   Bytes file;
   AppendBigEndian(file, static_cast<uint32_t>(encoded.size()));
   AppendBigEndian(file, ComputeHash(AsBytes(encoded)));

@@ -11,7 +11,7 @@ namespace ronde {
 struct RecordCopy {
   RecordingId recording_id;
   RecordingRecord record;
-  // The cluster generation and the time of the last change.
+  // The last cluster generation whose catalog had all that `record` knows, and the time of the last change.
   uint32_t cluster_generation = 0;
   WallTime write_time;
 
@@ -24,10 +24,8 @@ class RecordFiles {
  public:
   RecordFiles(RecordingContext& context, Disk& disk) : context_(context), disk_(disk) {}
 
-  // A file that a crash has torn counts as absent.
-  Task<Result<std::optional<RecordCopy>>> ReadCopy(const RecordingId& recording_id) {
-    return ReadFile(GetFileName(recording_id));
-  }
+  // Waits for the copies that are being written. A file that a crash has torn counts as absent.
+  Task<Result<std::optional<RecordCopy>>> ReadCopy(RecordingId recording_id);
   // Stores `record`, together with whatever only the existing copy knows.
   Task<Status> SaveCopy(RecordingId recording_id, RecordingRecord record);
   // Returns the copies of all recordings other than `excluded_ids`.
@@ -41,8 +39,12 @@ class RecordFiles {
 
   RecordingContext& context_;
   Disk& disk_;
-  // Has an entry while a copy is being written. The value is the record to write next.
-  std::map<RecordingId, std::optional<RecordingRecord>> queued_records_;
+  struct WriteQueue {
+    std::optional<RecordingRecord> next_record;
+    std::vector<std::function<void(bool)>> idle_callbacks;
+  };
+  // Has an entry while a copy is being written.
+  std::map<RecordingId, WriteQueue> write_queues_;
 };
 
 }  // namespace ronde

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "recording/repair/catalog_restore.h"
 #include "recording/repair/recording_repair.h"
 #include "recording/repair/replica_client.h"
 
@@ -141,6 +142,8 @@ Task<Status> RecordingWriter::OpenLedger() {
 
 Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime open_time,
                                              bool may_fence_live_writer) {
+  if (PredatesRestore(context_, record))
+    return Error{ErrorCode::kUnavailable, "the restored record may lack ledgers that the disks have"};
   const NodeIdentity self = context_.membership.GetSelf().identity;
   for (ledger_id_.number = 0; ledger_id_.number < record.ledgers.size(); ++ledger_id_.number) {
     Ledger& ledger = record.ledgers[ledger_id_.number];

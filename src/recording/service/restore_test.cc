@@ -1,0 +1,215 @@
+#include "recording/service/recording_test_support.h"
+#include "recording/store/ledger_files.h"
+
+namespace ronde {
+namespace {
+
+using testing::IsEmpty;
+
+class RestoreTest : public testing::Test {
+ protected:
+  size_t FindRunningNode() {
+    size_t index = 0;
+    while (!cluster.IsRunning(index)) ++index;
+    return index;
+  }
+  template <typename T>
+  Result<T> CallService(auto method, const auto&... arguments) {
+    return cluster.CallService<T>(FindRunningNode(), method, arguments...);
+  }
+  Result<RecordingTimeline> GetTimeline(const RecordingId& id) {
+    return CallService<RecordingTimeline>(&RecordingService::GetRecording, id);
+  }
+  // What the call's controller reads before it records.
+  Result<ActiveRecord> ReadActiveRecord() {
+    const Task<Result<ActiveRecord>> read = cluster.GetService(FindRunningNode()).ReadActiveRecord("call");
+    world.RunFor(3s);
+    return read.operator co_await().await_resume();
+  }
+  void RecordVideo(const RecordingId& id) {
+    cluster.StartEncoder(FindRunningNode(), id);
+    world.RunFor(5s);
+    cluster.StopEncoders(FindRunningNode());
+    world.RunFor(1s);
+  }
+  RecordingTimeline CreateStoppedRecording() {
+    const RecordingId id = cluster.StartRecording(FindRunningNode());
+    RecordVideo(id);
+    cluster.StopRecording(FindRunningNode(), id);
+    world.RunFor(1s);
+    return *GetTimeline(id);
+  }
+  void DeleteRecording(const RecordingId& id) {
+    cluster.StopRecording(FindRunningNode(), id);
+    ASSERT_TRUE(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
+    world.RunFor(1s);
+  }
+  // The nodes with any file.
+  std::vector<size_t> ListUsedNodes() {
+    std::vector<size_t> nodes;
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+      if (!cluster.GetDisk(index).TakeSnapshot().empty()) nodes.push_back(index);
+    }
+    return nodes;
+  }
+  // Evacuates `nodes` concurrently, and wipes each disk as soon as that is allowed.
+  void DecommissionNodes(const std::vector<size_t>& nodes) {
+    std::set<size_t> evacuated_nodes;
+    for (const size_t index : nodes) {
+      cluster.MarkDecommissioning(index);
+      cluster.GetService(index).EvacuateSegments(
+          [&, index](const Status&) { evacuated_nodes.insert(index); });
+    }
+    for (size_t count = 0; count < nodes.size(); ++count) {
+      ASSERT_TRUE(world.RunUntil([&] { return !evacuated_nodes.empty(); }, 60s));
+      const size_t index = evacuated_nodes.extract(evacuated_nodes.begin()).value();
+      cluster.KillNode(index);
+      cluster.GetDisk(index).Wipe();
+    }
+  }
+  void ExpectRecordingKept(const RecordingTimeline& expected) {
+    const Result<RecordingTimeline> timeline = GetTimeline(expected.summary.id);
+    ASSERT_TRUE(timeline) << timeline.GetError().message;
+    ASSERT_THAT(expected.segments, testing::Not(IsEmpty()));
+    ExpectSegmentsKept(expected.segments, *timeline);
+    cluster.ExpectThreeCopies(FindRunningNode(), expected.summary.id);
+  }
+  void ExpectDeleted(const RecordingId& id) {
+    const Result<RecordingTimeline> timeline = GetTimeline(id);
+    ASSERT_FALSE(timeline);
+    EXPECT_EQ(timeline.GetError().code, ErrorCode::kNotFound);
+  }
+
+  RecordingCluster cluster{7};
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  std::vector<MetadataEntry> backup = cluster.SaveBackup();
+};
+
+TEST_F(RestoreTest, LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone) {
+  const RecordingTimeline kept = CreateStoppedRecording();
+  const std::vector<size_t> replicas = ListUsedNodes();
+  for (const size_t index : replicas) cluster.KillNode(index);
+  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
+  DeleteRecording(deleted_id);
+  cluster.StepWallClocks(8 * 24h);
+  cluster.RestoreBackup(backup);
+  world.RunFor(30s);
+  ASSERT_EQ(cluster.GetCounter("recording_tombstones_removed"), 1);
+  for (const size_t index : replicas) cluster.RestartNode(index);
+  world.RunFor(10s);
+  ExpectRecordingKept(kept);
+  ExpectDeleted(deleted_id);
+}
+
+TEST_F(RestoreTest, ContinuesRecordingThatWaitedAtTheBackupInNewLedger) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  cluster.RestoreBackup(backup);
+  cluster.StartEncoder(0, id);
+  world.RunFor(100ms);
+  ASSERT_TRUE(ReadActiveRecord()->recording);
+  world.RunFor(5s);
+  cluster.StopRecording(0, id);
+  ExpectRecordingKept(expected);
+  EXPECT_GE(GetTimeline(id)->segments.back().index, kMaxLedgerSegments);
+}
+
+TEST_F(RestoreTest, ReservesLedgerOfWhichOnlyFilesRemain) {
+  const RecordingId id = cluster.StartRecording(0);
+  // As release 0.2.0 stored a recording without segments.
+  cluster.EditRecord(id, [](RecordingRecord& record) { record.storage_nodes.clear(); });
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  for (const size_t index : ListUsedNodes())
+    cluster.GetDisk(index).RestoreSnapshot(cluster.ReadLedgerFiles(index));
+  cluster.RestoreBackup(backup);
+  cluster.StartEncoder(0, id);
+  world.RunFor(20s);
+  ASSERT_TRUE(ReadActiveRecord()->recording);
+  world.RunFor(5s);
+  cluster.StopRecording(0, id);
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, KeepsDeletionOfRecordingWithoutSegments) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  DeleteRecording(id);
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  EXPECT_FALSE(ReadActiveRecord()->recording);
+  ExpectDeleted(id);
+}
+
+TEST_F(RestoreTest, KeepsStartOfRecordingWithoutSegmentsWhenTwoDisksAreLost) {
+  const RecordingId id = cluster.StartRecording(0);
+  world.RunFor(1s);
+  const std::vector<size_t> holders = ListUsedNodes();
+  ASSERT_EQ(holders.size(), 3);
+  for (const size_t index : {holders[0], holders[1]}) cluster.KillNode(index);
+  cluster.RestoreBackup(backup);
+  world.RunFor(20s);
+  EXPECT_EQ(ReadActiveRecord()->recording.value().id, id);
+}
+
+TEST_F(RestoreTest, DoesNotTrustOneStaleCopy) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  backup = cluster.SaveBackup();
+  const size_t stale_node = ListUsedNodes().front();
+  cluster.KillNode(stale_node);
+  cluster.StopRecording(FindRunningNode(), id);
+  world.RunFor(1s);
+  std::vector<size_t> late_nodes = ListUsedNodes();
+  std::erase(late_nodes, stale_node);
+  for (const size_t index : late_nodes) cluster.KillNode(index);
+  cluster.RestoreBackup(backup);
+  cluster.RestartNode(stale_node);
+  world.RunFor(100ms);
+  EXPECT_FALSE(ReadActiveRecord());
+  for (const size_t index : late_nodes) cluster.RestartNode(index);
+  world.RunFor(100ms);
+  EXPECT_FALSE(ReadActiveRecord()->recording);
+}
+
+TEST_F(RestoreTest, ReportsAndThenStopsRecordingWhoseNodesAllStayAway) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  cluster.StopRecording(0, id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  world.RunFor(1s);
+  const std::vector<size_t> replicas = ListUsedNodes();
+  for (const size_t index : replicas) cluster.KillNode(index);
+  cluster.RestoreBackup(backup);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    world.RunFor(30s);
+    EXPECT_FALSE(ReadActiveRecord());
+  }
+  EXPECT_EQ(GetTimeline(id)->summary.health, RecordingHealth::kNotSaving);
+  world.RunFor(10min);
+  EXPECT_FALSE(ReadActiveRecord()->recording);
+  for (const size_t index : replicas) cluster.RestartNode(index);
+  world.RunFor(10s);
+  ExpectRecordingKept(expected);
+  EXPECT_EQ(GetTimeline(id)->summary.stop_time, expected.summary.stop_time);
+}
+
+TEST(FindEndIndexTest, PassesHoleThatIsLongerThanOneRead) {
+  simulation::SimulatedWorld world;
+  LedgerFiles files(world.AddHost().GetDisk());
+  const LedgerId ledger_id{CreateRecordingId("call", {}, 1), Epoch{1}};
+  Segment segment = EncodeSegment(std::array{CreateTestFrame(Epoch{1}, 1, {}, true)}, CaptureTime(1s));
+  segment.info.index = 3 * LedgerFiles::kMaxListedSegments;
+  const Task<Status> write = files.WriteSegment(ledger_id, segment);
+  world.RunFor(1s);
+  const Task<Result<uint32_t>> search = files.FindEndIndex(ledger_id, 0);
+  world.RunFor(1s);
+  EXPECT_EQ(*search.operator co_await().await_resume(), segment.info.index + 1);
+}
+
+}  // namespace
+}  // namespace ronde
