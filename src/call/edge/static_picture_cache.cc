@@ -30,6 +30,7 @@ std::vector<std::shared_ptr<Frame>> StaticPictureCache::PollReplay(Timestamp now
   for (const FramePointer& frame : frames_) {
     Frame& copy = *copies.emplace_back(std::make_shared<Frame>(*frame));
     copy.is_replayed = true;
+    copy.is_outdated = frame != frames_.back();
     copy.is_delayed = false;
     copy.ingress_time.reset();
   }

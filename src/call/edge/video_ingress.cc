@@ -35,6 +35,10 @@ constexpr TimeDelta kInitialKeyframeWait = 150ms;
 constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
 // A sender that answers requests only with recovery points for this long is transcoded for all viewers.
 constexpr TimeDelta kInstantRefreshTimeout = 1500ms;
+// Twice the interval of a silent microphone's packets.
+constexpr TimeDelta kMicrophoneTimeout = 800ms;
+// A sender checks its consent every 4 to 6 s (RFC 7675, section 5.1).
+constexpr TimeDelta kConsentCheckTimeout = 6500ms;
 
 }  // namespace
 
@@ -53,6 +57,7 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       layer_timer_(context.scheduler, [this] {
         UpdateLayerStates();
         ReplayStaticPictures();
+        if (source_.id.kind == SourceKind::kScreen) DetectSilentSender();
       }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
@@ -150,6 +155,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     layer.limiter.HandleDeltaFrame(arrival_time);
     keyframe_timer_.StartNoLaterThan(std::max(*layer.limiter.GetNextDeadline(), *first_request_time_));
   }
+  last_position_ = std::max(last_position_, std::optional(frame->position));
+  SetSourceState({source_state_.withdrawn_position, /*is_sender_silent=*/false});
   layer.publication->SendFrame(frame);
   if (layer.static_picture) layer.static_picture->AddFrame(frame);
 }
@@ -179,10 +186,23 @@ void VideoIngress::RaiseProfile(StreamProfile profile) {
 }
 
 void VideoIngress::ClearCaches() {
+  SetSourceState({last_position_, source_state_.is_sender_silent});
   for (Layer& layer : layers_) {
-    layer.publication->ClearCache();
     if (layer.static_picture) *layer.static_picture = {};
   }
+}
+
+void VideoIngress::SetSourceState(const SourceState& state) {
+  if (std::exchange(source_state_, state) == state) return;
+  for (Layer& layer : layers_) layer.publication->SetSourceState(state);
+}
+
+void VideoIngress::DetectSilentSender() {
+  const std::optional<Timestamp> packet_time = connection_.GetPathStatistics().last_receive_time;
+  if (!packet_time) return;
+  const bool was_sending_audio = get_microphone_time_() >= *packet_time - kMicrophoneTimeout;
+  const TimeDelta timeout = was_sending_audio ? kMicrophoneTimeout : kConsentCheckTimeout;
+  SetSourceState({source_state_.withdrawn_position, context_.scheduler.GetNow() - *packet_time >= timeout});
 }
 
 void VideoIngress::ReplayStaticPictures() {

@@ -32,8 +32,13 @@ class VideoIngress {
   void DetectIgnoredKeyframeRequests() { is_detecting_ignored_requests_ = true; }
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
-  // Call when the source is turned off or muted. What it has sent is never replayed after that.
+  // Call when the source is turned off or muted. What it has sent is never shown or replayed after that.
   void ClearCaches();
+  // `get_time` returns when the sender's open microphone last delivered a packet. Without one, only the lack
+  // of consent checks shows that the sender of a static screen is gone.
+  void SetMicrophoneClock(std::function<std::optional<Timestamp>()> get_time) {
+    get_microphone_time_ = std::move(get_time);
+  }
   void RequestKeyframe(int layer_index);
   // Packets of the layer arrive, and cannot be decoded.
   void HandleKeyframeNeeded(int layer_index);
@@ -75,6 +80,8 @@ class VideoIngress {
   void RaiseProfile(StreamProfile profile);
   void SendDueKeyframeRequests();
   void ReplayStaticPictures();
+  void DetectSilentSender();
+  void SetSourceState(const SourceState& state);
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();
@@ -90,6 +97,9 @@ class VideoIngress {
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
   std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
+  std::function<std::optional<Timestamp>()> get_microphone_time_ = [] { return std::nullopt; };
+  std::optional<FramePosition> last_position_;  // Of all layers.
+  SourceState source_state_;
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;
   bool is_detecting_ignored_requests_ = false;

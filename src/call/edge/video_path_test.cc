@@ -36,9 +36,11 @@ class RecordingConnection : public MediaConnection {
   }
   DataRate GetBandwidthEstimate() const override { return estimate; }
   void SetDesiredRate(DataRate) override {}
+  PathStatistics GetPathStatistics() const override { return {.last_receive_time = last_receive_time}; }
 
   RtpParameters parameters{.tracks = {{.mid = "0"}}};
   DataRate estimate;
+  std::optional<Timestamp> last_receive_time;
   std::vector<SentFrame> sent_frames;
   int keyframe_request_count = 0;
   unsigned requested_layers = 0;
@@ -185,6 +187,31 @@ TEST_F(VideoPathTest, ReplaysNothingOfAScreenThatWasTurnedOff) {
   SendPictures(3);
   EXPECT_EQ(local_viewer.GetHeight(), 720);
   EXPECT_EQ(remote_viewer.GetHeight(), 720);
+}
+
+TEST_F(VideoPathTest, MarksAllButTheLastFrameOfAReplayAsOutdated) {
+  StartSender(SourceKind::kScreen);
+  SendPictures(50);
+  world_.RunFor(5s);
+  const Viewer& viewer = AddViewer(720);
+  world_.RunFor(3s);
+  ASSERT_EQ(viewer.connection.sent_frames.size(), 50);
+  for (size_t index = 0; index < 50; ++index)
+    EXPECT_EQ(viewer.connection.sent_frames[index].frame->is_outdated, index < 49) << index;
+}
+
+TEST_F(VideoPathTest, TellsOtherNodesWhenTheSenderOfAScreenIsSilent) {
+  for (const bool has_microphone : {false, true}) {
+    if (!has_microphone) StartSender(SourceKind::kScreen);
+    const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+    const Timestamp time = contexts_[0].scheduler.GetNow();
+    sender_.last_receive_time = time;
+    if (has_microphone) ingress_->SetMicrophoneClock([time] { return time; });
+    world_.RunFor(has_microphone ? 700ms : 6s);
+    EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
+    world_.RunFor(has_microphone ? 400ms : 800ms);
+    EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
+  }
 }
 
 TEST_F(VideoPathTest, StartsNoViewerAtRecoveryPointAndHasItsSourceTranscoded) {

@@ -113,10 +113,13 @@ struct Frame {
   Refresh refresh = Refresh::kInstant;
   // Sent again, for new subscribers of a static screen. At most `kMaxReplayedFrameCount` come in a row.
   bool is_replayed = false;
+  // A later frame of the same replay follows. Showing this one would step back through old slides.
+  bool is_outdated = false;
 
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
-                  is_delayed, audio_level, payload, ingress_time, publish_time, profile, refresh, is_replayed)
+                  is_delayed, audio_level, payload, ingress_time, publish_time, profile, refresh, is_replayed,
+                  is_outdated)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;

@@ -162,10 +162,12 @@ void Compositor::ComposeDuePicture() {
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_}};
   for (Tile* tile : visible_tiles_) {
-    if (tile->IsBehindPredecessor()) tile->state.ClearFrames();
-    // A screen sends nothing while its content is static, so its silence counts only once its node has
-    // failed.
-    const bool can_be_static = tile->is_screen && !environment_.membership.IsRevoked(tile->ingress_node);
+    const SourceState source = tile->reader->GetSourceState();
+    if (tile->IsBehindPredecessor() || tile->position <= source.withdrawn_position) tile->state.ClearFrames();
+    // A screen sends nothing while its content is static, so the lack of frames counts only once its sender
+    // or its node is gone.
+    const bool can_be_static =
+        tile->is_screen && !source.is_sender_silent && !environment_.membership.IsRevoked(tile->ingress_node);
     const std::optional<TileStamp> stamp =
         tile->state.SelectFrame(can_be_static ? std::nullopt : std::optional(tile->frame_interval), now);
     if (stamp) picture.stamp.tiles.push_back(*stamp);

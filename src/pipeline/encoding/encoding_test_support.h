@@ -13,6 +13,7 @@ class TestSender {
  public:
   TestSender(Scheduler& scheduler, StreamRouter& router, VideoSource video_source);
   bool HasSubscribers(int layer_index) const { return layers_.at(layer_index).publication->HasSubscribers(); }
+  Publication& GetPublication(int layer_index) { return *layers_.at(layer_index).publication; }
 
   const VideoSource source;
   // Frames are delayed by `delay` plus up to `jitter`, in order.

@@ -14,9 +14,10 @@ constexpr TimeDelta kRecordingKeyframeInterval = 1985ms;
 bool IsForSlowLinks(const RenditionKey& key) { return key.GetFormat().height <= 180; }
 constexpr TimeDelta kSlowLinkKeyframeDuration = 300ms;
 
-FramePointer CopyWithPublishTime(const Frame& frame, WallTime publish_time) {
+FramePointer CompleteKeyframe(const Frame& frame, WallTime publish_time, bool is_replayed) {
   auto copy = std::make_shared<Frame>(frame);
   copy->publish_time = publish_time;
+  copy->is_replayed = is_replayed;
   return copy;
 }
 
@@ -65,8 +66,9 @@ void RenditionOutput::EncodePicture(Picture picture) {
   const Timestamp now = environment_.scheduler.GetNow();
   const bool follows_gap = last_position_ && picture.position.capture_time - last_position_->capture_time >
                                                  kMaxRecordedFrameInterval;
+  // The other subscribers skip a replayed keyframe, so the next picture cannot refer to it.
   const bool force_keyframe =
-      std::exchange(needs_keyframe_, false) ||
+      std::exchange(needs_keyframe_, picture.is_replayed) || picture.is_replayed ||
       (recording_sink_ && (follows_gap || now - last_keyframe_time_ >= kRecordingKeyframeInterval)) ||
       (!picture.defers_keyframe && keyframe_limiter_.PollDueRequest(now));
   if (force_keyframe) last_keyframe_time_ = now;
@@ -77,16 +79,18 @@ void RenditionOutput::EncodePicture(Picture picture) {
   picture.stamp.epoch = location.epoch;
   is_encoding_ = true;
   const WallTime publish_time = picture.source_publish_time.value_or(environment_.scheduler.GetWallTime());
-  encoder_->EncodePicture(picture, force_keyframe, [this, publish_time](const Result<FramePointer>& frame) {
-    is_encoding_ = false;
-    if (!frame) {
-      environment_.counters.Increment("encoding_encode_errors");
-      spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
-    } else if (CheckLease()) {
-      WriteFrame((*frame)->is_keyframe ? CopyWithPublishTime(**frame, publish_time) : *frame);
-    }
-    if (callbacks_.on_ready) callbacks_.on_ready();
-  });
+  encoder_->EncodePicture(
+      picture, force_keyframe,
+      [this, publish_time, is_replayed = picture.is_replayed](const Result<FramePointer>& frame) {
+        is_encoding_ = false;
+        if (!frame) {
+          environment_.counters.Increment("encoding_encode_errors");
+          spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
+        } else if (CheckLease()) {
+          WriteFrame((*frame)->is_keyframe ? CompleteKeyframe(**frame, publish_time, is_replayed) : *frame);
+        }
+        if (callbacks_.on_ready) callbacks_.on_ready();
+      });
 }
 
 bool RenditionOutput::CheckLease() {

@@ -43,6 +43,8 @@ class RenditionOutput {
   void RequestKeyframe() { keyframe_limiter_.AddRequest(); }
   bool NeedsKeyframe() const { return needs_keyframe_ || keyframe_limiter_.HasPendingRequest(); }
 
+  bool HasKeyframeRequest() const { return keyframe_limiter_.HasPendingRequest(); }
+
   const RenditionKey& GetKey() const { return key_; }
   StreamLocation GetLocation() const { return publication_->GetLocation(); }
   bool HasSubscribers() const { return publication_->HasSubscribers(); }

@@ -64,13 +64,15 @@ class SharedDecoder {
     const bool is_new = std::ranges::count(consumers_, &consumer) == 0;
     if (is_new) consumers_.push_back(&consumer);
     ApplyTargets();
-    if (is_new && newest_image_) consumer.on_frame(*newest_frame_, newest_image_);
+    if (is_new && newest_image_ && newest_frame_->position > GetSourceState().withdrawn_position)
+      consumer.on_frame(*newest_frame_, newest_image_);
   }
   void RemoveConsumer(const Consumer& consumer) {
     std::erase(consumers_, &consumer);
     if (!consumers_.empty()) ApplyTargets();
   }
   void RequestKeyframe() { switcher_.RequestKeyframe(); }
+  SourceState GetSourceState() const { return switcher_.GetSourceState(); }
 
  private:
   // Renditions learn of a sender's reconnect at different times, so the newest generation comes first.
@@ -115,6 +117,7 @@ class SharedDecoder {
     DecodeNextFrame();
     if (!image || !*image) return;
     environment_.counters.Increment("encoding_frames_decoded");
+    if (frame->is_outdated) return;
     newest_frame_ = frame;
     newest_image_ = *image;
     for (const Consumer* consumer : consumers_) consumer->on_frame(*frame, *image);
@@ -156,6 +159,7 @@ class DecodingReader : public SourceReader {
     decoder_->UpdateConsumer(consumer_);
   }
   void RequestKeyframe() override { decoder_->RequestKeyframe(); }
+  SourceState GetSourceState() const override { return decoder_->GetSourceState(); }
 
  private:
   const std::shared_ptr<SharedDecoder> decoder_;

@@ -12,7 +12,7 @@ namespace ronde {
 class SourceReader {
  public:
   // Takes decodable frames in strictly increasing position. `image` is upright, and is null unless the reader
-  // decodes. It must not create or destroy a reader.
+  // decodes. Of a replay, it takes only the last frame. It must not create or destroy a reader.
   using FrameCallback = std::function<void(const Frame& frame, const ImagePointer& image)>;
 
   virtual ~SourceReader() = default;
@@ -20,6 +20,7 @@ class SourceReader {
   // Starts the delivery, or changes the layer. A reader may deliver a better one.
   virtual void SetTarget(const StreamTarget& target) = 0;
   virtual void RequestKeyframe() = 0;
+  virtual SourceState GetSourceState() const = 0;
 };
 
 using SourceReaderFactory =

@@ -37,14 +37,16 @@ class SyntheticEncoder : public VideoEncoder {
 class SyntheticReader : public SourceReader {
  public:
   SyntheticReader(Scheduler& scheduler, StreamRouter& router, FrameCallback on_frame)
-      : switcher_(
-            scheduler, router, std::nullopt,
-            [on_frame = std::move(on_frame)](const FramePointer& frame) { on_frame(*frame, nullptr); }) {
+      : switcher_(scheduler, router, std::nullopt,
+                  [on_frame = std::move(on_frame)](const FramePointer& frame) {
+                    if (!frame->is_outdated) on_frame(*frame, nullptr);
+                  }) {
     switcher_.AllowGradualRefresh();
   }
 
   void SetTarget(const StreamTarget& target) override { switcher_.SetTarget(target); }
   void RequestKeyframe() override { switcher_.RequestKeyframe(); }
+  SourceState GetSourceState() const override { return switcher_.GetSourceState(); }
 
  private:
   StreamSwitcher switcher_;

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxQueuedPictures = 12;
 // A source that has been silent for this long, such as a static screen, may not send again by itself.
 constexpr TimeDelta kStaticSourceTimeout = 500ms;
+// Some screens ignore keyframe requests. A slow uplink needs about this long for an answer.
+constexpr TimeDelta kSourceKeyframeTimeout = 1500ms;
 constexpr TimeDelta kMaxKeyframeInputDelay = 100ms;
 
 }  // namespace
@@ -22,9 +24,14 @@ Transcoder::Transcoder(const RenditionEnvironment& environment, RenditionOutput&
                              [this] {
                                if (skipped_picture_) QueuePicture(*skipped_picture_);
                              }),
-      static_source_timer_(environment.scheduler, [this] {
-        if (reader_ && output_.NeedsKeyframe()) reader_->RequestKeyframe();
-      }) {
+      static_source_timer_(
+          environment.scheduler,
+          [this] {
+            if (!reader_ || !output_.NeedsKeyframe()) return;
+            reader_->RequestKeyframe();
+            replay_timer_.StartNoLaterThan(environment_.scheduler.GetNow() + kSourceKeyframeTimeout);
+          }),
+      replay_timer_(environment.scheduler, [this] { ReplayLastPicture(); }) {
   output.SetCallbacks(
       {.on_ready = [this] { EncodeQueuedPictures(); },
        .on_keyframe_request =
@@ -35,6 +42,7 @@ void Transcoder::SetContent(const StartRenditionRequest& request) {
   if (request.tiles.empty()) {
     queue_.clear();
     skipped_picture_.reset();
+    last_picture_.reset();
     output_.ClearCache();
     return reader_.reset();
   }
@@ -60,6 +68,7 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
   last_capture_time_ = frame.position.capture_time;
   last_input_time_ = environment_.scheduler.GetNow();
   has_input_ = true;
+  replay_timer_.Stop();
   const bool is_screen = output_.GetKey().source.kind == SourceKind::kScreen;
   // Without the lease this picture is lost, and a screen may send no other.
   if (output_.IsWriting() && (is_screen || output_.NeedsKeyframe()))
@@ -85,8 +94,18 @@ void Transcoder::QueuePicture(Picture picture) {
     queue_.pop_front();
     environment_.counters.Increment("encoding_pictures_skipped");
   }
+  if (output_.GetKey().source.kind == SourceKind::kScreen) last_picture_ = picture;
   queue_.push_back(std::move(picture));
   EncodeQueuedPictures();
+}
+
+void Transcoder::ReplayLastPicture() {
+  if (!last_picture_ || !output_.HasKeyframeRequest() ||
+      last_picture_->position <= reader_->GetSourceState().withdrawn_position)
+    return;
+  Picture picture = *last_picture_;
+  picture.is_replayed = true;
+  QueuePicture(std::move(picture));
 }
 
 // Follows a grid of output intervals, so that jitter in the capture times does not lower the rate.

@@ -27,6 +27,7 @@ class Transcoder : public PictureProducer {
   // Returns false for the frames that exceed the output's frame rate.
   bool AdmitPosition(FramePosition position);
   void EncodeQueuedPictures();
+  void ReplayLastPicture();
 
   const RenditionEnvironment& environment_;
   RenditionOutput& output_;
@@ -44,6 +45,9 @@ class Transcoder : public PictureProducer {
   Timer skipped_picture_timer_;
   // Asks the source for a picture if none arrives while a subscriber waits for a keyframe.
   Timer static_source_timer_;
+  // Of a screen: the newest picture that was queued, which is repeated if the source does not answer.
+  std::optional<Picture> last_picture_;
+  Timer replay_timer_;
 };
 
 }  // namespace ronde

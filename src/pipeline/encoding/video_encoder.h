@@ -18,6 +18,8 @@ struct Picture {
   std::optional<WallTime> source_publish_time;  // Of a transcode's input frame.
   // A requested keyframe waits for the next picture.
   bool defers_keyframe = false;
+  // The previous picture again, as a keyframe for the subscribers that lack it.
+  bool is_replayed = false;
 };
 
 // Encodes the pictures of one rendition, in the format of its key.

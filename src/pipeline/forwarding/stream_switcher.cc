@@ -116,6 +116,11 @@ void StreamSwitcher::RequestKeyframe() {
     input->subscription->RequestKeyframe();
 }
 
+SourceState StreamSwitcher::GetSourceState() const {
+  const std::optional<Input>& input = current_ ? current_ : pending_;
+  return input ? input->subscription->GetSourceState() : SourceState();
+}
+
 void StreamSwitcher::AdvancePosition(FramePosition position) {
   if (!IsAfterLastPosition(position, {})) return;
   last_position_ = position;

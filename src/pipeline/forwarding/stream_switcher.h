@@ -58,6 +58,7 @@ class StreamSwitcher {
   // For a consumer that may have received, by another path, any frame that was published before `time`.
   void SetMinPublishTime(Timestamp time) { min_publish_time_ = time; }
   std::optional<FramePosition> GetLastPosition() const { return last_position_; }
+  SourceState GetSourceState() const;
 
  private:
   struct Input {

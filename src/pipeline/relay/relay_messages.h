@@ -5,6 +5,7 @@
 
 #include "cluster/membership/message.h"
 #include "media/model/source.h"
+#include "pipeline/relay/source_state.h"
 
 namespace ronde {
 
@@ -36,9 +37,10 @@ struct Route {
   // The nodes that frames pass before they reach this one, the origin first if `is_connected`.
   std::vector<NodeId> ancestors;
   bool is_connected = false;
+  SourceState source_state;
 
   bool operator==(const Route&) const = default;
-  RONDE_SERIALIZE(ancestors, is_connected)
+  RONDE_SERIALIZE(ancestors, is_connected, source_state)
 };
 
 // From a parent to a child: the answer to a SubscribeMessage, or a change of the parent's location or route.

@@ -25,11 +25,31 @@ RelayStream::RelayStream(RelayContext& context, StreamId stream_id)
 void RelayStream::AddPublisher(const std::shared_ptr<Publisher>& publisher) {
   if (publisher_ && publisher_->location.epoch > publisher->location.epoch) return;
   publisher_ = publisher;
+  if (IsCurrent(*publisher)) source_state_ = {};
   ScheduleUpdate();
 }
 
 void RelayStream::RemovePublisher(const Publisher& publisher) {
-  if (publisher_.get() == &publisher) publisher_.reset();
+  if (publisher_.get() != &publisher) return;
+  if (IsCurrent(publisher)) {
+    source_state_.is_sender_silent = true;
+    ScheduleUpdate();
+  }
+  publisher_.reset();
+}
+
+void RelayStream::SetSourceState(Publisher& publisher, const SourceState& state) {
+  publisher.source_state = state;
+  if (!IsCurrent(publisher)) return;
+  source_state_ = state;
+  ScheduleUpdate();
+}
+
+std::span<const FramePointer> RelayStream::GetCachedFrames(TimeDelta max_age,
+                                                           bool includes_newest_frame) const {
+  const auto frames = cache_.GetFrames(context_.scheduler.GetNow() - max_age, includes_newest_frame);
+  if (!frames.empty() && frames.front()->position <= source_state_.withdrawn_position) return {};
+  return frames;
 }
 
 void RelayStream::PublishFrame(Publisher& publisher, FramePointer frame) {
@@ -114,6 +134,7 @@ void RelayStream::HandleRoute(const NodeIdentity& sender, const RouteMessage& me
   AdoptLocation(message.location);
   if (!upstream_) return;
   upstream_->HandleRoute(sender, message);
+  if (upstream_->GetRoute().is_connected) source_state_ = upstream_->GetRoute().source_state;
   if (message.location == location_) DetectLostLastFrame(message.last_sequence);
   UpdateUpstream();
 }
@@ -174,6 +195,7 @@ void RelayStream::SetLocation(const StreamLocation& location) {
   if (subscriber_count_ > 0) RequestKeyframe();
   location_ = location;
   last_sequence_ = 0;
+  source_state_ = publisher_ && IsCurrent(*publisher_) ? publisher_->source_state : SourceState();
   cache_.Clear();
   upstream_.reset();
   context_.messenger.SendToMany(children_.GetNodeIds(), RouteMessage{.location = location});
@@ -183,7 +205,8 @@ void RelayStream::SetLocation(const StreamLocation& location) {
 }
 
 Route RelayStream::GetRoute() const {
-  return upstream_ ? upstream_->GetRoute() : Route{.is_connected = location_->origin == context_.self};
+  if (upstream_) return upstream_->GetRoute();
+  return {.is_connected = location_->origin == context_.self, .source_state = source_state_};
 }
 
 void RelayStream::DistributeFrame(const FrameMessage& message) {

@@ -16,6 +16,7 @@ class RelayStream {
     // The highest position that the publisher has sent or has been told.
     std::optional<FramePosition> known_position;
     bool has_reported_demand = false;
+    SourceState source_state;
   };
   struct Subscriber {
     SubscriptionCallbacks callbacks;
@@ -28,6 +29,7 @@ class RelayStream {
   void RemovePublisher(const Publisher& publisher);
   bool HasDemand(const Publisher& publisher) const { return IsCurrent(publisher) && HasConsumers(); }
   void PublishFrame(Publisher& publisher, FramePointer frame);
+  void SetSourceState(Publisher& publisher, const SourceState& state);
   void ClearCache() { cache_.Clear(); }
 
   // The result is valid until it is removed.
@@ -36,9 +38,8 @@ class RelayStream {
   void UpdateLocation(const StreamLocation& location);
   void RequestKeyframe();
   void ReportPosition(FramePosition position);
-  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age, bool includes_newest_frame) const {
-    return cache_.GetFrames(context_.scheduler.GetNow() - max_age, includes_newest_frame);
-  }
+  const SourceState& GetSourceState() const { return source_state_; }
+  std::span<const FramePointer> GetCachedFrames(TimeDelta max_age, bool includes_newest_frame) const;
 
   void HandleSubscribe(const NodeIdentity& sender, const SubscribeMessage& message);
   void HandleUnsubscribe(const NodeIdentity& sender);
@@ -88,6 +89,7 @@ class RelayStream {
   std::optional<FramePosition> highest_position_;
   bool has_unreported_position_ = false;
 
+  SourceState source_state_;  // At `location_`.
   KeyframeCache cache_;
   bool needs_keyframe_ = false;
   // True if the consumers have received or requested frames, so that a new parent owes them a keyframe.

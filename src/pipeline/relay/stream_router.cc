@@ -26,6 +26,9 @@ class PublicationHandle : public Publication {
   void ClearCache() override {
     if (const auto stream = stream_.lock()) stream->ClearCache();
   }
+  void SetSourceState(const SourceState& state) override {
+    if (const auto stream = stream_.lock()) stream->SetSourceState(*publisher_, state);
+  }
   bool HasSubscribers() const override {
     const auto stream = stream_.lock();
     return stream && stream->HasDemand(*publisher_);
@@ -54,6 +57,10 @@ class SubscriptionHandle : public Subscription {
   }
   void ReportPosition(FramePosition position) override {
     if (const auto stream = stream_.lock()) stream->ReportPosition(position);
+  }
+  SourceState GetSourceState() const override {
+    const auto stream = stream_.lock();
+    return stream ? stream->GetSourceState() : SourceState();
   }
   std::span<const FramePointer> GetCachedFrames(TimeDelta max_age,
                                                 bool includes_newest_frame) const override {

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "base/io/scheduler.h"
 #include "media/model/source.h"
+#include "pipeline/relay/source_state.h"
 
 namespace ronde {
 
@@ -43,6 +44,7 @@ class Publication {
   // Later subscribers on this node get none of the frames so far. Other nodes cache only while they
   // subscribe.
   virtual void ClearCache() = 0;
+  virtual void SetSourceState(const SourceState& state) = 0;
   virtual bool HasSubscribers() const = 0;
   virtual StreamLocation GetLocation() const = 0;
 };
@@ -59,6 +61,8 @@ class Subscription {
   virtual void UpdateLocation(const StreamLocation& location) = 0;
   // Reports the highest position that the subscriber has consumed, for example through another node.
   virtual void ReportPosition(FramePosition position) = 0;
+  // The last state that has reached this node.
+  virtual SourceState GetSourceState() const = 0;
   // Returns the frames of this node's `KeyframeCache`, if its keyframe arrived within `max_age`. They are
   // valid until the stream's next frame.
   virtual std::span<const FramePointer> GetCachedFrames(TimeDelta max_age,

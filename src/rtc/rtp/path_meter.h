@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "base/units.h"
@@ -19,7 +20,8 @@ struct PacketCounts {
 struct PathStatistics {
   PacketCounts sent;
   PacketCounts received;
-  TimeDelta round_trip{};  // The latest sample, or zero.
+  TimeDelta round_trip{};                      // The latest sample, or zero.
+  std::optional<Timestamp> last_receive_time;  // Of any packet, if the transport measures it.
 };
 
 // Sums the RTCP report blocks and NACKs of one session. Any thread may call `GetStatistics`.

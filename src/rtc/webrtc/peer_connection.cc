@@ -70,7 +70,7 @@ class PeerConnection::Implementation : private PacketSink {
     if (estimator_) estimator_->SetDesiredRate(rate + GetRedundancyRate());
   }
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
-  Timestamp GetLastReceiveTime() const { return last_receive_time_; }
+  Timestamp GetLastReceiveTime() const { return last_receive_time_.load(std::memory_order_relaxed); }
   bool IsConnected() const { return state_ == State::kConnected; }
 
   void SendFrames(std::span<OutgoingFrame> frames) {
@@ -172,7 +172,7 @@ class PeerConnection::Implementation : private PacketSink {
     const std::optional<ByteView> packet =
         is_rtp ? srtp_receiver_->DecryptRtpPacket(datagram) : srtp_receiver_->DecryptRtcpPacket(datagram);
     if (!packet) return;
-    last_receive_time_ = arrival_time;
+    last_receive_time_.store(arrival_time, std::memory_order_relaxed);
     if (is_rtp) {
       rtp_session_.ReceiveRtpPacket(*packet, arrival_time);
     } else {
@@ -188,7 +188,7 @@ class PeerConnection::Implementation : private PacketSink {
       environment_.counters.Increment("webrtc_rejected_stun_messages");
       return;
     }
-    last_receive_time_ = arrival_time;
+    last_receive_time_.store(arrival_time, std::memory_order_relaxed);
     if (const Status status = dtls_.StartHandshake(now); !status) Close(status.GetError());
     ScheduleTimer();
   }
@@ -210,7 +210,7 @@ class PeerConnection::Implementation : private PacketSink {
     srtp_sender_.emplace(keys.send, environment_.socket, environment_.counters);
     srtp_receiver_.emplace(keys.receive, environment_.counters);
     state_ = State::kConnected;
-    last_receive_time_ = GetNow();
+    last_receive_time_.store(GetNow(), std::memory_order_relaxed);
     expiry_time_ = GetNow() + kConsentTimeout;
     if (estimator_) estimator_->Start(GetNow());
     ScheduleTimer();
@@ -281,7 +281,7 @@ class PeerConnection::Implementation : private PacketSink {
       return;
     }
     const Timestamp now = GetNow();
-    if (IsConnected()) expiry_time_ = last_receive_time_ + kConsentTimeout;
+    if (IsConnected()) expiry_time_ = GetLastReceiveTime() + kConsentTimeout;
     if (now >= expiry_time_) {
       Close(DescribeExpiry());
       return;
@@ -311,9 +311,9 @@ class PeerConnection::Implementation : private PacketSink {
   std::optional<RedundancyController> redundancy_controller_;
   int repetition_count_ = 0;
   DataRate link_rate_ = BandwidthEstimator::kInitialEstimate;
-  DataRate estimate_ = link_rate_;  // Without the redundancy.
-  Timestamp last_receive_time_;
-  Timestamp expiry_time_;  // Of the connection attempt, and then of the peer's consent.
+  DataRate estimate_ = link_rate_;            // Without the redundancy.
+  std::atomic<Timestamp> last_receive_time_;  // Any thread may read it.
+  Timestamp expiry_time_;                     // Of the connection attempt, and then of the peer's consent.
   Timer timer_;
 };
 
@@ -335,7 +335,9 @@ const RtpParameters& PeerConnection::GetParameters() const {
 bool PeerConnection::IsConnected() const { return implementation_->IsConnected(); }
 
 PathStatistics PeerConnection::GetPathStatistics() const {
-  return implementation_->GetRtpSession().GetPathStatistics();
+  PathStatistics statistics = implementation_->GetRtpSession().GetPathStatistics();
+  statistics.last_receive_time = GetLastReceiveTime();
+  return statistics;
 }
 
 Timestamp PeerConnection::GetLastReceiveTime() const { return implementation_->GetLastReceiveTime(); }

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "media/model/frame.h"
+
+namespace ronde {
+
+// What a stream's publisher knows of its sender, and frames cannot tell. It follows the stream's tree, so it
+// needs no controller.
+struct SourceState {
+  // The source was turned off or muted after this frame. No frame up to it may be shown or replayed.
+  std::optional<FramePosition> withdrawn_position;
+  // No packet of the sender arrives, so a screen without frames is not known to be static.
+  bool is_sender_silent = false;
+
+  bool operator==(const SourceState&) const = default;
+  RONDE_SERIALIZE(withdrawn_position, is_sender_silent)
+};
+
+}  // namespace ronde
