@@ -7,25 +7,27 @@ namespace {
 
 // In dB per packet. Speech at -25 dBov stays in the mix for 600 ms after its end.
 constexpr int kPeakDecay = 1;
+// A tick waits this long for a speaker's packet, so that slight jitter costs neither a hole nor a constant
+// delay. The listeners see the wait as jitter.
+constexpr TimeDelta kTickTimeout = 40ms;
 
 }  // namespace
 
-AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer)
+AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
+                       TimeDelta max_delay)
     : scheduler_(scheduler),
       counters_(counters),
       codec_(codec),
       observer_(observer),
-      shared_bus_(scheduler, counters, codec, observer, [this](const MixOutput& output) {
-        for (auto& [participant_id, listener] : listeners_) {
-          if (!HasOwnBus(participant_id)) DeliverOutput(output, listener);
-        }
-      }) {}
+      max_delay_(max_delay),
+      shared_bus_(counters, codec, observer),
+      tick_timer_(scheduler, [this] { MixDueTicks(); }) {}
 
 Registration AudioMixer::AddListener(ParticipantId participant_id, OutputCallback on_output) {
   const auto update_buses = [this] {
-    for (size_t index = 0; index < speakers_.size(); ++index) UpdateOwnBus(index);
+    for (Speaker& speaker : speakers_) UpdateOwnBus(speaker);
   };
-  const auto entry = listeners_.emplace(participant_id, Listener{std::move(on_output)});
+  const auto entry = listeners_.emplace(participant_id, std::move(on_output));
   update_buses();
   return Registration([this, entry, update_buses] {
     listeners_.erase(entry);
@@ -36,40 +38,88 @@ Registration AudioMixer::AddListener(ParticipantId participant_id, OutputCallbac
 void AudioMixer::AddPacket(const FramePointer& packet) {
   if (listeners_.empty()) return;
   const Timestamp now = scheduler_.GetNow();
-  const std::optional<AudioAssignment> assignment = selector_.AssignPacket(*packet, now);
-  if (!assignment) return;
-  const size_t index = assignment->slot_index;
-  Speaker& speaker = speakers_[index];
-  if (!speaker.decoder || speaker.participant_id != packet->participant_id) {
-    speaker = {.participant_id = packet->participant_id,
-               .decoder = std::make_shared<std::unique_ptr<AudioDecoder>>()};
-    shared_bus_.ClearChannel(index);
-    for (const Speaker& other : speakers_) {
-      if (other.own_bus) other.own_bus->ClearChannel(index);
-    }
-    UpdateOwnBus(index);
-  }
-  speaker.peak_level = std::min<int>(packet->audio_level, speaker.peak_level + kPeakDecay);
+  if (!tick_timer_.IsRunning()) tick_time_ = std::max(tick_time_, now);
+  buffers_.try_emplace(packet->participant_id, max_delay_, counters_)
+      .first->second.AddPacket(packet, now, tick_time_);
+  if (now >= tick_time_ || !tick_timer_.IsRunning()) MixDueTicks();
+}
 
-  const auto input = std::make_shared<MixInput>(MixInput{packet, now, speaker.peak_level, speaker.decoder});
-  if (CountSharedListeners() > 0) shared_bus_.AddInput(index, input);
-  for (const Speaker& other : speakers_) {
-    if (other.own_bus && &other != &speaker) other.own_bus->AddInput(index, input);
+void AudioMixer::MixDueTicks() {
+  const Timestamp now = scheduler_.GetNow();
+  for (; tick_time_ <= now; tick_time_ += kAudioPacketDuration) {
+    if (now < tick_time_ + kTickTimeout && !IsTickComplete())
+      return tick_timer_.StartAt(tick_time_ + kTickTimeout);
+    SelectInputs();
+    if (std::ranges::all_of(buffers_, [](const auto& entry) { return entry.second.IsEmpty(); }) &&
+        ListInputs(nullptr).empty())
+      return tick_timer_.Stop();
+    MixInputs();
+  }
+  tick_timer_.StartAt(tick_time_);
+}
+
+bool AudioMixer::IsTickComplete() const {
+  const auto is_awaited = [&](const Speaker& speaker) {
+    if (!speaker.input.entry.packet || !IsSpeechLevel(speaker.input.peak_level)) return false;
+    const auto buffer = buffers_.find(speaker.participant_id);
+    return buffer != buffers_.end() && buffer->second.IsEmpty();
+  };
+  return std::ranges::none_of(speakers_, is_awaited) &&
+         std::ranges::any_of(buffers_, [&](const auto& entry) { return entry.second.HasEntry(tick_time_); });
+}
+
+void AudioMixer::SelectInputs() {
+  for (Speaker& speaker : speakers_) {
+    speaker.input.entry = {};
+    speaker.input.samples.clear();
+  }
+  for (auto& [participant_id, buffer] : buffers_) {
+    if (!buffer.HasEntry(tick_time_)) continue;
+    JitterBuffer::Entry entry = buffer.TakeEntry();
+    const std::optional<AudioAssignment> assignment = selector_.AssignPacket(*entry.packet, tick_time_);
+    if (!assignment) continue;
+    Speaker& speaker = speakers_[assignment->slot_index];
+    if (speaker.participant_id != participant_id) {
+      speaker = {.participant_id = participant_id};
+      UpdateOwnBus(speaker);
+    }
+    MixInput& input = speaker.input;
+    input.peak_level = std::min<int>(entry.packet->audio_level, input.peak_level + kPeakDecay);
+    if (entry.merged_packet)
+      input.peak_level = std::min<int>(entry.merged_packet->audio_level, input.peak_level);
+    input.entry = std::move(entry);
+  }
+  std::erase_if(buffers_, [&](const auto& entry) { return entry.second.IsExpired(tick_time_); });
+}
+
+void AudioMixer::MixInputs() {
+  for (const Speaker& speaker : speakers_) {
+    if (!speaker.own_bus) continue;
+    const std::optional<MixOutput> output = speaker.own_bus->MixInputs(ListInputs(&speaker), tick_time_);
+    for (auto [entry, end] = listeners_.equal_range(speaker.participant_id); output && entry != end; ++entry)
+      entry->second(*output);
+  }
+  if (CountSharedListeners() == 0) return;
+  const std::optional<MixOutput> output = shared_bus_.MixInputs(ListInputs(nullptr), tick_time_);
+  for (const auto& [participant_id, on_output] : listeners_) {
+    if (output && !HasOwnBus(participant_id)) on_output(*output);
   }
 }
 
-void AudioMixer::UpdateOwnBus(size_t speaker_index) {
-  Speaker& speaker = speakers_[speaker_index];
-  if (!speaker.decoder || !listeners_.contains(speaker.participant_id)) return speaker.own_bus.reset();
+MixInputList AudioMixer::ListInputs(const Speaker* listener) {
+  MixInputList inputs;
+  for (Speaker& speaker : speakers_) {
+    if (&speaker != listener && speaker.input.entry.packet) inputs.push_back(&speaker.input);
+  }
+  return inputs;
+}
+
+void AudioMixer::UpdateOwnBus(Speaker& speaker) {
+  if (speaker.participant_id == ParticipantId{} || !listeners_.contains(speaker.participant_id))
+    return speaker.own_bus.reset();
   if (speaker.own_bus) return;
-  speaker.own_bus = std::make_unique<MixBus>(
-      scheduler_, counters_, codec_, observer_,
-      [this, participant_id = speaker.participant_id](const MixOutput& output) {
-        for (auto [entry, end] = listeners_.equal_range(participant_id); entry != end; ++entry)
-          DeliverOutput(output, entry->second);
-      });
+  speaker.own_bus = std::make_unique<MixBus>(counters_, codec_, observer_);
   speaker.own_bus->CopyState(shared_bus_);
-  speaker.own_bus->ClearChannel(speaker_index);
 }
 
 bool AudioMixer::HasOwnBus(ParticipantId participant_id) const {
@@ -84,12 +134,6 @@ size_t AudioMixer::CountSharedListeners() const {
     if (speaker.own_bus) listener_count -= listeners_.count(speaker.participant_id);
   }
   return listener_count;
-}
-
-void AudioMixer::DeliverOutput(MixOutput output, Listener& listener) {
-  output.time = std::max(output.time, listener.end_time);
-  listener.end_time = output.time + kAudioPacketDuration;
-  listener.on_output(output);
 }
 
 }  // namespace ronde

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
+#include <functional>
 #include <map>
 
+#include "base/io/timer.h"
 #include "base/lifetime.h"
 #include "pipeline/audio/mix_bus.h"
 #include "pipeline/forwarding/audio_selector.h"
@@ -9,13 +12,19 @@
 namespace ronde {
 
 // Mixes the three loudest speakers of one call for one node's listeners of one codec (docs/develop/audio.md).
-// A listener who is one of those speakers has a bus without its own voice, and all others share one bus.
+// Each source has a jitter buffer, and one clock takes a packet from each per tick. A listener who is one of
+// the speakers has a bus without its own voice, and all others share one bus.
 class AudioMixer {
  public:
   // It must not add or remove listeners.
   using OutputCallback = std::function<void(const MixOutput&)>;
 
-  AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer = nullptr);
+  // Speech that would wait for longer than this is of no use in a conversation.
+  static constexpr TimeDelta kMaxLiveDelay = 1s;
+
+  // `max_delay` bounds each source's jitter buffer.
+  AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer = nullptr,
+             TimeDelta max_delay = kMaxLiveDelay);
 
   // The mixer must outlive the registration. A recording listens as `ParticipantId{}`.
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
@@ -25,31 +34,38 @@ class AudioMixer {
  private:
   struct Speaker {
     ParticipantId participant_id{};
-    int peak_level = kSilentAudioLevel;
-    std::shared_ptr<std::unique_ptr<AudioDecoder>> decoder;
+    MixInput input;
     // Without this speaker. Null unless it is a listener.
     std::unique_ptr<MixBus> own_bus;
   };
-  struct Listener {
-    OutputCallback on_output;
-    // Of its latest packet. It keeps the listener's timeline increasing across buses.
-    Timestamp end_time;
-  };
 
-  void UpdateOwnBus(size_t speaker_index);
+  // Stops the clock when no packet is left.
+  void MixDueTicks();
+  // True if the next tick has a packet, and one of each speaker who spoke in the previous tick.
+  bool IsTickComplete() const;
+  void SelectInputs();
+  void MixInputs();
+  // Returns the inputs that have a packet, except that of `listener`.
+  MixInputList ListInputs(const Speaker* listener);
+  void UpdateOwnBus(Speaker& speaker);
   bool HasOwnBus(ParticipantId participant_id) const;
   size_t CountSharedListeners() const;
-  static void DeliverOutput(MixOutput output, Listener& listener);
 
   Scheduler& scheduler_;
   Counters& counters_;
   const Codec codec_;
   const MixObserver observer_;
+  const TimeDelta max_delay_;
+  std::map<ParticipantId, JitterBuffer> buffers_;
   AudioSelector selector_{kMaxMixedSpeakers};
   std::array<Speaker, kMaxMixedSpeakers> speakers_;
   // A participant is listed twice while it reconnects.
-  std::multimap<ParticipantId, Listener> listeners_;
+  std::multimap<ParticipantId, OutputCallback> listeners_;
   MixBus shared_bus_;
+  // Of the first tick that is not mixed yet.
+  Timestamp tick_time_;
+  // Runs while the clock does.
+  Timer tick_timer_;
 };
 
 }  // namespace ronde

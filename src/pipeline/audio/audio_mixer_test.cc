@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <deque>
+#include <random>
 
 #include "media/model/source.h"
 #include "pipeline/audio/audio_test_support.h"
@@ -21,6 +22,27 @@ constexpr double kInaudibleLevel = -50;
 // In hertz, for speakers 1 to 5. None is a harmonic or an intermodulation product of two others.
 constexpr std::array kToneFrequencies = {450, 1100, 1900, 2600, 3150};
 
+using ArrivalModel = std::function<TimeDelta(TimeDelta capture_time)>;
+
+// The ingress releases 20 ms of audio when the sender's packet that completes it has arrived, in order.
+ArrivalModel CreateArrivalModel(TimeDelta packet_duration, TimeDelta max_jitter, uint32_t seed) {
+  return [=, random = std::mt19937(seed), send_time = 0us, arrival_time = 0us](TimeDelta time) mutable {
+    const TimeDelta end_time =
+        (time + kAudioPacketDuration + packet_duration - 1us) / packet_duration * packet_duration;
+    if (std::exchange(send_time, end_time) != end_time)
+      arrival_time = std::max(arrival_time, end_time + max_jitter * static_cast<int>(random() % 1001) / 1000);
+    return arrival_time += 1us;
+  };
+}
+
+std::vector<SpeechStamp> ListStamps(const std::vector<MixOutput>& outputs) {
+  std::vector<SpeechStamp> stamps;
+  for (const MixOutput& output : outputs)
+    std::ranges::copy(ReadSpeechStamps(output.packet->payload), std::back_inserter(stamps));
+  std::ranges::sort(stamps, {}, &SpeechStamp::packet_number);
+  return stamps;
+}
+
 class MixerHarness {
  public:
   struct Listener {
@@ -37,6 +59,9 @@ class MixerHarness {
     listener.registration =
         mixer_.AddListener(ParticipantId{participant_number}, [this, &listener](const MixOutput& output) {
           EXPECT_TRUE(listener.outputs.empty() || output.time >= listener.outputs.back().time + 20ms);
+          EXPECT_TRUE(codec_ != Codec::kOpus ||
+                      ReadSpeechStamps(output.packet->payload).at(0).participant_id ==
+                          output.packet->participant_id);
           listener.outputs.push_back(output);
           for (const SpeechStamp& stamp : ReadSpeechStamps(output.packet->payload))
             listener.max_delay =
@@ -45,8 +70,9 @@ class MixerHarness {
     return listener;
   }
 
-  // `start_time` counts from the harness's creation.
-  void ScheduleTurn(int speaker_number, TimeDelta start_time, int packet_count, uint8_t level = 20) {
+  // `start_time` counts from the harness's creation. `get_arrival_time` takes a packet's capture time.
+  void ScheduleTurn(int speaker_number, TimeDelta start_time, int packet_count, uint8_t level = 20,
+                    const ArrivalModel& get_arrival_time = std::identity()) {
     const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
     const ParticipantId participant_id{static_cast<uint64_t>(speaker_number)};
     for (int index = 0; index < packet_count; ++index) {
@@ -60,8 +86,8 @@ class MixerHarness {
                                             kToneFrequencies.at(speaker_number - 1), level, 48'000))});
       sent_stamps.push_back({participant_id, static_cast<uint32_t>(sent_stamps.size())});
       tools::AddSpeechStamps({&sent_stamps.back(), 1}, packet->payload);
-      arrival_times_.push_back(origin + time);
-      host_.ScheduleTask(origin + time, [this, packet] { mixer_.AddPacket(packet); });
+      arrival_times_.push_back(origin + get_arrival_time(time));
+      host_.ScheduleTask(arrival_times_.back(), [this, packet] { mixer_.AddPacket(packet); });
     }
   }
 
@@ -115,7 +141,7 @@ TEST(AudioMixerTest, PassesLoneSpeakerUnchangedAmongNoisyMicrophones) {
   harness.ScheduleTurn(3, 1010ms, 50);
   harness.world.RunFor(5s);
   EXPECT_EQ(harness.CountEncodedPackets(), 0);
-  EXPECT_EQ(listener.max_delay, 0ms);
+  EXPECT_LE(listener.max_delay, 60ms);
   EXPECT_EQ(std::ranges::count(listener.outputs, 20,
                                [](const MixOutput& output) { return output.packet->audio_level; }),
             50);
@@ -164,6 +190,83 @@ TEST(AudioMixerTest, OverlappingTurnsDoNotAccumulateDelay) {
   for (const MixOutput& output : listener.outputs) EXPECT_LE(output.time - output.arrival_time, 40ms);
 }
 
+TEST(AudioMixerTest, DoesNotDelayLoneSteadySpeaker) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 7ms, 50);
+  harness.ScheduleTurn(2, 2013ms, 50);
+  harness.world.RunFor(4s);
+  EXPECT_THAT(listener.outputs, testing::SizeIs(100));
+  EXPECT_EQ(listener.max_delay, 0ms);
+}
+
+TEST(AudioMixerTest, MixesAllSpeakersInRealTimeWithLongPacketsAndJitter) {
+  constexpr int kPacketCount = 600;
+  for (const TimeDelta packet_duration : {10ms, 20ms, 30ms, 60ms, 120ms}) {
+    for (const TimeDelta max_jitter : {0ms, 30ms, 100ms, 200ms}) {
+      SCOPED_TRACE(testing::Message()
+                   << "packet_ms=" << packet_duration / 1ms << " jitter_ms=" << max_jitter / 1ms);
+      MixerHarness harness;
+      const MixerHarness::Listener& listener = harness.AddListener(9);
+      for (const int number : {1, 2, 3}) {
+        const ArrivalModel model = CreateArrivalModel(packet_duration, max_jitter, number);
+        harness.ScheduleTurn(number, 0ms, kPacketCount, 20,
+                             [&](TimeDelta time) { return model(time) + number * 7ms; });
+      }
+      harness.world.RunFor(14s);
+      EXPECT_TRUE(ListStamps(listener.outputs) == harness.sent_stamps);
+      EXPECT_LE(listener.outputs.back().time - listener.outputs.front().time,
+                kPacketCount * kAudioPacketDuration + max_jitter + 20ms);
+      EXPECT_GE(std::ranges::count_if(listener.outputs,
+                                      [](const MixOutput& output) {
+                                        return ReadSpeechStamps(output.packet->payload).size() >= 3;
+                                      }),
+                kPacketCount * 97 / 100);
+      EXPECT_LE(listener.max_delay, packet_duration + max_jitter + 60ms);
+    }
+  }
+}
+
+TEST(AudioMixerTest, KeepsStalledSpeechBesideOpenMicrophones) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 1000, 20, [](TimeDelta time) {
+    const TimeDelta phase = time % 1700ms;
+    return phase < 1500ms ? time : time - phase + 1699ms + phase / 2000;
+  });
+  const std::vector<SpeechStamp> expected_stamps = harness.sent_stamps;
+  for (const int number : {2, 3, 4}) harness.ScheduleTurn(number, number * 3ms, 1000, 64);
+  harness.world.RunFor(21s);
+  std::vector<SpeechStamp> actual_stamps = ListStamps(listener.outputs);
+  std::erase_if(actual_stamps,
+                [](const SpeechStamp& stamp) { return stamp.participant_id != ParticipantId{1}; });
+  EXPECT_TRUE(actual_stamps == expected_stamps);
+  EXPECT_LE(listener.outputs.back().time - harness.origin, 20'200ms);
+  EXPECT_EQ(harness.CountEncodedPackets(), 0);
+}
+
+TEST(AudioMixerTest, FollowsClocksThatDriftApart) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 1500, 20, [](TimeDelta time) { return time * 101 / 100; });
+  harness.ScheduleTurn(2, 5ms, 1500, 20, [](TimeDelta time) { return time * 99 / 100; });
+  harness.world.RunFor(31s);
+  EXPECT_TRUE(ListStamps(listener.outputs) == harness.sent_stamps);
+  EXPECT_LE(listener.max_delay, 80ms);
+}
+
+TEST(AudioMixerTest, BoundsAndThenRemovesTheDelayOfLongStall) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.ScheduleTurn(1, 0ms, 1000, 20,
+                       [](TimeDelta time) { return time >= 1s && time < 3s ? 2998ms + time / 2000 : time; });
+  harness.world.RunFor(21s);
+  EXPECT_LE(listener.max_delay, 1s);
+  EXPECT_EQ(ListStamps(listener.outputs).size() + harness.counters.GetCounter("audio_mix_packets_dropped"),
+            1000);
+  EXPECT_LE(listener.outputs.back().time - listener.outputs.back().arrival_time, 20ms);
+}
+
 RC_GTEST_PROP(AudioMixerTest, DeliversEachPacketOfAlternatingSpeakersOnce, ()) {
   MixerHarness harness;
   std::map<uint64_t, MixerHarness::Listener*> listeners;
@@ -182,11 +285,7 @@ RC_GTEST_PROP(AudioMixerTest, DeliversEachPacketOfAlternatingSpeakersOnce, ()) {
     std::erase_if(expected_stamps, [id = ParticipantId{number}](const SpeechStamp& stamp) {
       return stamp.participant_id == id;
     });
-    std::vector<SpeechStamp> actual_stamps;
-    for (const MixOutput& output : listener->outputs)
-      std::ranges::copy(ReadSpeechStamps(output.packet->payload), std::back_inserter(actual_stamps));
-    std::ranges::sort(actual_stamps, {}, &SpeechStamp::packet_number);
-    RC_ASSERT(actual_stamps == expected_stamps);
+    RC_ASSERT(ListStamps(listener->outputs) == expected_stamps);
     RC_ASSERT(listener->max_delay <= 80ms);
   }
 }

@@ -7,7 +7,7 @@
 namespace ronde {
 
 // Mixes a call's audio for its recording. A composite shows each tile when it arrives, so each packet gets
-// its arrival time without the jitter, and the senders' clocks play no part in the alignment.
+// the time at which a listener hears it, and the senders' clocks play no part in the alignment.
 class RecordingAudio {
  public:
   using PacketCallback = std::function<void(Timestamp time, const FramePointer& packet)>;
@@ -17,16 +17,9 @@ class RecordingAudio {
   void SetLocations(std::span<const StreamLocation> locations) { subscriptions_.SetLocations(locations); }
 
  private:
-  void HandleOutput(const MixOutput& output);
-
-  const PacketCallback on_packet_;
   AudioMixer mixer_;
   Registration listener_;
   AudioSubscriptions subscriptions_;
-  // From the mix's timeline to the least delayed arrival.
-  TimeDelta offset_{};
-  TimeDelta window_min_delay_ = TimeDelta::max();
-  Timestamp window_end_time_;
 };
 
 }  // namespace ronde

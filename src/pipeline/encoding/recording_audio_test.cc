@@ -29,13 +29,14 @@ class RecordingAudioTest : public testing::Test {
   void ScheduleSpeech(TimeDelta start_time, TimeDelta end_time, TimeDelta interval = 20ms,
                       TimeDelta earliest_arrival = 0s) {
     for (int index = 0; start_time + index * interval < end_time; ++index) {
-      const auto packet =
+      auto packet =
           std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
                                         .epoch = Epoch{1},
                                         .participant_id = ParticipantId{7},
                                         .position = {1, CaptureTime(5h + start_time + index * 20ms)},
                                         .audio_level = 20,
                                         .payload = {0xf8, 0xff, 0xfe}});
+      packet->sequence = send_times.size();
       send_times.push_back(start_time + index * interval);
       cluster.nodes.GetNode(1).host.ScheduleTask(origin + std::max(earliest_arrival, send_times.back()),
                                                  [this, packet] { publication->SendFrame(packet); });
@@ -45,12 +46,17 @@ class RecordingAudioTest : public testing::Test {
   // Returns how far each packet is from the composite frames of the moment at which it was sent.
   std::vector<int64_t> MeasureOffsetsMs() {
     const TestRecording& recording = cluster.recordings.at(0);
-    EXPECT_EQ(recording.audio.size(), send_times.size());
+    EXPECT_EQ(
+        recording.audio.size() + cluster.nodes.GetNode(0).counters.GetCounter("audio_mix_packets_merged"),
+        send_times.size());
     std::vector<int64_t> offsets_ms;
     offsets_ms.reserve(recording.audio.size());
-    for (size_t index = 0; index < recording.audio.size(); ++index)
-      offsets_ms.push_back(
-          std::abs((recording.audio[index].first - composite_origin - send_times.at(index)) / 1ms));
+    CaptureTime end_time;
+    for (const auto& [time, packet] : recording.audio) {
+      // A segment has room for one packet at a time.
+      EXPECT_GE(time, std::exchange(end_time, time + kAudioPacketDuration));
+      offsets_ms.push_back(std::abs((time - composite_origin - send_times.at(packet->sequence)) / 1ms));
+    }
     return offsets_ms;
   }
 
@@ -91,10 +97,10 @@ TEST_F(RecordingAudioTest, FollowsSenderClockThatDrifts) {
 }
 
 TEST_F(RecordingAudioTest, RecoversFromLateFirstPacket) {
-  ScheduleSpeech(1s, 5s, 20ms, 1400ms);
-  RunFor(6s);
+  ScheduleSpeech(1s, 7s, 20ms, 1400ms);
+  RunFor(8s);
   const std::vector<int64_t> offsets_ms = MeasureOffsetsMs();
-  EXPECT_THAT(std::vector(offsets_ms.begin() + 20, offsets_ms.end()), testing::Each(testing::Le(25)));
+  EXPECT_THAT(std::vector(offsets_ms.end() - 100, offsets_ms.end()), testing::Each(testing::Le(25)));
 }
 
 }  // namespace

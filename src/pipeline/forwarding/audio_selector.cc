@@ -8,8 +8,10 @@
 namespace ronde {
 namespace {
 
-// A slot is free once its speaker has sent nothing for this long.
+// A slot is free this long after its speaker's last packet was due.
 constexpr TimeDelta kIdleTimeout = 100ms;
+// A burst holds its slot for its duration, up to this: 200 ms of jitter on packets of 120 ms.
+constexpr TimeDelta kMaxBurstDuration = 320ms;
 // A speaker replaces a quieter one only by this margin, in dB. Lower values switch speakers mid-word.
 constexpr double kReplacementMargin = 6;
 // Loudness rises at once and falls by this weight per packet, which bridges pauses between words.
@@ -18,8 +20,8 @@ constexpr double kDecayWeight = 0.05;
 }  // namespace
 
 AudioSelector::Slot* AudioSelector::FindReplaceableSlot(double loudness, Timestamp now) {
-  Slot& oldest = *std::ranges::min_element(slots_, {}, &Slot::last_packet_time);
-  if (oldest.speaker == ParticipantId{} || now - oldest.last_packet_time > kIdleTimeout) return &oldest;
+  Slot& oldest = *std::ranges::min_element(slots_, {}, &Slot::playout_time);
+  if (oldest.speaker == ParticipantId{} || now - oldest.playout_time > kIdleTimeout) return &oldest;
   Slot& quietest = *std::ranges::min_element(slots_, {}, &Slot::loudness);
   return loudness > quietest.loudness + kReplacementMargin ? &quietest : nullptr;
 }
@@ -40,6 +42,9 @@ std::optional<AudioAssignment> AudioSelector::AssignPacket(const Frame& packet, 
         kAudioPacketDuration * std::max<int64_t>(1, (now - slot->last_packet_time) / kAudioPacketDuration);
     slot->loudness = loudness;
   }
+  slot->playout_time =
+      is_same_speaker ? std::clamp(slot->playout_time + kAudioPacketDuration, now, now + kMaxBurstDuration)
+                      : now;
   slot->speaker = packet.participant_id;
   slot->last_position = packet.position;
   slot->last_packet_time = now;

@@ -26,6 +26,8 @@ class AudioSelector {
     ParticipantId speaker{};
     FramePosition last_position;
     Timestamp last_packet_time;
+    // When the last packet is due if each burst is played in real time.
+    Timestamp playout_time;
     // Smoothed, in dB above silence.
     double loudness = 0;
     // The time of the last packet on the slot's own timeline.

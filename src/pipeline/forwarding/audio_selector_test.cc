@@ -33,6 +33,15 @@ TEST_F(AudioSelectorTest, ReusesSlotOfSpeakerWhoStopped) {
   EXPECT_TRUE(SendPacket(3, 90, 200ms));
 }
 
+TEST_F(AudioSelectorTest, KeepsSlotBetweenLongPackets) {
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_TRUE(SendPacket(1, 20, index * 1us));
+    ASSERT_TRUE(SendPacket(2, 20, index * 1us));
+  }
+  EXPECT_FALSE(SendPacket(3, 20, 119ms));
+  EXPECT_TRUE(SendPacket(3, 20, 220ms));
+}
+
 TEST_F(AudioSelectorTest, KeepsSilenceInTimelineAndDropsOldPackets) {
   const auto first = SendPacket(1, 20, 0ms);
   EXPECT_EQ(SendPacket(1, 20, 400ms)->rtp_timestamp, first->rtp_timestamp + 400 * 48);
