@@ -81,6 +81,7 @@ void SimulatedDisk::EraseLostBytes() {
 void SimulatedDisk::ReadFile(std::string name, uint64_t offset, size_t size,
                              std::function<void(Result<Bytes>)> callback) {
   ScheduleOperation([this, name = std::move(name), offset, size, callback = std::move(callback)] {
+    if (is_unreadable_) return callback(Error{ErrorCode::kUnavailable, "the disk is unreadable"});
     const auto iterator = files_.find(name);
     if (iterator == files_.end()) return callback(MakeNotFoundError(name));
     callback(CopyRange(iterator->second.contents, offset, size));
@@ -95,6 +96,7 @@ void SimulatedDisk::RemoveFile(std::string name, StatusCallback callback) {
 
 void SimulatedDisk::ListFiles(std::function<void(Result<std::vector<FileInfo>>)> callback) {
   ScheduleOperation([this, callback = std::move(callback)] {
+    if (is_unreadable_) return callback(Error{ErrorCode::kUnavailable, "the disk is unreadable"});
     std::vector<FileInfo> listing;
     listing.reserve(files_.size());
     for (const auto& [name, file] : files_) listing.push_back({name, file.contents.size()});

@@ -27,6 +27,8 @@ class SimulatedDisk : public Disk {
   void SetLatency(TimeDelta latency) { latency_ = latency; }
   // While full, a write stores a random prefix of its data and fails.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // While unreadable, each read and each listing fails.
+  void SetUnreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   // While failing, the sync of a file with unsynced writes fails once, as on Linux. Those writes stay
   // readable until the fault ends or the power is lost, and are then zeros, unless they were written again.
   void SetSyncFailing(bool is_failing);
@@ -65,6 +67,7 @@ class SimulatedDisk : public Disk {
   TimeDelta latency_ = 1ms;
   Timestamp last_completion_time_;
   bool is_full_ = false;
+  bool is_unreadable_ = false;
   bool is_sync_failing_ = false;
   std::map<std::string, File> files_;
 };

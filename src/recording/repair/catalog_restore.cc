@@ -12,7 +12,7 @@ namespace {
 using Change = RecordingCatalog::Change;
 
 // After a restore, an active recording waits this long for each of its storage nodes. It then continues
-// without up to two of them, since each change is on three.
+// without up to two of them, since each change is on three, or without any number that three others replace.
 constexpr TimeDelta kRegistrationTimeout = 20s;
 // If three stay away for this long, the recording is stopped. Their return still adds its segments.
 constexpr TimeDelta kConfirmationTimeout = 10min;
@@ -128,16 +128,17 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
   for (const auto& entry : collected.copies)
     holders.insert(entry.second.storage_nodes.begin(), entry.second.storage_nodes.end());
   std::vector<uint32_t> absent_ids;
-  bool has_all_copies = !holders.empty();
+  size_t copy_count = 0;
   for (const NodeId node_id : holders) {
-    has_all_copies &= collected.copies.contains(node_id);
+    copy_count += collected.copies.count(node_id);
     if (collected.failed_nodes.contains(node_id)) absent_ids.push_back(ToInteger(node_id));
   }
   const TimeDelta elapsed_time = context.scheduler.GetNow() - context.start_time;
   const bool is_overdue = elapsed_time >= kRegistrationTimeout;
   const bool is_confirmed =
-      has_all_copies ||
-      (is_overdue && absent_ids.size() < std::clamp<size_t>(holders.size(), 1, kReplicaCount));
+      (!holders.empty() && copy_count == holders.size()) ||
+      (is_overdue && (copy_count >= kReplicaCount ||
+                      absent_ids.size() < std::clamp<size_t>(holders.size(), 1, kReplicaCount)));
 
   const RecordingCatalog::Mutation merge_copies = [&](RecordingRecord& record) -> Result<Change> {
     bool has_changed = false;

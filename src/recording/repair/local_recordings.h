@@ -33,6 +33,7 @@ class LocalRecordings {
   bool AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
   // Adds the ledgers on the disk.
   Task<Status> LoadLedgers();
+  bool HasListedDisk() const { return has_listed_disk_; }
   // Lists the recordings with a ledger or a copy of their record on the disk.
   Task<Result<std::set<RecordingId>>> ListStoredRecordings();
   // Of the record copies without ledgers, it returns the IDs of those that predate a restore, and removes the

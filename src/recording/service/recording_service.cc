@@ -191,9 +191,10 @@ size_t RecordingService::CountPendingUploads() const {
 }
 
 void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
-  components_->tasks.AddTask(ronde::EvacuateSegments(components_->repair_context, components_->files,
-                                                     components_->unevacuated_count),
-                             std::move(callback));
+  components_->tasks.AddTask(
+      ronde::EvacuateSegments(components_->repair_context, components_->local_recordings,
+                              components_->unevacuated_count),
+      std::move(callback));
 }
 
 size_t RecordingService::GetUnevacuatedCount() const { return components_->unevacuated_count; }

@@ -108,7 +108,8 @@ class RecordingService {
   // The stopped recordings that this node has yet to upload.
   size_t CountPendingUploads() const;
 
-  // Calls `callback` once no segment depends on this node's disk. The node must be marked as draining.
+  // Calls `callback` once no segment depends on this node's disk. The node must be marked as decommissioning.
+  // After an error, the disk must be kept.
   void EvacuateSegments(Callback<std::monostate> callback);
   // The recordings that the current pass of `EvacuateSegments` has not yet moved or confirmed.
   size_t GetUnevacuatedCount() const;

@@ -57,8 +57,9 @@ class RestoreTest : public testing::Test {
     std::set<size_t> evacuated_nodes;
     for (const size_t index : nodes) {
       cluster.MarkDecommissioning(index);
-      cluster.GetService(index).EvacuateSegments(
-          [&, index](const Status&) { evacuated_nodes.insert(index); });
+      cluster.GetService(index).EvacuateSegments([&, index](const Status& status) {
+        if (status) evacuated_nodes.insert(index);
+      });
     }
     for (size_t count = 0; count < nodes.size(); ++count) {
       ASSERT_TRUE(world.RunUntil([&] { return !evacuated_nodes.empty(); }, 60s));
@@ -196,6 +197,65 @@ TEST_F(RestoreTest, ReportsAndThenStopsRecordingWhoseNodesAllStayAway) {
   world.RunFor(10s);
   ExpectRecordingKept(expected);
   EXPECT_EQ(GetTimeline(id)->summary.stop_time, expected.summary.stop_time);
+}
+
+TEST_F(RestoreTest, DecommissionCopiesRecordingThatTheBackupLacks) {
+  const RecordingTimeline expected = CreateStoppedRecording();
+  cluster.RestoreBackup(backup);
+  DecommissionNodes(ListUsedNodes());
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, DecommissionCopiesLedgerThatTheBackupLacks) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  cluster.StopRecording(0, id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  cluster.RestoreBackup(backup);
+  DecommissionNodes(ListUsedNodes());
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, KeepsDeletionWhoseReplicasWereDecommissioned) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(id);
+  DecommissionNodes(ListUsedNodes());
+  cluster.RestoreBackup(backup);
+  world.RunFor(10s);
+  ExpectDeleted(id);
+}
+
+TEST_F(RestoreTest, KeepsStartWhoseHoldersWereDecommissioned) {
+  const RecordingId id = cluster.StartRecording(0);
+  world.RunFor(1s);
+  DecommissionNodes(ListUsedNodes());
+  cluster.RestoreBackup(backup);
+  world.RunFor(30s);
+  const Result<ActiveRecord> active = ReadActiveRecord();
+  ASSERT_TRUE(active) << active.GetError().message;
+  EXPECT_EQ(active->recording.value().id, id);
+}
+
+TEST_F(RestoreTest, DecommissionOfUnreadableDiskCopiesFromOtherReplicas) {
+  const RecordingTimeline expected = CreateStoppedRecording();
+  const size_t index = ListUsedNodes().front();
+  cluster.GetDisk(index).SetUnreadable(true);
+  cluster.RestartNode(index);
+  DecommissionNodes({index});
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, DecommissionFailsIfDiskWasNotListedSinceTheRestore) {
+  CreateStoppedRecording();
+  const size_t index = ListUsedNodes().front();
+  cluster.GetDisk(index).SetUnreadable(true);
+  cluster.RestoreBackup(backup);
+  cluster.MarkDecommissioning(index);
+  const Status status = cluster.CallService<std::monostate>(index, &RecordingService::EvacuateSegments);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.GetError().message, testing::HasSubstr("cannot be listed"));
 }
 
 TEST(FindEndIndexTest, PassesHoleThatIsLongerThanOneRead) {

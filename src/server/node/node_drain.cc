@@ -63,8 +63,13 @@ void NodeDrain::WriteMark() {
 
 void NodeDrain::ContinueDrain() {
   if (GetState() == DrainState::kNone) WriteMark();
-  if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true))
-    recording_service_.EvacuateSegments([this](const Status& status) { is_evacuated_ = status.IsOk(); });
+  if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true)) {
+    recording_service_.EvacuateSegments([this](const Status& status) {
+      is_evacuated_ = status.IsOk();
+      has_evacuation_ended_ = true;
+      if (!status) spdlog::error("event=decommission_failed error={:?}", status.GetError().message);
+    });
+  }
   if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
     progress_.client_count = static_cast<uint32_t>(client_migrator_.MoveClients() + move_rooms_());
   progress_.rendition_count = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount());
@@ -79,7 +84,7 @@ void NodeDrain::ContinueDrain() {
 
 bool NodeDrain::IsFinished() const {
   const Timestamp now = context_.scheduler.GetNow();
-  if (is_evacuating_ && !is_evacuated_) return request_time_ && now - *request_time_ >= kTimeout;
+  if (is_evacuating_ && !has_evacuation_ended_) return request_time_ && now - *request_time_ >= kTimeout;
   const Membership& membership = context_.membership;
   const bool has_other_node = std::ranges::any_of(membership.GetLiveNodes(), [&](const NodeRecord& node) {
     return !node.IsDraining() && node.identity != membership.GetSelf().identity;

@@ -60,6 +60,7 @@ class NodeDrain {
   std::optional<Timestamp> request_time_;
   bool is_writing_mark_ = false;
   bool is_evacuating_ = false;
+  bool has_evacuation_ended_ = false;
   bool is_evacuated_ = false;
   Timer timer_;
   Timer finish_timer_;
