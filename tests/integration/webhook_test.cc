@@ -89,6 +89,38 @@ TEST_F(WebhookTest, SuccessorReportsRemovalThatFailedNodeHadNotCopied) {
                           "participant.left alice removed", "call.ended empty"));
 }
 
+TEST_F(WebhookTest, EndOfTheCallIncludesAParticipantWhoseConnectionWasLost) {
+  ScriptedParticipant& lost = Join("lost", 0);
+  api_node_index_ = FindController();
+  lost.Connect((api_node_index_ + 1) % kNodeCount);
+  Join("alice", api_node_index_);
+  world_.RunFor(1s);
+  cluster_.KillNode(lost.node_index);
+  world_.RunFor(13s);
+  events_.clear();
+  RequestJson("POST", "/v1/calls/call/end");
+  world_.RunFor(2s);
+  EXPECT_THAT(DescribeEvents(events_),
+              testing::UnorderedElementsAre("participant.left alice call_ended",
+                                            "participant.left lost call_ended", "call.ended call_ended"));
+}
+
+TEST_F(WebhookTest, ReportsRecordingsThatAreStoppedOrDeletedAtOnce) {
+  Join("alice", 0);
+  for (const bool is_deleted : {false, true}) {
+    world_.RunFor(2s);
+    events_.clear();
+    const std::string target =
+        "/v1/recordings/" +
+        std::string(
+            RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
+    RequestJson("POST", target + "/stop");
+    if (is_deleted) RequestJson("DELETE", target);
+    world_.RunFor(2s);
+    EXPECT_THAT(DescribeEvents(events_), ElementsAre("recording.started", "recording.stopped requested"));
+  }
+}
+
 TEST_F(WebhookTest, ReportsStayThatIsShorterThanControllerFailover) {
   Join("probe", 0);
   const int controller_index = FindController();

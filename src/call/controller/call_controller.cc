@@ -125,7 +125,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
                                 std::pair(participant.id, participant.generation)) > 0;
     });
     recording_.HandleReport(report);
-    if (observer_ != nullptr) observer_->HandleReport(report);
+    if (observer_ != nullptr) observer_->HandleReport(report, settings_);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;

@@ -11,7 +11,7 @@ class CallObserver {
  public:
   virtual ~CallObserver() = default;
   // For each accepted report. `report.participants` has only those who are in the call.
-  virtual void HandleReport(const EdgeReport& report) = 0;
+  virtual void HandleReport(const EdgeReport& report, const CallSettings& settings) = 0;
   // A recording of the call may have started or stopped.
   virtual void HandleRecordingChange(const CallId& call_id) = 0;
   // The recording is no longer being saved, or without `fault`, is being saved again.

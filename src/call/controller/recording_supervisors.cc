@@ -24,6 +24,8 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
   registrations_.push_back(context.messenger.RegisterRequestHandler<RecordingChangeNotice>(
       [this](const MessageSender&, const RecordingChangeNotice& notice, const auto& responder) {
         const CallId& call_id = notice.change.call_id;
+        // A recording may have started and stopped unseen.
+        if (observer_ != nullptr && !notice.change.recording_id) observer_->HandleRecordingChange(call_id);
         // A controller that is about to be replaced still acts on it.
         if (IsController(call_id) || supervisors_.contains(call_id))
           GetSupervisor(call_id).HandleChange(notice.change);

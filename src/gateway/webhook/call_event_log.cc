@@ -107,16 +107,14 @@ bool CallEventLog::IsOverdue(const Expiry& expiry) const {
 }
 
 bool CallEventLog::NeedsSettings() const {
-  return std::ranges::any_of(expiries_, [this](const auto& entry) {
-    return IsOverdue(entry.second) && !entry.second.has_checked_settings;
-  });
+  return std::ranges::any_of(expiries_, [this](const auto& entry) { return IsOverdue(entry.second); });
 }
 
 void CallEventLog::ApplySettings(const CallSettings& settings) {
+  if (settings.version <= settings_version_) return;
+  settings_version_ = settings.version;
   for (auto entry = expiries_.begin(); entry != expiries_.end();) {
-    auto& [participant_id, expiry] = *entry++;
-    if (!IsOverdue(expiry)) continue;
-    expiry.has_checked_settings = true;
+    const ParticipantId participant_id = (entry++)->first;
     const CallEventState::Member& member = state_.members.at(participant_id);
     const std::optional<DepartureReason> reason = settings.FindEviction(
         {.identity = member.identity, .join_time = member.join_time}, scheduler_.GetWallTime());
@@ -164,7 +162,7 @@ bool CallEventLog::ReportUpload(const RecordingId& recording_id, const UploadedC
 
 void CallEventLog::ApplyRecordings(std::span<const RecordingSummary> summaries) {
   auto& recordings = state_.has_stopped_by_recording;
-  // One that is no longer listed was deleted, which only a stop request can precede so closely.
+  // One that is no longer listed was deleted, and its tombstone is gone.
   std::map<RecordingId, std::optional<StopReason>> stop_reasons;
   for (const auto& [id, has_stopped] : recordings) stop_reasons[id] = StopReason::kRequested;
   for (const RecordingSummary& summary : summaries) {

@@ -47,9 +47,12 @@ struct CallEventState {
   std::vector<WebhookEvent> pending_events;
   uint64_t next_sequence = 0;
   uint64_t lost_count = 0;  // Since the last `events.lost`.
+  // Of a page (event_pages.h): the pending events before and after its own.
+  uint64_t preceding_event_count = 0;
+  uint64_t following_event_count = 0;
 
   RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
-                  pending_events, next_sequence, lost_count)
+                  pending_events, next_sequence, lost_count, preceding_event_count, following_event_count)
 };
 
 // Turns the edges' reports about one call into events. A successor continues from the state, and derives the
@@ -69,9 +72,9 @@ class CallEventLog {
   bool ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy);
   // Call if the previous owner failed, since it may have had events that it had not yet copied.
   void ReportRecovery();
-  // True if a member is overdue, and `ApplySettings` has not been called since.
+  // True while a member is overdue, since no report may then bring the call's settings.
   bool NeedsSettings() const;
-  // Removes the overdue members that `settings` evict. Their edge failed before it could report that.
+  // Removes the members that `settings` evict, also those whom no edge serves any more.
   void ApplySettings(const CallSettings& settings);
   // Call about once a second.
   void ExpireParticipants();
@@ -90,7 +93,6 @@ class CallEventLog {
   struct Expiry {
     Timestamp time;
     DepartureReason reason = DepartureReason::kTimeout;
-    bool has_checked_settings = false;
   };
 
   bool IsOverdue(const Expiry& expiry) const;
@@ -109,6 +111,7 @@ class CallEventLog {
   const std::function<size_t()> get_capacity_;
   std::map<ParticipantId, Expiry> expiries_;
   Timestamp empty_time_;
+  Epoch settings_version_{};
 };
 
 }  // namespace ronde

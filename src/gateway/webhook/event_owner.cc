@@ -51,8 +51,12 @@ void EventOwner::AddCopyHolder(NodeId node_id) {
   if (const NodeRecord* node = context_.membership.FindNode(node_id)) GetPeer(*node).may_hold_copy = true;
 }
 
-void EventOwner::HandleReport(const EdgeReport& report) {
-  if (log_) return log_->ApplyReport(report.participants, report.departures);
+void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& settings) {
+  if (log_) {
+    log_->ApplySettings(settings);
+    return log_->ApplyReport(report.participants, report.departures);
+  }
+  if (settings.version > early_settings_.version) early_settings_ = settings;
   for (const Participant& participant : report.participants) {
     Participant& known = early_participants_[participant.id];
     if (known.generation <= participant.generation) known = participant;
@@ -144,8 +148,13 @@ void EventOwner::CallPeer(NodeId node_id, const Request& request, Callback on_su
 void EventOwner::FetchCopies() {
   for (const auto& [node_id, peer] : peers_) {
     if (peer.is_fetched || !IsDue(peer)) continue;
-    CallPeer(node_id, FetchEventsRequest{call_id_},
+    CallPeer(node_id, FetchEventsRequest{call_id_, peer.fetched_pages.GetEventCount()},
              [this](Peer& source, std::optional<CallEventState> state) {
+               if (state) {
+                 auto whole_state = source.fetched_pages.AddPage(*std::move(state));
+                 if (!whole_state || !*whole_state) return;
+                 state = *std::move(whole_state);
+               }
                source.is_fetched = true;
                source.may_hold_copy = state.has_value();
                if (state && (!fetched_state_ || fetched_state_->version < state->version))
@@ -163,6 +172,7 @@ void EventOwner::FetchCopies() {
   for (auto& [participant_id, participant] : std::exchange(early_participants_, {}))
     participants.push_back(std::move(participant));
   std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
+  log_->ApplySettings(std::exchange(early_settings_, {}));
   log_->ApplyReport(participants, std::exchange(early_departures_, {}));
   if (early_save_fault_) log_->ReportSaveFault(early_save_fault_->first, early_save_fault_->second);
 }
@@ -187,7 +197,10 @@ void EventOwner::ReadRecordings() {
     for (const std::optional<RecordingId>& id : {*active_id, log_->FindFirstActiveRecording()}) {
       if (id) start_time = std::min(start_time, GetCreationTime(*id) - 1ms);
     }
-    context_.recording_service.ListRecordings({call_id_, CreateRecordingId(call_id_, start_time, 0), 1000},
+    context_.recording_service.ListRecordings({.call_id = call_id_,
+                                               .start_after = CreateRecordingId(call_id_, start_time, 0),
+                                               .limit = 1000,
+                                               .includes_deleted = true},
                                               guard_.Bind([this](const Result<RecordingPage>& page) {
                                                 if (page) log_->ApplyRecordings(page->recordings);
                                                 FinishRecordingRead(page.IsOk());
@@ -215,11 +228,7 @@ void EventOwner::ReplicateState(bool is_finished) {
       peer.next_request_time =
           context_.scheduler.GetNow() +
           kStoreSpacingPerEntry * (std::ssize(state.members) + 4 * std::ssize(state.pending_events));
-      CallPeer(node_id, StoreEventsRequest{call_id_, state},
-               [version = state.version, end_sequence = state.next_sequence](Peer& backup, std::monostate) {
-                 backup.version = version;
-                 backup.end_sequence = end_sequence;
-               });
+      StorePage(node_id, std::make_shared<CallEventState>(state), 0);
     } else if (peer.may_hold_copy && (is_finished || (!peer.is_backup && is_replicated))) {
       peer.version.reset();
       peer.end_sequence = 0;
@@ -227,6 +236,20 @@ void EventOwner::ReplicateState(bool is_finished) {
                [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
     }
   }
+}
+
+void EventOwner::StorePage(NodeId node_id, const std::shared_ptr<const CallEventState>& state,
+                           size_t first_index) {
+  StoreEventsRequest request{call_id_, CreateEventPage(*state, first_index),
+                             NodeIdentity{node_id, peers_.at(node_id).incarnation}};
+  const size_t end_index = first_index + request.state->pending_events.size();
+  const auto on_stored = [this, node_id, state, end_index](Peer& backup, std::monostate) {
+    if (end_index < state->pending_events.size()) return StorePage(node_id, state, end_index);
+    backup.version = state->version;
+    backup.end_sequence = state->next_sequence;
+  };
+  if (end_index - first_index == state->pending_events.size()) return CallPeer(node_id, request, on_stored);
+  CallPeer(node_id, StoreEventPageRequest{std::move(request)}, on_stored);
 }
 
 void EventOwner::DeliverEvents() {

@@ -2,6 +2,7 @@
 
 #include "base/io/backoff.h"
 #include "call/controller/settings_store.h"
+#include "gateway/webhook/event_pages.h"
 #include "gateway/webhook/webhook_messages.h"
 #include "gateway/webhook/webhook_sender.h"
 #include "recording/service/recording_service.h"
@@ -27,7 +28,7 @@ class EventOwner {
   // `local_copy` is this node's.
   EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy);
 
-  void HandleReport(const EdgeReport& report);
+  void HandleReport(const EdgeReport& report, const CallSettings& settings);
   void HandleRecordingChange() { needs_recording_read_ = true; }
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   // See CallObserver.
@@ -40,6 +41,7 @@ class EventOwner {
 
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
   std::optional<CallEventState> GetState() const { return log_ ? log_->GetState() : fetched_state_; }
+  const std::vector<Departure>& GetUnappliedDepartures() const { return early_departures_; }
 
  private:
   struct Peer {
@@ -49,6 +51,7 @@ class EventOwner {
     bool may_hold_copy = false;
     bool is_awaited = false;
     Timestamp next_request_time;
+    EventPageAssembler fetched_pages;
     // Of the state that it has acknowledged.
     std::optional<std::pair<uint64_t, uint64_t>> version;
     uint64_t end_sequence = 0;
@@ -72,6 +75,7 @@ class EventOwner {
   void ReadRecordings();
   void FinishRecordingRead(bool is_ok);
   void ReplicateState(bool is_finished);
+  void StorePage(NodeId node_id, const std::shared_ptr<const CallEventState>& state, size_t first_index);
   void DeliverEvents();
 
   WebhookContext& context_;
@@ -81,6 +85,7 @@ class EventOwner {
   // The reports that arrived during the fetch.
   std::map<ParticipantId, Participant> early_participants_;
   std::vector<Departure> early_departures_;
+  CallSettings early_settings_;
   std::optional<std::pair<RecordingId, std::optional<SaveFault>>> early_save_fault_;
   std::map<RecordingId, PendingUpload> pending_uploads_;
   std::optional<CallEventLog> log_;

@@ -13,7 +13,8 @@ struct FetchEventsRequest {
   using Response = std::optional<CallEventState>;
 
   CallId call_id;
-  RONDE_SERIALIZE(call_id)
+  std::optional<uint64_t> first_event_index;  // Asks for one page.
+  RONDE_SERIALIZE(call_id, first_event_index)
 };
 
 struct StoreEventsRequest {
@@ -22,7 +23,19 @@ struct StoreEventsRequest {
 
   CallId call_id;
   std::optional<CallEventState> state;  // Absent deletes the copy.
-  RONDE_SERIALIZE(call_id, state)
+  // A retransmission can reach a restarted node after the owner has deleted the other copies.
+  std::optional<NodeIdentity> holder;
+  RONDE_SERIALIZE(call_id, state, holder)
+};
+
+// One of several pages. A node of release 0.2.0 does not know this type, so it takes no page for a whole
+// copy.
+struct StoreEventPageRequest {
+  static constexpr MessageType kType{"webhook.store_event_page", Lane::kBulk};
+  using Response = std::monostate;
+
+  StoreEventsRequest page;
+  RONDE_SERIALIZE(page)
 };
 
 // The sender holds a copy. This starts the takeover of a call that has no participant left to report it.
@@ -31,7 +44,9 @@ struct EventCopyNotice {
   using Response = std::monostate;
 
   CallId call_id;
-  RONDE_SERIALIZE(call_id)
+  // What edges reported to the sender while it owned the call and was still fetching its events.
+  std::vector<Departure> departures;
+  RONDE_SERIALIZE(call_id, departures)
 };
 
 }  // namespace ronde

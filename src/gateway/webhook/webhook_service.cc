@@ -27,17 +27,25 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
         if (const Status status = CheckOwner(request.call_id, sender); !status)
           return responder(status.GetError());
         const auto copy = copies_.find(request.call_id);
-        responder(copy != copies_.end() ? std::optional(copy->second.state) : std::nullopt);
+        if (copy == copies_.end()) return responder(std::optional<CallEventState>());
+        const CallEventState& state = copy->second.state;
+        responder(std::optional(request.first_event_index ? CreateEventPage(state, *request.first_event_index)
+                                                          : state));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
       [this](const MessageSender& sender, StoreEventsRequest request, const auto& responder) {
         responder(StoreCopy(sender, std::move(request)));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<StoreEventPageRequest>(
+      [this](const MessageSender& sender, StoreEventPageRequest request, const auto& responder) {
+        responder(StoreCopy(sender, std::move(request.page)));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<EventCopyNotice>(
       [this](const MessageSender& sender, const EventCopyNotice& notice, const auto& responder) {
         const NodeIdentity& self = context_.membership.GetSelf().identity;
         EventOwner* owner = GetOwner(notice.call_id);
         if (owner != nullptr && sender.id != self.id) owner->AddCopyHolder(sender.id);
+        if (owner != nullptr) owner->HandleReport({.departures = notice.departures}, {});
         responder(CheckOwner(notice.call_id, self));
       }));
   const auto handle_change = [this](const auto&) { HandleMembershipChange(); };
@@ -46,9 +54,9 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
   tick_timer_.StartPeriodic(kTickInterval);
 }
 
-void WebhookService::HandleReport(const EdgeReport& report) {
+void WebhookService::HandleReport(const EdgeReport& report, const CallSettings& settings) {
   if (report.participants.empty() && report.departures.empty()) return;
-  if (EventOwner* owner = GetOwner(report.call_id)) owner->HandleReport(report);
+  if (EventOwner* owner = GetOwner(report.call_id)) owner->HandleReport(report, settings);
 }
 
 void WebhookService::HandleRecordingChange(const CallId& call_id) {
@@ -77,20 +85,29 @@ EventOwner* WebhookService::GetOwner(const CallId& call_id) {
   if (const auto owner = owners_.find(call_id); owner != owners_.end()) return &owner->second;
   if (!CheckOwner(call_id, context_.membership.GetSelf().identity)) return nullptr;
   auto copy = copies_.extract(call_id);
-  return &owners_
-              .try_emplace(call_id, context_, call_id,
-                           copy ? std::optional(std::move(copy.mapped().state)) : std::nullopt)
-              .first->second;
+  EventOwner& owner = owners_
+                          .try_emplace(call_id, context_, call_id,
+                                       copy ? std::optional(std::move(copy.mapped().state)) : std::nullopt)
+                          .first->second;
+  if (copy) owner.HandleReport({.departures = std::move(copy.mapped().departures)}, {});
+  return &owner;
 }
 
 Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest request) {
   if (Status status = CheckOwner(request.call_id, sender); !status) return status;
-  if (request.state) {
-    copies_[request.call_id] = {*std::move(request.state), sender,
-                                context_.scheduler.GetNow() + kNoticeInterval};
-  } else {
+  if (request.holder && request.holder != context_.membership.GetSelf().identity)
+    return Error{ErrorCode::kStaleEpoch,
+                 fmt::format("the events of call_id={} are for an earlier incarnation", request.call_id)};
+  if (!request.state) {
     copies_.erase(request.call_id);
+    return kOk;
   }
+  Copy& copy = copies_[request.call_id];
+  copy.owner = sender;
+  if (copy.departures.empty()) copy.notice_time = context_.scheduler.GetNow() + kNoticeInterval;
+  Result<std::optional<CallEventState>> state = copy.pages.AddPage(*std::move(request.state));
+  if (!state) return state.GetError();
+  if (*state) copy.state = **std::move(state);
   return kOk;
 }
 
@@ -101,8 +118,10 @@ void WebhookService::HandleMembershipChange() {
       (entry++)->second.HandleMembershipChange();
       continue;
     }
-    if (std::optional<CallEventState> state = entry->second.GetState())
-      copies_[entry->first] = {*std::move(state), self};
+    const std::optional<CallEventState> state = entry->second.GetState();
+    const std::vector<Departure>& departures = entry->second.GetUnappliedDepartures();
+    if (state || !departures.empty())
+      copies_[entry->first] = {state.value_or(CallEventState()), self, {}, departures};
     entry = owners_.erase(entry);
   }
   for (auto& [call_id, copy] : copies_) {
@@ -113,11 +132,12 @@ void WebhookService::HandleMembershipChange() {
 
 void WebhookService::SendCopyNotice(const CallId& call_id, Copy& copy) {
   copy.notice_time = context_.scheduler.GetNow() + kNoticeInterval;
-  context_.messenger.Call(copy.owner.id, EventCopyNotice{call_id}, kNoticeTimeout,
+  context_.messenger.Call(copy.owner.id, EventCopyNotice{call_id, copy.departures}, kNoticeTimeout,
                           guard_.Bind([this, call_id](const Status& status) {
                             const auto entry = copies_.find(call_id);
-                            if (!status && entry != copies_.end())
-                              entry->second.notice_time = context_.scheduler.GetNow();
+                            if (entry == copies_.end()) return;
+                            if (status) return entry->second.departures.clear();
+                            entry->second.notice_time = context_.scheduler.GetNow();
                           }));
 }
 

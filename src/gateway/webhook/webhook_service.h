@@ -15,7 +15,7 @@ class WebhookService : public CallObserver {
   // The controllers need this object first. `store` is used only by timers.
   void SetSettingsStore(SettingsStore& store) { context_.settings_store = &store; }
 
-  void HandleReport(const EdgeReport& report) override;
+  void HandleReport(const EdgeReport& report, const CallSettings& settings) override;
   void HandleRecordingChange(const CallId& call_id) override;
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) override;
   void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
@@ -28,6 +28,8 @@ class WebhookService : public CallObserver {
     CallEventState state;
     NodeIdentity owner;
     Timestamp notice_time;
+    std::vector<Departure> departures;  // Until an owner has acknowledged the notice.
+    EventPageAssembler pages;
   };
 
   Status CheckOwner(const CallId& call_id, const NodeIdentity& node) const;

@@ -128,6 +128,7 @@ struct RecordingQuery {
   WallTime min_start_time = WallTime::min();
   WallTime max_start_time = WallTime::max();
   std::set<RecordingHealth> healths;  // Empty selects all.
+  bool includes_deleted = false;      // While their tombstones exist.
 };
 
 struct RecordingPage {

@@ -30,7 +30,7 @@ Result<std::string> GetFirstCursor(const RecordingQuery& query, const std::strin
 void AddIfMatching(const RecordingContext& context, const RecordingQuery& query,
                    const StoredRecording& stored, RecordingPage& page) {
   const RecordingRecord& record = stored.record;
-  if (record.deletion_time || record.start_time < query.min_start_time ||
+  if ((record.deletion_time && !query.includes_deleted) || record.start_time < query.min_start_time ||
       record.start_time >= query.max_start_time)
     return;
   RecordingSummary summary = CreateSummary(stored.id, record, context.membership.GetLiveNodes());

@@ -1,0 +1,102 @@
+#include "gateway/webhook/webhook_service.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+
+#include "cluster/membership/rendezvous_hash.h"
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+class WebhookServiceTest : public testing::Test, public WebhookTransport {
+ public:
+  void PostJson(std::string body, std::string /*signature*/, std::function<void(Status)> callback) override {
+    const boost::json::value batch = boost::json::parse(is_receiver_available_ ? body : R"({"events": []})");
+    for (const boost::json::value& event : batch.at("events").as_array())
+      event_ids_by_type_[std::string(event.at("type").as_string())].emplace(event.at("id").as_string());
+    Scheduler& scheduler = cluster_.GetNode(0).host;
+    scheduler.ScheduleTask(
+        scheduler.GetNow(),
+        std::bind_front(std::move(callback),
+                        is_receiver_available_ ? Status(kOk) : Error{ErrorCode::kUnavailable, "status=503"}));
+  }
+
+ protected:
+  static constexpr size_t kNodeCount = 5;
+
+  WebhookServiceTest() {
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      simulation::FakeNode& node = cluster_.GetNode(index);
+      services_.emplace_back(ControllerContext{node.host, *node.messenger, *node.membership, node.counters},
+                             recording_services_.emplace_back(RecordingEnvironment{
+                                 node.host, node.host.GetMetadataStore(), node.host.GetDisk(),
+                                 *node.messenger, *node.membership, node.counters}),
+                             *this, "secret");
+    }
+    for (const NodeRecord* node :
+         RankNodesByHash(cluster_.GetNode(0).membership->GetSchedulableNodes(), "call"))
+      ranked_ids_.push_back(node->identity.id);
+  }
+
+  static Participant CreateParticipant(uint64_t id) {
+    return {.id = ParticipantId{id},
+            .generation = 1,
+            .identity = std::string(256, '\1'),
+            .name = std::string(256, '\1')};
+  }
+  void Report(size_t rank, const EdgeReport& report) {
+    services_[ToInteger(ranked_ids_[rank])].HandleReport(report, {});
+  }
+  void DrainNode(size_t rank) {
+    for (size_t index = 0; index < kNodeCount; ++index)
+      cluster_.GetNode(index).membership->SetDrainState(ranked_ids_[rank], DrainState::kDraining);
+  }
+
+  simulation::SimulatedWorld world_;
+  simulation::FakeCluster cluster_{world_, kNodeCount};
+  std::deque<RecordingService> recording_services_;
+  std::deque<WebhookService> services_;
+  std::vector<NodeId> ranked_ids_;
+  bool is_receiver_available_ = true;
+  std::map<std::string, std::set<std::string>> event_ids_by_type_;
+};
+
+TEST_F(WebhookServiceTest, BacklogLargerThanOneMessageSurvivesATakeover) {
+  is_receiver_available_ = false;
+  for (uint64_t id = 1; id <= 1500; ++id)
+    Report(0, {.call_id = "call", .departures = {{CreateParticipant(id), DepartureReason::kLeft}}});
+  world_.RunFor(10s);
+  // The fourth node has no copy, and must fetch one.
+  for (size_t rank = 0; rank < 3; ++rank) DrainNode(rank);
+  is_receiver_available_ = true;
+  world_.RunFor(30s);
+  EXPECT_EQ(event_ids_by_type_["participant.joined"].size(), 1500);
+  EXPECT_EQ(event_ids_by_type_["participant.left"].size(), 1500);
+}
+
+TEST_F(WebhookServiceTest, DepartureSurvivesAnOwnerThatNeverFinishedItsFetch) {
+  Report(0, {.call_id = "call", .participants = {CreateParticipant(1)}});
+  world_.RunFor(1s);
+  DrainNode(0);
+  Report(1, {.call_id = "call", .departures = {{CreateParticipant(1), DepartureReason::kLeft}}});
+  DrainNode(1);
+  world_.RunFor(2s);
+  EXPECT_EQ(event_ids_by_type_["participant.left"].size(), 1);
+}
+
+TEST_F(WebhookServiceTest, NodeRefusesACopyForItsEarlierIncarnation) {
+  std::optional<Status> status;
+  cluster_.GetNode(ranked_ids_[0])
+      .messenger->Call(
+          ranked_ids_[1],
+          StoreEventsRequest{"call", CallEventState(), NodeIdentity{ranked_ids_[1], Incarnation{}}}, 1s,
+          [&](const Status& result) { status = result; });
+  world_.RunFor(1s);
+  ASSERT_FALSE(status.value());
+  EXPECT_EQ(status->GetError().code, ErrorCode::kStaleEpoch);
+}
+
+}  // namespace
+}  // namespace ronde
