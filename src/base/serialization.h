@@ -14,7 +14,7 @@
 //
 // A field that the input lacks keeps its default. One that the reader lacks is skipped, or kept in the
 // struct's `Bytes unknown_fields` if it has that member, so that rewriting a record does not lose it.
-// Fields are in ascending order. Enum values are not validated.
+// Fields are in ascending order. An enum value that the reader lacks makes the whole input invalid.
 
 #include <algorithm>
 #include <bit>
@@ -23,6 +23,7 @@
 #include <set>
 #include <variant>
 
+#include "base/enumerators.h"
 #include "base/result.h"
 #include "base/serialization_traits.h"
 #include "base/tagged_fields.h"
@@ -94,7 +95,7 @@ bool ReadField(const TaggedField& field, T& value) {
     std::underlying_type_t<T> integer{};
     const bool is_valid = ReadField(field, integer);
     value = static_cast<T>(integer);
-    return is_valid;
+    return is_valid && IsKnownValue<T>(field.integer);
   } else {
     if constexpr (std::is_floating_point_v<T>) {
       value = static_cast<T>(std::bit_cast<double>(field.integer));
@@ -210,7 +211,8 @@ template <typename T>
 Result<T> Deserialize(ByteView input) {
   T value{};
   if (serialization::ReadMessage(input, value)) return value;
-  return Error{ErrorCode::kDataCorrupted, "deserialization failed: a field is truncated or has another type"};
+  return Error{ErrorCode::kDataCorrupted,
+               "deserialization failed: a field is truncated, has another type or has an unknown enum value"};
 }
 
 }  // namespace ronde

@@ -98,6 +98,16 @@ TEST(SerializationTest, RejectsTruncatedFieldOtherTypeAndOtherOrder) {
   EXPECT_FALSE(Deserialize<NodeIdentity>(Bytes{0x10, 1, 0x08, 1}));
 }
 
+TEST(SerializationTest, RejectsUnknownEnumValuesButNoIdentifier) {
+  enum class Format : uint8_t { kVp8, kH264 };
+  EXPECT_EQ(*Deserialize<Format>(Serialize(1U)), Format::kH264);
+  for (const unsigned value : {2U, 255U, 256U}) {
+    EXPECT_FALSE(Deserialize<Format>(Serialize(value))) << value;
+    EXPECT_FALSE(Deserialize<std::vector<Format>>(Serialize(std::vector{0U, value}))) << value;
+    EXPECT_EQ(*Deserialize<NodeId>(Serialize(value)), NodeId{value});
+  }
+}
+
 TEST(FixedLayoutTest, RejectsTruncationAndElementCountLargerThanInput) {
   using Layout = FixedLayout<Fields<Sample, 6>, Fields<NodeIdentity, 2>, Fields<DataRate, 1>>;
   const Bytes encoded = Layout::Serialize(CreateSample());

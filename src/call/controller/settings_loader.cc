@@ -33,7 +33,7 @@ void SettingsLoader::RunWhenReady(NodeId edge_node, std::function<void()> task) 
 }
 
 void SettingsLoader::HandleOverdueRead() {
-  if (!cache_.IsComplete(call_id_)) return ready_timer_.StartAfter(kCacheCheckInterval);
+  if (is_unreadable_ || !cache_.IsComplete(call_id_)) return ready_timer_.StartAfter(kCacheCheckInterval);
   if (const CallSettings* settings = cache_.FindSettings(call_id_)) on_loaded_(*settings);
   MarkReady();
 }
@@ -50,6 +50,7 @@ void SettingsLoader::ScheduleSecondRead() {
 
 void SettingsLoader::ReadSettings() {
   store_.ReadSettings(call_id_, guard_.Bind([this](const Result<CallSettings>& settings) {
+    is_unreadable_ |= !settings && settings.GetError().code == ErrorCode::kDataCorrupted;
     if (!settings) return retry_timer_.StartAfter(retry_backoff_.TakeDelay(scheduler_));
     retry_backoff_.Reset();
     retry_timer_.Stop();

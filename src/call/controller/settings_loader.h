@@ -36,6 +36,8 @@ class SettingsLoader {
   const CallId call_id_;
   const std::function<void(const CallSettings&)> on_loaded_;
   bool is_ready_ = false;
+  // The stored record is of a later release or damaged, so no cache has a copy of it.
+  bool is_unreadable_ = false;
   bool has_second_read_ = false;
   std::map<NodeId, std::function<void()>> waiting_tasks_;
   Backoff retry_backoff_;

@@ -219,6 +219,8 @@ void SettingsStore::SweepPage(const std::vector<MetadataEntry>& entries) {
   MetadataTransaction deletion;
   for (const MetadataEntry& entry : entries) {
     const Result<CallSettings> settings = DecodeSettings({entry});
+    // The lack of its copy must not mean that the call has no settings.
+    sweep_->is_reliable &= static_cast<bool>(settings);
     if (!settings) continue;
     if (*settings != CallSettings()) {
       ++sweep_->pending_call_count;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "call/controller/settings_loader.h"
 #include "testing/fake_cluster/fake_cluster.h"
 
 namespace ronde {
@@ -54,6 +55,21 @@ TEST_F(SettingsStoreTest, DeletesOnlyExpiredSettings) {
   world_.RunFor(12min);
   EXPECT_EQ(CountKeys("call-settings/"), 100);
   EXPECT_EQ(CountKeys("created-calls/"), 100);
+}
+
+TEST_F(SettingsStoreTest, UnknownEnumValueAdmitsNobodyAndFailsOnlyItsOwnCall) {
+  CallSettings settings;
+  settings.expiry_time = node_.host.GetWallTime() + 1h;
+  settings.muted_kinds_by_identity["a"] = {static_cast<SourceKind>(7)};
+  node_.host.GetMetadataStore().ExecuteTransaction(
+      {.writes = {{"call-settings/later", SettingsFormat::Encode(settings)}}}, [](const auto&) {});
+  const SettingsCache cache(context_);
+  world_.RunFor(10s);
+  SettingsLoader loader(node_.host, store_, cache, "later", [](const CallSettings&) { ADD_FAILURE(); });
+  SettingsLoader other_loader(node_.host, store_, cache, "other", [](const CallSettings&) {});
+  world_.RunFor(10s);
+  EXPECT_FALSE(loader.IsReady());
+  EXPECT_TRUE(other_loader.IsReady());
 }
 
 }  // namespace
