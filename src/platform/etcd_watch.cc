@@ -34,7 +34,10 @@ EtcdWatch::EtcdWatch(EtcdStore& store, std::string prefix,
       callback_(std::move(callback)),
       connect_timer_(store.loop_, [this] { Connect(); }),
       probe_timer_(store.loop_, [this] { ProbeMember(); }),
-      stall_timer_(store.loop_, [this] { Restart("a change did not arrive", true); }) {
+      stall_timer_(store.loop_, [this] {
+        // A change that a second member withholds too may have been compacted.
+        Restart("a change did not arrive", std::exchange(stalled_revision_, revision_) != revision_);
+      }) {
   Connect();
 }
 
@@ -94,7 +97,12 @@ void EtcdWatch::HandleData(std::string_view data) {
     Result<std::vector<MetadataChanges>> changes =
         ParseWatchResponse(std::string_view(lines).substr(start, end - start));
     if (!changes) return Restart(changes.GetError().message, changes.GetError().code != ErrorCode::kNotFound);
-    std::ranges::move(*changes, std::back_inserter(all_changes));
+    for (MetadataChanges& change : *changes) {
+      // etcd before 3.4.36 omits a deletion at the compacted revision, and reports no error.
+      if (IsWholeKeyspace() && change.revision != revision_ + 1 + std::ssize(all_changes))
+        return Restart("a revision is missing", false);
+      all_changes.push_back(std::move(change));
+    }
   }
   std::ranges::for_each(all_changes,
                         guard_.Bind([this](const MetadataChanges& changes) { DeliverChanges(changes); }));

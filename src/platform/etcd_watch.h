@@ -39,6 +39,7 @@ class EtcdWatch {
   size_t member_index_ = 0;
   MetadataChanges snapshot_;  // The pages so far.
   Revision revision_ = 0;     // Of the last delivery; zero if the next one must be a snapshot.
+  Revision stalled_revision_ = 0;
   std::map<std::string, Revision> key_revisions_;
   Timestamp last_probe_time_ = Timestamp::min();
   Timestamp next_listing_time_;

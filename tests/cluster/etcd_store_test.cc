@@ -1,4 +1,6 @@
+#include <boost/json.hpp>
 #include <csignal>
+#include <set>
 
 #include "platform/http_server.h"
 #include "tests/cluster/etcd_cluster_test_support.h"
@@ -58,6 +60,42 @@ TEST_F(EtcdStoreTest, PagesThroughPrefix) {
   EXPECT_THAT(response.reads.at(0), ElementsAre(Field(&MetadataEntry::key, "a/1")));
   EXPECT_THAT(response.reads.at(1),
               ElementsAre(Field(&MetadataEntry::key, "a/2"), Field(&MetadataEntry::key, "a/3")));
+}
+
+TEST_F(EtcdStoreTest, WatchNoticesADeletionAtTheCompactedRevision) {
+  WriteWithRetries({"key", "value"});
+  std::set<std::string> keys;
+  const Registration watch = store.WatchPrefix("", [&](const MetadataChanges& changes) {
+    if (changes.is_snapshot) keys.clear();
+    for (const MetadataEntry& entry : changes.updated) keys.insert(entry.key);
+    for (const std::string& key : changes.deleted_keys) keys.erase(key);
+  });
+  ASSERT_TRUE(loop.RunUntil([&] { return keys.contains("key"); }, kTimeout));
+
+  // The watch loses its stream, and cannot open another while its loop does not run.
+  for (ChildProcess& member : members) member.KillAndWait();
+  for (ChildProcess& member : members) ASSERT_TRUE(member.Start());
+  EventLoop other_loop;
+  HttpClient client(other_loop, {}, tls);
+  const auto post = [&](int member_index, const std::string& target, const std::string& body) {
+    for (const Timestamp deadline = other_loop.GetNow() + kTimeout;;) {
+      const auto response =
+          client.SendRequestAndWait(layout.etcd_client_addresses[member_index],
+                                    {.method = "POST", .target = target, .body = body}, kTimeout);
+      if (response && response->status == 200)
+        return boost::json::parse(response->body).at("header").at("revision");
+      RONDE_CHECK(other_loop.GetNow() < deadline);
+      other_loop.RunUntil([] { return false; }, 100ms);
+    }
+  };
+  const std::string key_body = R"({"key": "a2V5"})";
+  const boost::json::value revision = post(0, "/v3/kv/deleterange", key_body);
+  post(0, "/v3/kv/compaction", serialize(boost::json::object{{"revision", revision}, {"physical", true}}));
+  for (int index = 0; index < kMemberCount; ++index) post(index, "/v3/kv/range", key_body);
+
+  WriteWithRetries({"later", ""});
+  ASSERT_TRUE(loop.RunUntil([&] { return keys.contains("later"); }, kTimeout));
+  EXPECT_FALSE(keys.contains("key"));
 }
 
 TEST_F(EtcdStoreTest, WatchFollowsChangesWhileEachMemberIsPausedOrKilled) {
