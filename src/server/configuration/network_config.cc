@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "platform/files.h"
+#include "platform/tls_client.h"
 
 namespace ronde {
 namespace {
@@ -128,6 +129,15 @@ bool IsWildcard(const SocketAddress& address) {
 
 SocketAddress ReadAddress(TomlReader& reader, std::string_view key) {
   return ParseAddress(reader, key, reader.ReadString(key));
+}
+
+std::filesystem::path ReadAuthorityPath(TomlReader& reader, std::string_view key,
+                                        const std::filesystem::path& directory) {
+  if (!reader.HasKey(key)) return {};
+  std::filesystem::path path = directory / reader.ReadString(key);
+  if (const Result<TlsClient> client = TlsClient::Load(path); !client)
+    reader.ReportError(key, client.GetError().message);
+  return path;
 }
 
 std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key) {

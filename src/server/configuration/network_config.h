@@ -36,6 +36,9 @@ bool IsWildcard(const SocketAddress& address);
 // These record an error unless the value is "IP:PORT" with a specific IP address and port.
 SocketAddress ReadAddress(TomlReader& reader, std::string_view key);
 std::vector<SocketAddress> ReadAddresses(TomlReader& reader, std::string_view key);
+// Returns the path of a PEM file of certificate authorities, or an empty path if `key` is absent.
+std::filesystem::path ReadAuthorityPath(TomlReader& reader, std::string_view key,
+                                        const std::filesystem::path& directory);
 // Also accepts DNS names.
 std::vector<HostAddress> ReadHostAddresses(TomlReader& reader, std::string_view key);
 

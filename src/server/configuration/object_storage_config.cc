@@ -4,8 +4,8 @@
 #include <boost/url/parse.hpp>
 #include <regex>
 
-#include "platform/files.h"
 #include "platform/toml_file.h"
+#include "server/configuration/network_config.h"
 #include "server/configuration/webhook_config.h"
 
 namespace ronde {
@@ -48,11 +48,7 @@ std::optional<S3Config> ReadObjectStorageConfig(TomlReader& reader, const std::f
   ReadCredentials(reader, directory, config);
   config.region = ReadMatchingString(reader, "object_storage_region", "us-east-1", "[A-Za-z0-9_-]+",
                                      "must have only letters, digits, '_' and '-'");
-  if (reader.HasKey("object_storage_ca_file")) {
-    config.authority_file = directory / reader.ReadString("object_storage_ca_file");
-    if (const Result<std::string> text = ReadWholeFile(config.authority_file); !text)
-      reader.ReportError("object_storage_ca_file", text.GetError().message);
-  }
+  config.authority_file = ReadAuthorityPath(reader, "object_storage_ca_file", directory);
   upload.key_prefix =
       ReadMatchingString(reader, "object_storage_prefix", "", "([A-Za-z0-9_-][A-Za-z0-9_.-]*(/|$))*",
                          "must be a relative path of letters, digits, '_', '-' and '.'");

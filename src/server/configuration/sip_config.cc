@@ -11,8 +11,7 @@ std::optional<SipConfig> ReadSipConfig(TomlReader& reader, const NetworkConfig& 
     if (network.https) config.tls_files = network.https->files;
     if (!network.https)
       reader.ReportError("sip_tls_address", "needs https_address, whose certificate it uses");
-    if (reader.HasKey("sip_tls_authority_file"))
-      config.tls_authority_file = directory / reader.ReadString("sip_tls_authority_file");
+    config.tls_authority_file = ReadAuthorityPath(reader, "sip_tls_authority_file", directory);
   }
   config.rtp_ports.first = static_cast<uint16_t>(
       reader.ReadInteger("sip_first_rtp_port", 1024, UINT16_MAX, config.rtp_ports.first));

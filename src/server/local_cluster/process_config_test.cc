@@ -151,5 +151,21 @@ TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
             layout.monitor_addresses[2]);
 }
 
+TEST_F(ProcessConfigTest, RefusesAnUnusableAuthorityFile) {
+  for (const std::string name : {"missing.pem", "process.toml"}) {
+    const Result<NodeProcessConfig> config =
+        LoadNodeProcessConfig(WriteConfig(fmt::format(R"({}
+https_address = "127.0.0.1:6"
+tls_certificate_file = "certificate.pem"
+tls_key_file = "key.pem"
+sip_address = "127.0.0.1:7"
+sip_tls_address = "127.0.0.1:8"
+sip_tls_authority_file = "{}")",
+                                                      kNodeConfig, name)));
+    ASSERT_FALSE(config);
+    EXPECT_THAT(config.GetError().message, AllOf(HasSubstr("sip_tls_authority_file"), HasSubstr(name)));
+  }
+}
+
 }  // namespace
 }  // namespace ronde
