@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "platform/link_probe.h"
 #include "platform/native_address.h"
 
 namespace ronde {
@@ -193,6 +194,7 @@ void TcpDatagramSocket::WriteOutput(Connection& connection) {
   if (output.empty()) return;
   const int descriptor = connection.descriptor.GetValue();
   ssize_t sent_size = send(descriptor, output.data(), output.size(), MSG_NOSIGNAL);
+  if (sent_size > 0) CountSentBytes(sent_size);
   // After a failure, the next read closes the connection.
   if (sent_size < 0) sent_size = IsTransientError() ? 0 : std::ssize(output);
   counters_.GetCounter("tcp_bytes_sent") += sent_size;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "platform/link_probe.h"
 #include "platform/tcp_test_client.h"
 
 namespace ronde {
@@ -112,6 +113,15 @@ TEST(TcpDatagramSocketTest, StalledReceiverLosesWholeMessagesAndDoesNotAffectAno
   send_message(addresses[0], kMessageCount);
   EXPECT_TRUE(server.loop.RunUntil([&] { return received_values[0].back() == kMessageCount; }, kTimeout));
   EXPECT_TRUE(std::ranges::is_sorted(received_values[0]));
+}
+
+TEST(TcpDatagramSocketTest, CountsItsOutputTowardsTheLink) {
+  Server server;
+  TcpTestClient client(server.loop, server.socket.GetLocalAddress());
+  const uint64_t initial_bytes = GetLinkUsage().sent_bytes;
+  server.socket.SendDatagram(server.IdentifyClient(client), Bytes(1000));
+  EXPECT_TRUE(
+      server.loop.RunUntil([&] { return GetLinkUsage().sent_bytes >= initial_bytes + 1000; }, kTimeout));
 }
 
 }  // namespace

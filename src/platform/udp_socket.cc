@@ -176,7 +176,7 @@ class UdpSocket final : public DatagramSocket {
       if (sent_count <= 0) HandleSendError(queue_[index]);
     }
     loop_.GetMeter().sent_message_count.Add(std::ssize(queue_));
-    if (link_probe_) CountSentBytes(queued_size_ + datagram_count * kDatagramOverhead);
+    CountSentBytes(queued_size_ + datagram_count * kDatagramOverhead);
     if (has_sample && sent_count > 0) link_probe_->RecordSample();
     queue_.clear();
     queued_size_ = 0;

@@ -7,6 +7,7 @@
 
 #include "platform/fault_injector.h"
 #include "platform/files.h"
+#include "platform/link_probe.h"
 
 namespace ronde {
 namespace {
@@ -43,6 +44,13 @@ TEST_P(UdpSocketTest, SplitsMessageIntoSegments) {
   std::iota(message.begin(), message.end(), 0);
   ASSERT_TRUE(WaitForDatagrams(3));
   EXPECT_THAT(datagrams, ::testing::ElementsAre(Bytes{0, 1, 2}, Bytes{3, 4, 5}, Bytes{6, 7}));
+}
+
+TEST_P(UdpSocketTest, CountsItsOutputTowardsTheLink) {
+  const uint64_t initial_bytes = GetLinkUsage().sent_bytes;
+  sender->SendDatagram(receiver->GetLocalAddress(), Bytes(1000));
+  ASSERT_TRUE(WaitForDatagrams(1));
+  EXPECT_GE(GetLinkUsage().sent_bytes - initial_bytes, 1000);
 }
 
 TEST_P(UdpSocketTest, KeepsOrderAcrossBatches) {

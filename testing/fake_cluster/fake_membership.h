@@ -34,6 +34,10 @@ class FakeMembership : public Membership {
   void SetLocalParticipantCount(int participant_count) override {
     loads_[self_.identity.id].participant_count = participant_count;
   }
+  void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions) override {
+    loads_[self_.identity.id].is_refusing_clients = is_refusing_clients;
+    loads_[self_.identity.id].is_refusing_renditions = is_refusing_renditions;
+  }
   void SetLocalLoadPercent(int load_percent) override {
     loads_[self_.identity.id].load_percent = load_percent;
   }

@@ -17,6 +17,10 @@ constexpr size_t kNewNodeCandidateCount = 4;
 // node only if another is this far below the limit.
 constexpr double kSplitMargin = 0.1;
 
+double GetAdmissionShare(const NodeLoad& load) {
+  return std::max(load.GetShare(), load.is_refusing_clients ? 1.0 : 0.0);
+}
+
 }  // namespace
 
 NodeId CallPlacer::PlaceParticipant(const PlacementRequest& request, ParticipantCounts call_counts) {
@@ -41,7 +45,7 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
   double total_load = 0;
   const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
   const auto get_share = [&](const NodeRecord& node) {
-    return context_.membership.GetLoad(node.identity.id).GetShare();
+    return GetAdmissionShare(context_.membership.GetLoad(node.identity.id));
   };
   const double min_share = get_share(*std::ranges::min_element(nodes, {}, get_share));
   const auto is_avoided = [&](const NodeRecord& node) {
@@ -72,7 +76,7 @@ NodeId CallPlacer::SelectLightlyLoadedNode() const {
   const NodeId second = draw_node();
   const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
   const auto get_cost = [&](NodeId node_id) {
-    return std::pair(context_.membership.GetLoad(node_id).GetShare() >= limit, EstimateLoad(node_id));
+    return std::pair(GetAdmissionShare(context_.membership.GetLoad(node_id)) >= limit, EstimateLoad(node_id));
   };
   return get_cost(second) < get_cost(first) ? second : first;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/counters.h"
+#include "base/io/metadata_store.h"
 #include "base/io/scheduler.h"
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
@@ -20,6 +21,7 @@ struct ControllerContext {
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
   MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
+  MetadataStore* metadata_store = nullptr;      // Likewise.
 };
 
 }  // namespace ronde

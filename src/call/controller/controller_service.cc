@@ -20,6 +20,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       settings_store_(context_, metadata_store),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.slot_shortage = &slot_shortage_;
+  context_.metadata_store = &metadata_store;
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
       [this](const MessageSender& sender, EdgeReport report, const auto& responder) {

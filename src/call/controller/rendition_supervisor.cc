@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "call/controller/slot_shortage.h"
-#include "media/policy/placement.h"
+#include "pipeline/encoding/ownership_record.h"
+#include "pipeline/encoding/placement_nodes.h"
 
 namespace ronde {
 namespace {
@@ -22,17 +23,6 @@ constexpr TimeDelta kErrorRetryInterval = 50ms;
 constexpr TimeDelta kReservationPollInterval = 100ms;
 // Bounds the requests of one placement when many controllers compete for the last slots.
 constexpr size_t kMaxCandidates = 8;
-
-std::vector<PlacementNode> ListPlacementNodes(const Membership& membership,
-                                              std::span<const VideoSource> sources) {
-  std::vector<PlacementNode> nodes;
-  for (const NodeRecord& node : membership.GetSchedulableNodes()) {
-    nodes.push_back(
-        {node.identity.id, node.encoder_slots, membership.GetLoad(node.identity.id).slots_used,
-         static_cast<int>(std::ranges::count(sources, node.identity, &VideoSource::ingress_node))});
-  }
-  return nodes;
-}
 
 }  // namespace
 
@@ -55,12 +45,12 @@ void RenditionSupervisor::SetSpecification(RenditionSpecification specification)
   specification_ = std::move(specification);
   if (!has_changed) return;
   has_unsent_changes_ = true;
-  if (!awaited_node_ && !refusal_) timer_.StartNoLaterThan(context_.scheduler.GetNow());
+  if (!awaited_node_ && !is_reading_owner_ && !refusal_) timer_.StartNoLaterThan(context_.scheduler.GetNow());
 }
 
 void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
   if (!specification_ || !location_ || location_->origin != node) return;
-  if (awaited_node_ && awaited_node_ != node.id) return;
+  if (is_reading_owner_ || (awaited_node_ && awaited_node_ != node.id)) return;
   guard_.CancelCallbacks();
   awaited_node_.reset();
   timer_.StartAfter({});
@@ -136,14 +126,17 @@ void RenditionSupervisor::PlaceRendition() {
     failover_time_ = now + GetFailoverDelay(key_.IsComposite(), specification_->recording_id.has_value(),
                                             specification_->audience_size);
   if (failover_time_ > now) return timer_.StartAt(*failover_time_);
-  const AdmissionPriority priority = is_failover_         ? AdmissionPriority::kFailover
-                                     : key_.IsComposite() ? AdmissionPriority::kComposite
-                                                          : AdmissionPriority::kTranscode;
-  const std::vector<PlacementNode> nodes =
+  const std::vector<PlacementNode> all_nodes =
       ListPlacementNodes(context_.membership, specification_->content.tiles);
-  const bool is_admitted = IsAdmitted(priority, nodes);
+  std::vector<PlacementNode> nodes = ListAdmittingNodes(GetAdmissionClass(), all_nodes);
+  const bool is_admitted = !nodes.empty();
+  if (std::ranges::count(nodes, specification_->preferred_node, &PlacementNode::id) == 0) {
+    std::ranges::copy_if(all_nodes, std::back_inserter(nodes), [this](const PlacementNode& node) {
+      return node.id == specification_->preferred_node;
+    });
+  }
   free_slot_time_ = is_admitted ? free_slot_time_.value_or(now) : std::optional<Timestamp>();
-  if (!is_admitted || IsYieldingFreeSlots()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  if (!is_admitted || IsYieldingFreeSlots()) return RefuseUnlessRunning();
   const Timestamp reservation_end_time = context_.slot_shortage->GetReservationEndTime();
   if (!specification_->recording_id && now < reservation_end_time)
     return timer_.StartAt(std::min(reservation_end_time, now + kReservationPollInterval));
@@ -167,7 +160,7 @@ bool RenditionSupervisor::IsYieldingFreeSlots() const {
 }
 
 void RenditionSupervisor::TryNextCandidate() {
-  if (candidates_.empty()) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  if (candidates_.empty()) return RefuseUnlessRunning();
   const NodeId node_id = candidates_.back();
   candidates_.pop_back();
   SendRequest(node_id);
@@ -176,16 +169,21 @@ void RenditionSupervisor::TryNextCandidate() {
 void RenditionSupervisor::SendRequest(NodeId node_id) {
   awaited_node_ = node_id;
   has_unsent_changes_ = false;
-  context_.messenger.Call(node_id, CreateRequest(), kRequestTimeout,
+  StartRenditionRequest request = CreateRequest();
+  request.is_pinned = node_id == specification_->preferred_node;
+  context_.messenger.Call(node_id, request, kRequestTimeout,
                           guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));
+}
+
+AdmissionClass RenditionSupervisor::GetAdmissionClass() const {
+  if (is_failover_) return AdmissionClass::kFailover;
+  return key_.IsComposite() ? AdmissionClass::kComposite : AdmissionClass::kTranscode;
 }
 
 StartRenditionRequest RenditionSupervisor::CreateRequest() const {
   return {.call_id = call_id_,
           .key = key_,
-          .admission_class = is_failover_         ? AdmissionClass::kFailover
-                             : key_.IsComposite() ? AdmissionClass::kComposite
-                                                  : AdmissionClass::kTranscode,
+          .admission_class = GetAdmissionClass(),
           .layout = specification_->content.layout,
           .tiles = specification_->content.tiles,
           .overlay = specification_->overlay,
@@ -231,6 +229,7 @@ void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& r
 void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   candidates_.clear();
   failed_nodes_.clear();
+  is_known_to_be_stopped_ = false;
   if (location_ == location) return;
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
@@ -240,6 +239,29 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   failover_time_.reset();
   refusal_.reset();
   on_status_changed_();
+}
+
+void RenditionSupervisor::RefuseUnlessRunning() {
+  if (is_known_to_be_stopped_) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  is_reading_owner_ = true;
+  timer_.Stop();
+  context_.metadata_store->ExecuteTransaction(
+      {.reads = {{.key = RenditionId{call_id_, key_}.GetOwnershipKey()}},
+       .priority = MetadataPriority::kUrgent},
+      guard_.Bind(std::bind_front(&RenditionSupervisor::HandleOwnerRead, this)));
+}
+
+void RenditionSupervisor::HandleOwnerRead(const Result<MetadataResponse>& response) {
+  is_reading_owner_ = false;
+  is_known_to_be_stopped_ = static_cast<bool>(response);
+  if (response && !response->reads.at(0).empty()) {
+    const Result<Ownership> ownership = DecodeOwnership(response->reads[0].front());
+    if (ownership && ownership->epoch != stopped_epoch_ && !context_.membership.IsRevoked(ownership->owner)) {
+      SetLocation({key_.GetStreamId(call_id_), ownership->owner, ownership->epoch});
+      return timer_.StartAfter({});
+    }
+  }
+  Refuse(DeliveryReason::kEncoderBudgetExhausted);
 }
 
 void RenditionSupervisor::Refuse(DeliveryReason reason) {

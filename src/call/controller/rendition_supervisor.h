@@ -48,12 +48,16 @@ class RenditionSupervisor {
   bool IsYieldingFreeSlots() const;
   void TryNextCandidate();
   void SendRequest(NodeId node_id);
+  AdmissionClass GetAdmissionClass() const;
   StartRenditionRequest CreateRequest() const;
   // Starts or updates a successor while the rendition's node is draining or detached.
   void RequestHandover();
   void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);
   void SetLocation(const StreamLocation& location);
+  // A rendition that outlived its controller and its viewers' nodes needs no slot.
+  void RefuseUnlessRunning();
+  void HandleOwnerRead(const Result<MetadataResponse>& response);
   void Refuse(DeliveryReason reason);
 
   const ControllerContext& context_;
@@ -73,6 +77,8 @@ class RenditionSupervisor {
   std::optional<NodeId> awaited_node_;
   std::optional<NodeId> successor_;
   bool has_unsent_changes_ = false;
+  bool is_reading_owner_ = false;
+  bool is_known_to_be_stopped_ = false;
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
   std::optional<Timestamp> free_slot_time_;  // Since when each retry has seen a free slot.

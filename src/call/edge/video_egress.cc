@@ -73,6 +73,14 @@ bool IsDegraded(const DeliveryDecision& decision) {
          decision.reason != DeliveryReason::kLayerFits && decision.reason != DeliveryReason::kComposite;
 }
 
+// The rendition that a viewer receives stays in demand until the one that replaces it runs.
+std::set<RenditionKey> ListDemandedRenditions(const std::optional<DeliveryDecision>& decision) {
+  if (!decision || !decision->demanded_rendition) return {};
+  std::set<RenditionKey> keys{*decision->demanded_rendition};
+  if (decision->option && decision->option->rendition) keys.insert(*decision->option->rendition);
+  return keys;
+}
+
 }  // namespace
 
 VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, ParticipantId viewer,
@@ -359,8 +367,8 @@ void VideoEgress::ReportDecisionChange(const std::optional<DeliveryDecision>& pr
                                        const std::optional<DeliveryDecision>& next) {
   call_.ChangeH264Demand(int{next && next->needs_h264_cameras} -
                          int{previous && previous->needs_h264_cameras});
-  if (next && next->demanded_rendition) call_.AddRenditionDemand(*next->demanded_rendition);
-  if (previous && previous->demanded_rendition) call_.RemoveRenditionDemand(*previous->demanded_rendition);
+  for (const RenditionKey& key : ListDemandedRenditions(next)) call_.AddRenditionDemand(key);
+  for (const RenditionKey& key : ListDemandedRenditions(previous)) call_.RemoveRenditionDemand(key);
   for (const RenditionKey& key : ListComposites(next)) call_.AddCompositeViewer(key, viewer_);
   for (const RenditionKey& key : ListComposites(previous)) call_.RemoveCompositeViewer(key, viewer_);
   if (!next || (previous && previous->mode == next->mode && previous->reason == next->reason &&

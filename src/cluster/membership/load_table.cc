@@ -17,7 +17,10 @@ void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
   if (const auto entry = loads_by_version_.find(version); entry != loads_by_version_.end()) {
     const NodeLoad& published = entry->second.second;
     const int64_t difference = int64_t{load.participant_count} - published.participant_count;
-    if (load.slots_used == published.slots_used && std::abs(difference) <= published.participant_count / 8 &&
+    if (load.slots_used == published.slots_used &&
+        load.is_refusing_clients == published.is_refusing_clients &&
+        load.is_refusing_renditions == published.is_refusing_renditions &&
+        std::abs(difference) <= published.participant_count / 8 &&
         std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent)) {
       return;
     }

@@ -165,6 +165,11 @@ void MembershipAgent::SetLocalLoadPercent(int load_percent) {
   monitor_client_->GetLocalLoad().load_percent = load_percent;
 }
 
+void MembershipAgent::SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions) {
+  monitor_client_->GetLocalLoad().is_refusing_clients = is_refusing_clients;
+  monitor_client_->GetLocalLoad().is_refusing_renditions = is_refusing_renditions;
+}
+
 NodeLoad MembershipAgent::GetLoad(NodeId node_id) const {
   return FindNode(node_id) ? monitor_client_->GetLoad(node_id) : NodeLoad{};
 }

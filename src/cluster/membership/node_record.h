@@ -46,10 +46,13 @@ struct NodeLoad {
   int participant_count = 0;
   // Of the capacity of the packet path or the link, whichever is fuller. At most 200.
   int load_percent = 0;
+  // For a load that `load_percent` and `slots_used` do not show: that of the encoders or the network.
+  bool is_refusing_clients = false;
+  bool is_refusing_renditions = false;
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
-  RONDE_SERIALIZE(slots_used, participant_count, load_percent)
+  RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions)
 };
 
 }  // namespace ronde

@@ -17,7 +17,9 @@ constexpr double kOverflowingShare = 0.8;
 // A limit may have been lifted. If it has not, the load that the growth admits shows it again.
 constexpr TimeDelta kGrowthDelay = 30s;
 constexpr double kGrowthPerSecond = 1.01;
-constexpr DataRate kMaxEstimate = DataRate::FromKbps(100'000'000);
+// Beyond this multiple of the measured rate, without a queue for this time, the link's rate is unknown again.
+constexpr double kMaxGrowth = 1.5;
+constexpr TimeDelta kMinLiftedTime = 3s;
 // A link without a queue is at most this full.
 constexpr double kMaxUnqueuedShare = 0.85;
 
@@ -35,7 +37,8 @@ void LinkCapacity::AddSample(const LinkUsage& usage, TimeDelta interval) {
       const DataRate rate = DataRate::FromBytes(static_cast<int64_t>(usage.sent_bytes), interval);
       *estimate_ += std::max(rate * (1 / kMaxUnqueuedShare) - *estimate_, DataRate()) * kMeasurementGain;
     }
-    if (*estimate_ > kMaxEstimate) estimate_.reset();
+    if (time_without_backlog_ >= kMinLiftedTime && *estimate_ > measured_estimate_ * kMaxGrowth)
+      estimate_.reset();
     return;
   }
   time_without_backlog_ = {};
@@ -51,6 +54,7 @@ void LinkCapacity::AddSample(const LinkUsage& usage, TimeDelta interval) {
   } else if (rate < *estimate_ || usage.backlogged_time < interval * kOverflowingShare) {
     *estimate_ += (rate - *estimate_) * kMeasurementGain;
   }
+  measured_estimate_ = *estimate_;
 }
 
 std::optional<DataRate> LinkCapacity::GetRate() const {

@@ -20,6 +20,7 @@ class LinkCapacity {
  private:
   const std::optional<DataRate> configured_rate_;
   std::optional<DataRate> estimate_;
+  DataRate measured_estimate_;  // At the last backlog.
   TimeDelta backlogged_time_{};
   uint64_t backlogged_bytes_ = 0;
   TimeDelta time_without_backlog_{};

@@ -19,6 +19,8 @@ constexpr double kJoinAllowance = 0.04;
 constexpr double kImbalanceAllowance = 0.05;
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
+// Until the median of the encoder load includes a new rendition.
+constexpr TimeDelta kRenditionSettlingTime = 1100ms;
 // Shedding cannot make room for a resume any more, and another node may be faster.
 constexpr TimeDelta kMaxResumeQueueDelay = 200ms;
 constexpr double kMaxResumeDepth = 3;
@@ -193,10 +195,30 @@ Registration OverloadControl::AddClient(ClientPriority priority, const CallId& c
   return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
 }
 
+int OverloadControl::CountStartingRenditions() const {
+  return static_cast<int>(
+      rendition_start_times_.end() -
+      std::ranges::upper_bound(rendition_start_times_, scheduler_.GetNow() - kRenditionSettlingTime));
+}
+
+double OverloadControl::EstimateRenditionCost(size_t rendition_count) const {
+  if (rendition_count == 0) return 0;
+  return std::max(encoder_.GetUsage() / static_cast<double>(rendition_count),
+                  CountStartingRenditions() > 0 ? settled_rendition_cost_ : 0);
+}
+
 bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
-  const auto count = static_cast<double>(rendition_count);
-  return !config_.is_enabled || rendition_count == 0 ||
-         encoder_.GetUsage() * (count + 1) / count <= kEncoderLimit;
+  if (!config_.is_enabled || rendition_count == 0) return true;
+  return std::min(CountStartingRenditions(), static_cast<int>(rendition_count)) <
+             config_.max_starting_rendition_count &&
+         EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <= kEncoderLimit;
+}
+
+void OverloadControl::AddRendition(size_t previous_count) {
+  const int starting_count = CountStartingRenditions();
+  if (starting_count == 0) settled_rendition_cost_ = EstimateRenditionCost(previous_count);
+  rendition_start_times_.erase(rendition_start_times_.begin(), rendition_start_times_.end() - starting_count);
+  rendition_start_times_.push_back(scheduler_.GetNow());
 }
 
 void OverloadControl::UpdateInferredLoads(const ResourceUsage& usage) {
@@ -263,6 +285,10 @@ void OverloadControl::TakeSample() {
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
   membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))));
+  membership_.SetLocalRefusals(
+      encoder_.GetUsage() > kEncoderLimit ||
+          network_.GetLoad() > GetNodeAdmissionLimit(ClientPriority::kNewCall, membership_.GetLiveNodes()),
+      !HasRoomForRendition(membership_.GetLoad(membership_.GetSelf().identity.id).slots_used));
 }
 
 }  // namespace ronde

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 
 #include "base/counters.h"
@@ -38,6 +39,8 @@ class OverloadControl {
     std::function<bool()> is_network_congested;
     // The total of pictures for which an encoder was still busy. May be null.
     std::function<uint64_t()> count_skipped_pictures;
+    // Bounds the renditions whose cost has not been measured yet.
+    int max_starting_rendition_count = std::numeric_limits<int>::max();
   };
 
   // Each includes the clients whose media has not started yet, and those that new calls will bring.
@@ -60,6 +63,8 @@ class OverloadControl {
   Registration AddClient(ClientPriority priority, const CallId& call_id, double weight);
   // Whether the cores have time for one more rendition besides `rendition_count`.
   bool HasRoomForRendition(size_t rendition_count) const;
+  // Counts a new rendition at the cost of the `previous_count` running ones, until it is measured.
+  void AddRendition(size_t previous_count);
 
   // See LoadShedder. `observer` runs after each sample that leaves or has left a depth above zero.
   double GetSheddingDepth() const { return shedder_.GetDepth(); }
@@ -92,6 +97,8 @@ class OverloadControl {
   Loads PredictLoads(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
   double GetLinkShare(double bits_per_second) const;
+  int CountStartingRenditions() const;
+  double EstimateRenditionCost(size_t rendition_count) const;
   void UpdateInferredLoads(const ResourceUsage& usage);
   void TakeSample();
 
@@ -108,6 +115,8 @@ class OverloadControl {
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.
   DemandForecast encoder_;
+  std::vector<Timestamp> rendition_start_times_;
+  double settled_rendition_cost_ = 0;
   LinkCapacity link_capacity_;
   InferredLoad network_;
   InferredLoad shared_cores_;  // Of the encoders and the packet path together.

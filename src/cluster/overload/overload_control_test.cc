@@ -229,6 +229,30 @@ TEST_F(OverloadControlTest, LearnsLinkRateAndShedsOnlyWhatExceedsIt) {
   EXPECT_NEAR(control_->GetLinkRate()->GetKbps(), 160'000, 8'000);
 }
 
+TEST_F(OverloadControlTest, CountsABurstOfRenditionsAtTheCostOfTheRunningOnes) {
+  Start();
+  encoder_load_ = 0.26;
+  world_.RunFor(2s);
+  size_t rendition_count = 1;
+  for (int index = 0; index < 15; ++index) {
+    if (control_->HasRoomForRendition(rendition_count)) control_->AddRendition(rendition_count++);
+    world_.RunFor(20ms);
+  }
+  EXPECT_EQ(rendition_count, 3);
+}
+
+TEST_F(OverloadControlTest, PublishesRefusalsForItsEncoderLoad) {
+  Start();
+  Membership& membership = *cluster_->GetNode(0).membership;
+  membership.SetLocalSlotsUsed(1);
+  for (const double load : {0.95, 0.5, 0.3}) {
+    encoder_load_ = load;
+    world_.RunFor(2s);
+    EXPECT_EQ(membership.GetLoad(NodeId{0}).is_refusing_clients, load > 0.9);
+    EXPECT_EQ(membership.GetLoad(NodeId{0}).is_refusing_renditions, load > 0.45);
+  }
+}
+
 TEST_F(OverloadControlTest, ProtectsRunningRenditions) {
   Start();
   encoder_load_ = 0.7;
@@ -248,6 +272,15 @@ TEST(LinkCapacityTest, ForgetsLimitThatWasLifted) {
   for (int index = 0; index < 20; ++index) capacity.AddSample({.sent_bytes = 1'000'000}, 100ms);
   EXPECT_GT(capacity.GetRate(), DataRate::FromKbps(80'000));
   for (int index = 0; index < 10'000; ++index) capacity.AddSample({}, 100ms);
+  EXPECT_FALSE(capacity.GetRate());
+}
+
+TEST(LinkCapacityTest, ForgetsADipOnceTheTrafficHasRecovered) {
+  LinkCapacity capacity(std::nullopt);
+  capacity.AddSample({100'000, 100ms, 100'000}, 100ms);
+  for (int index = 0; index < 50; ++index) capacity.AddSample({.sent_bytes = 80'000}, 100ms);
+  EXPECT_EQ(capacity.GetRate(), DataRate::FromKbps(8'000));
+  for (int index = 0; index < 10; ++index) capacity.AddSample({.sent_bytes = 400'000}, 100ms);
   EXPECT_FALSE(capacity.GetRate());
 }
 

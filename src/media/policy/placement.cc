@@ -14,6 +14,7 @@ constexpr int kSlotsPerTranscodeReserveSlot = 50;
 // A higher weight saves traffic between nodes, and lets one crash interrupt more renditions.
 constexpr double kSourceWeight = 0.25;
 constexpr double kTieBreakWeight = 0.1;
+constexpr double kSaturationCost = 2;
 // Must exceed the spread in time with which controllers learn of a revocation, or the order blurs.
 constexpr TimeDelta kFailoverDelayStep = 4ms;
 // Until a waiting recording on any node has seen a freed slot and has asked for it.
@@ -27,15 +28,11 @@ double ComputeTieBreak(NodeId node_id, uint64_t seed) {
   return static_cast<double>(ComputeHash({}, seed + ToInteger(node_id))) / 0x1p64;
 }
 
-}  // namespace
-
-bool IsAdmitted(AdmissionPriority priority, std::span<const PlacementNode> nodes) {
+int CountReservedSlots(AdmissionPriority priority, std::span<const PlacementNode> nodes) {
   int slots_total = 0;
-  int slots_free = 0;
   int largest_node_slots = 0;
   for (const PlacementNode& node : nodes) {
     slots_total += node.slots_total;
-    slots_free += node.slots_total - node.slots_used;
     largest_node_slots = std::max(largest_node_slots, node.slots_total);
   }
   int reserve = 0;
@@ -43,7 +40,35 @@ bool IsAdmitted(AdmissionPriority priority, std::span<const PlacementNode> nodes
     reserve = largest_node_slots * (nodes.size() < kLargeClusterNodeCount ? 1 : 2);
   }
   if (priority == AdmissionPriority::kTranscode) reserve += slots_total / kSlotsPerTranscodeReserveSlot;
-  return slots_free > reserve;
+  return reserve;
+}
+
+}  // namespace
+
+bool IsAdmitted(AdmissionPriority priority, std::span<const PlacementNode> nodes) {
+  return !ListAdmittingNodes(priority, nodes).empty();
+}
+
+std::vector<PlacementNode> ListAdmittingNodes(AdmissionPriority priority,
+                                              std::span<const PlacementNode> nodes) {
+  int64_t remaining_reserve = CountReservedSlots(priority, nodes);
+  int64_t remaining_slots = 0;
+  for (const PlacementNode& node : nodes) remaining_slots += node.slots_total;
+  // The parts are proportional to the slots. The first nodes also keep what failovers have taken of others'.
+  std::vector<int64_t> surpluses;
+  int64_t deficit = 0;
+  for (const PlacementNode& node : nodes) {
+    const int64_t part = remaining_reserve * node.slots_total / std::max<int64_t>(remaining_slots, 1);
+    remaining_reserve -= part;
+    remaining_slots -= node.slots_total;
+    deficit -= std::min<int64_t>(surpluses.emplace_back(node.slots_total - node.slots_used - part), 0);
+  }
+  std::vector<PlacementNode> admitting_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (surpluses[index] > deficit) admitting_nodes.push_back(nodes[index]);
+    deficit -= std::clamp<int64_t>(surpluses[index], 0, deficit);
+  }
+  return admitting_nodes;
 }
 
 TimeDelta GetFailoverDelay(bool is_composite, bool is_recorded, size_t audience_size) {
@@ -69,7 +94,8 @@ std::vector<NodeId> RankEncoderNodes(std::span<const PlacementNode> nodes,
     if (node.slots_used >= node.slots_total) continue;
     const double cost = static_cast<double>(node.slots_used) / node.slots_total -
                         kSourceWeight * node.source_count / std::max(source_count, 1) +
-                        kTieBreakWeight * ComputeTieBreak(node.id, seed);
+                        kTieBreakWeight * ComputeTieBreak(node.id, seed) +
+                        (node.is_saturated ? kSaturationCost : 0);
     costs.emplace_back(node.id == preferred_node ? -1.0 : cost, node.id);
   }
   std::ranges::sort(costs);

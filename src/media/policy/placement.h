@@ -15,6 +15,8 @@ struct PlacementNode {
   int slots_used = 0;
   // How many of the rendition's sources enter the cluster at this node.
   int source_count = 0;
+  // Its cores have no time for another rendition, whatever its slots.
+  bool is_saturated = false;
 };
 
 // In order of priority.
@@ -27,6 +29,10 @@ inline constexpr int kMaxExtraRenditionsPerCall = 6;
 // none. A new composite leaves two nodes' slots, or one node's below 12 nodes. A new transcode leaves
 // 2% of all slots more.
 bool IsAdmitted(AdmissionPriority priority, std::span<const PlacementNode> nodes);
+// Returns the nodes with a free slot beyond their own part of those that `priority` must leave. Each node
+// keeps its part, so simultaneous requests cannot take the reserve, however old their load figures are.
+std::vector<PlacementNode> ListAdmittingNodes(AdmissionPriority priority,
+                                              std::span<const PlacementNode> nodes);
 
 // Returns how long a rendition that lost its node waits before it asks for a slot. The controllers of a
 // cluster do not coordinate, so this order decides who gets the last slots: recordings, then composites with
@@ -37,8 +43,8 @@ TimeDelta GetFailoverDelay(bool is_composite, bool is_recorded, size_t audience_
 TimeDelta GetFreedSlotDelay(bool is_composite, bool is_recorded, size_t audience_size);
 
 // Returns the nodes with a free slot, best first: `preferred_node`, then by a score that favours the
-// rendition's sources and a low load. `seed` breaks ties, so that controllers which act on the same
-// load figures choose different nodes.
+// rendition's sources and a low load, and saturated ones last. `seed` breaks ties, so that controllers which
+// act on the same load figures choose different nodes.
 std::vector<NodeId> RankEncoderNodes(std::span<const PlacementNode> nodes,
                                      std::optional<NodeId> preferred_node, uint64_t seed);
 

@@ -34,5 +34,26 @@ TEST(PlacementTest, RanksHintThenSourcesThenLoadAndSkipsFullNodes) {
               testing::ElementsAre(NodeId{3}, NodeId{2}, NodeId{1}, NodeId{0}));
 }
 
+TEST(PlacementTest, RanksSaturatedNodesLast) {
+  const std::vector<PlacementNode> nodes = {{NodeId{0}, 24, 1, 3, /*is_saturated=*/true},
+                                            {NodeId{1}, 24, 20}};
+  EXPECT_THAT(RankEncoderNodes(nodes, std::nullopt, 1), testing::ElementsAre(NodeId{1}, NodeId{0}));
+}
+
+TEST(PlacementTest, NodesThatSeeOnlyTheirOwnAdmissionsLeaveExactlyTheReserve) {
+  for (int free_slot_count = 24; free_slot_count <= 120; ++free_slot_count) {
+    int admitted_count = 0;
+    for (size_t index = 0; index < 5; ++index) {
+      std::vector<PlacementNode> view = CreateNodes(5, free_slot_count);
+      while (std::ranges::count(ListAdmittingNodes(AdmissionPriority::kComposite, view), view[index].id,
+                                &PlacementNode::id) > 0) {
+        ++view[index].slots_used;
+        ++admitted_count;
+      }
+    }
+    EXPECT_EQ(free_slot_count - admitted_count, 24);
+  }
+}
+
 }  // namespace
 }  // namespace ronde

@@ -23,6 +23,7 @@ struct RenditionEnvironment {
   RecordingSinkFactory create_recording_sink;
   // Whether the cores have time for one rendition more than the given number.
   std::function<bool(size_t rendition_count)> has_room_for_rendition = [](size_t) { return true; };
+  std::function<void(size_t previous_count)> on_rendition_admitted = [](size_t) {};
 };
 
 }  // namespace ronde

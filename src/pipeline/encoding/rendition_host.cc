@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "pipeline/encoding/compositor.h"
+#include "pipeline/encoding/placement_nodes.h"
 #include "pipeline/encoding/request_validation.h"
 #include "pipeline/encoding/transcoder.h"
 
@@ -17,6 +18,14 @@ constexpr TimeDelta kInputTimeout = 2s;
 constexpr TimeDelta kInputPollInterval = 50ms;
 // Includes the wait for `GetEarliestHandoverTime`.
 constexpr TimeDelta kReleaseTimeout = 800ms;
+
+bool IsOutsideReserve(const Membership& membership, const StartRenditionRequest& request) {
+  if (request.admission_class == AdmissionClass::kFailover || request.predecessor) return true;
+  return std::ranges::any_of(ListAdmittingNodes(request.admission_class, ListPlacementNodes(membership, {})),
+                             [&](const PlacementNode& node) {
+                               return request.is_pinned || node.id == membership.GetSelf().identity.id;
+                             });
+}
 
 }  // namespace
 
@@ -89,7 +98,7 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
     return responder(status.GetError());
   const bool is_new = !renditions_.contains(id);
   if (is_new) {
-    if (const std::optional<StartOutcome> refusal = AdmitRendition(id)) {
+    if (const std::optional<StartOutcome> refusal = AdmitRendition(id, request)) {
       return responder(StartRenditionResponse{.outcome = *refusal});
     }
   }
@@ -191,19 +200,21 @@ Status RenditionHost::CheckController(const NodeIdentity& sender, const Renditio
                                                    ToInteger(sender.id), id.call_id)};
 }
 
-std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id) {
+std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id,
+                                                          const StartRenditionRequest& request) {
   Membership& membership = environment_.membership;
   if (!membership.HasLease() || !membership.IsControlPlaneReachable()) {
     return StartOutcome::kControlPlaneUnavailable;
   }
   if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
-      !environment_.has_room_for_rendition(GetUsedSlotCount()) ||
+      !environment_.has_room_for_rendition(GetUsedSlotCount()) || !IsOutsideReserve(membership, request) ||
       membership.IsUnschedulable(membership.GetSelf().identity.id)) {
     environment_.counters.Increment("encoding_starts_without_slot");
     // A write that timed out may have made this node the owner, which would keep other nodes from starting.
     ownership_registry_.ReleaseUncertainOwnership(id);
     return StartOutcome::kNoSlot;
   }
+  environment_.on_rendition_admitted(renditions_.size());
   renditions_.emplace(id, std::make_unique<Rendition>());
   membership.SetLocalSlotsUsed(GetUsedSlotCount());
   return std::nullopt;

@@ -50,7 +50,7 @@ class RenditionHost {
   void HandleReleaseRequest(const NodeIdentity& sender, const ReleaseRenditionRequest& request,
                             const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   // Reserves a slot, or returns the refusal.
-  std::optional<StartOutcome> AdmitRendition(const RenditionId& id);
+  std::optional<StartOutcome> AdmitRendition(const RenditionId& id, const StartRenditionRequest& request);
   void CreateProducer(const RenditionId& id);
   // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
   void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);

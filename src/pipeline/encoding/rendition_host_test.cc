@@ -19,6 +19,18 @@ void SendRequest(EncodingCluster& cluster, size_t node_index, const Request& req
   cluster.nodes.GetNode(0).messenger->Call(NodeId(node_index), request, 5s, [](const auto&) {});
 }
 
+// Only a failover may take a node's last slot.
+StartRenditionRequest CreateFailoverRequest(const CallId& call_id) {
+  return {.call_id = call_id, .key = kMainComposite, .admission_class = AdmissionClass::kFailover};
+}
+
+TEST(RenditionHostTest, KeepsItsPartOfTheReserveForFailovers) {
+  EncodingCluster cluster(2, 2);
+  cluster.StartRendition(1, kStartRequest);
+  EXPECT_EQ(cluster.CallNode(1, CreateRequest("second"))->outcome, StartOutcome::kNoSlot);
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest("second"))->outcome, StartOutcome::kStarted);
+}
+
 TEST(RenditionHostTest, RefreshesRunningRenditionWithoutMetadataTransaction) {
   EncodingCluster cluster(2);
   const StreamLocation location = cluster.StartRendition(1, kStartRequest);
@@ -30,13 +42,13 @@ TEST(RenditionHostTest, RefreshesRunningRenditionWithoutMetadataTransaction) {
 
 TEST(RenditionHostTest, RefusesBeyondSlotCountUntilSlotIsFreed) {
   EncodingCluster cluster(2, 2);
-  SendRequest(cluster, 1, kStartRequest);
-  SendRequest(cluster, 1, CreateRequest("second"));
-  EXPECT_EQ(cluster.CallNode(1, CreateRequest("third"))->outcome, StartOutcome::kNoSlot);
+  SendRequest(cluster, 1, CreateFailoverRequest(kTestCallId));
+  SendRequest(cluster, 1, CreateFailoverRequest("second"));
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest("third"))->outcome, StartOutcome::kNoSlot);
   cluster.world.RunFor(100ms);
   EXPECT_EQ(cluster.hosts[1].ListRenditions().size(), 2);
   ASSERT_TRUE(cluster.CallNode(1, kStopRequest));
-  EXPECT_EQ(cluster.CallNode(1, CreateRequest("third"))->outcome, StartOutcome::kStarted);
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest("third"))->outcome, StartOutcome::kStarted);
 }
 
 TEST(RenditionHostTest, TakesOverOnlyAfterReleaseOrRevocation) {
@@ -194,25 +206,25 @@ TEST(RenditionHostTest, ReleasesOwnershipWhenStoppedWhileStarting) {
 TEST(RenditionHostTest, ReleasesLeftoverKeyWhenItHasNoSlot) {
   EncodingCluster cluster(2, 1);
   cluster.world.GetMetadataService().SetAvailable(false);
-  SendRequest(cluster, 1, kStartRequest);
+  SendRequest(cluster, 1, CreateFailoverRequest(kTestCallId));
   cluster.world.RunFor(1500ms);
   cluster.world.GetMetadataService().SetAvailable(true);
   cluster.world.RunFor(2s);
-  cluster.StartRendition(1, CreateRequest("other"));
+  cluster.StartRendition(1, CreateFailoverRequest("other"));
   const MetadataWrite late_write{RenditionId{kTestCallId, kMainComposite}.GetOwnershipKey(),
                                  EncodeOwner(cluster.nodes.GetNode(1).record.identity)};
   ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction({.writes = {late_write}}));
-  EXPECT_EQ(cluster.CallNode(0, kStartRequest)->outcome, StartOutcome::kOwnedElsewhere);
-  EXPECT_EQ(cluster.CallNode(1, kStartRequest)->outcome, StartOutcome::kNoSlot);
+  EXPECT_EQ(cluster.CallNode(0, CreateFailoverRequest(kTestCallId))->outcome, StartOutcome::kOwnedElsewhere);
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest(kTestCallId))->outcome, StartOutcome::kNoSlot);
   cluster.world.RunFor(10ms);
-  EXPECT_EQ(cluster.CallNode(0, kStartRequest)->outcome, StartOutcome::kStarted);
+  EXPECT_EQ(cluster.CallNode(0, CreateFailoverRequest(kTestCallId))->outcome, StartOutcome::kStarted);
 }
 
 TEST(RenditionHostTest, RefusalCostsNoTransactionWithoutUnansweredWrite) {
   EncodingCluster cluster(2, 1);
-  cluster.StartRendition(1, CreateRequest("other"));
+  cluster.StartRendition(1, CreateFailoverRequest("other"));
   const uint64_t expected_count = cluster.world.GetMetadataService().GetTransactionCount();
-  EXPECT_EQ(cluster.CallNode(1, kStartRequest)->outcome, StartOutcome::kNoSlot);
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest(kTestCallId))->outcome, StartOutcome::kNoSlot);
   cluster.world.RunFor(10ms);
   EXPECT_EQ(cluster.world.GetMetadataService().GetTransactionCount(), expected_count);
 }
@@ -283,8 +295,11 @@ TEST(RenditionHostTest, RejectsMalformedRequestsByFieldAndValue) {
     corrupt_request(request);
     const Result<StartRenditionResponse> response = cluster.CallNode(0, request);
     ASSERT_FALSE(response) << expected_text;
-    EXPECT_EQ(response.GetError().code, ErrorCode::kInvalidArgument);
-    EXPECT_THAT(response.GetError().message, HasSubstr(expected_text));
+    // An unknown enum value is refused already when the message is decoded.
+    const Error error = Deserialize<Request>(Serialize(request)) ? response.GetError()
+                                                                 : ValidateStartRequest(request).GetError();
+    EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
+    EXPECT_THAT(error.message, HasSubstr(expected_text));
   }
   EXPECT_EQ(cluster.hosts[0].GetUsedSlotCount(), 0);
 }

@@ -8,12 +8,12 @@
 #include "cluster/membership/message.h"
 #include "cluster/membership/node_record.h"
 #include "media/model/rendition.h"
+#include "media/policy/placement.h"
 
 namespace ronde {
 
-// Why a slot is needed. The failover reserve is cluster-wide, so the requester applies it from the nodes'
-// loads; a node enforces only its own slot count.
-enum class AdmissionClass : uint8_t { kFailover, kComposite, kTranscode };
+// Why a slot is needed. A node gives its part of the failover reserve only to a failover.
+using AdmissionClass = AdmissionPriority;
 
 enum class StartOutcome : uint8_t {
   kStarted,         // The rendition runs on the node that answered.
@@ -58,9 +58,11 @@ struct StartRenditionRequest {
   Epoch stopped_epoch{};
   // The last known location, if its node is revoked. It saves the transaction that would read the owner.
   std::optional<StreamLocation> failed_location;
+  // The call asks for this node, so the other nodes may hold its part of the reserve.
+  bool is_pinned = false;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor, view_version, stopped_epoch, failed_location)
+                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned)
 };
 
 // From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite

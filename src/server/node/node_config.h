@@ -22,6 +22,8 @@ struct NodeConfig {
   SocketAddress peer_address;
   std::vector<SocketAddress> monitor_addresses;
   int encoder_slots = 24;
+  // What the machine's cores carry of the most expensive renditions, if they are known.
+  std::optional<int> default_encoder_slots;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
   MixObserver mix_observer = nullptr;

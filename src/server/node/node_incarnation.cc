@@ -70,7 +70,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
                  std::bind_front(&Messenger::IsNetworkCongested, &messenger),
-                 [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; }},
+                 [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; },
+                 config.default_encoder_slots.value_or(config.encoder_slots)},
                 environment.scheduler, membership, environment.counters),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
@@ -80,7 +81,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       rendition_host_({cluster_clock, membership, stream_router_, environment.counters,
                        CreateEncoderBackend(config, environment, stream_router_),
                        std::bind_front(&RecordingService::CreateWriter, &recording_service_),
-                       std::bind_front(&OverloadControl::HasRoomForRendition, &overload_)},
+                       std::bind_front(&OverloadControl::HasRoomForRendition, &overload_),
+                       std::bind_front(&OverloadControl::AddRendition, &overload_)},
                       messenger, membership.GetMetadataStore()),
       webhooks_(environment.webhook_transport == nullptr
                     ? nullptr

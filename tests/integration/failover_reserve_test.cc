@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tools/checker/run_report.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
+
+namespace ronde::tools {
+namespace {
+
+RunHistory SimulateWorkload(const std::string& text) {
+  RunHistory history = *RunSimulation(*CreateRunPlan(*ParseWorkload(text, "test.toml", {})));
+  const RunReport report = CreateRunReport(history);
+  EXPECT_TRUE(report.is_successful) << report.summary;
+  return history;
+}
+
+TEST(FailoverReserveTest, SimultaneousCallsLeaveTheReserve) {
+  SimulateWorkload(R"(
+duration_s = 6
+cluster = { nodes = 6, encoder_slots = 4 }
+calls = [{ count = 40, members = { phone = 1, room = 1 }, senders = { phone = 1 }, join_spread_s = 0 }]
+expect = [{ figure = "slots_used", from_s = 3, to_s = 5, min = 20, max = 20 }])");
+}
+
+// The encoders that survive have lost their calls' edges and controllers, and the failovers take every slot.
+TEST(FailoverReserveTest, RunningCompositeIsNotRefusedWhenTheReserveIsUsed) {
+  std::string text = R"(
+duration_s = 12
+cluster = { nodes = 6, encoder_slots = 4 }
+events = [{ at_s = 6, action = "kill_node", calls = "first", target = "encoder" }]
+expect = [{ figure = "encoder.refused", max = 0 }, { figure = "encoder.downgraded", max = 0 }])";
+  for (int index = 0; index < 20; ++index) {
+    text += fmt::format(R"(
+[[calls]]
+name = "{0}"
+members = {{ phone = 1, room = 1 }}
+senders = {{ phone = 1 }}
+join_spread_s = 0
+start_s = [{1}, {1}]
+encoder_node = {2})",
+                        index == 0 ? "first" : fmt::format("call{}", index), 0.2 * index, index / 4);
+  }
+  for (int seed = 1; seed <= 3; ++seed) SimulateWorkload(fmt::format("seed = {}{}", seed, text));
+}
+
+TEST(FailoverReserveTest, RoomKeepsItsCompositeWhenALargerOneIsRefused) {
+  const RunHistory history = SimulateWorkload(R"(
+duration_s = 45
+cluster = { nodes = 3, encoder_slots = 2 }
+calls = [
+  { name = "slow", members = { browser = 1, room = 1 }, senders = { browser = 1 }, join_spread_s = 0 },
+  { count = 6, members = { phone = 1 }, recorded_share = 1.0, start_s = [15, 18], join_spread_s = 0 },
+]
+events = [{ at_s = 1, for_s = 23, action = "limit_link", calls = "slow", kind = "room", downlink_kbps = 800 }])");
+  const auto room = std::ranges::find(history.plan.clients, ClientKind::kRoom, &PlannedClient::kind);
+  const ClientHistory& client = history.clients.at(room - history.plan.clients.begin());
+  EXPECT_GE(std::ranges::count_if(client.received_frames,
+                                  [&](const ReceivedFrameRecord& frame) {
+                                    return frame.exit_time >= RunTime(24s) &&
+                                           client.streams.at(frame.stream_index).rendition;
+                                  }),
+            20 * 30);
+}
+
+}  // namespace
+}  // namespace ronde::tools
