@@ -8,6 +8,9 @@ failover (see LEAK-5).
 **Fix.** Each node keeps a part of the reserve, in proportion to its slots, and gives it only to a failover or a handover. The parts add up to the reserve, so
 no coordination is needed. One arbiter for the cluster was rejected: its failure would delay every start.
 
+That alone failed the tester's case: calls that had only been waiting on the killed node counted as failovers too. Near the reserve, a new controller now asks
+the ownership key whether the rendition has run, and the sweeper leaves keys alone for 10 s after a revocation.
+
 **Test.** `FailoverReserveTest.SimultaneousCallsLeaveTheReserve`, `RenditionHostTest.KeepsItsPartOfTheReserveForFailovers`,
 `PlacementTest.NodesThatSeeOnlyTheirOwnAdmissionsLeaveExactlyTheReserve`. Three tests of the slot count now send failover requests, since no other may take a
 last slot.

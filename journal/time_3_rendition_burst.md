@@ -4,7 +4,7 @@ Found by a model tester: 15 starts within 0.2 s on one-core nodes were all admit
 
 **Cause.** The cost per rendition was the lagging load over the current count, so each admission made the next look cheaper.
 
-**Fix.** For 1.1 s after a start, the cost is at least what was measured before it. No more renditions than the cores' default slots are unmeasured at once,
+**Fix.** For 3 s after a start, the cost is at least what was measured before it; with 1.1 s, a failover still admitted one too many. No more renditions than the cores' default slots are unmeasured at once,
 which covers an idle node.
 
 **Test.** `OverloadControlTest.CountsABurstOfRenditionsAtTheCostOfTheRunningOnes`.

@@ -44,6 +44,24 @@ encoder_node = {2})",
   for (int seed = 1; seed <= 3; ++seed) SimulateWorkload(fmt::format("seed = {}{}", seed, text));
 }
 
+TEST(FailoverReserveTest, CallsThatWaitedDoNotCountAsFailovers) {
+  const RunHistory history = SimulateWorkload(R"(
+duration_s = 12
+cluster = { nodes = 6, encoder_slots = 4 }
+calls = [
+  { name = "running", count = 20, members = { phone = 1 }, recorded_share = 1.0, join_spread_s = 0 },
+  { name = "waiting", count = 60, members = { phone = 1 }, recorded_share = 1.0, start_s = [2, 3], join_spread_s = 0 },
+]
+events = [{ at_s = 5, action = "kill_node", target = "most_encodes" }])");
+  std::set<CallId> encoded_calls;
+  for (const NodeSampleRecord& sample : history.node_samples) {
+    if (sample.time < RunTime(8s) || sample.time > RunTime(11s)) continue;
+    for (const HostedRenditionRecord& rendition : sample.renditions) encoded_calls.insert(rendition.call_id);
+  }
+  EXPECT_THAT(encoded_calls,
+              testing::AllOf(testing::SizeIs(20), testing::Each(testing::HasSubstr("running"))));
+}
+
 TEST(FailoverReserveTest, RoomKeepsItsCompositeWhenALargerOneIsRefused) {
   const RunHistory history = SimulateWorkload(R"(
 duration_s = 45

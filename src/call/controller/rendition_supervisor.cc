@@ -120,6 +120,7 @@ void RenditionSupervisor::PlaceRendition() {
     return SendRequest(*successor);
   if (!context_.membership.IsControlPlaneReachable()) return Refuse(DeliveryReason::kControlPlaneUnavailable);
   is_failover_ |= location_.has_value();
+  has_run_ |= location_.has_value();
   // The delay applies here, so that neither a new controller nor a change of the tiles skips it.
   const Timestamp now = context_.scheduler.GetNow();
   if (is_failover_ && !failover_time_)
@@ -128,6 +129,10 @@ void RenditionSupervisor::PlaceRendition() {
   if (failover_time_ > now) return timer_.StartAt(*failover_time_);
   const std::vector<PlacementNode> all_nodes =
       ListPlacementNodes(context_.membership, specification_->content.tiles);
+  // A call whose participants resume may have been waiting for a slot before the failure.
+  if (is_failover_ && !has_run_ && !is_known_to_be_stopped_ &&
+      !IsAdmitted(AdmissionClass::kTranscode, all_nodes))
+    return ReadOwner(&RenditionSupervisor::PlaceRendition);
   std::vector<PlacementNode> nodes = ListAdmittingNodes(GetAdmissionClass(), all_nodes);
   const bool is_admitted = !nodes.empty();
   if (std::ranges::count(nodes, specification_->preferred_node, &PlacementNode::id) == 0) {
@@ -243,25 +248,32 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
 
 void RenditionSupervisor::RefuseUnlessRunning() {
   if (is_known_to_be_stopped_) return Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  ReadOwner(&RenditionSupervisor::RefuseUnlessRunning);
+}
+
+void RenditionSupervisor::ReadOwner(Step next_step) {
   is_reading_owner_ = true;
   timer_.Stop();
   context_.metadata_store->ExecuteTransaction(
       {.reads = {{.key = RenditionId{call_id_, key_}.GetOwnershipKey()}},
        .priority = MetadataPriority::kUrgent},
-      guard_.Bind(std::bind_front(&RenditionSupervisor::HandleOwnerRead, this)));
+      guard_.Bind(std::bind_front(&RenditionSupervisor::HandleOwnerRead, this, next_step)));
 }
 
-void RenditionSupervisor::HandleOwnerRead(const Result<MetadataResponse>& response) {
+void RenditionSupervisor::HandleOwnerRead(Step next_step, const Result<MetadataResponse>& response) {
   is_reading_owner_ = false;
-  is_known_to_be_stopped_ = static_cast<bool>(response);
-  if (response && !response->reads.at(0).empty()) {
-    const Result<Ownership> ownership = DecodeOwnership(response->reads[0].front());
+  if (!response) return Refuse(DeliveryReason::kControlPlaneUnavailable);
+  for (const MetadataEntry& entry : response->reads.at(0)) {
+    has_run_ = true;
+    const Result<Ownership> ownership = DecodeOwnership(entry);
     if (ownership && ownership->epoch != stopped_epoch_ && !context_.membership.IsRevoked(ownership->owner)) {
       SetLocation({key_.GetStreamId(call_id_), ownership->owner, ownership->epoch});
       return timer_.StartAfter({});
     }
   }
-  Refuse(DeliveryReason::kEncoderBudgetExhausted);
+  is_known_to_be_stopped_ = true;
+  is_failover_ &= has_run_;
+  (this->*next_step)();
 }
 
 void RenditionSupervisor::Refuse(DeliveryReason reason) {

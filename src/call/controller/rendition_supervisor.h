@@ -57,7 +57,10 @@ class RenditionSupervisor {
   void SetLocation(const StreamLocation& location);
   // A rendition that outlived its controller and its viewers' nodes needs no slot.
   void RefuseUnlessRunning();
-  void HandleOwnerRead(const Result<MetadataResponse>& response);
+  using Step = void (RenditionSupervisor::*)();
+  // Adopts a live owner, or else continues with `next_step`.
+  void ReadOwner(Step next_step);
+  void HandleOwnerRead(Step next_step, const Result<MetadataResponse>& response);
   void Refuse(DeliveryReason reason);
 
   const ControllerContext& context_;
@@ -69,6 +72,7 @@ class RenditionSupervisor {
   std::optional<StreamLocation> location_;
   std::optional<DeliveryReason> refusal_;
   bool is_failover_;
+  bool has_run_ = false;  // A location or an ownership key has shown that.
   // The nodes left to try in the current placement, best last.
   std::vector<NodeId> candidates_;
   // Nodes whose start failed for lack of the metadata store. They are tried last.

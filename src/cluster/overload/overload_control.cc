@@ -21,6 +21,8 @@ constexpr double kImbalanceAllowance = 0.05;
 constexpr double kEncoderLimit = 0.9;
 // Until the median of the encoder load includes a new rendition.
 constexpr TimeDelta kRenditionSettlingTime = 1100ms;
+// A rendition costs less until its senders have resumed.
+constexpr TimeDelta kRenditionInputTimeout = 3s;
 // Shedding cannot make room for a resume any more, and another node may be faster.
 constexpr TimeDelta kMaxResumeQueueDelay = 200ms;
 constexpr double kMaxResumeDepth = 3;
@@ -204,7 +206,7 @@ int OverloadControl::CountStartingRenditions() const {
 double OverloadControl::EstimateRenditionCost(size_t rendition_count) const {
   if (rendition_count == 0) return 0;
   return std::max(encoder_.GetUsage() / static_cast<double>(rendition_count),
-                  CountStartingRenditions() > 0 ? settled_rendition_cost_ : 0);
+                  scheduler_.GetNow() < rendition_cost_expiry_time_ ? settled_rendition_cost_ : 0);
 }
 
 bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
@@ -216,7 +218,8 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
 
 void OverloadControl::AddRendition(size_t previous_count) {
   const int starting_count = CountStartingRenditions();
-  if (starting_count == 0) settled_rendition_cost_ = EstimateRenditionCost(previous_count);
+  settled_rendition_cost_ = EstimateRenditionCost(previous_count);
+  rendition_cost_expiry_time_ = scheduler_.GetNow() + kRenditionInputTimeout;
   rendition_start_times_.erase(rendition_start_times_.begin(), rendition_start_times_.end() - starting_count);
   rendition_start_times_.push_back(scheduler_.GetNow());
 }

@@ -117,6 +117,7 @@ class OverloadControl {
   DemandForecast encoder_;
   std::vector<Timestamp> rendition_start_times_;
   double settled_rendition_cost_ = 0;
+  Timestamp rendition_cost_expiry_time_;
   LinkCapacity link_capacity_;
   InferredLoad network_;
   InferredLoad shared_cores_;  // Of the encoders and the packet path together.

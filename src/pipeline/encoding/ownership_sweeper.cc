@@ -9,15 +9,22 @@ namespace {
 // At most 500 keys are read or deleted per second, which is within a proxy's rate for background writes.
 constexpr int kPageSize = 100;
 constexpr TimeDelta kPageInterval = 200ms;
+// A new controller learns from a revoked owner's key that its rendition may use the failover reserve.
+constexpr TimeDelta kFailoverTimeout = 10s;
 
 }  // namespace
 
 OwnershipSweeper::OwnershipSweeper(Scheduler& scheduler, MetadataStore& metadata_store,
-                                   const Membership& membership, Counters& counters)
+                                   Membership& membership, Counters& counters)
     : metadata_store_(metadata_store),
       membership_(membership),
       counters_(counters),
-      timer_(scheduler, [this] { ReadNextPage(); }) {
+      timer_(scheduler, [this] { ReadNextPage(); }),
+      membership_observer_(membership.AddObserver(
+          {.on_node_revoked = [this](const auto&) { failover_timer_.StartAfter(kFailoverTimeout); }})),
+      failover_timer_(scheduler, [this] {
+        if (std::exchange(is_postponed_, false)) ReadNextPage();
+      }) {
   timer_.StartAfter(kSweepInterval);
 }
 
@@ -34,6 +41,8 @@ void OwnershipSweeper::ReadNextPage() {
 
 void OwnershipSweeper::HandlePage(const Result<MetadataResponse>& response) {
   if (!response) return FinishSweep();
+  is_postponed_ = failover_timer_.IsRunning();
+  if (is_postponed_) return;
   const std::vector<MetadataEntry>& entries = response->reads.at(0);
   for (const MetadataEntry& entry : entries) {
     const Result<Ownership> ownership = DecodeOwnership(entry);

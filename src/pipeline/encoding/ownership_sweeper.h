@@ -12,7 +12,7 @@ class OwnershipSweeper {
  public:
   static constexpr TimeDelta kSweepInterval = 30s;
 
-  OwnershipSweeper(Scheduler& scheduler, MetadataStore& metadata_store, const Membership& membership,
+  OwnershipSweeper(Scheduler& scheduler, MetadataStore& metadata_store, Membership& membership,
                    Counters& counters);
 
  private:
@@ -25,6 +25,9 @@ class OwnershipSweeper {
   Counters& counters_;
   std::string last_key_;
   Timer timer_;
+  Registration membership_observer_;
+  Timer failover_timer_;
+  bool is_postponed_ = false;
   CallbackGuard guard_;
 };
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "pipeline/encoding/encoding_test_support.h"
+#include "pipeline/encoding/request_validation.h"
 
 namespace ronde {
 namespace {
