@@ -6,6 +6,6 @@ Found by a model tester. A monitor was cut off while etcd compacted at the revis
 
 **Fix.** A watch of all keys sees every revision, so a missing one makes it read a new snapshot. So does a change that two members in a row withhold.
 
-**Test.** `EtcdStoreTest.WatchNoticesADeletionAtTheCompactedRevision`, against real etcd.
+**Test.** `EtcdStoreTest.WatchNoticesADeletionAtTheCompactedRevision`, against real etcd. The tester's cases hold.
 
 **Cost.** One more snapshot in these cases.

@@ -6,6 +6,6 @@ Found by a model tester, who limited the links for 3 s.
 
 **Fix.** Once the estimate is half above the last measured rate, without a queue for 3 s, it is discarded.
 
-**Test.** `LinkCapacityTest.ForgetsADipOnceTheTrafficHasRecovered`.
+**Test.** `LinkCapacityTest.ForgetsADipOnceTheTrafficHasRecovered`. The tester's cases hold.
 
 **Cost.** A real limit that shows no queue for 70 s is forgotten, and measured again at the next queue.

@@ -6,6 +6,6 @@ Found by a model tester, who killed the only edge and controller of calls that w
 
 **Fix.** Before its first refusal for lack of a slot, a controller reads the ownership key, and adopts a live owner.
 
-**Test.** `FailoverReserveTest.RunningCompositeIsNotRefusedWhenTheReserveIsUsed`.
+**Test.** `FailoverReserveTest.RunningCompositeIsNotRefusedWhenTheReserveIsUsed`. The tester's cases hold.
 
 **Cost.** One etcd read before a refusal.

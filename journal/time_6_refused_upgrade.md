@@ -6,6 +6,6 @@ Found by a model tester: slots were full when a room's link improved.
 
 **Fix.** The rendition in use stays in demand until the larger one runs.
 
-**Test.** `FailoverReserveTest.RoomKeepsItsCompositeWhenALargerOneIsRefused`.
+**Test.** `FailoverReserveTest.RoomKeepsItsCompositeWhenALargerOneIsRefused`. The tester's cases hold.
 
 **Cost.** In a full cluster the upgrade waits for another slot than its own.

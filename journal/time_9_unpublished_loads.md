@@ -7,6 +7,6 @@ ones.
 
 **Fix.** A node publishes whether it refuses clients or renditions for those loads. Placement avoids it, and controllers try it last.
 
-**Test.** `OverloadControlTest.PublishesRefusalsForItsEncoderLoad`, `PlacementTest.RanksSaturatedNodesLast`.
+**Test.** `OverloadControlTest.PublishesRefusalsForItsEncoderLoad`, `PlacementTest.RanksSaturatedNodesLast`. The tester's cases hold.
 
 **Cost.** Two more fields in a node's load. Monitors of 0.2.0 drop them.
