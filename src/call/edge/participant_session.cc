@@ -67,8 +67,7 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
 void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   Source& source = sources_by_track_[track_index] = {SourceKind::kMicrophone, is_enabled};
   source.audio_ingress = std::make_unique<AudioIngress>(
-      connection_->GetParameters().tracks[track_index].extension_ids.audio_level != 0, context_.scheduler,
-      context_.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
+      context_.scheduler, context_.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
 }
 
 VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kind, Codec codec,
@@ -239,7 +238,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
                                       received.initial_delay);
   } else if (!are_sources_hidden_ && has_overview_) {
     // Audio reaches local listeners without the controller, whose first answer may remove either of them.
-    source.audio_ingress->AddPacket(received.frame);
+    source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level);
   }
 }
 

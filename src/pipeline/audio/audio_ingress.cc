@@ -22,18 +22,18 @@ TimeDelta GetDuration(const Frame& packet) {
 
 }  // namespace
 
-AudioIngress::AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
-                           PacketCallback on_packet)
-    : has_audio_level_(has_audio_level),
-      scheduler_(scheduler),
-      counters_(counters),
-      on_packet_(std::move(on_packet)) {}
+AudioIngress::AudioIngress(const Scheduler& scheduler, Counters& counters, PacketCallback on_packet)
+    : scheduler_(scheduler), counters_(counters), on_packet_(std::move(on_packet)) {}
 
-void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet) {
+void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level) {
   const TimeDelta duration = GetDuration(*packet);
   if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
+  // RTP timestamps can step back, as when a PBX changes its source, and later stages drop what is out of
+  // order.
+  packet->position.capture_time = std::max(packet->position.capture_time, end_time_);
+  end_time_ = packet->position.capture_time + duration;
   if (packet->codec != Codec::kOpus || duration != kAudioPacketDuration) return TranscodePacket(*packet);
-  if (!has_audio_level_) {
+  if (!has_audio_level) {
     packet->audio_level = packet->payload.size() <= kMaxDtxPacketSize
                               ? kSilentAudioLevel
                               : ComputeAudioLevel(DecodePacket(*packet, kLevelSampleRate));

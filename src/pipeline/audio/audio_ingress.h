@@ -15,13 +15,12 @@ class AudioIngress {
  public:
   using PacketCallback = std::function<void(const std::shared_ptr<Frame>& packet)>;
 
-  // `has_audio_level` is true if the sender negotiated the RFC 6464 header extension.
-  AudioIngress(bool has_audio_level, const Scheduler& scheduler, Counters& counters,
-               PacketCallback on_packet);
+  AudioIngress(const Scheduler& scheduler, Counters& counters, PacketCallback on_packet);
 
   // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet, and audio that
-  // arrives at more than twice its real-time rate.
-  void AddPacket(const std::shared_ptr<Frame>& packet);
+  // arrives at more than twice its real-time rate. A packet that overlaps its predecessor is moved to that
+  // one's end. `has_audio_level` is true if the packet had the RFC 6464 header extension.
+  void AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level);
 
  private:
   bool AdmitAudio(TimeDelta duration);
@@ -29,7 +28,6 @@ class AudioIngress {
   Samples DecodePacket(const Frame& packet, int sample_rate);
   void TranscodePacket(const Frame& packet);
 
-  const bool has_audio_level_;
   const Scheduler& scheduler_;
   Counters& counters_;
   const PacketCallback on_packet_;
@@ -40,6 +38,8 @@ class AudioIngress {
   // Less than one output packet, starting at `pending_time_`.
   Samples pending_samples_;
   CaptureTime pending_time_;
+  // Of the latest admitted packet.
+  CaptureTime end_time_;
   // When the admitted audio would have finished arriving at the maximum rate.
   Timestamp admitted_until_;
 };

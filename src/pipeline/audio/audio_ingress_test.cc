@@ -12,7 +12,8 @@ namespace {
 class Microphone {
  public:
   explicit Microphone(bool has_audio_level)
-      : ingress_(has_audio_level, world.AddHost(), counters,
+      : has_audio_level_(has_audio_level),
+        ingress_(world.AddHost(), counters,
                  [this](const FramePointer& packet) { packets.push_back(packet); }) {}
 
   std::shared_ptr<Frame> SendPacket(Codec codec, TimeDelta time, Bytes payload) {
@@ -20,7 +21,7 @@ class Microphone {
                                                 .position = {1, CaptureTime(time)},
                                                 .audio_level = 40,
                                                 .payload = std::move(payload)});
-    ingress_.AddPacket(packet);
+    ingress_.AddPacket(packet, has_audio_level_);
     return packet;
   }
 
@@ -29,6 +30,7 @@ class Microphone {
   std::vector<FramePointer> packets;
 
  private:
+  const bool has_audio_level_;
   AudioIngress ingress_;
 };
 
@@ -85,6 +87,23 @@ TEST(AudioIngressTest, KeepsCaptureTimesAcrossLoss) {
   microphone.SendPacket(Codec::kPcmu, 90ms, payload);
   ASSERT_EQ(microphone.packets.size(), 2);
   EXPECT_EQ(microphone.packets[1]->position.capture_time, CaptureTime(90ms));
+}
+
+TEST(AudioIngressTest, KeepsAllAudioInOrderWhenTimestampsStepBack) {
+  const std::vector<std::tuple<Codec, TimeDelta, Bytes>> formats = {
+      {Codec::kOpus, 20ms, EncodeTone(Codec::kOpus, 1)},
+      {Codec::kPcmu, 30ms, Bytes(240, 0x90)},
+      {Codec::kPcmu, 120ms, EncodeTone(Codec::kPcmu, 6)}};
+  for (const auto& [codec, duration, payload] : formats) {
+    for (const TimeDelta step : {15ms, 100ms, 900ms}) {
+      Microphone microphone(true);
+      for (TimeDelta time = 0s; time < 2400ms; time += duration)
+        microphone.SendPacket(codec, time < 1040ms ? time : time - step, payload);
+      ASSERT_EQ(microphone.packets.size(), 120);
+      for (int index = 0; index < 120; ++index)
+        ASSERT_EQ(microphone.packets[index]->position.capture_time, CaptureTime(index * 20ms));
+    }
+  }
 }
 
 TEST(AudioIngressTest, LimitsAudioToTwiceRealTimeAfterBurst) {

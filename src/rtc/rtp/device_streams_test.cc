@@ -25,10 +25,13 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
     session_.emplace(
         RtpParameters{.tracks = {std::move(track)}, .sends_nack = false},
         RtpSessionOptions{.get_wall_time = [this] { return WallTime(now_.time_since_epoch()); }},
-        RtpSessionCallbacks{
-            .on_frame = [this](const ReceivedFrame& received) { frames_.push_back(received.frame); },
-            .on_keyframe_needed = [this](int, int) { request_times_.push_back(now_); },
-            .on_telephone_event = [this](char key) { keys_ += key; }},
+        RtpSessionCallbacks{.on_frame =
+                                [this](const ReceivedFrame& received) {
+                                  missing_level_count_ += received.lacks_audio_level ? 1 : 0;
+                                  frames_.push_back(received.frame);
+                                },
+                            .on_keyframe_needed = [this](int, int) { request_times_.push_back(now_); },
+                            .on_telephone_event = [this](char key) { keys_ += key; }},
         static_cast<PacketSink&>(*this), counters_);
   }
   void StartAudioSession() {
@@ -81,6 +84,7 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
   }
 
   Timestamp now_{1000s};
+  int missing_level_count_ = 0;
   uint16_t sequence_number_ = 20'000;
   uint32_t rtp_timestamp_ = 1'000'000;
   std::vector<FramePointer> frames_;
@@ -93,6 +97,14 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
   void SendRtpPackets(std::span<const OutgoingPacket> /*packets*/) override {}
   void SendRtcpPacket(ByteView /*packet*/) override {}
 };
+
+TEST_F(DeviceStreamsTest, ReportsAudioWithoutItsNegotiatedLevel) {
+  TrackParameters track{.kind = MediaKind::kAudio, .formats = {{Codec::kOpus, 111}}};
+  track.extension_ids.audio_level = 1;
+  StartSession(track);
+  ReceiveAudio(5, 111, 48'000);
+  EXPECT_EQ(missing_level_count_, 5);
+}
 
 TEST_F(DeviceStreamsTest, AudioContinuesAfterAnyRestartOfTheSequenceNumbers) {
   StartAudioSession();

@@ -104,7 +104,8 @@ void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& pack
                              .rtp_timestamp = header.timestamp,
                              .csrc = header.csrc,
                              .arrival_time = arrival_time,
-                             .packet_count = 1});
+                             .packet_count = 1,
+                             .lacks_audio_level = !header.audio_level});
 }
 
 // All packets of one event have its start as their timestamp (RFC 4733, section 2.5.1.2).

@@ -22,6 +22,8 @@ struct ReceivedFrame {
   uint32_t packet_count = 0;
   // For a stream's first decodable frame: how much longer it took to arrive than the fastest one before it.
   TimeDelta initial_delay{};
+  // An audio packet had no RFC 6464 header extension, which a sender may omit even if it was negotiated.
+  bool lacks_audio_level = false;
 };
 
 }  // namespace ronde
