@@ -17,6 +17,8 @@ struct RecordingContext {
   Counters& counters;
   RecordingCatalog catalog;
   const Timestamp start_time = scheduler.GetNow();
+  // Set by `WriterHost`: see its `AdoptTail`.
+  std::function<Task<Status>(const StoredRecording&)> adopt_tail;
 
   NodeId GetSelfId() const { return membership.GetSelf().identity.id; }
   bool IsNodeLive(NodeId node_id) const { return membership.FindNode(node_id) != nullptr; }

@@ -21,8 +21,8 @@ struct AppendSegmentRequest {
 };
 
 // From a ledger's writer to each member of the write set: the segments before `end_index` are saved. The
-// writer reports them to readers only once all three have responded. kStaleEpoch means that the ledger is
-// fenced.
+// writer reports them to readers only once all three have made that durable. kStaleEpoch means that the
+// ledger is fenced.
 struct ConfirmSegmentsRequest {
   static constexpr MessageType kType{"recording.confirm_segments", Lane::kControl};
   using Response = std::monostate;
@@ -96,6 +96,17 @@ struct QueryWriterRequest {
   uint64_t writer_sequence = 0;
   bool should_finish = false;
   RONDE_SERIALIZE(writer, writer_sequence, should_finish)
+};
+
+// From a later ledger's writer. The response is true while the addressee saves the last frames of its
+// encoder.
+struct QueryFlushRequest {
+  static constexpr MessageType kType{"recording.query_flush", Lane::kControl};
+  using Response = bool;
+
+  NodeIdentity writer;
+  uint64_t writer_sequence = 0;
+  RONDE_SERIALIZE(writer, writer_sequence)
 };
 
 // To the writer of a stopped recording, which responds once it has saved its last frames and ended.

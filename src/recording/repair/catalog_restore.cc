@@ -75,8 +75,9 @@ Task<Result<std::vector<StoredSegments>>> FindLocalEnds(RecordingContext& contex
       continue;
     const Result<uint32_t> end_index = co_await files.ledger_files.FindEndIndex(ledger_id, 0);
     if (!end_index) co_return end_index.GetError();
-    const bool is_confirmed = co_await files.ledger_files.HasConfirmation(ledger_id, *end_index);
-    ends.push_back({ledger_id, *end_index, is_confirmed});
+    const Result<bool> is_confirmed = co_await files.ledger_files.HasConfirmation(ledger_id, *end_index);
+    if (!is_confirmed) co_return is_confirmed.GetError();
+    ends.push_back({ledger_id, *end_index, *is_confirmed});
   }
   co_return ends;
 }

@@ -60,6 +60,7 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
         continue;
       }
       if (saved_count.GetError().code != ErrorCode::kNotFound) co_return saved_count.GetError();
+      if (number + 1 == stored->record.ledgers.size()) std::ignore = co_await context.adopt_tail(*stored);
     }
     // If recovery is incomplete, the record says so.
     const Status status = co_await RecoverLedger(context, ledger_id);

@@ -53,7 +53,7 @@ TEST_F(RecordingFaultTest, FenceRejectsAppendThatIsStillBeingWritten) {
   GetTimeline();  // Its fence reaches only the slow replica.
   world.RunFor(2s);
   EXPECT_EQ(cluster.GetNode(replicas[0]).counters.GetCounter("recording_stale_appends"), 1);
-  EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 2);
+  EXPECT_EQ(cluster.GetNode(writer).counters.GetCounter("recording_segments_saved"), 2);
 }
 
 TEST_F(RecordingFaultTest, StoreThatReportsNoTailToRecoveryNeverAcknowledgesIt) {
@@ -87,6 +87,9 @@ TEST_F(RecordingFaultTest, HidesSegmentUntilThirdAcknowledgement) {
   EXPECT_EQ(cluster.GetCounter("recording_copies_stored"), 8);
   EXPECT_EQ(GetTimeline().segments.size(), 2);
   world.RunFor(1300ms);
+  EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 3);
+  EXPECT_EQ(GetTimeline().segments.size(), 2);
+  world.RunFor(800ms);  // The confirmation's write and sync.
   EXPECT_EQ(GetTimeline().segments.size(), 3);
 }
 

@@ -1,4 +1,4 @@
-#include "recording/service/recording_test_support.h"
+#include "recording/service/recording_fault_test_support.h"
 
 namespace ronde {
 namespace {
@@ -40,6 +40,82 @@ TEST(UnsavedTailTest, MarksLongerGapWhenTheReplicasRestart) {
   });
   ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
   EXPECT_GT(timeline.gaps[0].end_time - timeline.gaps[0].start_time, kFailoverTime + 1800ms);
+}
+
+class WriterBufferTest : public RecordingFaultTest {
+ protected:
+  // Two disks go on accepting writes.
+  void SetStorageFault(bool has_fault) {
+    for (const size_t index : {writer, reader, spare, replicas[0]}) cluster.GetDisk(index).SetFull(has_fault);
+  }
+  CaptureTime GetCaptureTime() {
+    return CaptureTime(cluster.GetNode(reader).host.GetWallTime().time_since_epoch());
+  }
+};
+
+TEST_F(WriterBufferTest, SavesTailOfKilledWriterWithoutSuccessor) {
+  world.RunFor(800ms);
+  cluster.KillNode(writer);
+  const CaptureTime kill_time = GetCaptureTime();
+  EXPECT_LE(kill_time - StopAndCheckRecording().segments.back().end_time, 534ms);
+  cluster.ExpectThreeCopies(reader, id);
+}
+
+TEST_F(WriterBufferTest, SavesTailOfKilledWriterWhoseSuccessorIsLate) {
+  world.RunFor(800ms);
+  cluster.KillNode(writer);
+  const CaptureTime kill_time = GetCaptureTime();
+  world.RunFor(200s);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(5s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
+  EXPECT_LE(kill_time - timeline.gaps[0].start_time, 534ms);
+}
+
+TEST_F(WriterBufferTest, LosesNothingWhenWritersChangeDuringStorageFault) {
+  SetStorageFault(true);
+  for (const size_t next_writer : {spare, reader}) {
+    world.RunFor(15s);
+    cluster.StopEncoders(writer);
+    cluster.StopEncoders(spare);
+    world.RunFor(1s);
+    cluster.StartEncoder(next_writer, id);
+  }
+  world.RunFor(15s);
+  SetStorageFault(false);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  EXPECT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kNoVideo, GapReason::kNoVideo));
+  EXPECT_GE(CountFrames(timeline), 50 * 30);
+}
+
+TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {
+  SetStorageFault(true);
+  world.RunFor(30s);
+  cluster.KillNode(writer);
+  world.RunFor(kFailoverTime);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(20s);
+  SetStorageFault(false);
+  world.RunFor(5s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
+  EXPECT_LE(timeline.gaps[0].end_time - timeline.gaps[0].start_time, kFailoverTime + 600ms);
+}
+
+TEST_F(WriterBufferTest, ListedSegmentStaysReadableAfterPowerLossWithTwoReplicasDown) {
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.KillNode(index);
+  for (const size_t replica : replicas) {
+    const std::vector<MetadataEntry> backup = cluster.SaveBackup();
+    cluster.RestartNode(replica);
+    const RecordingTimeline timeline = cluster.GetTimeline(replica, id);
+    ExpectSegmentsKept(saved_segments, timeline);
+    cluster.ExpectValidTimeline(replica, timeline);
+    cluster.KillNode(replica);
+    // Each replica must know it without the outcome of the previous one's recovery.
+    for (const MetadataEntry& entry : backup)
+      ASSERT_TRUE(world.GetMetadataService().ApplyTransaction({.writes = {{entry.key, entry.value}}}));
+  }
 }
 
 }  // namespace

@@ -156,16 +156,17 @@ Task<Result<uint32_t>> LedgerFiles::FindEndIndex(LedgerId ledger_id, uint32_t be
   co_return end_index;
 }
 
-void LedgerFiles::WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index) {
+Task<Status> LedgerFiles::WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index) {
   const std::string file_name = GetFileName(ledger_id, kIndexExtension);
-  disk_.WriteFile(file_name, end_index * kEntrySize, EncodeConfirmation(file_name), [](const Status&) {});
+  return WriteDurably(file_name, end_index * kEntrySize, EncodeConfirmation(file_name));
 }
 
-Task<bool> LedgerFiles::HasConfirmation(LedgerId ledger_id, uint32_t end_index) {
+Task<Result<bool>> LedgerFiles::HasConfirmation(LedgerId ledger_id, uint32_t end_index) {
   const std::string file_name = GetFileName(ledger_id, kIndexExtension);
   Channel<Result<Bytes>> reads;
   disk_.ReadFile(file_name, end_index * kEntrySize, kEntrySize, reads.CreateCallback());
   const Result<Bytes> entry = co_await reads.Receive();
+  if (!entry && entry.GetError().code != ErrorCode::kNotFound) co_return entry.GetError();
   co_return entry && *entry == EncodeConfirmation(file_name);
 }
 

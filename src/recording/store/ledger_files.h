@@ -29,10 +29,9 @@ class LedgerFiles {
   // Returns the index after the last entry, or `begin_index` if there is none from there on.
   Task<Result<uint32_t>> FindEndIndex(LedgerId ledger_id, uint32_t begin_index);
   // Marks the segments before `end_index` as saved, in the index entry of `end_index`, which must be unused.
-  // The mark is not synced: losing it in a power loss delays the recovery of the last segment, and loses
-  // nothing.
-  void WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index);
-  Task<bool> HasConfirmation(LedgerId ledger_id, uint32_t end_index);
+  // Succeeds once the mark is durable.
+  Task<Status> WriteConfirmation(const LedgerId& ledger_id, uint32_t end_index);
+  Task<Result<bool>> HasConfirmation(LedgerId ledger_id, uint32_t end_index);
   // As `ReadIndex`, but only the durable segments, and not those that a read found corrupt.
   Task<Result<std::vector<SegmentInfo>>> ListSegments(LedgerId ledger_id, uint32_t begin_index,
                                                       uint32_t end_index);

@@ -86,12 +86,12 @@ Task<Status> SegmentStore::HandleConfirm(NodeId, ConfirmSegmentsRequest request)
   if (ledger == ledgers_.end() || ledger->second.is_fenced)
     co_return Error{ErrorCode::kStaleEpoch, "confirmation rejected: the ledger is fenced"};
   LedgerProgress& progress = ledger->second;
-  if (request.end_index <= progress.confirmed_end_index) co_return kOk;
-  progress.confirmed_end_index = request.end_index;
-  // Otherwise the entry is in use, and a later segment says the same.
-  if (request.end_index == progress.written_end_index)
-    files_.WriteConfirmation(request.ledger_id, request.end_index);
-  co_return kOk;
+  progress.confirmed_end_index = std::max(progress.confirmed_end_index, request.end_index);
+  // A later segment says the same, but only once it is durable.
+  if (request.end_index < progress.acknowledged_end_index) co_return kOk;
+  if (request.end_index != progress.written_end_index)
+    co_return Error{ErrorCode::kUnavailable, "confirmation rejected: its index entry is being written"};
+  co_return co_await files_.WriteConfirmation(request.ledger_id, request.end_index);
 }
 
 Task<Status> SegmentStore::HandleCopy(NodeId, CopySegmentRequest request) {
@@ -121,8 +121,9 @@ Task<Result<FenceLedgerResponse>> SegmentStore::HandleFence(NodeId, FenceLedgerR
   }
   const Result<uint32_t> end_index = co_await files_.FindEndIndex(request.ledger_id, request.begin_index);
   if (!end_index) co_return end_index.GetError();
-  const bool is_confirmed = co_await files_.HasConfirmation(request.ledger_id, *end_index);
-  co_return FenceLedgerResponse{false, *end_index, is_confirmed ? *end_index : 0};
+  const Result<bool> is_confirmed = co_await files_.HasConfirmation(request.ledger_id, *end_index);
+  if (!is_confirmed) co_return is_confirmed.GetError();
+  co_return FenceLedgerResponse{false, *end_index, *is_confirmed ? *end_index : 0};
 }
 
 Task<Result<std::vector<SegmentInfo>>> SegmentStore::HandleList(NodeId, ListSegmentsRequest request) {

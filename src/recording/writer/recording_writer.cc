@@ -14,11 +14,9 @@ namespace {
 
 using Change = RecordingCatalog::Change;
 
-// How long a predecessor on a live node may take to flush and close. Fencing it at once would discard up to
-// a segment on each planned move.
+// A predecessor on a live node is fenced once it has not reported unsaved segments for this long.
 constexpr TimeDelta kHandoverTimeout = 1s;
-// Segments that are still unsaved this long after the finish become a gap.
-constexpr TimeDelta kFlushTimeout = 7s;
+constexpr BackoffPolicy kHandoverPolicy = {.initial_delay = 50ms, .max_delay = 400ms};
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 50ms, .max_delay = 1s};
 // If every disk is slow, replacing one only adds load, so the timeout of an append follows their latency up
 // to this.
@@ -30,6 +28,8 @@ constexpr TimeDelta kMaxSaveDelay = kStoreTimeout + 400ms;
 bool IsRetryable(const Status& status) {
   return !status && status.GetError().code == ErrorCode::kUnavailable;
 }
+
+Error CreateStoppedError() { return {ErrorCode::kConflict, "the recording is stopped"}; }
 
 }  // namespace
 
@@ -53,9 +53,16 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
       confirmations_(context.scheduler) {}
 
 Task<Status> RecordingWriter::WriteLedger() {
-  Status status = co_await OpenLedger();
+  Result<StoredRecording> stored = co_await OpenLedger();
   is_open_ = true;
+  if (stored) stored = co_await WaitForPredecessors(*stored);
+  Status status = kOk;
+  if (!stored) status = stored.GetError();
+  if (status) status = co_await AdoptUnsavedTail(*stored);
+  if (stored && std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0)
+    config_.schedule_check(0s);
   if (status) status = co_await SaveSegments();
+  is_closing_ = true;
   if (status) status = co_await CloseLedger();
   spdlog::log(status ? spdlog::level::info : spdlog::level::warn,
               "event=recording_writer_ended recording_id={} epoch={} saved_segments={} result={:?}",
@@ -73,29 +80,23 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
     context_.counters.GetCounter("recording_frames_dropped") += dropped_count;
   }
   tail_sender_.AddFrame(*frame);
-  const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment();
-  if (segment) {
-    tail_sender_.SkipSegment(segment->info);
-    WakeTask();
-  }
-  if (!tail_sender_.IsSendDue()) return needs_keyframe;
-  // A writer that is behind with its segments needs the bandwidth for them.
-  if (segment) {
-    tail_sender_.DiscardFrames();
-  } else {
-    tail_sender_.SendFrames(ledger_id_, write_set_);
-  }
+  if (assembler_.GetOldestSegment()) WakeTask();
+  if (tail_sender_.IsSendDue()) tail_sender_.SendFrames(ledger_id_, write_set_);
   return needs_keyframe;
 }
 
 void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
+  if (flush_deadline_) return;
   assembler_.AddAudio(time, packet);
   tail_sender_.AddAudio(time, *packet);
 }
 
-void RecordingWriter::FinishLedger() {
-  if (flush_deadline_) return;
-  flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
+void RecordingWriter::FinishLedger(TimeDelta timeout) {
+  const bool was_finishing = flush_deadline_.has_value();
+  flush_deadline_ =
+      std::min(flush_deadline_.value_or(Timestamp::max()), context_.scheduler.GetNow() + timeout);
+  if (was_finishing) return;
+  if (is_behind_) tail_sender_.SendFrames(ledger_id_, write_set_);
   assembler_.FlushSegment();
   WakeTask();
 }
@@ -117,31 +118,22 @@ std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
 }
 
 // It outlasts the flush deadline: without a ledger, nothing would mark the unsaved frames as a gap.
-Task<Status> RecordingWriter::OpenLedger() {
-  const Timestamp handover_deadline = context_.scheduler.GetNow() + kHandoverTimeout;
+Task<Result<StoredRecording>> RecordingWriter::OpenLedger() {
   Backoff backoff(kRetryPolicy);
   const WallTime open_time = context_.scheduler.GetWallTime();
   const RecordingCatalog::Mutation append_ledger = [&](RecordingRecord& record) {
-    return AppendLedger(record, open_time, context_.scheduler.GetNow() >= handover_deadline);
+    return AppendLedger(record, open_time);
   };
   while (true) {
     const Result<StoredRecording> stored =
         co_await context_.catalog.UpdateRecording(config_.recording_id, append_ledger);
-    if (stored) {
-      const Status status = co_await AdoptUnsavedTail(*stored);
-      if (std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0) {
-        config_.schedule_check(0s);
-      }
-      co_return status;
-    }
-    if (!IsRetryable(stored.GetError())) co_return stored.GetError();
+    if (stored || !IsRetryable(stored.GetError())) co_return stored;
     last_error_ = stored.GetError().message;
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
 }
 
-Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime open_time,
-                                             bool may_fence_live_writer) {
+Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime open_time) {
   if (PredatesRestore(context_, record))
     return Error{ErrorCode::kUnavailable, "the restored record may lack ledgers that the disks have"};
   const NodeIdentity self = context_.membership.GetSelf().identity;
@@ -151,17 +143,20 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
       write_set_ = ledger.write_set;
       return Change::kNone;
     }
-    if (std::pair(ledger.epoch, ledger.writer_sequence) > std::pair(config_.epoch, config_.sequence)) {
+    if (!config_.failed_ledger &&
+        std::pair(ledger.epoch, ledger.writer_sequence) > std::pair(config_.epoch, config_.sequence)) {
       return Error{ErrorCode::kStaleEpoch, fmt::format("epoch={} is superseded by the writer of epoch={}",
                                                        ToInteger(config_.epoch), ToInteger(ledger.epoch))};
     }
-    if (ledger.state != LedgerState::kOpen) continue;
-    if (!may_fence_live_writer && !context_.membership.IsRevoked(ledger.writer)) {
-      return Error{ErrorCode::kUnavailable, "the previous writer is still flushing"};
-    }
-    ledger.state = LedgerState::kRecovering;
   }
-  if (record.stop_time) return Error{ErrorCode::kConflict, "the recording is stopped"};
+  if (config_.failed_ledger) {
+    if (config_.failed_ledger->number + 1 != record.ledgers.size())
+      return Error{ErrorCode::kConflict, "the failed ledger has another successor"};
+    if (record.GetState() == RecordingState::kStopped) return CreateStoppedError();
+  } else if (record.stop_time) {
+    return CreateStoppedError();
+  }
+  FencePredecessors(record, config_.failed_ledger.has_value());
   write_set_ = SelectWriteSet();
   record.ledgers.push_back({.epoch = config_.epoch,
                             .writer = self,
@@ -169,6 +164,55 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
                             .open_time = open_time,
                             .write_set = write_set_});
   return Change::kWrite;
+}
+
+// A store that has a segment of this ledger rejects those of earlier ones, so they must be saved first.
+Task<Result<StoredRecording>> RecordingWriter::WaitForPredecessors(StoredRecording recording) {
+  Timestamp handover_deadline = context_.scheduler.GetNow() + kHandoverTimeout;
+  bool may_fence_live_writer = false;
+  const RecordingCatalog::Mutation fence_predecessors = [&](RecordingRecord& record) -> Result<Change> {
+    if (const Result<Ledger*> ledger = SealOwnLedger(record); !ledger) return ledger.GetError();
+    return FencePredecessors(record, may_fence_live_writer);
+  };
+  Backoff backoff(kHandoverPolicy);
+  while (std::ranges::count(std::span(recording.record.ledgers).first(ledger_id_.number), LedgerState::kOpen,
+                            &Ledger::state) > 0) {
+    last_error_ = "the previous writer is still flushing";
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+    const bool is_flushing = co_await IsPredecessorFlushing(recording.record);
+    if (is_flushing) handover_deadline = context_.scheduler.GetNow() + kHandoverTimeout;
+    may_fence_live_writer = context_.scheduler.GetNow() >= handover_deadline;
+    Result<StoredRecording> stored =
+        co_await context_.catalog.UpdateRecording(config_.recording_id, fence_predecessors);
+    if (!stored && !IsRetryable(stored.GetError())) co_return stored;
+    if (stored) recording = std::move(*stored);
+  }
+  co_return recording;
+}
+
+Task<bool> RecordingWriter::IsPredecessorFlushing(RecordingRecord record) {
+  std::vector<Task<Result<bool>>> calls;
+  for (const Ledger& ledger : std::span(record.ledgers).first(ledger_id_.number)) {
+    if (ledger.state != LedgerState::kOpen || context_.membership.IsRevoked(ledger.writer)) continue;
+    calls.push_back(context_.CallNode(
+        ledger.writer.id, QueryFlushRequest{ledger.writer, ledger.writer_sequence}, kHandoverTimeout));
+  }
+  for (const Task<Result<bool>>& call : calls) {
+    const Result<bool> is_flushing = co_await call;
+    if (is_flushing && *is_flushing) co_return true;
+  }
+  co_return false;
+}
+
+Change RecordingWriter::FencePredecessors(RecordingRecord& record, bool may_fence_live_writer) const {
+  Change change = Change::kNone;
+  for (Ledger& ledger : std::span(record.ledgers).first(ledger_id_.number)) {
+    if (ledger.state != LedgerState::kOpen) continue;
+    if (!may_fence_live_writer && !context_.membership.IsRevoked(ledger.writer)) continue;
+    ledger.state = LedgerState::kRecovering;
+    change = Change::kWrite;
+  }
+  return change;
 }
 
 Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
@@ -263,7 +307,7 @@ Task<Status> RecordingWriter::ConfirmSegments() {
   std::vector<Task<Status>> calls;
   calls.reserve(write_set_.size());
   for (const NodeIdentity& replica : write_set_)
-    calls.push_back(context_.CallNode(replica.id, request, kStoreTimeout));
+    calls.push_back(context_.CallNode(replica.id, request, append_timeout_));
   for (const Task<Status>& call : calls) {
     const Status status = co_await call;
     if (!status) co_return status;

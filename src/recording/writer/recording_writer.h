@@ -19,6 +19,8 @@ class RecordingWriter {
     uint64_t sequence = 0;  // See `Ledger::writer_sequence`.
     // Has the recording checked for abandoned ledgers and missing copies, within the given delay.
     std::function<void(TimeDelta)> schedule_check;
+    // Set for a writer without an encoder, which only saves the unsaved tail of this ledger.
+    std::optional<LedgerId> failed_ledger;
   };
 
   RecordingWriter(RecordingContext& context, Config config);
@@ -29,17 +31,25 @@ class RecordingWriter {
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet);
-  // Takes no more frames, saves the buffered ones and closes the ledger.
-  void FinishLedger();
+  // Takes no more frames, saves the buffered ones for at most `timeout` and closes the ledger.
+  void FinishLedger(TimeDelta timeout = kFlushTimeout);
+  bool IsOpening() const { return !is_open_; }
+  bool IsFlushing() const { return flush_deadline_ && !is_closing_ && !IsFlushOverdue(); }
+  bool AdoptsTail(const LedgerId& ledger_id) const { return config_.failed_ledger == ledger_id; }
   // The saved segments that readers may be told of.
   uint32_t GetConfirmedCount() const { return confirmed_count_; }
   // Returns nothing once the writer is finishing.
   std::optional<WriterStatus> UpdateStatus();
 
  private:
-  Task<Status> OpenLedger();
-  Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time,
-                                                bool may_fence_live_writer);
+  Task<Result<StoredRecording>> OpenLedger();
+  Result<RecordingCatalog::Change> AppendLedger(RecordingRecord& record, WallTime open_time);
+  // Returns the record once no earlier ledger is open.
+  Task<Result<StoredRecording>> WaitForPredecessors(StoredRecording recording);
+  // Returns true if the writer of an earlier ledger answers that it still has segments to save.
+  Task<bool> IsPredecessorFlushing(RecordingRecord record);
+  // Marks the earlier ledgers that are open as recovering.
+  RecordingCatalog::Change FencePredecessors(RecordingRecord& record, bool may_fence_live_writer) const;
   Task<Status> AdoptUnsavedTail(StoredRecording recording);
   Task<Status> SaveSegments();
   Task<Status> AppendSegment(std::shared_ptr<const Segment> segment);
@@ -72,6 +82,7 @@ class RecordingWriter {
 
   Timestamp last_frame_time_;
   bool is_open_ = false;
+  bool is_closing_ = false;
   bool is_behind_ = false;
   std::string last_error_;
 

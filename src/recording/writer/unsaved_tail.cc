@@ -15,10 +15,18 @@ constexpr TimeDelta kSendInterval = 490ms;
 // Two seconds, for a composite that has audio and no video.
 constexpr size_t kMaxUnsentAudioCount = 100;
 // Of one ledger at its replica. Newer frames are dropped.
-constexpr size_t kMaxTailBytes = 2 << 20;
-constexpr TimeDelta kTailLifetime = 5s;
+constexpr size_t kMaxTailBytes = SegmentAssembler::kMaxQueuedBytes * 5 / 4;
+// With one more frame of kMaxFrameSize, a response still fits in a message between nodes.
+constexpr uint32_t kMaxPageBytes = 2 << 20;
+// A longer tail is a backlog: it contains a complete segment.
+constexpr TimeDelta kMaxTailDuration = 2500ms;
+constexpr TimeDelta kTailLifetime = kFlushTimeout + 10s;
+constexpr TimeDelta kExpiryInterval = 5s;
+// A reader waits for the nodes that may have a tail.
+constexpr TimeDelta kProbeTimeout = 1s;
 // The successor's own first segment waits meanwhile. A node's recoveries share its bulk lanes.
 constexpr TimeDelta kRecoveryTimeout = 4s;
+constexpr TimeDelta kRecoveryRetryInterval = 1s;
 
 struct StoreTailMessage {
   static constexpr MessageType kType{"recording.store_tail", Lane::kBulk};
@@ -34,7 +42,10 @@ struct ReadTailRequest {
   using Response = TailFrames;
 
   LedgerId ledger_id;
-  RONDE_SERIALIZE(ledger_id)
+  // The response has the video from this time on, until its size reaches `max_byte_count`, and its audio.
+  CaptureTime start_time;
+  uint32_t max_byte_count = kMaxPageBytes;
+  RONDE_SERIALIZE(ledger_id, start_time, max_byte_count)
 };
 
 size_t CountBytes(const TailFrames& frames) {
@@ -44,16 +55,76 @@ size_t CountBytes(const TailFrames& frames) {
   return byte_count;
 }
 
-Task<TailFrames> FetchTail(RecordingContext& context, LedgerId ledger_id, std::vector<NodeId> nodes) {
-  std::erase_if(nodes, [&](NodeId node_id) { return context.membership.FindNode(node_id) == nullptr; });
-  Channel<Result<TailFrames>> responses;
-  for (const NodeId node_id : nodes)
-    context.messenger.Call(node_id, ReadTailRequest{ledger_id}, kRecoveryTimeout, responses.CreateCallback());
-  for (size_t count = 0; count < nodes.size(); ++count) {
-    Result<TailFrames> frames = co_await responses.Receive();
-    if (frames && !frames->video.empty()) co_return std::move(*frames);
+CaptureTime GetCaptureTime(const Frame& frame) { return frame.position.capture_time; }
+
+TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
+  TailFrames page;
+  auto frame = std::ranges::lower_bound(frames.video, request.start_time, {}, GetCaptureTime);
+  for (size_t byte_count = 0; frame != frames.video.end() && byte_count < request.max_byte_count; ++frame)
+    byte_count += sizeof(Frame) + page.video.emplace_back(*frame).payload.size();
+  const CaptureTime end_time = frame != frames.video.end() ? GetCaptureTime(*frame) : CaptureTime::max();
+  std::ranges::copy_if(frames.audio, std::back_inserter(page.audio), [&](const auto& entry) {
+    return entry.first >= request.start_time && entry.first < end_time;
+  });
+  return page;
+}
+
+// Of two elements with the same time, one is kept.
+template <typename Element>
+void MergeByTime(std::vector<Element> source, std::vector<Element>& destination, auto get_time) {
+  const auto previous_count = std::ssize(destination);
+  std::ranges::move(source, std::back_inserter(destination));
+  std::ranges::inplace_merge(destination, destination.begin() + previous_count, {}, get_time);
+  destination.erase(std::ranges::unique(destination, {}, get_time).begin(), destination.end());
+}
+
+void MergeFrames(TailFrames source, TailFrames& destination) {
+  MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
+  MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
+}
+
+// A holder may have left the write set, and a closed ledger has none.
+std::vector<NodeId> ListPossibleHolders(const RecordingContext& context, const RecordingRecord& record) {
+  std::vector<NodeId> nodes;
+  std::ranges::copy_if(record.storage_nodes, std::back_inserter(nodes),
+                       [&](NodeId node_id) { return context.IsNodeLive(node_id); });
+  return nodes;
+}
+
+// Merges the frames that `node_id` holds into `frames`. Returns true if it has any.
+Task<bool> FetchFrames(RecordingContext& context, NodeId node_id, ReadTailRequest request,
+                       TailFrames& frames) {
+  for (bool has_frames = false;; has_frames = true) {
+    Result<TailFrames> page = co_await context.CallNode(node_id, request, kRecoveryTimeout);
+    if (!page || page->video.empty() || GetCaptureTime(page->video.back()) < request.start_time)
+      co_return has_frames;
+    request.start_time = GetCaptureTime(page->video.back()) + 1us;
+    MergeFrames(std::move(*page), frames);
   }
-  co_return TailFrames{};
+}
+
+// Once one node has sent its frames, the others get kProbeTimeout for each page.
+Task<TailFrames> FetchTail(RecordingContext& context, LedgerId ledger_id, std::vector<NodeId> nodes) {
+  TailFrames frames;
+  Channel<bool> completions;
+  size_t pending_count = nodes.size();
+  size_t frame_count = 0;
+  Timer idle_timer(context.scheduler, [&] {
+    if (std::exchange(frame_count, frames.video.size()) == frames.video.size())
+      completions.CreateCallback()(true);
+  });
+  TaskSet tasks(context.scheduler);
+  for (const NodeId node_id : nodes) {
+    tasks.AddTask(FetchFrames(context, node_id, {ledger_id}, frames), [&](bool has_frames) {
+      if (--pending_count == 0) return completions.CreateCallback()(true);
+      if (!has_frames) return;
+      frame_count = frames.video.size();
+      idle_timer.StartPeriodic(kProbeTimeout);
+    });
+  }
+  if (!nodes.empty()) co_await completions.Receive();
+  idle_timer.Stop();
+  co_return frames;
 }
 
 // Returns the end of the ledger's last segment, once no further one can appear.
@@ -72,15 +143,17 @@ Task<std::optional<CaptureTime>> FindFinalEndTime(RecordingContext& context, Led
   co_return listing.segments.begin()->second.end_time;
 }
 
-Task<std::vector<Segment>> AssembleTail(RecordingContext& context, LedgerId ledger_id,
-                                        std::vector<NodeId> nodes, CaptureTime end_time) {
-  std::vector<Segment> segments;
-  TailFrames frames = co_await FetchTail(context, ledger_id, nodes);
-  if (frames.video.empty()) co_return segments;
-  const std::optional<CaptureTime> saved_end_time = co_await FindFinalEndTime(context, ledger_id);
-  if (!saved_end_time) co_return segments;
-  frames.EraseSavedFrames(*saved_end_time);
+// Recovery fails during a storage fault, which is when a writer leaves a backlog.
+Task<std::optional<CaptureTime>> WaitForFinalEndTime(RecordingContext& context, LedgerId ledger_id) {
+  while (true) {
+    const std::optional<CaptureTime> end_time = co_await FindFinalEndTime(context, ledger_id);
+    if (end_time) co_return end_time;
+    co_await SleepFor(context.scheduler, kRecoveryRetryInterval);
+  }
+}
 
+std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
+  std::vector<Segment> segments;
   SegmentAssembler assembler;
   for (auto& [time, packet] : frames.audio)
     assembler.AddAudio(time, std::make_shared<Frame>(std::move(packet)));
@@ -90,7 +163,7 @@ Task<std::vector<Segment>> AssembleTail(RecordingContext& context, LedgerId ledg
   }
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
-  co_return segments;
+  return segments;
 }
 
 }  // namespace
@@ -105,6 +178,12 @@ void TailSender::AddAudio(CaptureTime time, const Frame& packet) {
   frames_.audio.emplace_back(time, packet);
 }
 
+void TailSender::MarkSaved(const SegmentInfo& segment) {
+  if (segment.is_from_predecessor) return;
+  saved_end_time_ = segment.end_time;
+  frames_.EraseSavedFrames(segment.end_time);
+}
+
 bool TailSender::IsSendDue() const {
   return !frames_.video.empty() &&
          frames_.video.back().position.capture_time - frames_.video.front().position.capture_time >=
@@ -117,7 +196,12 @@ void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity>
   if (write_set.empty() || !context_.membership.HasLease()) return;
   // The hash spreads one node's recordings over its links.
   const size_t index = ComputeHash(AsBytes(ledger_id.recording_id)) % write_set.size();
-  context_.messenger.Send(write_set[index].id, message);
+  // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
+  const bool has_backlog = !message.frames.video.empty() &&
+                           GetCaptureTime(message.frames.video.front()) - saved_end_time_ > kMaxTailDuration;
+  if (!has_backlog || !context_.IsNodeLive(holder_.id) || holder_ == NodeIdentity{})
+    holder_ = write_set[index];
+  context_.messenger.Send(holder_.id, message);
 }
 
 TailStore::TailStore(RecordingContext& context)
@@ -136,9 +220,9 @@ TailStore::TailStore(RecordingContext& context)
       read_handler_(context.messenger.RegisterRequestHandler<ReadTailRequest>(
           [this](const MessageSender&, const ReadTailRequest& request, const auto& responder) {
             const auto tail = tails_.find(request.ledger_id);
-            responder(tail != tails_.end() ? tail->second.frames : TailFrames{});
+            responder(tail != tails_.end() ? ReadPage(tail->second.frames, request) : TailFrames{});
           })) {
-  expiry_timer_.StartPeriodic(kTailLifetime);
+  expiry_timer_.StartPeriodic(kExpiryInterval);
 }
 
 void TailStore::AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time, TailFrames frames) {
@@ -147,24 +231,42 @@ void TailStore::AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time,
   tail.frames.EraseSavedFrames(saved_end_time);
   if (CountBytes(tail.frames) + CountBytes(frames) > kMaxTailBytes)
     return context_.counters.Increment("recording_tail_overflows");
-  std::ranges::move(frames.video, std::back_inserter(tail.frames.video));
-  std::ranges::move(frames.audio, std::back_inserter(tail.frames.audio));
+  MergeFrames(std::move(frames), tail.frames);
+}
+
+Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t number) {
+  const ReadTailRequest request{.ledger_id = recording.record.GetLedgerId(recording.id, number),
+                                .max_byte_count = 1};
+  const std::vector<NodeId> nodes = ListPossibleHolders(context, recording.record);
+  Channel<Result<TailFrames>> responses;
+  for (const NodeId node_id : nodes)
+    context.messenger.Call(node_id, request, kProbeTimeout, responses.CreateCallback());
+  for (size_t count = 0; count < nodes.size(); ++count) {
+    const Result<TailFrames> page = co_await responses.Receive();
+    if (page && !page->video.empty()) co_return true;
+  }
+  co_return false;
 }
 
 Task<std::vector<Segment>> RecoverUnsavedTail(RecordingContext& context, StoredRecording recording,
                                               uint32_t number, CaptureTime end_time) {
-  const RecordingRecord& record = recording.record;
-  std::vector<NodeId> nodes = GetNodeIds(record.ledgers.at(number).write_set);
-  // A ledger that is closed already has no write set.
-  if (nodes.empty()) nodes.assign(record.storage_nodes.begin(), record.storage_nodes.end());
-  Channel<std::vector<Segment>> results;
+  const LedgerId ledger_id = recording.record.GetLedgerId(recording.id, number);
+  const std::vector<NodeId> nodes = ListPossibleHolders(context, recording.record);
+  TailFrames frames = co_await FetchTail(context, ledger_id, nodes);
+  if (frames.video.empty()) co_return std::vector<Segment>();
+  const bool is_backlog =
+      GetCaptureTime(frames.video.back()) - GetCaptureTime(frames.video.front()) > kMaxTailDuration;
+  Channel<std::optional<CaptureTime>> results;
   TaskSet tasks(context.scheduler);
-  tasks.AddTask(AssembleTail(context, record.GetLedgerId(recording.id, number), nodes, end_time),
+  tasks.AddTask((is_backlog ? WaitForFinalEndTime : FindFinalEndTime)(context, ledger_id),
                 results.CreateCallback());
   Timer timer(context.scheduler,
-              [callback = results.CreateCallback()]() mutable { callback(std::vector<Segment>()); });
-  timer.StartAfter(kRecoveryTimeout);
-  co_return co_await results.Receive();
+              [callback = results.CreateCallback()]() mutable { callback(std::optional<CaptureTime>()); });
+  timer.StartAfter(is_backlog ? kFlushTimeout : kRecoveryTimeout);
+  const std::optional<CaptureTime> saved_end_time = co_await results.Receive();
+  if (!saved_end_time) co_return std::vector<Segment>();
+  frames.EraseSavedFrames(*saved_end_time);
+  co_return AssembleTail(std::move(frames), end_time);
 }
 
 }  // namespace ronde

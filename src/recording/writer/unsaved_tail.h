@@ -10,6 +10,10 @@
 
 namespace ronde {
 
+// Segments that are still unsaved this long after their writer's last frame become a gap. It exceeds the
+// duration of a full buffer.
+inline constexpr TimeDelta kFlushTimeout = 100s;
+
 // Both lists are in the order of time.
 struct TailFrames {
   std::vector<Frame> video;
@@ -27,17 +31,16 @@ class TailSender {
 
   void AddFrame(const Frame& frame) { frames_.video.push_back(frame); }
   void AddAudio(CaptureTime time, const Frame& packet);
-  // The segment is being appended, so the rest of it need not be sent.
-  void SkipSegment(const SegmentInfo& segment) { frames_.EraseSavedFrames(segment.end_time); }
-  void MarkSaved(const SegmentInfo& segment) { saved_end_time_ = segment.end_time; }
+  void MarkSaved(const SegmentInfo& segment);
   bool IsSendDue() const;
   void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
-  void DiscardFrames() { frames_ = {}; }
 
  private:
   RecordingContext& context_;
   TailFrames frames_;
   CaptureTime saved_end_time_;
+  // The node that received the last frames.
+  NodeIdentity holder_;
 };
 
 // A replica's side.
@@ -59,6 +62,9 @@ class TailStore {
   Registration store_handler_;
   Registration read_handler_;
 };
+
+// Returns true if a node answers that it has frames of the failed ledger `number` of `recording`.
+Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t number);
 
 // Closes the failed ledger `number` of `recording`, and returns the segments that follow its last one, up to
 // `end_time`. Returns none if that takes too long.

@@ -7,6 +7,11 @@ namespace {
 constexpr TimeDelta kStatusCheckInterval = 250ms;
 // Further requests are refused, and their senders then read the catalog.
 constexpr size_t kMaxEndCallbackCount = 16;
+// Replaces kFlushTimeout once the recording is stopped, so that the stop request can return its final state.
+constexpr TimeDelta kStopFlushTimeout = 7s;
+// A reader waits this long for the ledger of a writer that adopts a tail.
+constexpr TimeDelta kAdoptionTimeout = 1s;
+constexpr TimeDelta kAdoptionPollInterval = 10ms;
 
 class WriterSink : public RecordingSink {
  public:
@@ -43,7 +48,7 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
           [this](const MessageSender&, const QueryWriterRequest& request, const auto& responder) {
             const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
             if (!entry) return responder(entry.GetError());
-            if (request.should_finish) (*entry)->writer->FinishLedger();
+            if (request.should_finish) (*entry)->writer->FinishLedger(kStopFlushTimeout);
             responder((*entry)->writer->GetConfirmedCount());
           })),
       finish_handler_(context.messenger.RegisterRequestHandler<FinishWriterRequest>(
@@ -53,16 +58,44 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
             if ((*entry)->end_callbacks.size() == kMaxEndCallbackCount)
               return responder(Error{ErrorCode::kUnavailable, "the writer is finishing"});
             (*entry)->end_callbacks.emplace_back(responder);
-            (*entry)->writer->FinishLedger();
+            (*entry)->writer->FinishLedger(kStopFlushTimeout);
           })),
-      tasks_(context.scheduler) {}
+      flush_handler_(context.messenger.RegisterRequestHandler<QueryFlushRequest>(
+          [this](const MessageSender&, const QueryFlushRequest& request, const auto& responder) {
+            const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
+            if (!entry) return responder(entry.GetError());
+            responder((*entry)->writer->IsFlushing());
+          })),
+      tasks_(context.scheduler) {
+  context.adopt_tail = std::bind_front(&WriterHost::AdoptTail, this);
+}
 
 std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                                         std::function<void()> request_keyframe) {
-  const uint64_t sequence = ++last_sequence_;
-  const auto writer = std::make_shared<RecordingWriter>(
-      context_,
-      RecordingWriter::Config{recording_id, epoch, sequence, std::bind_front(schedule_check_, recording_id)});
+  return std::make_unique<WriterSink>(StartWriter({recording_id, epoch}), std::move(request_keyframe));
+}
+
+Task<Status> WriterHost::AdoptTail(StoredRecording recording) {
+  const auto number = static_cast<uint32_t>(recording.record.ledgers.size() - 1);
+  const bool has_tail = co_await HasUnsavedTail(context_, recording, number);
+  if (!has_tail) co_return kOk;
+  const LedgerId ledger_id = recording.record.GetLedgerId(recording.id, number);
+  if (std::ranges::any_of(writers_,
+                          [&](const auto& entry) { return entry.second.writer->AdoptsTail(ledger_id); }))
+    co_return kOk;
+  const std::shared_ptr<RecordingWriter> writer =
+      StartWriter({.recording_id = recording.id, .epoch = ledger_id.epoch, .failed_ledger = ledger_id});
+  writer->FinishLedger();
+  const Timestamp deadline = context_.scheduler.GetNow() + kAdoptionTimeout;
+  while (writer->IsOpening() && context_.scheduler.GetNow() < deadline)
+    co_await SleepFor(context_.scheduler, kAdoptionPollInterval);
+  co_return kOk;
+}
+
+std::shared_ptr<RecordingWriter> WriterHost::StartWriter(RecordingWriter::Config config) {
+  const uint64_t sequence = config.sequence = ++last_sequence_;
+  config.schedule_check = std::bind_front(schedule_check_, config.recording_id);
+  auto writer = std::make_shared<RecordingWriter>(context_, std::move(config));
   writers_.emplace(sequence, Entry{writer});
   if (!status_timer_.IsRunning()) status_timer_.StartPeriodic(kStatusCheckInterval);
   tasks_.AddTask(writer->WriteLedger(), [this, sequence](const Status& status) {
@@ -72,7 +105,7 @@ std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recor
     const auto entry = writers_.extract(sequence);
     for (const auto& callback : entry.mapped().end_callbacks) callback(kOk);
   });
-  return std::make_unique<WriterSink>(writer, std::move(request_keyframe));
+  return writer;
 }
 
 Result<WriterHost::Entry*> WriterHost::FindWriter(const NodeIdentity& node, uint64_t sequence) {

@@ -30,6 +30,11 @@ class WriterHost {
     Timestamp next_status_time;
   };
 
+  std::shared_ptr<RecordingWriter> StartWriter(RecordingWriter::Config config);
+  // The writer of the last ledger of `recording` is gone and has no successor. If it left unsaved frames,
+  // this starts a writer for them. It waits for that one's ledger, without which the recording could count as
+  // stopped.
+  Task<Status> AdoptTail(StoredRecording recording);
   // Returns kNotFound if the writer has ended.
   Result<Entry*> FindWriter(const NodeIdentity& node, uint64_t sequence);
   void ReportStatuses();
@@ -42,6 +47,7 @@ class WriterHost {
   Timer status_timer_;
   Registration query_handler_;
   Registration finish_handler_;
+  Registration flush_handler_;
   TaskSet tasks_;
 };
 
