@@ -102,14 +102,18 @@ Result<int> VerifyRecording(const RecordingOptions& options) {
       std::ranges::count_if(report->at("copy_counts").as_array(),
                             [](const json::value& segment) { return segment.at("intact_copies") == 0; });
   const bool is_intact = report->at("is_intact").as_bool();
-  PrintResponse(
-      options, *report,
-      fmt::format(
-          "{} is {} (health: {})\nsegments: {} saved, {} unreadable\ncopies: {} intact, {} corrupt, {} "
-          "missing, {} unreachable",
-          options.id, is_intact ? "intact" : "not intact", GetText(*report, "health"),
-          get_count("segment_count"), unreadable_count, get_count("intact_copies"),
-          get_count("corrupt_copies"), get_count("missing_copies"), get_count("unreachable_copies")));
+  std::string text = fmt::format(
+      "{} is {} (health: {})\nsegments: {} saved, {} unreadable\ncopies: {} intact, {} corrupt, {} "
+      "missing, {} unreachable",
+      options.id, is_intact ? "intact" : "not intact", GetText(*report, "health"), get_count("segment_count"),
+      unreadable_count, get_count("intact_copies"), get_count("corrupt_copies"), get_count("missing_copies"),
+      get_count("unreachable_copies"));
+  // A node of release 0.2.0 omits the field.
+  if (report->as_object().contains("unrecovered_ledgers") && get_count("unrecovered_ledgers") > 0) {
+    text += fmt::format("\n{} failed writers may have saved further segments, which are not recovered yet",
+                        get_count("unrecovered_ledgers"));
+  }
+  PrintResponse(options, *report, text);
   return is_intact ? 0 : 1;
 }
 
@@ -167,8 +171,8 @@ Result<int> ExportToFile(const RecordingOptions& options) {
   for (const json::value& gap : gaps) {
     text += fmt::format("\ngap from {:.1f} s to {:.1f} s: {}", ToSeconds(get_time(gap, "start_us") - origin),
                         ToSeconds(get_time(gap, "end_us") - origin), GetText(gap, "reason"));
-    lacks_saved_segments |=
-        GetText(gap, "reason") == "no_readable_copy" || GetText(gap, "reason") == "unreachable";
+    const std::string_view reason = GetText(gap, "reason");
+    lacks_saved_segments |= reason == "no_readable_copy" || reason == "unreachable" || reason == "recovering";
   }
   PrintResponse(options, *timeline, text);
   return lacks_saved_segments ? 1 : 0;
@@ -212,7 +216,7 @@ void AddRecordingCommand(CLI::App& app) {
       ->add_option("recording", options->id, "Recording ID")
       ->required();
   CLI::App* export_command = add_subcommand(
-      "export", "Write a recording as MP4; exit with 1 if a saved segment is unreadable", ExportToFile);
+      "export", "Write a recording as MP4; exit with 1 if it may lack a saved segment", ExportToFile);
   export_command->add_option("recording", options->id, "Recording ID")->required();
   export_command->add_option("-o,--output", options->output_path, "MP4 file, or - for the standard output")
       ->required();

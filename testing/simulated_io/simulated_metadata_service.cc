@@ -178,6 +178,9 @@ Result<std::vector<MetadataResponse>> SimulatedMetadataService::ApplyBatch(
     responses.push_back({CheckConditions(transaction.conditions)});
     if (responses.back().conditions_held) std::ranges::copy(transaction.writes, std::back_inserter(writes));
   }
+  if (is_full_ &&
+      std::ranges::any_of(writes, [](const MetadataWrite& write) { return write.value.has_value(); }))
+    return Error{ErrorCode::kResourceExhausted, "the metadata store has reached its quota"};
   ApplyWrites(writes);
   for (size_t index = 0; index < transactions.size(); ++index) {
     responses[index].revision = revision_;

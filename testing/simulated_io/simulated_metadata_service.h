@@ -48,6 +48,9 @@ class SimulatedMetadataService {
   // timeout, and never applied.
   void SetUnknownOutcomeProbability(double probability) { unknown_outcome_probability_ = probability; }
 
+  // As etcd at its quota, the store then refuses each batch that would write a value.
+  void SetFull(bool is_full) { is_full_ = is_full; }
+
   // Direct access, without latency or faults.
   Result<MetadataResponse> ApplyTransaction(const MetadataTransaction& transaction);
   std::vector<MetadataEntry> ReadRange(const MetadataRange& range) const;
@@ -92,6 +95,7 @@ class SimulatedMetadataService {
   TimeDelta latency_ = 1ms;
   TimeDelta jitter_{};
   bool is_available_ = true;
+  bool is_full_ = false;
   double unknown_outcome_probability_ = 0;
   std::set<uint32_t> unreachable_ips_;
   std::set<uint32_t> stalled_watch_ips_;

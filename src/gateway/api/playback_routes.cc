@@ -56,8 +56,11 @@ void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> crea
 
 void SendPlaylist(RecordingService& service, PlaylistKind kind, const ApiRequest& request,
                   HttpResponder responder) {
-  GetRequestedTimeline(
-      service, request, [kind, responder = std::move(responder)](const Result<RecordingTimeline>& timeline) {
+  const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
+  if (!unreachable) return responder(MakeErrorResponse(unreachable.GetError()));
+  service.GetTimelineEntries(
+      request.path_parameters.at("id"), *unreachable,
+      [kind, responder = std::move(responder)](const Result<RecordingTimeline>& timeline) {
         if (!timeline) return responder(MakeErrorResponse(timeline.GetError()));
         responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(CreatePlaylist(*timeline, kind))});
       });

@@ -83,14 +83,13 @@ Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {
   return query;
 }
 
-void GetRequestedTimeline(RecordingService& service, const ApiRequest& request,
-                          const RecordingService::Callback<RecordingTimeline>& callback) {
+Result<UnreachableSegments> ParseTimelineRequest(const ApiRequest& request) {
   const auto parameter = request.query_parameters.find("allow_partial");
   const std::string value = parameter != request.query_parameters.end() ? parameter->second : "false";
-  if (value == "true") return service.GetReachablePart(request.path_parameters.at("id"), callback);
-  if (value == "false") return service.GetRecording(request.path_parameters.at("id"), callback);
-  callback(Error{ErrorCode::kInvalidArgument,
-                 fmt::format("allow_partial={:?} must be true or false", value.substr(0, kMaxQuotedSize))});
+  if (value == "true") return UnreachableSegments::kMarkAsGap;
+  if (value == "false") return UnreachableSegments::kFail;
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("allow_partial={:?} must be true or false", value.substr(0, kMaxQuotedSize))};
 }
 
 }  // namespace ronde

@@ -9,8 +9,7 @@ namespace ronde {
 Result<CallId> ParseStartRequest(const ApiRequest& request);
 Result<RecordingQuery> ParseListRequest(const ApiRequest& request);
 
-// Reads the timeline of the recording `id`, without its unreachable segments if `allow_partial` is true.
-void GetRequestedTimeline(RecordingService& service, const ApiRequest& request,
-                          const RecordingService::Callback<RecordingTimeline>& callback);
+// Of the query parameter `allow_partial`.
+Result<UnreachableSegments> ParseTimelineRequest(const ApiRequest& request);
 
 }  // namespace ronde

@@ -76,12 +76,14 @@ json::object ToJson(const VerificationReport& report) {
           {"health", GetName(report.health)},
           {"is_intact",
            !report.intact_copy_counts.empty() && report.health != RecordingHealth::kNotSaving &&
+               report.unrecovered_ledger_count == 0 &&
                report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
           {"segment_count", report.intact_copy_counts.size()},
           {"intact_copies", intact_copy_count},
           {"corrupt_copies", report.corrupt_copy_count},
           {"missing_copies", report.missing_copy_count},
           {"unreachable_copies", report.unreachable_copy_count},
+          {"unrecovered_ledgers", report.unrecovered_ledger_count},
           {"copy_counts", std::move(copy_counts)}};
 }
 
@@ -111,10 +113,15 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
           (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
         });
   };
-  router.AddRoute("GET", "/v1/recordings/{id}",
-                  [&service](const ApiRequest& request, HttpResponder responder) {
-                    GetRequestedTimeline(service, request, RespondWithJson(std::move(responder)));
-                  });
+  router.AddRoute(
+      "GET", "/v1/recordings/{id}", [&service](const ApiRequest& request, HttpResponder responder) {
+        const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
+        if (!unreachable) return responder(MakeErrorResponse(unreachable.GetError()));
+        const auto operation = *unreachable == UnreachableSegments::kFail
+                                   ? &RecordingService::GetRecording
+                                   : &RecordingService::GetReachablePart;
+        (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
+      });
   add_recording_route("DELETE", "/v1/recordings/{id}", &RecordingService::DeleteRecording);
   add_recording_route("POST", "/v1/recordings/{id}/stop", &RecordingService::StopRecording);
   add_recording_route("POST", "/v1/recordings/{id}/verify", &RecordingService::VerifyRecording);

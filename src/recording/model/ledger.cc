@@ -48,6 +48,21 @@ void Ledger::CloseLedger(LedgerState closed_state) {
   write_set.clear();
   recovery_start_time.reset();
   fenced_nodes.clear();
+  has_end_answer.reset();
+}
+
+// The location is "BUCKET_URL/KEY_PREFIX" followed by "RECORDING_ID/ATTEMPT/".
+std::string UploadState::GetCopyBucketUrl() const {
+  std::string url = copy->location;
+  for (auto count = std::ranges::count(key_prefix, '/') + 3; count > 0; --count)
+    url.resize(std::min(url.size(), url.rfind('/')));
+  return url;
+}
+
+std::set<std::string> UploadState::ListBucketUrls() const {
+  std::set<std::string> urls = bucket_urls;
+  if (copy) urls.insert(GetCopyBucketUrl());
+  return urls;
 }
 
 Ledger* RecordingRecord::FindLedger(const LedgerId& ledger_id) {
@@ -90,7 +105,10 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
 void RecordingRecord::MarkDeleted(WallTime time) {
   deletion_time = time;
   ledgers.clear();
-  if (upload) upload = UploadState{upload->attempt_count, upload->key_prefix, upload->uploader};
+  if (!upload) return;
+  upload->bucket_urls = upload->ListBucketUrls();
+  upload->copy.reset();
+  upload->is_announced = false;
 }
 
 bool RecordingRecord::MarkMissingEncoder(WallTime time) {
@@ -111,6 +129,7 @@ void RecordingRecord::DropReplicas() {
     if (!ledger.fragments.empty()) ledger.fragments = {{0, ledger.GetSealedCount(), {}}};
   }
   has_failed_repair = false;
+  lost_segment_count = 0;
 }
 
 std::vector<NodeId> GetNodeIds(const std::vector<NodeIdentity>& replicas) {

@@ -60,12 +60,20 @@ struct Ledger {
   // since.
   std::optional<WallTime> recovery_start_time;
   std::set<NodeId> fenced_nodes;
+  // Whether a member of `write_set` that has not lost its segments has answered a recovery. Absent before the
+  // first attempt, and after attempts of release 0.2.0.
+  std::optional<bool> has_end_answer;
   Bytes unknown_fields;
 
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
   // False also for a ledger that was closed without the answer of a replica, which can return with more
   // segments.
   bool IsFinal() const { return IsClosed() && write_set.empty(); }
+  // True if the writer is gone, and only nodes that have not answered can tell which segments it saved.
+  bool IsEndUnknown() const {
+    return state != LedgerState::kOpen && !write_set.empty() &&
+           !has_end_answer.value_or(!fenced_nodes.empty());
+  }
   // Returns the number of segments in `fragments`.
   uint32_t GetSealedCount() const { return fragments.empty() ? 0 : fragments.back().end_index; }
   // Declares the segments from `GetSealedCount()` to `end_index` saved on `replicas`, if there are any.
@@ -78,7 +86,7 @@ struct Ledger {
   void CloseLedger(LedgerState closed_state);
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
-                  has_dropped_frames, recovery_start_time, fenced_nodes)
+                  has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.
@@ -99,8 +107,14 @@ struct UploadState {
   std::optional<UploadedCopy> copy;
   // The webhook of `copy` is queued, and the objects of earlier attempts are deleted.
   bool is_announced = false;
+  // The buckets of all attempts. Release 0.2.0 neither writes nor keeps it, so `copy` can name another one.
+  std::set<std::string> bucket_urls;
 
-  RONDE_SERIALIZE(attempt_count, key_prefix, uploader, copy, is_announced)
+  // Returns the URL of the bucket that holds `copy`.
+  std::string GetCopyBucketUrl() const;
+  std::set<std::string> ListBucketUrls() const;
+
+  RONDE_SERIALIZE(attempt_count, key_prefix, uploader, copy, is_announced, bucket_urls)
 };
 
 // The value of a recording's metadata key.

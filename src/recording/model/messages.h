@@ -74,6 +74,33 @@ struct ListSegmentsRequest {
   RONDE_SERIALIZE(ledger_id, begin_index, end_index, needs_durability)
 };
 
+// The first index, and the one after the last.
+using IndexRange = std::pair<uint32_t, uint32_t>;
+
+struct SegmentRange {
+  LedgerId ledger_id;
+  uint32_t begin_index = 0;
+  uint32_t end_index = 0;
+  RONDE_SERIALIZE(ledger_id, begin_index, end_index)
+};
+
+// The response has, for each of `ranges`, the parts that the store would list to a reader.
+struct FindStoredRangesRequest {
+  static constexpr MessageType kType{"recording.find_stored_ranges", Lane::kControl};
+  using Response = std::vector<std::vector<IndexRange>>;
+
+  std::vector<SegmentRange> ranges;
+  RONDE_SERIALIZE(ranges)
+};
+
+// Adds the indexes of `segments`, which are sorted and follow `ranges`.
+inline void AppendIndexRanges(const std::vector<SegmentInfo>& segments, std::vector<IndexRange>& ranges) {
+  for (const SegmentInfo& info : segments) {
+    if (ranges.empty() || ranges.back().second != info.index) ranges.emplace_back(info.index, info.index);
+    ++ranges.back().second;
+  }
+}
+
 // The store verifies the checksum. It answers kNotFound or kDataCorrupted if it has no intact copy.
 struct ReadSegmentRequest {
   static constexpr MessageType kType{"recording.read_segment", Lane::kBulk};

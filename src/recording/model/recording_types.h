@@ -45,8 +45,8 @@ enum class RecordingHealth : uint8_t {
   kOk,
   kIncomplete,   // A fault left a gap.
   kEmpty,        // It stopped without a segment.
-  kDegraded,     // A segment has fewer than three copies on live nodes.
-  kUnreachable,  // All nodes of a segment are down.
+  kDegraded,     // A segment has fewer than three copies on nodes that answer.
+  kUnreachable,  // No node that may have a segment answers.
   kDamaged,      // A saved segment has no intact copy.
   kNotSaving,
 };
@@ -165,6 +165,8 @@ struct RecordingTimeline {
   std::vector<TimelineGap> gaps;
   // Saved segments within the gaps, of which a node that did not answer may have a copy.
   uint64_t unreachable_segment_count = 0;
+  // The gaps hold an unknown number of further ones: see `Ledger::IsEndUnknown`.
+  bool has_unreachable_ledger = false;
 };
 
 // What reading a timeline does if no node that stores some segment answers.
@@ -176,6 +178,8 @@ struct VerificationReport {
   uint64_t corrupt_copy_count = 0;
   uint64_t missing_copy_count = 0;
   uint64_t unreachable_copy_count = 0;
+  // Their end is not final, so they may have saved segments that the report lacks.
+  uint32_t unrecovered_ledger_count = 0;
   RecordingHealth health = RecordingHealth::kOk;
 };
 

@@ -58,6 +58,9 @@ class TimelineBuilder {
       case LedgerState::kRecovered:
         if (ledger.IsFinal()) {
           BeginGap(GapReason::kWriterFailed, open_time);
+        } else if (ledger.IsEndUnknown()) {
+          timeline_.has_unreachable_ledger = true;
+          BeginGapWithSegments(GapReason::kUnreachable, open_time);
         } else {
           BeginGapWithSegments(GapReason::kRecovering, open_time);
         }
@@ -113,7 +116,9 @@ class TimelineBuilder {
   // The gap may have begun for a final reason, which would hide that it holds saved segments.
   void BeginGapWithSegments(GapReason reason, CaptureTime first_time) {
     BeginGap(reason, first_time);
-    if (gap_reason_ != GapReason::kRecovering && gap_reason_ != GapReason::kUnreachable) gap_reason_ = reason;
+    if (reason == GapReason::kUnreachable ||
+        (gap_reason_ != GapReason::kRecovering && gap_reason_ != GapReason::kUnreachable))
+      gap_reason_ = reason;
   }
 
   void EndGap(CaptureTime end_time) {
@@ -162,19 +167,8 @@ bool HasFaultGap(const RecordingRecord& record) {
 
 RecordingHealth ComputeHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes) {
   if (record.save_fault) return RecordingHealth::kNotSaving;
-  if (record.lost_segment_count > 0) return RecordingHealth::kDamaged;
-  size_t min_copy_count = kReplicaCount;
-  for (const Ledger& ledger : record.ledgers) {
-    for (const Fragment& fragment : ledger.fragments) {
-      if (fragment.nodes.empty()) continue;
-      min_copy_count =
-          std::min<size_t>(min_copy_count, std::ranges::count_if(fragment.nodes, [&](NodeId node_id) {
-                             return FindNodeById(live_nodes, node_id) != nullptr;
-                           }));
-    }
-  }
-  if (min_copy_count == 0) return RecordingHealth::kUnreachable;
-  if (min_copy_count < kReplicaCount || record.has_failed_repair) return RecordingHealth::kDegraded;
+  if (const RecordingHealth health = ComputeCopyHealth(record, live_nodes); health != RecordingHealth::kOk)
+    return health;
   if (record.GetState() == RecordingState::kStopped && record.CountSealedSegments() == 0)
     return RecordingHealth::kEmpty;
   return HasFaultGap(record) ? RecordingHealth::kIncomplete : RecordingHealth::kOk;
@@ -191,6 +185,26 @@ void UpdateHealth(RecordingTimeline& timeline) {
 }
 
 }  // namespace
+
+RecordingHealth ComputeCopyHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes) {
+  if (record.lost_segment_count > 0) return RecordingHealth::kDamaged;
+  size_t min_copy_count = kReplicaCount;
+  const auto count_copies = [&](const std::vector<NodeId>& nodes) {
+    if (nodes.empty()) return;
+    min_copy_count = std::min<size_t>(min_copy_count, std::ranges::count_if(nodes, [&](NodeId node_id) {
+                                        return FindNodeById(live_nodes, node_id) != nullptr;
+                                      }));
+  };
+  for (const Ledger& ledger : record.ledgers) {
+    // Without `has_end_answer`, the first attempt at recovery has not ended.
+    if (ledger.IsEndUnknown() && ledger.has_end_answer) return RecordingHealth::kUnreachable;
+    if (!ledger.IsClosed()) count_copies(GetNodeIds(ledger.write_set));
+    for (const Fragment& fragment : ledger.fragments) count_copies(fragment.nodes);
+  }
+  if (min_copy_count == 0) return RecordingHealth::kUnreachable;
+  return min_copy_count < kReplicaCount || record.has_failed_repair ? RecordingHealth::kDegraded
+                                                                    : RecordingHealth::kOk;
+}
 
 RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record,
                                std::span<const NodeRecord> live_nodes) {

@@ -17,7 +17,11 @@ struct LedgerListing {
   std::set<uint32_t> unreachable_fragments;
 };
 
-// `live_nodes` is sorted by node ID.
+// Returns kOk, kDegraded, kUnreachable or kDamaged. It assumes that each of `live_nodes`, which is sorted by
+// node ID, has its copies.
+RecordingHealth ComputeCopyHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes);
+
+// The health rests on the same assumption. HealthProbe checks it.
 RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingRecord& record,
                                std::span<const NodeRecord> live_nodes);
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "recording/model/timeline.h"
+#include "recording/reader/health_probe.h"
 
 namespace ronde {
 namespace {
@@ -10,6 +10,8 @@ namespace {
 constexpr int kMaxPageSize = 1000;
 // About 0.2 s of reading.
 constexpr size_t kMaxExaminedCount = 20'000;
+// Each examined recording costs its replicas a read, so a page ends after about this time.
+constexpr TimeDelta kMaxPageDuration = 5s;
 
 // Returns the key after which the listing starts.
 Result<std::string> GetFirstCursor(const RecordingQuery& query, const std::string& prefix) {
@@ -27,15 +29,10 @@ Result<std::string> GetFirstCursor(const RecordingQuery& query, const std::strin
                                                         *query.start_after, *query.call_id)};
 }
 
-void AddIfMatching(const RecordingContext& context, const RecordingQuery& query,
-                   const StoredRecording& stored, RecordingPage& page) {
+bool IsCandidate(const RecordingQuery& query, const StoredRecording& stored) {
   const RecordingRecord& record = stored.record;
-  if ((record.deletion_time && !query.includes_deleted) || record.start_time < query.min_start_time ||
-      record.start_time >= query.max_start_time)
-    return;
-  RecordingSummary summary = CreateSummary(stored.id, record, context.membership.GetLiveNodes());
-  if (query.healths.empty() || query.healths.contains(summary.health))
-    page.recordings.push_back(std::move(summary));
+  return !IsArchivePage(stored.id) && (!record.deletion_time || query.includes_deleted) &&
+         record.start_time >= query.min_start_time && record.start_time < query.max_start_time;
 }
 
 }  // namespace
@@ -47,16 +44,34 @@ Task<Result<RecordingPage>> ListRecordings(RecordingContext& context, RecordingQ
   const std::string archive_prefix = fmt::format("{}{}/", kRecordingPrefix, kArchiveCallId);
   RecordingPage page;
   size_t examined_count = 0;
+  HealthProbe probe(context);
+  const Timestamp deadline = context.scheduler.GetNow() + kMaxPageDuration;
   // Most queries are answered by the first range.
   for (int key_count = query.limit;; key_count = kMaxPageSize) {
     if (cursor->starts_with(archive_prefix)) cursor = archive_prefix + std::string(kPrefixEnd);
     const Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, *cursor, key_count);
     if (!range || !range->page) co_return range ? range->page.GetError() : range.GetError();
-    for (const StoredRecording& stored : range->recordings) {
-      if (IsArchivePage(stored.id)) continue;
-      AddIfMatching(context, query, stored, page);
-      if (std::ssize(page.recordings) < query.limit && ++examined_count < kMaxExaminedCount) continue;
-      page.next_start_after = stored.id;
+    for (auto next = range->recordings.begin(); next != range->recordings.end();) {
+      const size_t max_batch_size = std::min(
+          RecordingCatalog::kMaxBatchSize,
+          query.healths.empty() ? static_cast<size_t>(query.limit) - page.recordings.size() : SIZE_MAX);
+      std::vector<StoredRecording> batch;
+      for (; next != range->recordings.end() && batch.size() < max_batch_size; ++next, ++examined_count) {
+        if (IsCandidate(query, *next)) batch.push_back(*next);
+      }
+      std::vector<RecordingSummary> summaries = co_await probe.CreateSummaries(batch);
+      for (RecordingSummary& summary : summaries) {
+        if (!query.healths.empty() && !query.healths.contains(summary.health)) continue;
+        page.recordings.push_back(std::move(summary));
+        if (std::ssize(page.recordings) < query.limit) continue;
+        page.next_start_after = page.recordings.back().id;
+        co_return page;
+      }
+      const RecordingId& last_id = std::prev(next)->id;
+      if (IsArchivePage(last_id) ||
+          (examined_count < kMaxExaminedCount && context.scheduler.GetNow() < deadline))
+        continue;
+      page.next_start_after = last_id;
       co_return page;
     }
     if (range->is_last) co_return page;

@@ -5,15 +5,19 @@
 #include <algorithm>
 #include <set>
 
+#include "recording/reader/health_probe.h"
 #include "recording/repair/replica_client.h"
 #include "recording/repair/saved_record.h"
 
 namespace ronde {
 namespace {
 
+using Change = RecordingCatalog::Change;
+
 // The copies that a record names can be moved and removed during a read, so a failure counts only if it
 // repeats.
 constexpr int kMaxAttemptCount = 2;
+constexpr int kMaxVerificationCount = 3;
 
 const Fragment* FindFragment(const RecordingRecord& record, uint64_t segment_index) {
   if (segment_index / kMaxLedgerSegments >= record.ledgers.size()) return nullptr;
@@ -40,6 +44,22 @@ bool HasGap(const RecordingTimeline& timeline, GapReason reason) {
   return std::ranges::count(timeline.gaps, reason, &TimelineGap::reason) > 0;
 }
 
+// True if each sealed segment of `record` is on the same nodes in `later_record`.
+bool HasSameNodes(const RecordingRecord& record, const RecordingRecord& later_record) {
+  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
+    for (const Fragment& fragment : record.ledgers[number].fragments) {
+      const Fragment* later = FindFragment(later_record, number * kMaxLedgerSegments + fragment.begin_index);
+      if (later == nullptr || later->nodes != fragment.nodes || later->end_index < fragment.end_index)
+        return false;
+    }
+  }
+  return true;
+}
+
+void RaiseHealth(VerificationReport& report, RecordingHealth health) {
+  report.health = std::max(report.health, health);
+}
+
 }  // namespace
 
 Task<Result<RecordingRecord>> RecordingReader::ReadExistingRecord(RecordingId recording_id) {
@@ -50,19 +70,44 @@ Task<Result<RecordingRecord>> RecordingReader::ReadExistingRecord(RecordingId re
 
 Task<Result<RecordingTimeline>> RecordingReader::ReadTimeline(RecordingId recording_id,
                                                               UnreachableSegments unreachable) {
+  return BuildTimeline(std::move(recording_id), unreachable, true);
+}
+
+Task<Result<RecordingTimeline>> RecordingReader::ReadEntries(RecordingId recording_id,
+                                                             UnreachableSegments unreachable) {
+  return BuildTimeline(std::move(recording_id), unreachable, false);
+}
+
+Task<Result<RecordingTimeline>> RecordingReader::BuildTimeline(RecordingId recording_id,
+                                                               UnreachableSegments unreachable,
+                                                               bool should_count_copies) {
+  HealthProbe probe(context_);
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<RecordingRecord> record = co_await ReadExistingRecord(recording_id);
     if (!record) co_return record.GetError();
+    std::optional<Task<bool>> copy_check;
+    if (should_count_copies) copy_check.emplace(probe.HasAllCopies(recording_id, *record));
     Result<RecordingTimeline> timeline = co_await ListTimeline(recording_id, *record);
     if (!timeline) co_return timeline;
+    if (timeline->has_unreachable_ledger && unreachable == UnreachableSegments::kFail) {
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("no node that stores the last segments of a failed writer of recording_id={} "
+                      "answers; allow_partial=true returns the others",
+                      recording_id)};
+    }
     if (timeline->unreachable_segment_count > 0 && unreachable == UnreachableSegments::kFail) {
       co_return Error{ErrorCode::kUnavailable,
                       fmt::format("no node that stores {} saved segments of recording_id={} answers; "
                                   "allow_partial=true returns the others",
                                   timeline->unreachable_segment_count, recording_id)};
     }
-    if (attempt_count == kMaxAttemptCount || !HasGap(*timeline, GapReason::kNoReadableCopy))
-      co_return timeline;
+    if (attempt_count < kMaxAttemptCount && HasGap(*timeline, GapReason::kNoReadableCopy)) continue;
+    bool has_all_copies = true;
+    if (copy_check) has_all_copies = co_await *copy_check;
+    RecordingHealth& health = timeline->summary.health;
+    if (!has_all_copies) health = std::max(health, RecordingHealth::kDegraded);
+    co_return timeline;
   }
 }
 
@@ -117,19 +162,34 @@ Task<Result<Segment>> RecordingReader::FetchSavedSegment(const RecordingId& reco
   co_return co_await FetchSegment(context_, request, nodes);
 }
 
+// Copies that were moved or dropped during a pass look missing, so the pass then starts again.
 Task<Result<VerificationReport>> RecordingReader::VerifyCopies(RecordingId recording_id) {
-  const Result<RecordingRecord> record = co_await ReadExistingRecord(recording_id);
+  Result<RecordingRecord> record = co_await ReadExistingRecord(recording_id);
+  for (int pass_count = 0; record && pass_count < kMaxVerificationCount; ++pass_count) {
+    const VerificationReport report = co_await VerifyRecord(recording_id, *record);
+    if (report.missing_copy_count + report.corrupt_copy_count == 0) co_return report;
+    const RecordingRecord verified_record = *record;
+    record = co_await ReadExistingRecord(recording_id);
+    if (record && HasSameNodes(verified_record, *record)) co_return report;
+  }
   if (!record) co_return record.GetError();
+  co_return Error{ErrorCode::kUnavailable,
+                  fmt::format("repair keeps moving the copies of recording_id={}", recording_id)};
+}
+
+Task<VerificationReport> RecordingReader::VerifyRecord(RecordingId recording_id, RecordingRecord record) {
   VerificationReport report{
       .recording_id = recording_id,
-      .health = CreateSummary(recording_id, *record, context_.membership.GetLiveNodes()).health};
-  if (record->AreReplicasDropped()) {
-    co_await VerifyUpload(*record, report);
+      .health = CreateSummary(recording_id, record, context_.membership.GetLiveNodes()).health};
+  if (record.AreReplicasDropped()) {
+    co_await VerifyUpload(record, report);
     co_return report;
   }
-  for (uint32_t number = 0; number < record->ledgers.size(); ++number) {
-    const LedgerId ledger_id = record->GetLedgerId(recording_id, number);
-    for (const Fragment& fragment : record->ledgers[number].fragments) {
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
+    const Ledger& ledger = record.ledgers[number];
+    if (ledger.state != LedgerState::kOpen && !ledger.IsFinal()) ++report.unrecovered_ledger_count;
+    const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
+    for (const Fragment& fragment : ledger.fragments) {
       const bool is_intact = co_await VerifyFragment(ledger_id, fragment, report);
       if (!is_intact) context_.messenger.SendToMany(fragment.nodes, CheckRecordingMessage{recording_id});
     }
@@ -151,6 +211,22 @@ Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationRep
                                                               : report.unreachable_copy_count);
     }
   }
+  if (report.corrupt_copy_count > 0) RaiseHealth(report, RecordingHealth::kDamaged);
+  if (report.unreachable_copy_count > 0) {
+    RaiseHealth(report, RecordingHealth::kUnreachable);
+    co_return true;
+  }
+  // No repair checks a recording without replicas, so nothing else shows the result in its health.
+  const auto lost_count = static_cast<uint32_t>(report.corrupt_copy_count);
+  if (lost_count == record.lost_segment_count) co_return true;
+  const RecordingCatalog::Mutation set_lost_count = [&](RecordingRecord& current) -> Result<Change> {
+    if (current.deletion_time) return Change::kNone;
+    return std::exchange(current.lost_segment_count, lost_count) == lost_count ? Change::kNone
+                                                                               : Change::kWrite;
+  };
+  std::ignore = co_await context_.catalog.UpdateRecording(report.recording_id, set_lost_count);
+  record.lost_segment_count = lost_count;
+  report.health = CreateSummary(report.recording_id, record, context_.membership.GetLiveNodes()).health;
   co_return true;
 }
 
@@ -181,6 +257,11 @@ Task<bool> RecordingReader::VerifyFragment(LedgerId ledger_id, Fragment fragment
     report.unreachable_copy_count += fragment.nodes.size() - reachable_nodes.size();
     report.intact_copy_counts[uint64_t{ledger_id.number} * kMaxLedgerSegments + request.index] = intact_count;
     is_intact &= intact_count == kReplicaCount;
+    if (intact_count < kReplicaCount) RaiseHealth(report, RecordingHealth::kDegraded);
+    if (intact_count == 0) {
+      RaiseHealth(report, reachable_nodes.size() == fragment.nodes.size() ? RecordingHealth::kDamaged
+                                                                          : RecordingHealth::kUnreachable);
+    }
   }
   co_return is_intact;
 }

@@ -13,6 +13,8 @@ class RecordingReader {
       : context_(context), uploaded_segments_(object_store) {}
 
   Task<Result<RecordingTimeline>> ReadTimeline(RecordingId recording_id, UnreachableSegments unreachable);
+  // The same without asking each replica for its copies, so the health can be too good.
+  Task<Result<RecordingTimeline>> ReadEntries(RecordingId recording_id, UnreachableSegments unreachable);
   Task<Result<Segment>> ReadSavedSegment(RecordingId recording_id, uint64_t segment_index);
   Task<Result<VerificationReport>> VerifyCopies(RecordingId recording_id);
 
@@ -23,6 +25,9 @@ class RecordingReader {
 
  private:
   Task<Result<RecordingRecord>> ReadExistingRecord(RecordingId recording_id);
+  Task<Result<RecordingTimeline>> BuildTimeline(RecordingId recording_id, UnreachableSegments unreachable,
+                                                bool should_count_copies);
+  Task<VerificationReport> VerifyRecord(RecordingId recording_id, RecordingRecord record);
   Task<bool> VerifyFragment(LedgerId ledger_id, Fragment fragment, VerificationReport& report);
   Task<bool> VerifyUpload(RecordingRecord record, VerificationReport& report);
 

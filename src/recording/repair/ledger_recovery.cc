@@ -1,6 +1,5 @@
 #include "recording/repair/ledger_recovery.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -29,6 +28,8 @@ struct LedgerEnd {
   bool has_authoritative_answer = false;
   // The segments before it are known to be saved, and only of those can a reader have been told.
   uint32_t confirmed_end_index = 0;
+  // False if only restarted stores without a trace of the write set's segments answered.
+  bool has_end_answer = false;
 
   // True if no later segment can have been saved. One authoritative answer is enough, since a saved segment
   // was acknowledged by all three stores. Without one, any of the three disks may be the only one that is not
@@ -58,6 +59,8 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
     }
     end.confirmed_end_index = std::max(end.confirmed_end_index, response->confirmed_end_index);
     end.has_authoritative_answer = response->is_authoritative;
+    end.has_end_answer |= response->is_authoritative || response->confirmed_end_index > 0 ||
+                          response->end_index > ledger.GetSealedCount();
   }
   co_return end;
 }
@@ -80,10 +83,15 @@ Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context,
   co_return Error{ErrorCode::kUnavailable, "three nodes did not acknowledge the ledger's last segment"};
 }
 
+void SealSegmentsBeforeTail(const LedgerEnd& end, Ledger& ledger) {
+  ledger.has_end_answer = end.has_end_answer || !ledger.IsEndUnknown();
+  if (end.end_index > 0) ledger.SealSegments(end.end_index - 1, ledger.write_set);
+}
+
 // Applies the outcome of one attempt. `tail_replicas` is empty if there is no tail.
 void SealLedger(const LedgerEnd& end, const Result<std::vector<NodeIdentity>>& tail_replicas, WallTime now,
                 Ledger& ledger) {
-  if (end.end_index > 0) ledger.SealSegments(end.end_index - 1, ledger.write_set);
+  SealSegmentsBeforeTail(end, ledger);
   if (tail_replicas) {
     if (!tail_replicas->empty()) ledger.SealSegments(end.end_index, *tail_replicas);
   } else if (end.confirmed_end_index >= end.end_index) {
@@ -109,7 +117,15 @@ bool NeedsRecovery(const RecordingContext& context, const Ledger& ledger) {
   });
 }
 
-Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
+Task<Ledger> InspectLedger(RecordingContext& context, LedgerId ledger_id, Ledger ledger) {
+  if (ledger.state == LedgerState::kOpen) ledger.state = LedgerState::kRecovering;
+  const LedgerEnd end = co_await FenceWriteSet(context, ledger_id, ledger);
+  SealSegmentsBeforeTail(end, ledger);
+  ledger.SealSegments(std::min(end.end_index, end.confirmed_end_index), ledger.write_set);
+  co_return ledger;
+}
+
+Task<Result<bool>> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
   // From here on the writer can neither change the write set nor close the ledger.
   const RecordingCatalog::Mutation mark_recovering = [&](RecordingRecord& record) -> Result<Change> {
     Ledger* ledger = record.FindLedger(ledger_id);
@@ -122,7 +138,7 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
       co_await context.catalog.UpdateRecording(ledger_id.recording_id, mark_recovering);
   if (!stored) co_return stored.GetError();
   const Ledger marked_ledger = *stored->record.FindLedger(ledger_id);
-  if (marked_ledger.IsFinal()) co_return kOk;
+  if (marked_ledger.IsFinal()) co_return true;
 
   const LedgerEnd end = co_await FenceWriteSet(context, ledger_id, marked_ledger);
   Result<std::vector<NodeIdentity>> tail_replicas = std::vector<NodeIdentity>();
@@ -142,17 +158,11 @@ Task<Status> RecoverLedger(RecordingContext& context, LedgerId ledger_id) {
   };
   stored = co_await context.catalog.UpdateRecording(ledger_id.recording_id, seal_ledger);
   if (!stored) co_return stored.GetError();
-  if (!is_closed) {
-    co_return Error{
-        ErrorCode::kUnavailable,
-        fmt::format("recovery of ledger={} of recording_id={} is incomplete: {}", ledger_id.number,
-                    ledger_id.recording_id,
-                    tail_replicas ? "too few replicas answered" : tail_replicas.GetError().message)};
-  }
+  if (!is_closed) co_return false;
   context.counters.Increment("recording_recoveries");
   spdlog::info("event=recording_ledger_recovered recording_id={} ledger={} is_final={}",
                ledger_id.recording_id, ledger_id.number, end.IsFinal());
-  co_return kOk;
+  co_return true;
 }
 
 }  // namespace ronde

@@ -15,7 +15,7 @@ using Change = RecordingCatalog::Change;
 Task<Status> RecordOutcome(RecordingContext& context, RecordingId recording_id, uint32_t lost_count,
                            bool has_failed) {
   const RecordingCatalog::Mutation set_outcome = [&](RecordingRecord& record) -> Result<Change> {
-    if (record.deletion_time ||
+    if (record.deletion_time || record.AreReplicasDropped() ||
         (record.lost_segment_count == lost_count && record.has_failed_repair == has_failed))
       return Change::kNone;
     record.lost_segment_count = lost_count;
@@ -92,7 +92,7 @@ Task<RepairResult> RepairRecording(RepairContext& repair_context, StoredRecordin
   if (has_failed) lost_count = std::max(lost_count, record->lost_segment_count);
   const bool has_failed_repair =
       has_failed && result.reporting_node && (options.is_retry || record->has_failed_repair);
-  if (is_complete &&
+  if (is_complete && !record->AreReplicasDropped() &&
       (lost_count != record->lost_segment_count || has_failed_repair != record->has_failed_repair)) {
     if (lost_count > record->lost_segment_count)
       spdlog::error("event=recording_segments_lost recording_id={} segment_count={}", recording.id,

@@ -47,6 +47,7 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
   Result<StoredRecording> stored = std::move(recording);
 
   std::map<LedgerId, uint32_t> saved_counts;
+  std::vector<LedgerId> unrecorded_ids;  // Of the recoveries whose outcome is not in the record.
   for (uint32_t number = 0; number < stored->record.ledgers.size(); ++number) {
     const Ledger& ledger = stored->record.ledgers[number];
     if (!NeedsRecovery(context, ledger)) continue;
@@ -62,9 +63,9 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
       if (saved_count.GetError().code != ErrorCode::kNotFound) co_return saved_count.GetError();
       if (number + 1 == stored->record.ledgers.size()) std::ignore = co_await context.adopt_tail(*stored);
     }
-    // If recovery is incomplete, the record says so.
-    const Status status = co_await RecoverLedger(context, ledger_id);
-    if (!status) context.counters.Increment("recording_recovery_failures");
+    const Result<bool> is_closed = co_await RecoverLedger(context, ledger_id);
+    if (!is_closed) unrecorded_ids.push_back(ledger_id);
+    if (!is_closed || !*is_closed) context.counters.Increment("recording_recovery_failures");
   }
 
   // The write set may have changed before the writer answered, so only a later record fits its count.
@@ -72,7 +73,18 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
   if (!stored) co_return stored.GetError();
   for (const auto& [ledger_id, saved_count] : saved_counts) {
     Ledger* ledger = stored->record.FindLedger(ledger_id);
-    if (ledger != nullptr && !ledger->IsClosed()) ledger->SealSegments(saved_count, ledger->write_set);
+    if (ledger == nullptr || ledger->IsFinal()) continue;
+    ledger->SealSegments(saved_count, ledger->write_set);
+    ledger->has_end_answer = true;
+  }
+  RecordingRecord& record = stored->record;
+  for (const LedgerId& ledger_id : unrecorded_ids) {
+    Ledger* ledger = record.FindLedger(ledger_id);
+    if (ledger == nullptr || ledger->IsFinal()) continue;
+    *ledger = co_await InspectLedger(context, ledger_id, *ledger);
+    // No successor can add its ledger either, and no controller can record that.
+    if (ledger == &record.ledgers.back() && !record.stop_time && !record.save_fault)
+      record.save_fault = SaveFault::kMetadataUnavailable;
   }
   co_return std::move(stored->record);
 }

@@ -9,6 +9,7 @@ namespace ronde {
 // writer is gone. It also tells the writer of a stopped recording to finish.
 //
 // Returns kUnavailable, rather than too few segments, if a writer neither answers nor is revoked within 3 s.
+// If no replica can tell the end of a ledger, `Ledger::IsEndUnknown` says so.
 Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id);
 // The same for a record that the caller has read.
 Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording);

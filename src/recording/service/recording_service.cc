@@ -161,9 +161,9 @@ Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recordi
 Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityTime(
     RecordingId recording_id) {
   const Result<RecordingTimeline> timeline =
-      co_await components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
+      co_await components_->reader.ReadEntries(recording_id, UnreachableSegments::kMarkAsGap);
   if (!timeline) co_return timeline.GetError();
-  const bool is_lower_bound = timeline->unreachable_segment_count > 0 ||
+  const bool is_lower_bound = timeline->unreachable_segment_count > 0 || timeline->has_unreachable_ledger ||
                               std::ranges::any_of(timeline->gaps, &TimelineGap::is_pending);
   if (timeline->segments.empty()) co_return LastActivity{timeline->summary.start_time, is_lower_bound};
   const TimelineSegment& segment = timeline->segments.back();
@@ -225,6 +225,12 @@ void RecordingService::GetReachablePart(const RecordingId& recording_id,
   components_->RunRequest(recording_id, std::move(callback), [&] {
     return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
   });
+}
+
+void RecordingService::GetTimelineEntries(const RecordingId& recording_id, UnreachableSegments unreachable,
+                                          Callback<RecordingTimeline> callback) {
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return components_->reader.ReadEntries(recording_id, unreachable); });
 }
 
 void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,

@@ -120,6 +120,9 @@ class RecordingService {
   void GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
   // The same, with a gap in place of the segments whose nodes do not answer.
   void GetReachablePart(const RecordingId& recording_id, Callback<RecordingTimeline> callback);
+  // Either of the two for a playlist. It does not wait for each replica, so the health can be too good.
+  void GetTimelineEntries(const RecordingId& recording_id, UnreachableSegments unreachable,
+                          Callback<RecordingTimeline> callback);
   // Returns a saved segment as an H.264 Annex B stream that starts with a keyframe.
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
   // Returns a saved segment with all its tracks.

@@ -1,6 +1,7 @@
 #include "recording/store/disk_probe.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/membership/rendezvous_hash.h"
 #include "recording/model/messages.h"
@@ -41,6 +42,11 @@ Task<Status> DiskProbe::WriteProbeFile() {
   disk_.RemoveFile(kProbeFileName, [](const Status&) {});
   const Status status = co_await writes.Receive();
   ReportWrite(status);
+  if (!status) {
+    // While starts are refused, no segment is written whose failure would show the full disk.
+    context_.counters.Increment("recording_disk_write_errors");
+    spdlog::error("event=recording_disk_write_failed error={:?}", status.GetError().message);
+  }
   co_return status_;
 }
 

@@ -10,18 +10,33 @@ namespace {
 
 // Bounds the memory that a stalled disk can hold: about 100 MB of typical segments.
 constexpr size_t kMaxPendingRequests = 256;
+// Of one query. An append can wait behind them.
+constexpr size_t kMaxConcurrentIndexReads = 16;
 constexpr TimeDelta kWarningInterval = 10s;
 
 }  // namespace
 
 SegmentStore::SegmentStore(RecordingContext& context, LedgerFiles& files, Callbacks callbacks)
-    : context_(context), files_(files), callbacks_(std::move(callbacks)), requests_(context.scheduler) {
+    : context_(context),
+      files_(files),
+      callbacks_(std::move(callbacks)),
+      requests_(context.scheduler),
+      range_queries_(context.scheduler) {
   AddHandler(&SegmentStore::HandleAppend);
   AddHandler(&SegmentStore::HandleConfirm);
   AddHandler(&SegmentStore::HandleCopy);
   AddHandler(&SegmentStore::HandleFence);
   AddHandler(&SegmentStore::HandleList);
   AddHandler(&SegmentStore::HandleRead);
+  handlers_.push_back(context_.messenger.RegisterRequestHandler<FindStoredRangesRequest>(
+      [this](const MessageSender&, FindStoredRangesRequest request, const auto& responder) {
+        if (range_queries_.GetTaskCount() >= kMaxPendingRequests) {
+          return responder(
+              Error{ErrorCode::kResourceExhausted,
+                    fmt::format("the segment store has {} pending queries", kMaxPendingRequests)});
+        }
+        range_queries_.AddTask(FindStoredRanges(std::move(request)), responder);
+      }));
 }
 
 template <typename Request>
@@ -45,8 +60,10 @@ void SegmentStore::AddHandler(Task<Result<typename Request::Response>> (SegmentS
 }
 
 Task<Result<Segment>> SegmentStore::ReadSegment(LedgerId ledger_id, uint32_t index) {
+  // The check that a report starts reads the copy again, so only the first read reports it.
+  const bool was_known_corrupt = files_.IsKnownCorrupt(ledger_id, index);
   Result<Segment> segment = co_await files_.ReadSegment(ledger_id, index);
-  if (!segment && segment.GetError().code == ErrorCode::kDataCorrupted) {
+  if (!segment && segment.GetError().code == ErrorCode::kDataCorrupted && !was_known_corrupt) {
     context_.counters.Increment("recording_corrupt_reads");
     spdlog::warn("event=recording_copy_corrupt error={:?}", segment.GetError().message);
     callbacks_.on_corruption_found(ledger_id.recording_id);
@@ -145,6 +162,36 @@ Task<Result<Segment>> SegmentStore::HandleRead(NodeId, ReadSegmentRequest reques
   Result<Segment> segment = co_await ReadSegment(request.ledger_id, request.index);
   if (segment && request.should_omit_data) segment->data.clear();
   co_return segment;
+}
+
+Task<Result<FindStoredRangesRequest::Response>> SegmentStore::FindStoredRanges(
+    FindStoredRangesRequest request) {
+  std::vector<Task<Result<std::vector<IndexRange>>>> reads;
+  const size_t range_count = request.ranges.size();
+  reads.reserve(range_count);
+  FindStoredRangesRequest::Response response(range_count);
+  for (size_t index = 0; index < range_count; ++index) {
+    while (reads.size() < std::min(range_count, index + kMaxConcurrentIndexReads))
+      reads.push_back(FindStoredIndexes(request.ranges[reads.size()]));
+    const Result<std::vector<IndexRange>> ranges = co_await reads[index];
+    // An index that cannot be read is no copy.
+    if (ranges) response[index] = *ranges;
+  }
+  co_return response;
+}
+
+Task<Result<std::vector<IndexRange>>> SegmentStore::FindStoredIndexes(SegmentRange range) {
+  if (const Result<CallId> call_id = ParseCallId(range.ledger_id.recording_id); !call_id)
+    co_return call_id.GetError();
+  std::vector<IndexRange> ranges;
+  ListSegmentsRequest request{range.ledger_id, range.begin_index,
+                              std::min(range.end_index, kMaxLedgerSegments)};
+  for (; request.begin_index < request.end_index; request.begin_index += LedgerFiles::kMaxListedSegments) {
+    const Result<std::vector<SegmentInfo>> page = co_await HandleList(context_.GetSelfId(), request);
+    if (!page) co_return page.GetError();
+    AppendIndexRanges(*page, ranges);
+  }
+  co_return ranges;
 }
 
 Status SegmentStore::CheckVisibility(const LedgerId& ledger_id) const {

@@ -47,6 +47,9 @@ class SegmentStore {
   Task<Result<std::vector<SegmentInfo>>> HandleList(NodeId sender, ListSegmentsRequest request);
   Task<Result<Segment>> HandleRead(NodeId sender, ReadSegmentRequest request);
 
+  Task<Result<FindStoredRangesRequest::Response>> FindStoredRanges(FindStoredRangesRequest request);
+  Task<Result<std::vector<IndexRange>>> FindStoredIndexes(SegmentRange range);
+
   Status CheckFence(const LedgerId& ledger_id);
   Status CheckVisibility(const LedgerId& ledger_id) const;
   Task<Status> WriteSegment(LedgerId ledger_id, Segment segment);
@@ -60,6 +63,8 @@ class SegmentStore {
   Timestamp next_warning_time_;
   std::vector<Registration> handlers_;
   TaskSet requests_;
+  // Apart from `requests_`, so that readers cannot make the store refuse an append.
+  TaskSet range_queries_;
 };
 
 }  // namespace ronde

@@ -65,8 +65,12 @@ class UploadAttempt {
 
   Task<Result<UploadedCopy>> Run() {
     const Result<RecordingTimeline> timeline =
-        co_await context_.reader.ReadTimeline(recording_.id, UnreachableSegments::kFail);
+        co_await context_.reader.ReadEntries(recording_.id, UnreachableSegments::kMarkAsGap);
     if (!timeline) co_return timeline.GetError();
+    if (timeline->unreachable_segment_count > 0) {
+      co_return Error{ErrorCode::kUnavailable, fmt::format("no node that stores {} saved segments answers",
+                                                           timeline->unreachable_segment_count)};
+    }
     const Playlist playlist = CreatePlaylist(*timeline, PlaylistKind::kSnapshot);
     Status status = co_await UploadVideo(playlist);
     for (const Range& range : parts_) {

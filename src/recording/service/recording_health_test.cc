@@ -1,0 +1,144 @@
+// What readers are told while they cannot know all of a recording's segments or copies.
+
+#include "recording/service/recording_fault_test_support.h"
+
+namespace ronde {
+namespace {
+
+using testing::ElementsAre;
+
+class RecordingHealthTest : public RecordingFaultTest {
+ protected:
+  RecordingSummary GetListedSummary() {
+    return cluster.CallService<RecordingPage>(reader, &RecordingService::ListRecordings, RecordingQuery())
+        ->recordings.at(0);
+  }
+  void ExpectHealth(RecordingHealth expected_health) {
+    EXPECT_EQ(GetListedSummary().health, expected_health);
+    EXPECT_EQ(GetReachablePart().summary.health, expected_health);
+    EXPECT_EQ(cluster.VerifyRecording(reader, id).health, expected_health);
+  }
+  RecordingTimeline GetReachablePart() {
+    return *cluster.CallService<RecordingTimeline>(reader, &RecordingService::GetReachablePart, id);
+  }
+  void ExpectUnreachableSegments() {
+    const auto timeline = cluster.CallService<RecordingTimeline>(reader, &RecordingService::GetRecording, id);
+    ASSERT_FALSE(timeline);
+    EXPECT_EQ(timeline.GetError().code, ErrorCode::kUnavailable);
+    EXPECT_EQ(cluster.CallService<Bytes>(reader, &RecordingService::ReadSegment, id, 0).GetError().code,
+              ErrorCode::kUnavailable);
+    EXPECT_THAT(GetGapReasons(GetReachablePart()), ElementsAre(GapReason::kUnreachable));
+    EXPECT_EQ(cluster.VerifyRecording(reader, id).unrecovered_ledger_count, 1);
+  }
+};
+
+TEST_F(RecordingHealthTest, ReadsSegmentsOfFailedWriterWhileMetadataStoreIsFull) {
+  world.GetMetadataService().SetFull(true);
+  cluster.KillNode(writer);
+  world.RunFor(5s);
+  const RecordingTimeline timeline = GetTimeline();
+  ExpectSegmentsKept(saved_segments, timeline);
+  cluster.ExpectValidTimeline(reader, timeline);
+  EXPECT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kRecovering));
+  ExpectHealth(RecordingHealth::kNotSaving);
+
+  // The replicas keep trying, so no request is needed.
+  world.GetMetadataService().SetFull(false);
+  world.RunFor(70s);
+  EXPECT_GT(cluster.GetCounter("recording_recoveries"), 0);
+  EXPECT_THAT(GetGapReasons(StopAndCheckRecording()), ElementsAre(GapReason::kWriterFailed));
+}
+
+TEST_F(RecordingHealthTest, ReportsUnsealedSegmentsAsUnreachableWhileMetadataStoreIsFull) {
+  world.GetMetadataService().SetFull(true);
+  for (const size_t index : {writer, replicas[0], replicas[1], replicas[2]}) cluster.KillNode(index);
+  world.RunFor(5s);
+  ExpectUnreachableSegments();
+}
+
+TEST_F(RecordingHealthTest, ReportsUnsealedSegmentsAsUnreachableUntilReplicaReturns) {
+  for (const size_t index : {writer, replicas[0], replicas[1], replicas[2]}) cluster.KillNode(index);
+  world.RunFor(5s);
+  ExpectUnreachableSegments();
+  ExpectHealth(RecordingHealth::kUnreachable);
+  cluster.RestartNode(replicas[1]);
+  world.RunFor(5s);
+  ExpectSegmentsKept(saved_segments, GetTimeline());
+}
+
+TEST_F(RecordingHealthTest, EmptyDiskDoesNotMakeUnsealedSegmentsAbsent) {
+  for (const size_t index : {writer, replicas[1], replicas[2]}) cluster.KillNode(index);
+  RestartWithDisk(replicas[0], {});
+  for (int round = 0; round < 2; ++round) {
+    world.RunFor(1s);
+    ExpectUnreachableSegments();
+    ExpectHealth(RecordingHealth::kUnreachable);
+    world.RunFor(40s);
+  }
+  cluster.RestartNode(replicas[2]);
+  world.RunFor(5s);
+  ExpectSegmentsKept(saved_segments, GetTimeline());
+}
+
+TEST_F(RecordingHealthTest, IsDegradedFromReturnOfEmptyDiskUntilRepair) {
+  StopAndCheckRecording();
+  for (const size_t replica : replicas) {
+    RestartWithDisk(replica, {});
+    world.RunFor(50ms);
+    ExpectHealth(RecordingHealth::kDegraded);
+    world.RunFor(10s);
+    ExpectHealth(RecordingHealth::kOk);
+  }
+}
+
+TEST_F(RecordingHealthTest, ActiveRecordingIsDegradedAfterReturnOfOldDisk) {
+  const simulation::SimulatedDisk::Snapshot old_disk = cluster.GetDisk(replicas[0]).TakeSnapshot();
+  world.RunFor(4s);
+  ExpectHealth(RecordingHealth::kOk);
+  RestartWithDisk(replicas[0], old_disk);
+  world.RunFor(50ms);
+  ExpectHealth(RecordingHealth::kDegraded);
+}
+
+TEST_F(RecordingHealthTest, IsDamagedOnceAllDisksAreEmpty) {
+  StopAndCheckRecording();
+  for (const size_t replica : replicas) RestartWithDisk(replica, {});
+  world.RunFor(10s);
+  ExpectHealth(RecordingHealth::kDamaged);
+}
+
+TEST_F(RecordingHealthTest, IsUnreachableWhileCrashedReplicasAreNotRevoked) {
+  StopAndCheckRecording();
+  cluster.CrashNode(replicas[0]);
+  ExpectHealth(RecordingHealth::kDegraded);
+  cluster.CrashNode(replicas[1]);
+  cluster.CrashNode(replicas[2]);
+  ExpectHealth(RecordingHealth::kUnreachable);
+}
+
+TEST_F(RecordingHealthTest, IsNotSavingWhileCrashedWriterIsNotRevoked) {
+  cluster.CrashNode(writer);
+  const RecordingSummary summary = GetListedSummary();
+  EXPECT_EQ(summary.health, RecordingHealth::kNotSaving);
+  EXPECT_EQ(summary.save_fault, SaveFault::kNoWriter);
+}
+
+TEST_F(RecordingHealthTest, ReportsEachCorruptCopyOnce) {
+  StopAndCheckRecording();
+  for (const size_t replica : replicas) cluster.GetDisk(replica).CorruptByte(id + ".0.1.segments", 100);
+  world.RunFor(60s);
+  ExpectHealth(RecordingHealth::kDamaged);
+  // Two reads of one copy can overlap.
+  EXPECT_THAT(cluster.GetCounter("recording_corrupt_reads"), testing::AllOf(testing::Ge(3), testing::Le(6)));
+}
+
+TEST_F(RecordingHealthTest, RefusedStartCountsDiskErrors) {
+  StopAndCheckRecording();
+  for (const size_t index : {replicas[0], writer, reader, spare}) cluster.GetDisk(index).SetFull(true);
+  world.RunFor(2s);
+  ASSERT_FALSE(cluster.CallService<RecordingSummary>(reader, &RecordingService::StartRecording, "other"));
+  EXPECT_GT(cluster.GetCounter("recording_disk_write_errors"), 0);
+}
+
+}  // namespace
+}  // namespace ronde
