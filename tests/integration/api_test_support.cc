@@ -56,10 +56,15 @@ ScriptedParticipant::ScriptedParticipant(simulation::SimulatedHost& host, const 
       host_(host),
       endpoints_(endpoints) {}
 
-void ScriptedParticipant::Connect(int index, bool uses_join_token) {
+void ScriptedParticipant::CloseConnection() {
   guard_.CancelCallbacks();
   connection_.reset();
   signalling_.reset();
+  is_open = false;
+}
+
+void ScriptedParticipant::Connect(int index, bool uses_join_token) {
+  CloseConnection();
   last_messages_.clear();
   node_index = index;
   is_open = true;
@@ -83,6 +88,7 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
   if (!uses_join_token) {
     join.resume_token = resume_token_;
     join.generation = ++generation_;
+    join.is_handover = is_handover;
   }
   signalling_.emplace(
       std::move(web_socket), join,

@@ -20,6 +20,13 @@ class ScriptedParticipant {
 
   // Resumes if it has joined before, unless `uses_join_token`.
   void Connect(int node_index, bool uses_join_token = false);
+  // The next `Connect` resumes with the token of `other`, and with `generation`.
+  void CopyResumeToken(const ScriptedParticipant& other, uint32_t generation) {
+    resume_token_ = other.resume_token_;
+    generation_ = generation - 1;
+  }
+  const std::string& GetResumeToken() const { return resume_token_; }
+  void CloseConnection();
   void SendMessage(std::string text) { signalling_->SendMessage(std::move(text)); }
   // Null if the current connection has had no such message.
   boost::json::value FindLastMessage(std::string_view type) const;
@@ -28,6 +35,7 @@ class ScriptedParticipant {
   std::string join_token;
   bool has_sources = true;
   bool are_sources_enabled = true;
+  bool is_handover = false;
   int node_index = 0;
   bool is_open = false;  // Also while it connects.
   // Sent right after `join`.

@@ -184,14 +184,16 @@ std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::strin
   return SignToken(kResumeTokenHeader, AsText(content), token_key);
 }
 
-Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now) {
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now,
+                                WallTime* expiry_time) {
   if (token.substr(0, token.find('.')) != kResumeTokenHeader)
     return MakeTokenError("it is not a resume token");
   const Result<std::string> content = VerifySignature(token, token_key);
   if (!content) return content.GetError();
   ByteReader reader(AsBytes(*content));
-  const WallTime expiry_time(TimeDelta(reader.ReadInteger<int64_t>()));
-  if (const Status status = CheckExpiry(expiry_time, now); !status) return status.GetError();
+  const WallTime token_expiry_time(TimeDelta(reader.ReadInteger<int64_t>()));
+  if (const Status status = CheckExpiry(token_expiry_time, now); !status) return status.GetError();
+  if (expiry_time != nullptr) *expiry_time = token_expiry_time;
   return Bytes(reader.GetRemaining().begin(), reader.GetRemaining().end());
 }
 

@@ -41,7 +41,8 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
 // Signs, but does not encrypt, an opaque payload. Neither kind of token verifies as the other.
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key);
 
-// Returns the payload, or fails with kUnauthenticated.
-Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now);
+// Returns the payload, or fails with kUnauthenticated. Sets `expiry_time` unless it is null.
+Result<Bytes> VerifyResumeToken(std::string_view token, const KeyRing& token_key, WallTime now,
+                                WallTime* expiry_time = nullptr);
 
 }  // namespace ronde

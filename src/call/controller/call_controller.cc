@@ -24,11 +24,12 @@ constexpr TimeDelta kCountUpdateSpacing = 250ms;
 
 CallController::CallController(const ControllerContext& context, RecordingSupervisor& recording,
                                SettingsStore& settings_store, const SettingsCache& settings_cache,
-                               CallObserver* observer, CallId call_id)
+                               EndedSessions& ended_sessions, CallObserver* observer, CallId call_id)
     : context_(context),
       observer_(observer),
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
+      ended_sessions_(ended_sessions),
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
       recording_(recording),
       update_timer_(context.scheduler, [this] { UpdateState(); }),
@@ -76,7 +77,7 @@ void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
 std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) const {
   std::vector<NodeId> node_ids;
   for (const auto& [node, edge] : edges_) {
-    const bool has_participants = edge.participant_count > 0 || !edge.report_time;
+    const bool has_participants = edge.HasConnections() || !edge.report_time;
     if (has_participants && edge.settings_version < settings_version && !context_.membership.IsRevoked(node))
       node_ids.push_back(node.id);
   }
@@ -111,8 +112,12 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.settings_version = report.settings_version;
     if (report.needs_h264_cameras) h264_end_time_ = now + kH264Hold;
     edge.composite_viewers = std::move(report.composite_viewers);
+    edge.has_pending_handover = report.has_pending_handover;
     confirmations_.CheckEdges();
-    response.superseded_generations = roster_.ApplyReport(edge_node, report.participants, now);
+    ApplyConnections(edge_node, report, response);
+    std::erase_if(report.participants, [this](const Participant& participant) {
+      return ended_sessions_.HasEnded(participant.id);
+    });
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
     if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
@@ -130,6 +135,31 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
   return response;
+}
+
+void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& report,
+                                      EdgeReportResponse& response) {
+  for (const Departure& departure : report.departures) {
+    // A connection that was superseded no longer speaks for its participant.
+    const Participant* listed = roster_.FindParticipant(departure.participant.id);
+    if (departure.reason == DepartureReason::kLeft &&
+        (listed == nullptr || listed->generation <= departure.participant.generation))
+      ended_sessions_.AddSession(call_id_, departure.participant.id);
+  }
+  ConnectionGenerations& superseded = response.superseded_generations;
+  superseded = roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow(),
+                                   std::bind_front(&EndedSessions::HasEnded, &ended_sessions_));
+  for (const ParticipantId participant_id : roster_.TakeReplacedParticipants())
+    ended_sessions_.AddSession(call_id_, participant_id);
+  for (const auto& [participant_id, generation] : report.pending_handovers) {
+    const Roster::HandoverVerdict verdict =
+        ended_sessions_.HasEnded(participant_id)
+            ? Roster::HandoverVerdict::kSuperseded
+            : roster_.ApplyHandover(edge_node, participant_id, generation);
+    if (verdict == Roster::HandoverVerdict::kAccepted) continue;
+    const bool may_be_listed_later = verdict == Roster::HandoverVerdict::kUnlisted && IsInRecoveryPeriod();
+    (may_be_listed_later ? response.unlisted_handovers : superseded).emplace_back(participant_id, generation);
+  }
 }
 
 void CallController::AdoptState(const CallState& state) {
@@ -171,6 +201,10 @@ void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
 }
 
 Status CallController::PublishData(const DataMessage& message) {
+  const WallTime now = context_.scheduler.GetWallTime();
+  if (const auto reason =
+          settings_.FindEviction({.identity = message.sender_identity, .join_time = now}, now))
+    return MakeEvictionError(*reason);
   Status status =
       data_limiter_.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
   if (status) context_.messenger.SendToMany(ListReportingEdges(), DataDelivery{call_id_, message});
@@ -229,7 +263,7 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
     if (entry.second.expiry_time > now || (IsInRecoveryPeriod() && roster_.GetParticipantCount() > 0))
       return false;
-    if (entry.second.participant_count > 0 && context_.membership.IsLive(entry.first))
+    if (entry.second.HasConnections() && context_.membership.IsLive(entry.first))
       edge_coverage.AddSilentEdge(entry.first);
     roster_.RemoveEdge(entry.first, now);
     ScheduleUpdate();

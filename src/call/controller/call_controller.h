@@ -4,6 +4,7 @@
 #include <set>
 
 #include "call/controller/edge_coverage.h"
+#include "call/controller/ended_sessions.h"
 #include "call/controller/recording_supervisor.h"
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
@@ -22,8 +23,8 @@ namespace ronde {
 class CallController {
  public:
   CallController(const ControllerContext& context, RecordingSupervisor& recording,
-                 SettingsStore& settings_store, const SettingsCache& settings_cache, CallObserver* observer,
-                 CallId call_id);
+                 SettingsStore& settings_store, const SettingsCache& settings_cache,
+                 EndedSessions& ended_sessions, CallObserver* observer, CallId call_id);
 
   // Answers once the call's settings are known, unless the edge reports again before that.
   void HandleReport(NodeIdentity edge_node, EdgeReport report,
@@ -56,10 +57,15 @@ class CallController {
     int participant_count = 0;
     Epoch settings_version{};
     std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
+    bool has_pending_handover = false;
+
+    bool HasConnections() const { return participant_count > 0 || has_pending_handover; }
   };
 
   bool IsInRecoveryPeriod() const;
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
+  // Updates the roster, and lists the connections of `report` that it does not accept in `response`.
+  void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);
   bool IsEvicted(const Participant& participant) const;
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;
@@ -75,6 +81,7 @@ class CallController {
   CallObserver* const observer_;  // May be null.
   const CallId call_id_;
   const Timestamp creation_time_;
+  EndedSessions& ended_sessions_;
   Roster roster_;
   std::map<NodeIdentity, Edge> edges_;
   RenditionSet renditions_;

@@ -45,21 +45,26 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
           controller->HandleSpeakerClaim(claim.participant_id);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
-      [this](const MessageSender&, const RosterRequest& request, const auto& responder) {
-        if (const Status status = CheckOwnership(request.call_id); !status)
+      [this](const MessageSender& sender, const RosterRequest& request, const auto& responder) {
+        if (const Status status = CheckEdge(sender); !status) return responder(status.GetError());
+        if (const Status status = CheckAuthority(request.call_id); !status)
           return responder(status.GetError());
         const CallController* controller = FindController(request.call_id);
         responder(controller != nullptr ? controller->GetRosterPage(request.offset) : RosterPage{});
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<PublishDataRequest>(
-      [this](const MessageSender&, const PublishDataRequest& request, const auto& responder) {
+      [this](const MessageSender& sender, const PublishDataRequest& request, const auto& responder) {
+        if (const Status status = CheckEdge(sender); !status) return responder(status);
+        if (const Status status = CheckRecentLease(context_.membership, context_.scheduler.GetNow()); !status)
+          return responder(status);
         if (CallController* controller = FindController(request.call_id))
           return responder(controller->PublishData(request.message));
         responder(Error{ErrorCode::kUnavailable,
                         fmt::format("the controller of call_id={} is moving", request.call_id)});
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
-      [this](const MessageSender&, const SetRecordingRequest& request, const auto& responder) {
+      [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
+        if (const Status status = CheckEdge(sender); !status) return responder(status);
         SetRecording(request, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CallEdgesRequest>(
@@ -122,7 +127,7 @@ void ControllerService::HandleSettingsNotice(
 }
 
 Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {
-  if (const Status status = CheckOwnership(request.call_id); !status) return status.GetError();
+  if (const Status status = CheckAuthority(request.call_id); !status) return status.GetError();
   const CallController* controller = FindController(request.call_id);
   if (controller == nullptr || !controller->IsActive()) return std::optional<CallDescription>();
   return std::optional(controller->DescribeCall(request));
@@ -136,6 +141,18 @@ Status ControllerService::CheckOwnership(const CallId& call_id) const {
                                                     call_id, ToInteger(owner.id))};
 }
 
+Status ControllerService::CheckAuthority(const CallId& call_id) const {
+  const Status status = CheckRecentLease(context_.membership, context_.scheduler.GetNow());
+  return status ? CheckOwnership(call_id) : status;
+}
+
+Status ControllerService::CheckEdge(const NodeIdentity& edge_node) const {
+  if (!context_.membership.IsRevoked(edge_node)) return kOk;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("incarnation={} of node_id={} was revoked", ToInteger(edge_node.incarnation),
+                           ToInteger(edge_node.id))};
+}
+
 CallController* ControllerService::FindController(const CallId& call_id) {
   const auto entry = controllers_.find(call_id);
   return entry != controllers_.end() ? &entry->second : nullptr;
@@ -143,19 +160,16 @@ CallController* ControllerService::FindController(const CallId& call_id) {
 
 void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                      const Messenger::ResponseCallback<EdgeReport>& responder) {
-  if (context_.membership.IsRevoked(edge_node)) {
-    return responder(Error{ErrorCode::kStaleEpoch,
-                           fmt::format("incarnation={} of node_id={} was revoked",
-                                       ToInteger(edge_node.incarnation), ToInteger(edge_node.id))});
-  }
+  if (const Status status = CheckEdge(edge_node); !status) return responder(status.GetError());
   edge_coverage_.HandleReport(edge_node);
   CallController* controller = FindController(report.call_id);
   if (controller == nullptr) {
     if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
-    controller = &controllers_
-                      .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
-                                   settings_store_, settings_cache_, observer_, report.call_id)
-                      .first->second;
+    controller =
+        &controllers_
+             .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
+                          settings_store_, settings_cache_, ended_sessions_, observer_, report.call_id)
+             .first->second;
     if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
       controller->ApplySettings(*settings);
   }

@@ -24,10 +24,15 @@ class ControllerService {
   std::vector<CallSummary> ListActiveCalls(const CallId& start_after, size_t max_count) const;
   SettingsStore& GetSettingsStore() { return settings_store_; }
   const SettingsCache& GetSettingsCache() const { return settings_cache_; }
+  EndedSessions& GetEndedSessions() { return ended_sessions_; }
   std::vector<RecordingId> ListUnsavedRecordings() const { return recordings_.ListUnsavedRecordings(); }
 
  private:
   Status CheckOwnership(const CallId& call_id) const;
+  // For an answer or an effect that must not contradict a change that was confirmed without this node.
+  Status CheckAuthority(const CallId& call_id) const;
+  // A revoked node may still send the requests of a participant whose removal was confirmed without it.
+  Status CheckEdge(const NodeIdentity& edge_node) const;
   CallController* FindController(const CallId& call_id);
   void HandleReport(NodeIdentity edge_node, EdgeReport report,
                     const Messenger::ResponseCallback<EdgeReport>& responder);
@@ -43,6 +48,7 @@ class ControllerService {
   CallObserver* const observer_;
   SettingsStore settings_store_;
   SettingsCache settings_cache_{context_};
+  EndedSessions ended_sessions_{context_};
   MeetingNoteHolder meeting_note_holder_{context_, recording_service_};
   RecordingSupervisors recordings_{context_, recording_service_, observer_};
   std::map<CallId, CallController> controllers_;

@@ -137,7 +137,8 @@ TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge)
   const ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
   RecordingSupervisor recording(context, GetNode(3).recording, nullptr, "other");
   CallController successor(context, recording, GetNode(3).controllers.GetSettingsStore(),
-                           GetNode(3).controllers.GetSettingsCache(), nullptr, "other");
+                           GetNode(3).controllers.GetSettingsCache(),
+                           GetNode(3).controllers.GetEndedSessions(), nullptr, "other");
   const auto send_report = [&](NodeIdentity edge_node, const EdgeReport& report) {
     std::optional<EdgeReportResponse> response;
     successor.HandleReport(edge_node, report, [&](const auto& result) { response = *result; });

@@ -18,11 +18,13 @@ bool HasScreenShare(const Participant& participant) {
 }  // namespace
 
 Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants,
-                                        Timestamp now) {
+                                        Timestamp now, const std::function<bool(ParticipantId)>& has_ended) {
   std::erase_if(tombstones_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
 
   std::set<ParticipantId> reported_ids;
-  for (const Participant& participant : participants) reported_ids.insert(participant.id);
+  for (const Participant& participant : participants) {
+    if (!has_ended || !has_ended(participant.id)) reported_ids.insert(participant.id);
+  }
   Generations departed;
   for (auto member = participants_by_edge_.lower_bound({edge_node, ParticipantId{}});
        member != participants_by_edge_.end() && member->first == edge_node; ++member) {
@@ -35,9 +37,28 @@ Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const 
 
   Generations superseded;
   for (const Participant& participant : participants) {
-    if (!InsertParticipant(participant, now)) superseded.emplace_back(participant.id, participant.generation);
+    if (!reported_ids.contains(participant.id) || !InsertParticipant(participant, now))
+      superseded.emplace_back(participant.id, participant.generation);
   }
   return superseded;
+}
+
+Roster::HandoverVerdict Roster::ApplyHandover(NodeIdentity edge_node, ParticipantId participant_id,
+                                              uint32_t generation) {
+  const auto found = entries_.find(participant_id);
+  if (found == entries_.end()) return HandoverVerdict::kUnlisted;
+  Entry& entry = found->second;
+  if (generation <= entry.participant.generation || generation < entry.handover_generation ||
+      (generation == entry.handover_generation && edge_node != entry.handover_node))
+    return HandoverVerdict::kSuperseded;
+  entry.handover_generation = generation;
+  entry.handover_node = edge_node;
+  return HandoverVerdict::kAccepted;
+}
+
+const Participant* Roster::FindParticipant(ParticipantId participant_id) const {
+  const auto entry = entries_.find(participant_id);
+  return entry != entries_.end() ? &entry->second.participant : nullptr;
 }
 
 bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
@@ -45,9 +66,13 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
   if (tombstone != tombstones_.end() && participant.generation <= tombstone->second.generation) return false;
 
   if (const auto entry = entries_.find(participant.id); entry != entries_.end()) {
-    if (participant.generation < entry->second.participant.generation) return false;
-    if (participant == entry->second.participant) return true;
-    RemoveFromIndexes(entry->second.participant);
+    const Participant& listed = entry->second.participant;
+    if (participant.generation < listed.generation) return false;
+    // One resume token was used twice with the same generation.
+    if (participant.generation == listed.generation && participant.edge_node != listed.edge_node)
+      return false;
+    if (participant == listed) return true;
+    RemoveFromIndexes(listed);
     entry->second.participant = participant;
     AddToIndexes(participant);
     return true;
@@ -59,6 +84,7 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     // Reports arrive in any order, also that of a session that its client has given up.
     if (participant.join_time < entries_.at(holder->second).participant.join_time) return false;
     speaker_rank = entries_.at(holder->second).speaker_rank;
+    replaced_ids_.push_back(holder->second);
     RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
   }
   entries_.emplace(participant.id, Entry{participant, speaker_rank});
@@ -186,8 +212,9 @@ std::vector<Participant> Roster::ListAttendees(std::span<const Participant> publ
 std::vector<const Participant*> Roster::ListVoices() const {
   std::vector<const Participant*> voices;
   const auto add_voice = [&](ParticipantId participant_id) {
-    const auto& [participant, speaker_rank] = entries_.at(participant_id);
-    if (participant.sources.empty() && (participant.has_microphone || speaker_rank > 0))
+    const Entry& entry = entries_.at(participant_id);
+    const Participant& participant = entry.participant;
+    if (participant.sources.empty() && (participant.has_microphone || entry.speaker_rank > 0))
       voices.push_back(&participant);
   };
   // An adopted state can name a speaker who has left, or whose edge has not reported yet.

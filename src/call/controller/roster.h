@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "call/protocol/call_state.h"
@@ -16,8 +17,16 @@ class Roster {
  public:
   using Generations = std::vector<std::pair<ParticipantId, uint32_t>>;
 
-  // Replaces the participants of `edge_node`. Returns those that are superseded, which it must disconnect.
-  Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now);
+  enum class HandoverVerdict { kAccepted, kSuperseded, kUnlisted };
+
+  // Replaces the participants of `edge_node`. Returns those that are superseded or for which `has_ended`
+  // holds, which it must disconnect.
+  Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now,
+                          const std::function<bool(ParticipantId)>& has_ended = nullptr);
+  // A participant has at most one pending handover: the first one with the highest generation.
+  HandoverVerdict ApplyHandover(NodeIdentity edge_node, ParticipantId participant_id, uint32_t generation);
+  // Returns the participants whose identity has joined again since the last call.
+  std::vector<ParticipantId> TakeReplacedParticipants() { return std::exchange(replaced_ids_, {}); }
   // Adds the participants and the speaker order of an earlier controller, except where newer facts exist.
   // `has_reported` tells whether an edge node has reported to this roster.
   void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
@@ -28,6 +37,7 @@ class Roster {
   void SetActiveSpeaker(ParticipantId participant_id);
 
   size_t GetParticipantCount() const { return entries_.size(); }
+  const Participant* FindParticipant(ParticipantId participant_id) const;
   // Returns the participant who joined first, or null.
   const Participant* FindEarliestParticipant() const;
   // Skips those with `is_unconfirmed`.
@@ -50,6 +60,9 @@ class Roster {
     Participant participant;
     // Higher for more recent speakers; zero if the participant has not spoken.
     uint64_t speaker_rank = 0;
+    // Of the latest pending handover.
+    uint32_t handover_generation = 0;
+    NodeIdentity handover_node;
   };
   // Rejects reports about a participant who has left that are no newer than the departure.
   struct Tombstone {
@@ -73,6 +86,7 @@ class Roster {
   size_t list_subscriber_count_ = 0;
   std::map<std::string, ParticipantId> participant_ids_by_identity_;
   std::map<ParticipantId, Tombstone> tombstones_;
+  std::vector<ParticipantId> replaced_ids_;
   std::optional<ParticipantId> active_speaker_;
   uint64_t adopted_change_count_ = 0;
   // Ranks up to kMaxAnnouncedPublishers are reserved for an adopted order.

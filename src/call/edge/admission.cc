@@ -32,11 +32,14 @@ constexpr TimeDelta kLeadTolerance = 5ms;
 Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
   const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
   if (!claims) return claims.GetError();
-  return CreateAdmission(*claims, scheduler);
+  Admission admission = CreateAdmission(*claims, scheduler);
+  admission.token_expiry_time = std::min(claims->expiry_time, scheduler.GetWallTime() + kResumeTokenLifetime);
+  return admission;
 }
 
 Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key, WallTime now) {
-  const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now);
+  WallTime expiry_time;
+  const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now, &expiry_time);
   if (!payload) return payload.GetError();
   Result<Admission> content = DecodeResumePayload(*payload);
   if (!content) {
@@ -50,6 +53,7 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
                              resume.connection_generation, admission.participant.generation)};
   }
   admission.participant.generation = resume.connection_generation;
+  admission.token_expiry_time = expiry_time;
   return std::move(admission);
 }
 
@@ -192,10 +196,9 @@ Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key,
 
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
                             const KeyRing& token_key, const EdgeContext& context) {
-  return {
-      CreateResumeToken(AsBytes(ResumeFormat::Encode(admission)),
-                        context.scheduler.GetWallTime() + kResumeTokenLifetime, token_key.GetCurrentKey()),
-      SelectStandbys(context, admission.participant.id, standby_group)};
+  return {CreateResumeToken(AsBytes(ResumeFormat::Encode(admission)), admission.token_expiry_time,
+                            token_key.GetCurrentKey()),
+          SelectStandbys(context, admission.participant.id, standby_group)};
 }
 
 }  // namespace ronde

@@ -19,6 +19,8 @@ struct Admission {
   // How far those frames were ahead of the cluster clock, which they are only after that clock has stepped
   // back.
   TimeDelta composite_time_lead{};
+  // Of the client's latest token. It is not part of a token's payload.
+  WallTime token_expiry_time;
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead)
 };
@@ -59,10 +61,9 @@ Error MakePublishError();
 // Verifies the join token or the resume token of `join`.
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context);
 
-// Returns a new resume token, and standby nodes that start with one of each other zone.
+// Returns a resume token that expires at `admission.token_expiry_time`, and standby nodes that start with one
+// of each other zone.
 ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
                             const KeyRing& token_key, const EdgeContext& context);
-
-inline constexpr TimeDelta kResumeTokenLifetime = 2h;
 
 }  // namespace ronde

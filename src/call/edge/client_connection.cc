@@ -71,15 +71,21 @@ void ClientConnection::OfferHandover(const NodeRecord& target, std::string_view 
   session_->GetEgress().SuspendVideoOnSlowLink();
 }
 
+bool ClientConnection::RenewTokenExpiry() {
+  const WallTime expiry_time = host_.context.scheduler.GetWallTime() + kResumeTokenLifetime;
+  if (expiry_time - admission_.token_expiry_time <= kResumeTokenLifetime / 4 || !session_->CanRenewToken())
+    return false;
+  admission_.token_expiry_time = expiry_time;
+  return true;
+}
+
 void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
-  const Timestamp now = host_.context.scheduler.GetNow();
-  const bool is_token_old =
-      now - token_time_ > kResumeTokenLifetime / 4 || token_key_version_ != host_.token_key.GetVersion();
-  if (!session_ || (!has_membership_changed && !is_token_old)) return;
+  if (!session_ || IsClosing()) return;
+  const bool is_token_old = RenewTokenExpiry() || token_key_version_ != host_.token_key.GetVersion();
+  if (!has_membership_changed && !is_token_old) return;
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context);
   if (!is_token_old && resume.standbys == standbys_) return;
   standbys_ = resume.standbys;
-  token_time_ = now;
   token_key_version_ = host_.token_key.GetVersion();
   observer_->HandleResumeInfo(resume);
 }
@@ -155,9 +161,9 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
   Result<std::string> answer_sdp = AcceptOffer(join, call);
   if (!answer_sdp) return answer_sdp.GetError();
 
+  RenewTokenExpiry();
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
   standbys_ = resume.standbys;
-  token_time_ = context.scheduler.GetNow();
   token_key_version_ = host_.token_key.GetVersion();
   observer_->HandleJoined({admission_, *std::move(answer_sdp), resume,
                            CreateIceServers(host_.turn, std::to_string(ToInteger(admission_.participant.id)),
@@ -190,11 +196,13 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
   std::string answer_sdp = std::move(offer->answer_sdp);
   const auto handle_superseded = [this] {
     CloseWithError(
-        {ErrorCode::kConflict, "a newer connection of this participant or identity has joined the call"});
+        {ErrorCode::kConflict,
+         "the participant has left the call, or another connection of it or of its identity has joined"});
   };
   session_ = std::make_unique<ParticipantSession>(
       host_.context, call, admission_.participant, *observer_,
-      ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this)});
+      ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this),
+                                    [this] { RefreshResumeInfo(false); }});
   // The callbacks hold the session's address, so that a frame causes no cache miss on this object.
   ParticipantSession* session = session_.get();
   media_connection_ = host_.transport.CreateConnection(

@@ -64,6 +64,8 @@ class ClientConnection {
   Status StartSession(const JoinRequest& join);
   // Creates the media connection and the session, and returns the SDP answer.
   Result<std::string> AcceptOffer(const JoinRequest& join, EdgeCall& call);
+  // Extends the client's access if it is due and the session allows it. Returns whether it did.
+  bool RenewTokenExpiry();
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
   void Evict(DepartureReason reason);
@@ -77,7 +79,6 @@ class ClientConnection {
   Registration load_registration_;
   std::string standby_group_;
   std::vector<std::string> standbys_;
-  Timestamp token_time_;
   uint32_t token_key_version_ = 0;
   Timer join_timer_;
   Timer close_timer_;

@@ -21,6 +21,10 @@ constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
 // Outlasts the failover of a controller, in which most resumes fall.
 constexpr TimeDelta kResumeNoteDelay = 1s;
+// A resume waits this long for the controller, which alone knows whether the participant has left. The
+// client's ICE and DTLS run meanwhile.
+constexpr TimeDelta kResumeAcceptanceTimeout = 300ms;
+constexpr size_t kMaxHeldMessageCount = 1000;
 
 }  // namespace
 
@@ -32,7 +36,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
           {std::bind_front(&EdgeCall::FillReport, this), std::bind_front(&EdgeCall::HandleStateChange, this),
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
            std::bind_front(&EdgeCall::ApplySettings, this),
-           std::bind_front(&EdgeCall::HandleAcknowledgement, this)}),
+           std::bind_front(&EdgeCall::HandleAcknowledgement, this),
+           std::bind_front(&EdgeCall::HandleAcceptance, this)}),
       meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -41,7 +46,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
               },
               std::bind_front(&EdgeCall::PrefetchSpeaker, this)}),
       overview_timer_(context.scheduler, [this] { BroadcastOverview(); }),
-      settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
+      settings_timer_(context.scheduler, [this] { ApplySettings(); }),
+      admission_timer_(context.scheduler, [this] { AdmitDueMembers(); }) {}
 
 bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is_handover) {
   LocalParticipant& local = participants_[participant.id];
@@ -53,6 +59,7 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
     ++max_participant_count_;
   }
   if (FindEviction(participant)) settings_timer_.StartAfter({});
+  if (!is_handover) ScheduleAdmission(local);
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   if (!controller_link_.IsAttached()) {
@@ -66,15 +73,72 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
 }
 
 void EdgeCall::CommitHandover(const Participant& participant) {
-  if (LocalParticipant* local = FindGeneration(participant.id, participant.generation))
+  if (LocalParticipant* local = FindGeneration(participant.id, participant.generation)) {
     local->is_handover_pending = false;
+    if (!local->is_admitted) ScheduleAdmission(*local);
+    if (local->is_admitted && local->member != nullptr) local->member->HandleAdmission();
+  }
   controller_link_.ScheduleReport();
 }
 
-EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id, uint32_t generation) {
+void EdgeCall::ScheduleAdmission(LocalParticipant& local) {
+  if (!controller_link_.IsTracked() || FindEviction(local.participant)) return;
+  const auto is_listed = [&](const std::vector<Participant>& participants) {
+    return std::ranges::count(participants, local.participant.id, &Participant::id) > 0;
+  };
+  const CallState& state = GetState();
+  local.is_admitted = local.participant.generation == 1 || is_listed(state.publishers) ||
+                      (state.attendees && is_listed(*state.attendees));
+  if (local.is_admitted) return;
+  local.admission_time = context_.scheduler.GetNow() + kResumeAcceptanceTimeout;
+  admission_timer_.StartNoLaterThan(local.admission_time);
+}
+
+void EdgeCall::AdmitDueMembers() {
+  if (!controller_link_.IsTracked()) return;
+  for (auto& [participant_id, local] : participants_) {
+    if (local.is_admitted || local.is_superseded || local.member == nullptr ||
+        local.admission_time == Timestamp::max())
+      continue;
+    if (context_.scheduler.GetNow() < local.admission_time) {
+      admission_timer_.StartNoLaterThan(local.admission_time);
+    } else {
+      local.is_admitted = true;
+      local.member->HandleAdmission();
+    }
+  }
+}
+
+void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
+  for (const auto& [participant_id, generation] : generations) {
+    LocalParticipant* local = FindGeneration(participant_id, generation);
+    if (local == nullptr || local->is_accepted || local->is_superseded || FindEviction(local->participant))
+      continue;
+    local->is_accepted = true;
+    if (!std::exchange(local->is_admitted, true) && local->member != nullptr)
+      local->member->HandleAdmission();
+  }
+}
+
+bool EdgeCall::IsAdmitted(const Participant& participant) const {
+  const LocalParticipant* local = FindGeneration(participant.id, participant.generation);
+  return local != nullptr && local->is_admitted && !local->is_superseded;
+}
+
+bool EdgeCall::CanRenewToken(const Participant& participant) const {
+  return IsAdmitted(participant) && context_.membership.HasLease() &&
+         (participant.generation == 1 || participants_.at(participant.id).is_accepted);
+}
+
+const EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id,
+                                                           uint32_t generation) const {
   const auto entry = participants_.find(participant_id);
   return entry != participants_.end() && entry->second.participant.generation == generation ? &entry->second
                                                                                             : nullptr;
+}
+
+EdgeCall::LocalParticipant* EdgeCall::FindGeneration(ParticipantId participant_id, uint32_t generation) {
+  return const_cast<LocalParticipant*>(std::as_const(*this).FindGeneration(participant_id, generation));
 }
 
 void EdgeCall::UpdateMember(const Participant& participant) {
@@ -90,6 +154,12 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   if (local == nullptr) return;
   local->member = nullptr;
   local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
+  if (local->is_handover_pending) {
+    // It was never the participant's connection, so it gets no grace period and its refusal is no departure.
+    local->expiry_time = context_.scheduler.GetNow();
+    controller_link_.ScheduleReport();
+    if (local->is_superseded) return;
+  }
   if (!has_left) return;
   controller_link_.AddDeparture(
       {local->participant, local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft});
@@ -245,13 +315,23 @@ void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)
                           PublishDataRequest{call_id_, std::move(message)}, kDataTimeout, callback);
 }
 
+void EdgeCall::HandleLeaseRenewal() {
+  for (const DataMessage& message : std::exchange(held_messages_, {})) DeliverData(message);
+}
+
+// A node whose lease returns was not revoked, so no removal was confirmed without it.
 void EdgeCall::DeliverData(const DataMessage& message) {
+  if (!held_messages_.empty() || !CheckRecentLease(context_.membership, context_.scheduler.GetNow())) {
+    if (held_messages_.size() == kMaxHeldMessageCount)
+      return context_.counters.Increment("edge_dropped_data_messages");
+    return held_messages_.push_back(message);
+  }
   const Broadcast<DataMessage> broadcast(message);
   for (const auto& [participant_id, local] : participants_) {
     const bool is_recipient =
         message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
-    if (is_recipient && local.member != nullptr && !local.is_handover_pending &&
-        participant_id != message.sender_id)
+    if (is_recipient && local.member != nullptr && local.is_admitted && !local.is_superseded &&
+        !local.is_handover_pending && participant_id != message.sender_id)
       local.member->GetObserver().HandleData(broadcast);
   }
 }
@@ -262,7 +342,11 @@ void EdgeCall::FillReport(EdgeReport& report) {
   });
   for (const auto& [participant_id, local] : participants_) {
     report.has_pending_handover |= local.is_handover_pending;
-    if (!local.is_handover_pending) report.participants.push_back(local.participant);
+    if (local.is_handover_pending) {
+      report.pending_handovers.emplace_back(participant_id, local.participant.generation);
+    } else {
+      report.participants.push_back(local.participant);
+    }
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
   report.needs_h264_cameras = h264_demand_count_ > 0;
@@ -275,6 +359,10 @@ void EdgeCall::FillReport(EdgeReport& report) {
 void EdgeCall::HandleStateChange(const CallState& previous_state) {
   const CallState& state = controller_link_.GetState();
   audio_.ApplyState(state);
+  // The participant of a pending handover may have entered or left the roster.
+  if (state.participant_count != previous_state.participant_count &&
+      std::ranges::any_of(participants_, [](const auto& entry) { return entry.second.is_handover_pending; }))
+    controller_link_.ScheduleReport();
 
   const bool has_media_changed =
       state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
@@ -304,7 +392,7 @@ void EdgeCall::BroadcastOverview() {
   if (overview_ && overview_->GetValue() == overview) return;
   const Broadcast<CallOverview>& broadcast = overview_.emplace(std::move(overview));
   for (const auto& [participant_id, local] : participants_) {
-    if (local.member != nullptr) local.member->HandleCallOverview(broadcast);
+    if (local.member != nullptr && local.is_admitted) local.member->HandleCallOverview(broadcast);
   }
 }
 
@@ -315,7 +403,7 @@ void EdgeCall::BroadcastParticipantList() {
   if (participant_list_ && participant_list_->GetValue() == list) return;
   const Broadcast<ParticipantList>& broadcast = participant_list_.emplace(std::move(list));
   for (const auto& [participant_id, local] : participants_) {
-    if (local.member != nullptr && local.participant.needs_participant_list)
+    if (local.member != nullptr && local.is_admitted && local.participant.needs_participant_list)
       local.member->GetObserver().HandleParticipantList(broadcast);
   }
 }

@@ -23,6 +23,8 @@ class EdgeCall {
   class Member {
    public:
     virtual ~Member() = default;
+    // The result of `IsAdmitted` has become true.
+    virtual void HandleAdmission() = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     // A newer connection of the participant or of its identity exists.
@@ -41,13 +43,20 @@ class EdgeCall {
   EdgeCall(const EdgeContext& context, const CallId& call_id);
 
   // Returns false if this node already serves the same or a later generation of the participant.
-  // With `is_handover`, the member receives media, but the controller learns of it only by `CommitHandover`.
+  // With `is_handover`, the member receives media while the roster lists the participant's previous
+  // connection, which it replaces by `CommitHandover`.
   bool AddMember(const Participant& participant, Member& member, bool is_handover = false);
   void CommitHandover(const Participant& participant);
   // Both do nothing if the participant's generation was superseded.
   void UpdateMember(const Participant& participant);
   // A participant who has not left stays in the call for `kResumeGracePeriod`.
   void RemoveMember(const Participant& participant, bool has_left);
+
+  // Whether the member may send and receive. A member is admitted once the controller has accepted it. An
+  // edge whose settings are current admits some earlier, so that a call outlasts a failure of its controller.
+  bool IsAdmitted(const Participant& participant) const;
+  // Whether the member may get a resume token that outlasts the token with which it came.
+  bool CanRenewToken(const Participant& participant) const;
 
   // Both answer from the settings that this node has so far. A member is told of later ones.
   std::optional<DepartureReason> FindEviction(const Participant& participant) const;
@@ -77,8 +86,9 @@ class EdgeCall {
 
   // `callback` gets the controller's answer, or runs at once if this node refuses the message.
   void PublishData(DataMessage message, const std::function<void(Status)>& callback);
-  // Sends the message to its local recipients.
+  // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);
+  void HandleLeaseRenewal();
 
   const CallId& GetCallId() const { return call_id_; }
   const CallState& GetState() const { return controller_link_.GetState(); }
@@ -110,9 +120,17 @@ class EdgeCall {
     Timestamp expiry_time;
     bool is_superseded = false;
     bool is_handover_pending = false;
+    bool is_accepted = false;  // By the controller.
+    bool is_admitted = false;
+    // From this time on, it is admitted without the controller if the settings are current.
+    Timestamp admission_time = Timestamp::max();
   };
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
+  const LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation) const;
+  void ScheduleAdmission(LocalParticipant& local);
+  void AdmitDueMembers();
+  void HandleAcceptance(const ConnectionGenerations& generations);
   void FillReport(EdgeReport& report);
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
@@ -145,6 +163,8 @@ class EdgeCall {
   std::optional<Broadcast<ParticipantList>> participant_list_;
   Timer overview_timer_;
   Timer settings_timer_;
+  Timer admission_timer_;
+  std::vector<DataMessage> held_messages_;
   std::vector<SourceId> late_tiles_;
   Timestamp next_sample_time_;
   DataLimiter data_limiter_;

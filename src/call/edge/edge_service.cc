@@ -97,7 +97,10 @@ void EdgeService::ShedVideo() {
 
 // Without its lease a node still forwards, so a node that is only slow keeps its clients.
 void EdgeService::CheckIsolation() {
-  if (context_.membership.HasLease()) return isolation_timer_.Stop();
+  if (context_.membership.HasLease()) {
+    for (auto& [call_id, call] : calls_) call.HandleLeaseRenewal();
+    return isolation_timer_.Stop();
+  }
   // Late answers from most peers show that the node is not cut off. Resumes would add to that congestion.
   if (!context_.membership.IsIsolated() || context_.messenger.GetCongestionDelay() > 0us)
     return isolation_timer_.StartAfter(kIsolationCheckInterval);

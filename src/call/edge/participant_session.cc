@@ -55,6 +55,7 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
   connection_ = &connection;
   is_handover_pending_ = is_handover;
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
+  egress_->SetBlocked(true);
   if (is_handover) egress_->DisablePrefetch();
   if (!is_handover)
     egress_->GetMeter().SetStartHistogram(participant_.generation > 1 ? kResumeHistogram : kJoinHistogram);
@@ -85,9 +86,7 @@ void ParticipantSession::Start() {
   AnnounceSources();
   if (!muted_kinds_.empty()) observer_.HandleMutedKinds(muted_kinds_);
   needs_unmute_notice_ = participant_.generation > 1 && muted_kinds_.empty();
-  if (participant_.needs_participant_list && call_.GetParticipantList())
-    observer_.HandleParticipantList(*call_.GetParticipantList());
-  if (call_.GetOverview()) HandleCallOverview(*call_.GetOverview());
+  if (is_member_ && call_.IsAdmitted(participant_)) GrantAccess();
 }
 
 void ParticipantSession::AnnounceSources() {
@@ -127,15 +126,47 @@ void ParticipantSession::SetSourcesHidden(bool is_hidden) {
   AnnounceSources();
 }
 
-Status ParticipantSession::RunWhenAdmitted(std::function<void()> request) {
-  if (call_.GetOverview()) {
-    request();
-  } else if (waiting_requests_.size() < kMaxWaitingRequestCount) {
-    waiting_requests_.push_back(std::move(request));
-  } else {
-    return Error{ErrorCode::kUnavailable, "the call's controller has not answered yet"};
-  }
-  return kOk;
+Status ParticipantSession::CheckAccess() const {
+  if (access_ != Access::kAdmitted || !call_.IsAdmitted(participant_))
+    return Error{ErrorCode::kUnavailable, "this connection is not in the call"};
+  return CheckRecentLease(context_.membership, context_.scheduler.GetNow());
+}
+
+void ParticipantSession::RunWhenAdmitted(std::function<void(const Status&)> request) {
+  if (access_ != Access::kPending) return request(CheckAccess());
+  if (waiting_requests_.size() == kMaxWaitingRequestCount)
+    return request(Error{ErrorCode::kUnavailable, "the call's controller has not answered yet"});
+  waiting_requests_.push_back(std::move(request));
+}
+
+void ParticipantSession::HandleAdmission() {
+  if (access_ != Access::kPending) return;
+  GrantAccess();
+  egress_->UpdateSlots();
+}
+
+void ParticipantSession::GrantAccess() {
+  access_ = Access::kAdmitted;
+  callbacks_.on_admitted();
+  if (participant_.needs_participant_list && call_.GetParticipantList())
+    observer_.HandleParticipantList(*call_.GetParticipantList());
+  if (call_.GetOverview()) HandleCallOverview(*call_.GetOverview());
+  egress_->SetBlocked(false);
+  StartAudioEgress();
+  for (const auto& request : std::exchange(waiting_requests_, {})) request(CheckAccess());
+}
+
+void ParticipantSession::HandleEviction(DepartureReason reason) {
+  access_ = Access::kEvicted;
+  audio_listener_ = {};
+  egress_->SetBlocked(true);
+  egress_->UpdateSlots();
+  callbacks_.on_evicted(reason);
+}
+
+void ParticipantSession::StartAudioEgress() {
+  if (is_connected_ && access_ == Access::kAdmitted)
+    audio_listener_ = call_.GetAudio().AddListener(participant_.id, *connection_);
 }
 
 void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overview) {
@@ -145,16 +176,15 @@ void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overv
     egress_->GetMeter().SetStartHistogram({});
   observer_.HandleCallOverview(overview);
   if (std::exchange(needs_unmute_notice_, false)) observer_.HandleMutedKinds(muted_kinds_);
-  for (const auto& request : std::exchange(waiting_requests_, {})) request();
 }
 
 void ParticipantSession::FetchRosterPage(uint32_t offset,
                                          const std::function<void(const Result<RosterPage>&)>& callback) {
-  const Status status = RunWhenAdmitted([this, offset, callback] {
+  RunWhenAdmitted([this, offset, callback](const Status& access) {
+    if (!access) return callback(access.GetError());
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
                             RosterRequest{call_.GetCallId(), offset}, kRosterTimeout, guard_.Bind(callback));
   });
-  if (!status) callback(status.GetError());
 }
 
 void ParticipantSession::PublishData(DataMessage message,
@@ -162,19 +192,19 @@ void ParticipantSession::PublishData(DataMessage message,
   message.sender_id = participant_.id;
   message.sender_identity = participant_.identity;
   message.sender_name = participant_.name;
-  const Status status = RunWhenAdmitted([this, message = std::move(message), callback]() mutable {
+  RunWhenAdmitted([this, message = std::move(message), callback](const Status& access) mutable {
+    if (!access) return callback(access);
     call_.PublishData(std::move(message), guard_.Bind(callback));
   });
-  if (!status) callback(status);
 }
 
 void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
-  const Status status = RunWhenAdmitted([this, is_enabled, callback] {
+  RunWhenAdmitted([this, is_enabled, callback](const Status& access) {
+    if (!access) return callback(access);
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
                             SetRecordingRequest{call_.GetCallId(), is_enabled}, kRecordingTimeout,
                             guard_.Bind(callback));
   });
-  if (!status) callback(status);
 }
 
 void ParticipantSession::HandleSuperseded() {
@@ -205,7 +235,8 @@ void ParticipantSession::StartIngress() {
 
 void ParticipantSession::HandleConnected() {
   if (!is_handover_pending_) StartIngress();
-  audio_listener_ = call_.GetAudio().AddListener(participant_.id, *connection_);
+  is_connected_ = true;
+  StartAudioEgress();
   // A client closes its previous connection before it opens this one. `positions` usually says so earlier.
   if (participant_.generation > 1 && !is_handover_pending_) egress_->HandlePreviousConnectionEnd();
   egress_->HandleConnected();
@@ -216,7 +247,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
-  if (DetectIsolation() || is_handover_pending_) {
+  if (DetectIsolation() || is_handover_pending_ || access_ == Access::kEvicted) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     return;
@@ -236,8 +267,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
           context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - received.arrival_time);
     source.video_ingress->HandleFrame(received.layer_index, received.frame, received.arrival_time,
                                       received.initial_delay);
-  } else if (!are_sources_hidden_ && has_overview_) {
-    // Audio reaches local listeners without the controller, whose first answer may remove either of them.
+  } else if (!are_sources_hidden_ && access_ == Access::kAdmitted) {
+    // Unlike video, audio reaches listeners before the controller has listed its source.
     source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level);
   }
 }

@@ -23,6 +23,8 @@ class ParticipantSession final : private EdgeCall::Member {
     std::function<void()> on_superseded;
     // The participant was removed, or the call was ended.
     std::function<void(DepartureReason)> on_evicted;
+    // See `EdgeCall::IsAdmitted`. Runs before the observer hears of the call.
+    std::function<void()> on_admitted = [] {};
   };
 
   // `observer` must outlive the session.
@@ -38,12 +40,13 @@ class ParticipantSession final : private EdgeCall::Member {
   // `formats` has the smallest layer first.
   VideoIngress& AddVideoSource(int track_index, SourceKind kind, Codec codec,
                                std::span<const VideoFormat> formats, bool is_enabled);
-  // Tells the observer the call's current state.
+  // Tells the observer the call's current state, once the participant is admitted.
   void Start();
 
   // Makes this connection the participant's, and publishes its sources. Does nothing without a handover.
   void CommitHandover();
   bool IsHandoverPending() const { return is_handover_pending_; }
+  bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
   void MarkAsLeft() { has_left_ = true; }
 
@@ -72,10 +75,11 @@ class ParticipantSession final : private EdgeCall::Member {
     std::unique_ptr<AudioIngress> audio_ingress;  // Null for video.
   };
 
+  void HandleAdmission() override;
   void HandleMediaChange() override { egress_->UpdateSlots(); }
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
   void HandleSuperseded() override;
-  void HandleEviction(DepartureReason reason) override { callbacks_.on_evicted(reason); }
+  void HandleEviction(DepartureReason reason) override;
   void HandleSettingsChange() override;
   std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const override {
     return egress_->PredictSpeakerStream(camera);
@@ -88,8 +92,11 @@ class ParticipantSession final : private EdgeCall::Member {
   bool IsPublished(const Source& source) const {
     return source.is_enabled && !muted_kinds_.contains(source.kind);
   }
-  // Until the call's state arrives, this node may not know that the participant was removed.
-  Status RunWhenAdmitted(std::function<void()> request);
+  // Waits for the admission. `request` then gets an error if the participant may no longer act in the call.
+  void RunWhenAdmitted(std::function<void(const Status&)> request);
+  Status CheckAccess() const;
+  void GrantAccess();
+  void StartAudioEgress();
   void AnnounceSources();
   void StartIngress();
   // Call for each frame. True if the cluster may have confirmed a removal without this node.
@@ -103,10 +110,13 @@ class ParticipantSession final : private EdgeCall::Member {
   ParticipantObserver& observer_;
   const Callbacks callbacks_;
   std::set<SourceKind> muted_kinds_;
-  std::vector<std::function<void()>> waiting_requests_;
+  std::vector<std::function<void(const Status&)>> waiting_requests_;
   // A client that resumes may have missed the end of a mute.
   bool needs_unmute_notice_ = false;
   bool is_member_ = false;
+  // Nothing of the call passes in either direction before the admission, or after an eviction.
+  enum class Access : uint8_t { kPending, kAdmitted, kEvicted } access_ = Access::kPending;
+  bool is_connected_ = false;
   bool has_left_ = false;
   bool is_handover_pending_ = false;
   bool are_sources_hidden_ = false;

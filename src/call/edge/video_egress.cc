@@ -299,7 +299,9 @@ void VideoEgress::UpdateSlots() {
   link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
   link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
                              (connect_time_ && now - *connect_time_ >= kMeasurementTime);
-  const auto requests = SelectSubscriptions(view_, media.sources, viewer_, slot_track_indexes_.size());
+  const auto requests = is_blocked_
+                            ? std::vector<SubscriptionRequest>()
+                            : SelectSubscriptions(view_, media.sources, viewer_, slot_track_indexes_.size());
   while (slots_.size() < requests.size())
     slots_.emplace_back(context_, client_, slot_track_indexes_[slots_.size()]);
   link_.held_substitute = now < substitute_hold_end_time_ ? substitute_ : std::nullopt;

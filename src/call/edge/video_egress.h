@@ -29,6 +29,8 @@ class VideoEgress {
   // For a client that still receives on another connection, and so has seen the frames of the cache.
   void DisablePrefetch() { is_prefetch_enabled_ = false; }
   void SetView(View view);
+  // While it is blocked, the view selects no source.
+  void SetBlocked(bool is_blocked) { is_blocked_ = is_blocked; }
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
@@ -76,6 +78,7 @@ class VideoEgress {
   boost::container::stable_vector<ReceiveSlot> slots_;
   StreamPrefetcher prefetcher_;
   bool is_prefetch_enabled_ = true;
+  bool is_blocked_ = false;
   View view_;
   SubscriberLink link_;
   VideoBudget budget_;

@@ -8,15 +8,21 @@
 
 namespace ronde {
 
+// Each pair names one connection of a participant.
+using ConnectionGenerations = std::vector<std::pair<ParticipantId, uint32_t>>;
+
 struct EdgeReportResponse {
   // Set if the edge's state is not the current one.
   std::optional<CallState> state;
-  // Participants of the report that have resumed elsewhere, or whose identity has joined again.
-  std::vector<std::pair<ParticipantId, uint32_t>> superseded_generations;
+  // Connections of the report whose participant has left or resumed elsewhere, or whose identity has joined
+  // again.
+  ConnectionGenerations superseded_generations;
   // Set if the edge's settings are older.
   std::optional<CallSettings> settings;
+  // Pending handovers of participants whose current edge may not have reported to this controller yet.
+  ConnectionGenerations unlisted_handovers;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings)
+  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers)
 };
 
 // A connection that has ended and will not resume.
@@ -52,10 +58,12 @@ struct EdgeReport {
   bool needs_h264_cameras = false;
   // For each composite that local participants receive or wait for: one of them, or two if there are more.
   std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
+  // The connections behind `has_pending_handover`. Release 0.2.0 does not name them.
+  ConnectionGenerations pending_handovers;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras,
-                  composite_viewers)
+                  composite_viewers, pending_handovers)
 };
 
 struct CallStateUpdate {

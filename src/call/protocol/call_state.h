@@ -12,6 +12,7 @@ namespace ronde {
 
 // How long a participant whose connection or node was lost stays in the call, so that it can resume.
 inline constexpr TimeDelta kResumeGracePeriod = 5s;
+inline constexpr TimeDelta kResumeTokenLifetime = 2h;
 
 // Bounds `CallState::publishers`, and so the size of the state, whatever the size of the call.
 inline constexpr size_t kMaxAnnouncedPublishers = 32;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/failover_budget.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -21,6 +22,14 @@ constexpr size_t kMaxDepartureCount = 1000;
 
 NodeIdentity SelectController(const Membership& membership, const CallId& call_id) {
   return SelectNodeByHash(membership.GetSchedulableNodes(), call_id)->identity;
+}
+
+Status CheckRecentLease(const Membership& membership, Timestamp now) {
+  if (membership.HasLease() || (!membership.IsIsolated() &&
+                                now - (kIsolationTimeout - kLeaseDuration) < membership.GetLeaseExpiryTime()))
+    return kOk;
+  return Error{ErrorCode::kUnavailable, fmt::format("node_id={} has no lease: it is cut off from the cluster",
+                                                    ToInteger(membership.GetSelf().identity.id))};
 }
 
 ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger,
@@ -89,6 +98,10 @@ void ControllerLink::SendReport() {
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);
   has_participants_ = !report.participants.empty() || report.has_pending_handover;
+  is_tracked_ &= has_participants_;
+  reported_generations_ = report.pending_handovers;
+  for (const Participant& participant : report.participants)
+    reported_generations_.emplace_back(participant.id, participant.generation);
   if (is_attached_) {
     report.state_version = state_.version;
   } else if (state_.version > 0) {
@@ -124,6 +137,12 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);
   }
+  is_tracked_ = has_participants_;
+  std::erase_if(reported_generations_, [&](const auto& connection) {
+    return std::ranges::count(response->superseded_generations, connection) > 0 ||
+           std::ranges::count(response->unlisted_handovers, connection) > 0;
+  });
+  callbacks_.on_accepted(std::exchange(reported_generations_, {}));
 }
 
 }  // namespace ronde

@@ -12,6 +12,10 @@ namespace ronde {
 // Returns the node that controls `call_id` in this node's view of the cluster.
 NodeIdentity SelectController(const Membership& membership, const CallId& call_id);
 
+// Fails if this node's lease ended so long ago that the cluster may have revoked it, and confirmed a removal
+// without it.
+Status CheckRecentLease(const Membership& membership, Timestamp now);
+
 // An edge node's connection to the controller of one call, whichever node that is. The state stays valid
 // while no controller is reachable.
 class ControllerLink {
@@ -25,6 +29,8 @@ class ControllerLink {
     std::function<void()> on_settings_changed = [] {};
     // The controller has acknowledged a report.
     std::function<void()> on_acknowledged = [] {};
+    // The controller has accepted these connections of a report. Runs after the other callbacks.
+    std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -35,6 +41,8 @@ class ControllerLink {
   // True if the controller has acknowledged every change.
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
   bool IsAttached() const { return is_attached_; }
+  // True if no change of the settings is confirmed without this edge, unless its node is revoked.
+  bool IsTracked() const { return is_tracked_; }
   void HandleMembershipChange();
   void HandleState(CallState state);
   // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone
@@ -64,6 +72,9 @@ class ControllerLink {
   size_t reported_departure_count_ = 0;
   bool has_changes_ = false;
   bool has_participants_ = false;  // As last reported.
+  ConnectionGenerations reported_generations_;
+  // The controller has acknowledged a report with participants, and each later report had some.
+  bool is_tracked_ = false;
   bool is_in_flight_ = false;
   // The controller has acknowledged a report, and so has the previous controller's state.
   bool is_attached_ = false;

@@ -61,6 +61,8 @@ void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRe
   if (!query) return responder(MakeErrorResponse(query.GetError()));
   if (const Status status = ValidateCallId(query->start_after); !status && !query->start_after.empty())
     return responder(MakeErrorResponse(status.GetError()));
+  if (const Status status = survey.CheckLease(); !status)
+    return responder(MakeErrorResponse(status.GetError()));
   const auto search = request.query_parameters.find("search");
   const std::string search_text = search != request.query_parameters.end() ? search->second : "";
   const int created_limit = (search_text.empty() ? query->limit : kMaxPageSize) + 1;

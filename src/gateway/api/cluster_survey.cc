@@ -3,6 +3,8 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 
+#include "call/protocol/controller_link.h"
+
 namespace ronde {
 namespace {
 
@@ -130,10 +132,15 @@ void ClusterSurvey::CollectGroup(const SurveyRequest& request, const Callback& c
                           }));
 }
 
+Status ClusterSurvey::CheckLease() const {
+  return CheckRecentLease(context_.membership, context_.scheduler.GetNow());
+}
+
 Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
   if (request.record_query) return {.records = sources_.find_records(*request.record_query)};
   if (request.notice) return {.was_connected = sources_.apply_notice(*request.notice)};
   if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
+  if (!CheckLease()) return {.unreachable_nodes = {context_.membership.GetSelf().identity.id}};
   Survey survey{.calls = sources_.list_calls(request.start_after,
                                              request.search.empty() ? request.calls_per_node + 1 : SIZE_MAX)};
   std::erase_if(survey.calls,

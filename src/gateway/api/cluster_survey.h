@@ -78,6 +78,8 @@ class ClusterSurvey {
 
   ClusterSurvey(const ControllerContext& context, Sources sources);
 
+  // Fails if this node is cut off, so that other nodes may control its calls.
+  Status CheckLease() const;
   void CollectNodes(std::vector<NodeId> node_ids, Callback callback);
   void BroadcastNotice(std::vector<NodeId> node_ids, const CallSettingsNotice& notice, Callback callback);
   void CollectRecords(const CallRecordQuery& query, Callback callback);

@@ -1,0 +1,229 @@
+// What a connection may send and receive before its admission, after its end, and on a node that is cut off.
+
+#include "base/auth/tokens.h"
+#include "call/protocol/call_state.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr std::string_view kLeave = R"({"type":"leave"})";
+constexpr std::string_view kData = R"({"type":"data","payload":"text","request_id":1})";
+
+class ParticipantAccessTest : public ApiTest {
+ protected:
+  // Afterwards, no controller counts as new.
+  ParticipantAccessTest() { world_.RunFor(6s); }
+
+  // Returns a further connection of `participant` that has not connected yet.
+  ScriptedParticipant& CopyParticipant(const ScriptedParticipant& participant, uint32_t generation) {
+    ScriptedParticipant& copy =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "unused");
+    copy.CopyResumeToken(participant, generation);
+    return copy;
+  }
+
+  void SendMessage(ScriptedParticipant& participant, std::string_view text, TimeDelta duration = 500ms) {
+    participant.SendMessage(std::string(text));
+    world_.RunFor(duration);
+  }
+
+  static void ExpectNothingOfCall(const ScriptedParticipant& participant) {
+    for (const char* type : {"call", "participants", "data", "slots", "roster"})
+      EXPECT_EQ(participant.FindLastMessage(type), nullptr) << type;
+  }
+
+  void ExpectConflict(ScriptedParticipant& participant) {
+    ASSERT_TRUE(world_.RunUntil([&] { return !participant.is_open; }, 3s));
+    EXPECT_EQ(participant.FindLastMessage("error").at("code"), "conflict");
+  }
+
+  void ExpectRefusedResume(ScriptedParticipant& participant, int node_index) {
+    participant.Connect(node_index);
+    ExpectConflict(participant);
+    ExpectNothingOfCall(participant);
+  }
+
+  WallTime GetTokenExpiryTime(const ScriptedParticipant& participant) {
+    WallTime expiry_time;
+    EXPECT_TRUE(VerifyResumeToken(participant.GetResumeToken(),
+                                  KeyRing(cluster_.GetEndpoints().keys.token_key), {}, &expiry_time));
+    return expiry_time;
+  }
+
+  ScriptedParticipant& JoinWithClaims(JoinClaims claims, int node_index) {
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", claims.identity);
+    claims.call_id = "call";
+    participant.join_token = CreateJoinToken(claims, cluster_.GetEndpoints().keys.token_key);
+    participant.Connect(node_index);
+    world_.RunFor(1s);
+    return participant;
+  }
+
+  // The host's node is the controller's successor in the order of node IDs.
+  int StartCall() {
+    ScriptedParticipant& probe = Join("probe", 0);
+    const int controller_index = FindController();
+    host_ = &Join("host", (controller_index + 1) % kNodeCount);
+    SendMessage(probe, kLeave, 6s);
+    api_node_index_ = host_->node_index;
+    return controller_index;
+  }
+
+  ScriptedParticipant* host_ = nullptr;
+};
+
+TEST_F(ParticipantAccessTest, ResumeTokenEndsWithLeave) {
+  StartCall();
+  ScriptedParticipant& guest = Join("guest", 0);
+  SendMessage(guest, kLeave);
+  for (const bool is_handover : {false, true}) {
+    guest.is_handover = is_handover;
+    for (int node_index = 0; node_index < kNodeCount; ++node_index) ExpectRefusedResume(guest, node_index);
+  }
+  guest.Connect(0, /*uses_join_token=*/true);
+  EXPECT_TRUE(world_.RunUntil([&] { return guest.IsInCall(); }, 2s));
+}
+
+TEST_F(ParticipantAccessTest, ResumeTokenEndsWithReplacement) {
+  StartCall();
+  ScriptedParticipant& first = Join("guest", 0);
+  SendMessage(Join("guest", 1), kLeave, 30s);
+  ExpectRefusedResume(first, 2);
+}
+
+TEST_F(ParticipantAccessTest, LeaveOutlastsMeetingAndRestartOfEachNode) {
+  ScriptedParticipant& guest = Join("guest", 0);
+  SendMessage(guest, kLeave);
+  for (int node_index = 0; node_index < kNodeCount; ++node_index) {
+    cluster_.KillNode(node_index);
+    world_.RunFor(1s);
+    ASSERT_TRUE(cluster_.RestartNode(node_index, EventDisk::kEmpty));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+    world_.RunFor(1s);
+  }
+  const int controller_index = StartCall();
+  ExpectRefusedResume(guest, host_->node_index);
+  cluster_.KillNode(controller_index);
+  world_.RunFor(2s);
+  ExpectRefusedResume(guest, host_->node_index);
+}
+
+TEST_F(ParticipantAccessTest, PendingHandoverEndsWhenParticipantIsNoLongerListed) {
+  StartCall();
+  ScriptedParticipant& guest = Join("guest", 0);
+  ScriptedParticipant& handover = CopyParticipant(guest, 2);
+  handover.is_handover = true;
+  handover.Connect(1);
+  ASSERT_TRUE(world_.RunUntil([&] { return !handover.FindLastMessage("slots").is_null(); }, 1s));
+  guest.CloseConnection();
+  world_.RunFor(kResumeGracePeriod);
+  ExpectConflict(handover);
+  ExpectRefusedResume(handover, host_->node_index);
+
+  // The participant has not left, so it may resume in the open.
+  handover.is_handover = false;
+  handover.Connect(1);
+  world_.RunFor(1s);
+  EXPECT_TRUE(handover.IsInCall());
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 2);
+}
+
+TEST_F(ParticipantAccessTest, ResumeTokenServesOneConnectionPerGeneration) {
+  StartCall();
+  for (const bool is_handover : {false, true}) {
+    ScriptedParticipant& guest = Join("guest", 0);
+    std::vector<ScriptedParticipant*> copies;
+    for (int node_index = 1; node_index < kNodeCount; ++node_index) {
+      copies.push_back(&CopyParticipant(guest, 2));
+      copies.back()->is_handover = is_handover;
+      copies.back()->Connect(node_index);
+    }
+    world_.RunFor(3s);
+    EXPECT_EQ(std::ranges::count_if(copies, &ScriptedParticipant::IsInCall), 1);
+    EXPECT_EQ(guest.IsInCall(), is_handover);
+  }
+}
+
+TEST_F(ParticipantAccessTest, RefusedAttemptDoesNotExtendAccess) {
+  const int controller_index = StartCall();
+  const WallTime expiry_time = std::chrono::floor<std::chrono::seconds>(client_host_.GetWallTime()) + 1min;
+  ScriptedParticipant& guest =
+      JoinWithClaims({.identity = "guest", .expiry_time = expiry_time}, controller_index);
+  EXPECT_GT(GetTokenExpiryTime(guest), expiry_time + 1h);
+
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  ScriptedParticipant& rejoin =
+      JoinWithClaims({.identity = "guest", .expiry_time = expiry_time}, (controller_index + 2) % kNodeCount);
+  EXPECT_EQ(WaitForEviction(rejoin), "removed");
+  EXPECT_EQ(GetTokenExpiryTime(rejoin), expiry_time);
+  rejoin.Connect((controller_index + 3) % kNodeCount);
+  EXPECT_EQ(WaitForEviction(rejoin), "removed");
+  EXPECT_EQ(GetTokenExpiryTime(rejoin), expiry_time);
+}
+
+TEST_F(ParticipantAccessTest, RemovedIdentityReceivesNoDataWhileItsJoinIsChecked) {
+  const int controller_index = StartCall();
+  ScriptedParticipant& guest = Join("guest", controller_index);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  // Each attempt starts at another offset from the message, on a node that has forgotten the call.
+  for (TimeDelta offset = -10ms; offset < 30ms; offset += 200us) {
+    client_host_.ScheduleTask(client_host_.GetNow() + 10ms + offset,
+                              [this] { host_->SendMessage(std::string(kData)); });
+    world_.RunFor(10ms);
+    guest.Connect((controller_index + 2) % kNodeCount, /*uses_join_token=*/true);
+    EXPECT_EQ(WaitForEviction(guest), "removed");
+    ExpectNothingOfCall(guest);
+    world_.RunFor(50ms);
+  }
+}
+
+TEST_F(ParticipantAccessTest, RemovalWaitsForNodeOfPendingHandover) {
+  const int controller_index = StartCall();
+  const int target_index = (controller_index + 2) % kNodeCount;
+  ScriptedParticipant& handover = CopyParticipant(Join("guest", host_->node_index), 2);
+  handover.is_handover = true;
+  handover.Connect(target_index);
+  ASSERT_TRUE(world_.RunUntil([&] { return handover.IsInCall(); }, 1s));
+  world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(controller_index), cluster_.GetNodeHost(target_index),
+                                 true);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  EXPECT_TRUE(world_.RunUntil([&] { return !handover.is_open; }, 10ms));
+}
+
+TEST_F(ParticipantAccessTest, CutOffNodeServesNoParticipantAndAnswersNoRead) {
+  const int controller_index = StartCall();
+  ScriptedParticipant& alice = Join("alice", controller_index);
+  ScriptedParticipant& guest = Join("guest", controller_index);
+  ASSERT_TRUE(cluster_.SetNodePartition(controller_index, true, true));
+  world_.RunFor(1s);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  ASSERT_TRUE(guest.is_open);
+  SendMessage(alice, kData);
+  SendMessage(guest, kData);
+  SendMessage(guest, R"({"type":"roster"})");
+  EXPECT_EQ(alice.FindLastMessage("data"), nullptr);
+  EXPECT_EQ(guest.FindLastMessage("data"), nullptr);
+  EXPECT_EQ(guest.FindLastMessage("roster"), nullptr);
+  api_node_index_ = controller_index;
+  for (const char* target : {"/v1/calls", "/v1/calls/call", "/v1/calls/call/participants"})
+    RequestJson("GET", target, "", 503);
+}
+
+TEST_F(ParticipantAccessTest, NodeThatCanOnlySendForwardsNoRequestOfRemovedParticipant) {
+  const int edge_index = (StartCall() + 2) % kNodeCount;
+  ScriptedParticipant& guest = JoinWithClaims(
+      {.identity = "guest", .expiry_time = client_host_.GetWallTime() + 1h, .can_record = true}, edge_index);
+  ASSERT_TRUE(cluster_.SetNodePartition(edge_index, false, true));
+  world_.RunFor(2s);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  ASSERT_TRUE(guest.is_open);
+  SendMessage(guest, kData);
+  SendMessage(guest, R"({"type":"recording","enabled":true})", 2s);
+  EXPECT_EQ(host_->FindLastMessage("data"), nullptr);
+  EXPECT_EQ(host_->FindLastMessage("call").at("recording"), false);
+}
+
+}  // namespace
+}  // namespace ronde::tools
