@@ -95,7 +95,7 @@ add_mutation_test(
   recording/upload/upload_attempt.cc "ComputeHash(*data) == range.hash" "true")
 add_mutation_test(
   next_meeting integration_test RecordingLifecycleTest.ContinuesWhenParticipantResumesAfter100Seconds
-  call/controller/meeting_tracker.cc "*earliest_join_time_ <= GetMaxJoinTime()" "true")
+  call/controller/meeting_binding.cc "meeting.start_time <= max_join_time_" "true")
 add_mutation_test(
   recording_announcer integration_test
   RecordingLifecycleTest.StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice

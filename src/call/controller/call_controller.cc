@@ -60,6 +60,7 @@ void CallController::HandleReport(NodeIdentity edge_node, EdgeReport report,
 void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
+  recording_.ApplySettings(settings_);
   roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
                                context_.scheduler.GetNow());
   if (!edges_.empty()) ScheduleUpdate();
@@ -121,7 +122,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.generation > 1; });
     if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
-    if (report.previous_state) AdoptState(*report.previous_state);
+    if (report.previous_state) AdoptState(*report.previous_state, report.previous_presence_time);
     if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
@@ -129,7 +130,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
       return std::ranges::count(response.superseded_generations,
                                 std::pair(participant.id, participant.generation)) > 0;
     });
-    recording_.HandleReport(report);
+    recording_.HandleReport(report, response);
     if (observer_ != nullptr) observer_->HandleReport(report, settings_);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
@@ -162,7 +163,7 @@ void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& 
   }
 }
 
-void CallController::AdoptState(const CallState& state) {
+void CallController::AdoptState(const CallState& state, std::optional<WallTime> presence_time) {
   const bool is_own_state = state.controller == state_.controller &&
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsInRecoveryPeriod()) return;
@@ -189,7 +190,7 @@ void CallController::AdoptState(const CallState& state) {
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
-  recording_.AdoptState(state);
+  recording_.AdoptState(state, presence_time);
 }
 
 void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
@@ -296,7 +297,7 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
-  recording_.FillState(roster_.FindEarliestConfirmedParticipant(), has_resumed_participant_, state);
+  recording_.FillState(roster_.FindEarliestConfirmedParticipant() != nullptr, state);
   if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
   }

@@ -50,7 +50,7 @@ class ControllerService {
   SettingsCache settings_cache_{context_};
   EndedSessions ended_sessions_{context_};
   MeetingNoteHolder meeting_note_holder_{context_, recording_service_};
-  RecordingSupervisors recordings_{context_, recording_service_, observer_};
+  RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};
   EdgeCoverage edge_coverage_{context_};

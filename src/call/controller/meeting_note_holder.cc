@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "call/controller/meeting_tracker.h"
+#include "call/controller/meeting_binding.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -14,9 +14,12 @@ constexpr TimeDelta kPollInterval = 500ms;
 bool ApplyNote(const MeetingNote& note, RecordingRecord& record) {
   if (record.deletion_time) return false;
   bool has_changed = false;
-  if (!record.stop_time && record.armed_time && *record.armed_time <= note.last_occupied_time) {
+  if (const std::optional<WallTime> armed_time = FindArmedTime(record);
+      armed_time && *armed_time <= note.last_occupied_time) {
     record.armed_time.reset();
-    record.meeting_time = note.last_occupied_time;
+    record.meeting_time = std::max(*armed_time, note.GetFirstTime());
+    // A controller that has the meeting withdraws it.
+    record.pending_stop = CreateLostStop(note.last_occupied_time);
     has_changed = true;
   }
   if (note.video_start_time) {
@@ -61,7 +64,7 @@ Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
   const RecordingCatalog::Mutation apply_note = [&](RecordingRecord& record) -> Result<Change> {
     return ApplyNote(note, record) ? Change::kWrite : Change::kNone;
   };
-  const WallTime first_time = note.video_start_time.value_or(note.last_occupied_time);
+  const WallTime first_time = note.GetFirstTime();
   // An earlier recording has had its meeting, or has stopped waiting for one.
   RecordingQuery query{note.call_id, CreateRecordingId(note.call_id, first_time - kArmedTimeout, 0)};
   while (query.start_after) {

@@ -1,27 +1,25 @@
 #include "call/controller/meeting_tracker.h"
 
+#include <algorithm>
+
 namespace ronde {
+namespace {
 
-void MeetingTracker::SetRoster(std::optional<WallTime> earliest_join_time, bool has_resumed_participant,
-                               WallTime now) {
-  if (IsOccupied() || earliest_join_time) last_occupied_time_ = now;
-  earliest_join_time_ = earliest_join_time;
-  has_resumed_participant_ = has_resumed_participant;
-}
+// Any one of them keeps a waiting recording from the current meeting, so the oldest can be dropped.
+constexpr size_t kMaxPastIntervalCount = 8;
 
-void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
-  for (const auto& [participant, reason] : report.departures) {
-    // An attempt of someone who was refused is not a meeting.
-    if (reason != DepartureReason::kRemoved && reason != DepartureReason::kCallEnded &&
-        (!participant.is_unconfirmed || participant.generation > 1)) {
-      departure_report_time_ = now;
-      departed_join_time_ = std::max(departed_join_time_, participant.join_time);
-      if (!participant.sources.empty())
-        departed_sender_join_time_ = std::max(departed_sender_join_time_, participant.join_time);
-    }
-    if (reason != DepartureReason::kReplaced && last_seen_times_.erase(participant.identity) > 0)
-      rejoin_start_time_ = now;
+}  // namespace
+
+void MeetingTracker::HandleReport(const EdgeReport& report, bool detects_losses, WallTime now) {
+  for (const Departure& departure : report.departures) HandleDeparture(departure, now);
+  const Participant* earliest = nullptr;
+  for (const Participant& participant : report.participants) {
+    if (!participant.is_unconfirmed &&
+        (earliest == nullptr || participant.GetMeeting().start_time < earliest->GetMeeting().start_time))
+      earliest = &participant;
   }
+  if (earliest != nullptr) AddPresence(*earliest, now);
+  if (!detects_losses) return last_seen_times_.clear();
   for (const Participant& participant : report.participants) {
     WallTime& last_seen_time = last_seen_times_.try_emplace(participant.identity, now).first->second;
     if (!participant.is_unconfirmed) last_seen_time = now;
@@ -31,85 +29,107 @@ void MeetingTracker::HandleReport(const EdgeReport& report, WallTime now) {
   std::erase_if(last_seen_times_, [&](const auto& entry) { return now - entry.second > kResumeTimeout; });
 }
 
-void MeetingTracker::AdoptState(const CallState& state, WallTime now) {
-  for (const Participant* participant : state.ListParticipants())
-    last_seen_times_.try_emplace(participant->identity, now);
-  last_occupied_time_ = now;
-  is_in_progress_ = true;
-  pending_stop_.reset();
+void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
+  const Participant& participant = departure.participant;
+  if (departure.reason == DepartureReason::kReplaced) return;
+  const WallTime time = std::min(departure.time.value_or(now), now);
+  const bool was_seen = last_seen_times_.erase(participant.identity) > 0;
+  if (was_seen) last_leave_time_ = std::max(last_leave_time_, time);
+  if (participant.is_unconfirmed) return;
+  if (departure.reason == DepartureReason::kRemoved || departure.reason == DepartureReason::kCallEnded) {
+    // An attempt of someone who was refused is not a meeting.
+    if (was_seen && IsOccupied()) last_presence_time_ = std::max(last_presence_time_, time);
+    return;
+  }
+  // An edge that could not reach a controller reports it late.
+  if (AddEarlierMeeting(participant.join_time, time)) return;
+  AddPresence(participant, time);
+  if (!participant.sources.empty())
+    interval_.departed_video_time =
+        std::min(participant.join_time, interval_.departed_video_time.value_or(WallTime::max()));
 }
 
-void MeetingTracker::Reset() {
-  is_in_progress_ = is_armed_ = has_had_newcomers_ = false;
-  accepted_armed_time_.reset();
-  missed_video_time_.reset();
-  pending_stop_.reset();
+bool MeetingTracker::AdoptState(const CallState& state, WallTime presence_time) {
+  const std::vector<const Participant*> participants = state.ListParticipants();
+  // Release 0.2.0 does not name the meeting.
+  const auto confirmed = std::ranges::find(participants, false, &Participant::is_unconfirmed);
+  if (!state.meeting && confirmed == participants.end() && state.participant_count <= participants.size())
+    return false;
+  const WallTime join_time = confirmed != participants.end() ? (*confirmed)->join_time : presence_time;
+  presence_time = std::max(presence_time, join_time);
+  if (AddEarlierMeeting(join_time, presence_time)) return false;
+  for (const Participant* participant : participants)
+    last_seen_times_.try_emplace(participant->identity, presence_time);
+  AddPresence(state.meeting.value_or(Meeting{join_time}), join_time, presence_time);
+  return true;
 }
 
-void MeetingTracker::Update(const RecordingRecord* record) {
-  is_armed_ = record != nullptr && record->armed_time && record->armed_time != accepted_armed_time_;
-  if (is_armed_) {
-    pending_stop_.reset();
-    // A meeting that began and ended while the call had no controller is known only from its departures.
-    if (!IsOccupied() && last_occupied_time_ < *record->armed_time &&
-        departed_join_time_ >= *record->armed_time) {
-      last_occupied_time_ = std::max(departure_report_time_, departed_join_time_);
-      if (departed_sender_join_time_ >= *record->armed_time) missed_video_time_ = departed_sender_join_time_;
-    }
-    is_in_progress_ = IsOccupied() || last_occupied_time_ >= *record->armed_time;
-    if (!is_in_progress_) return;
-    accepted_armed_time_ = record->armed_time;
-    is_armed_ = false;
+void MeetingTracker::AddPresence(const Participant& participant, WallTime presence_time) {
+  AddPresence(participant.GetMeeting(), participant.join_time, presence_time);
+}
+
+void MeetingTracker::AddPresence(const Meeting& meeting, WallTime join_time, WallTime presence_time) {
+  // A controller that is cut off keeps its roster, so only the reports show that a meeting went on.
+  if (IsOccupied() && meeting.start_time > last_presence_time_ + kRejoinTimeout)
+    EndMeeting(last_presence_time_);
+  if (!meeting_ || (interval_.end && meeting.start_time > interval_.max_join_time)) {
+    if (meeting_) AddPastInterval(interval_);
+    meeting_ = meeting;
+    interval_ = {join_time};
+    ++meeting_number_;
   }
-  if (is_in_progress_ && !IsOccupied()) {
-    is_in_progress_ = false;
-    has_had_newcomers_ = false;
-    pending_stop_ = CreatePendingStop();
-  }
-  if (is_in_progress_) return;
-  if (!pending_stop_ && record != nullptr) pending_stop_ = record->pending_stop;
+  interval_.end.reset();
+  interval_.first_join_time = std::min(interval_.first_join_time, join_time);
+  meeting_->is_recorded |= meeting.is_recorded;
+  MergeMeeting(meeting.start_time);
+  last_presence_time_ = std::max(last_presence_time_, presence_time);
+  last_occupied_time_ = std::max(last_occupied_time_, presence_time);
+}
+
+void MeetingTracker::MergeMeeting(WallTime time) {
+  meeting_->start_time = std::min(meeting_->start_time, time);
+  std::erase_if(past_intervals_, [&](const auto& entry) {
+    if (time > entry.second.end->empty_time) return false;
+    interval_.first_join_time = std::min(interval_.first_join_time, entry.first);
+    return true;
+  });
+}
+
+void MeetingTracker::SetOccupied(bool is_occupied, WallTime now) {
   if (!IsOccupied()) return;
-  // A participant who resumes keeps the time of its first join.
-  if (pending_stop_) {
-    is_in_progress_ = *earliest_join_time_ <= GetMaxJoinTime();
-  } else if (record != nullptr) {
-    is_in_progress_ =
-        has_resumed_participant_ ||
-        *earliest_join_time_ <= record->meeting_time.value_or(record->start_time) + kRejoinTimeout;
-  }
-  has_had_newcomers_ = !is_in_progress_;
-  if (is_in_progress_) pending_stop_.reset();
+  last_occupied_time_ = now;
+  if (!is_occupied) EndMeeting(now);
 }
 
-void MeetingTracker::SetLastActivityTime(WallTime time, WallTime now) {
-  if (!NeedsLastActivityTime()) return;
-  rejoin_start_time_ = time = std::min(time, now);
-  pending_stop_ = {time, std::max(time + kResumeTimeout, now + kRejoinTimeout),
-                   StopReason::kParticipantsLost};
-}
-
-WallTime MeetingTracker::GetMaxJoinTime() const {
-  if (pending_stop_->reason == StopReason::kParticipantsLeft)
-    return pending_stop_->empty_time + kRejoinTimeout;
-  return std::max(pending_stop_->empty_time,
-                  std::min(rejoin_start_time_, pending_stop_->empty_time) + kRejoinTimeout);
-}
-
-PendingStop MeetingTracker::CreatePendingStop() const {
-  PendingStop stop{last_occupied_time_, last_occupied_time_ + kRejoinTimeout, StopReason::kParticipantsLeft};
+void MeetingTracker::EndMeeting(WallTime empty_time) {
+  PendingStop end{last_presence_time_, last_presence_time_ + kRejoinTimeout, StopReason::kParticipantsLeft};
+  interval_.max_join_time = end.deadline;
   for (const auto& [identity, time] : last_seen_times_) {
-    if (time + kResumeTimeout <= stop.deadline) continue;
-    stop.deadline = time + kResumeTimeout;
-    stop.reason = StopReason::kParticipantsLost;
+    if (time + kResumeTimeout <= end.deadline) continue;
+    end = {empty_time, time + kResumeTimeout, StopReason::kParticipantsLost};
+    interval_.max_join_time = std::max(empty_time, std::min(last_leave_time_, empty_time) + kRejoinTimeout);
   }
-  // The roster can keep someone who has left for a grace period, as a participant of a failed edge.
-  const TimeDelta roster_delay = last_occupied_time_ - std::max(rejoin_start_time_, WallTime());
-  if (stop.reason == StopReason::kParticipantsLeft && roster_delay > 0s &&
-      roster_delay <= kResumeGracePeriod + 1s) {
-    stop.empty_time -= roster_delay;
-    stop.deadline -= roster_delay;
+  interval_.end = end;
+  last_occupied_time_ = end.empty_time;
+}
+
+bool MeetingTracker::AddEarlierMeeting(WallTime first_join_time, WallTime last_presence_time) {
+  if (!meeting_ || last_presence_time + kRejoinTimeout >= meeting_->start_time) return false;
+  AddPastInterval({first_join_time, CreateLostStop(last_presence_time), last_presence_time});
+  return true;
+}
+
+void MeetingTracker::AddPastInterval(const Interval& interval) {
+  Interval& entry = past_intervals_.try_emplace(interval.first_join_time, interval).first->second;
+  if (entry.end->empty_time < interval.end->empty_time) entry = interval;
+  if (past_intervals_.size() > kMaxPastIntervalCount) past_intervals_.erase(past_intervals_.begin());
+}
+
+const MeetingTracker::Interval* MeetingTracker::FindFirstMeeting(WallTime time) const {
+  for (const auto& [first_join_time, interval] : past_intervals_) {
+    if (interval.end->empty_time >= time) return &interval;
   }
-  return stop;
+  return meeting_ && (!interval_.end || interval_.end->empty_time >= time) ? &interval_ : nullptr;
 }
 
 }  // namespace ronde

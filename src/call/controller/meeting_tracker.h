@@ -12,66 +12,71 @@ namespace ronde {
 inline constexpr TimeDelta kRejoinTimeout = 10s;
 // The SDK tries to resume for 120 s.
 inline constexpr TimeDelta kResumeTimeout = 125s;
-// A recording whose call nobody joins is stopped this long after the start request.
-inline constexpr TimeDelta kArmedTimeout = 24h;
 
-// Decides whether a call's participants are the meeting that its recording was started for. Call IDs are
-// reused, so a call that fills again may be that meeting resuming, or the next one.
+// For a meeting whose participants were last seen at `time`, and may resume.
+inline PendingStop CreateLostStop(WallTime time) {
+  return {time, time + kResumeTimeout, StopReason::kParticipantsLost};
+}
+
+// Divides what the edges of one call report into meetings. It knows nothing of recordings.
 class MeetingTracker {
  public:
-  // `earliest_join_time` is absent if the call is empty.
-  void SetRoster(std::optional<WallTime> earliest_join_time, bool has_resumed_participant, WallTime now);
-  void HandleReport(const EdgeReport& report, WallTime now);
-  // An earlier controller was recording the participants of `state`.
-  void AdoptState(const CallState& state, WallTime now);
-  // For another recording.
-  void Reset();
-  // `record` is null while it is unknown. Call it after each change of an input.
-  void Update(const RecordingRecord* record);
+  // A meeting as far as this tracker has seen it.
+  struct Interval {
+    WallTime first_join_time;
+    // Absent while the meeting has participants.
+    std::optional<PendingStop> end;
+    // With `end`: a later join does not continue the meeting.
+    WallTime max_join_time;
+    // The earliest join of a participant who had video when it left.
+    std::optional<WallTime> departed_video_time;
+  };
 
-  // True if the record has no pending stop, and only the time of its last segment can tell who belongs to it.
-  bool NeedsLastActivityTime() const { return !is_in_progress_ && !is_armed_ && !pending_stop_; }
-  void SetLastActivityTime(WallTime time, WallTime now);
+  // `report` has only admitted participants. Without `detects_losses`, which costs a lookup per participant,
+  // those who vanish count as having left.
+  void HandleReport(const EdgeReport& report, bool detects_losses, WallTime now);
+  // An earlier controller last heard of a participant of `state` at `presence_time`. Returns whether their
+  // meeting is the current one.
+  bool AdoptState(const CallState& state, WallTime presence_time);
+  // Whether the roster has a confirmed participant. It outlasts the reports of an edge that has failed.
+  void SetOccupied(bool is_occupied, WallTime now);
+  // Adds a meeting that another node has seen. Returns false instead if the current one continues it.
+  bool AddEarlierMeeting(WallTime first_join_time, WallTime last_presence_time);
+  // The current meeting continues the one that was in progress at `time`.
+  void MergeMeeting(WallTime time);
 
-  bool IsOccupied() const { return earliest_join_time_.has_value(); }
-  bool HasJoinedBy(WallTime time) const { return earliest_join_time_ && *earliest_join_time_ <= time; }
+  bool IsOccupied() const { return meeting_ && !interval_.end; }
+  // The current meeting, or the last one of an empty call.
+  const std::optional<Meeting>& GetMeeting() const { return meeting_; }
+  const Interval& GetInterval() const { return interval_; }
+  // Counts the meetings, so it changes when the current one is replaced.
+  int GetMeetingNumber() const { return meeting_number_; }
+  // Returns the first meeting that had not ended before `time`, or null.
+  const Interval* FindFirstMeeting(WallTime time) const;
   WallTime GetLastOccupiedTime() const { return last_occupied_time_; }
-  // Includes the participants of whom only a departure was reported.
-  WallTime GetLastPresenceTime() const { return std::max(last_occupied_time_, departed_join_time_); }
-  // The participants, if there are any, belong to the recorded meeting.
-  bool MayRecord() const {
-    return is_in_progress_ || (pending_stop_ && !IsOccupied() && !has_had_newcomers_);
-  }
-  bool IsInProgress() const { return is_in_progress_; }
-  // Nobody has been in the call since the start request.
-  bool IsArmed() const { return is_armed_; }
-  const std::optional<PendingStop>& GetPendingStop() const { return pending_stop_; }
-  // When a meeting that no controller has seen had video.
-  std::optional<WallTime> GetMissedVideoTime() const { return missed_video_time_; }
+  WallTime GetLastPresenceTime() const { return last_presence_time_; }
 
  private:
-  PendingStop CreatePendingStop() const;
-  WallTime GetMaxJoinTime() const;
+  // The participant was in the call from its join until `presence_time`.
+  void AddPresence(const Participant& participant, WallTime presence_time);
+  void AddPresence(const Meeting& meeting, WallTime join_time, WallTime presence_time);
+  void HandleDeparture(const Departure& departure, WallTime now);
+  // `empty_time` applies if a participant was lost.
+  void EndMeeting(WallTime empty_time);
+  void AddPastInterval(const Interval& interval);
 
-  std::optional<WallTime> earliest_join_time_;
-  bool has_resumed_participant_ = false;
+  std::optional<Meeting> meeting_;
+  Interval interval_;
+  int meeting_number_ = 0;
+  // By `first_join_time`. Each has an end.
+  std::map<WallTime, Interval> past_intervals_;
+
+  WallTime last_presence_time_ = WallTime::min();  // As reported by an edge.
   WallTime last_occupied_time_ = WallTime::min();
+  WallTime last_leave_time_ = WallTime::min();
   // By identity, of those who have not said that they left.
   std::map<std::string, WallTime> last_seen_times_;
   WallTime next_pruning_time_;
-  // Of the last leave, or of the last segment before a failure of all nodes of the call.
-  WallTime rejoin_start_time_ = WallTime::min();
-  WallTime departure_report_time_ = WallTime::min();
-  // The latest join times of the participants who have left, and of those of them who sent video.
-  WallTime departed_join_time_ = WallTime::min();
-  WallTime departed_sender_join_time_ = WallTime::min();
-  std::optional<WallTime> missed_video_time_;
-
-  bool is_in_progress_ = false;
-  bool is_armed_ = false;
-  bool has_had_newcomers_ = false;  // Since the meeting was last in progress.
-  std::optional<WallTime> accepted_armed_time_;
-  std::optional<PendingStop> pending_stop_;
 };
 
 }  // namespace ronde

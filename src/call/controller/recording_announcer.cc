@@ -84,7 +84,7 @@ void RecordingAnnouncer::SendDueNotices() {
     send_timer_.StartNoLaterThan(std::max(due_times_.begin()->first, next_batch_time_));
 }
 
-void RecordingAnnouncer::HandleResponse(const RecordingChange& change, const Status& status) {
+void RecordingAnnouncer::HandleResponse(const RecordingChange& change, const Result<MeetingStatus>& status) {
   const auto entry = announcements_.find(change.call_id);
   if (entry == announcements_.end() || entry->second.change.revision != change.revision) return;
   Announcement& announcement = entry->second;

@@ -5,6 +5,7 @@
 
 #include "base/io/backoff.h"
 #include "call/controller/controller_context.h"
+#include "recording/model/meeting_status.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {
@@ -31,7 +32,7 @@ class RecordingAnnouncer {
   void HandleChange(const RecordingChange& change);
   void SetDueTime(Announcement& announcement, Timestamp due_time);
   void SendDueNotices();
-  void HandleResponse(const RecordingChange& change, const Status& status);
+  void HandleResponse(const RecordingChange& change, const Result<MeetingStatus>& status);
 
   const ControllerContext& context_;
   RecordingService& recording_service_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "call/controller/recording_announcer.h"
+#include "call/protocol/meeting_note_store.h"
 
 namespace ronde {
 namespace {
@@ -21,6 +22,8 @@ constexpr TimeDelta kWriterTimeout = 4500ms;
 static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
 // Spares the notes of a failover whose reads succeed. The predecessor's note may not have left its node.
 constexpr TimeDelta kInheritedNoteDelay = 500ms;
+// The participants of a failed node resume within this time of a newcomer's join.
+constexpr TimeDelta kSuspensionReportDelay = 3s;
 // How long a rendition runs without a controller.
 constexpr TimeDelta kMaxOrphanDuration = 10s;
 // Without any notice for this long, the announcers may have missed the stop.
@@ -50,37 +53,45 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
     on_changed_ = nullptr;
     has_video_ = is_composite_refused_ = is_meeting_inherited_ = false;
     earliest_publisher_join_time_.reset();
-    meeting_.SetRoster(std::nullopt, false, context_.scheduler.GetWallTime());
+    meeting_.SetOccupied(false, context_.scheduler.GetWallTime());
   });
 }
 
-void RecordingSupervisor::HandleReport(const EdgeReport& report) {
-  // Departures count also between two recordings.
-  if (recording_id_ || lookup_state_ != LookupState::kRead || !report.departures.empty())
-    meeting_.HandleReport(report, context_.scheduler.GetWallTime());
+void RecordingSupervisor::HandleReport(const EdgeReport& report, EdgeReportResponse& response) {
+  is_meeting_inherited_ |=
+      !meeting_.IsOccupied() && std::ranges::any_of(report.participants, [](const Participant& participant) {
+        return participant.meeting.has_value();
+      });
+  meeting_.HandleReport(report, /*detects_losses=*/recording_id_ || lookup_state_ != LookupState::kRead,
+                        context_.scheduler.GetWallTime());
+  if (!std::ranges::all_of(report.participants, &Participant::is_unconfirmed)) {
+    UpdateMeeting();
+    response.meeting = DescribeMeeting();
+  }
+  if (meeting_.GetMeeting()) response.presence_time = meeting_.GetLastPresenceTime();
   // A room that dials again replaces its earlier session before that reaches the roster.
-  for (const auto& [participant, reason] : report.departures) {
+  for (const auto& [participant, reason, time] : report.departures) {
     if (reason == DepartureReason::kReplaced && video_start_time_ && !participant.sources.empty())
       UpdateVideoStart(participant.join_time, /*is_earlier_session=*/true);
   }
 }
 
-void RecordingSupervisor::AdoptState(const CallState& state) {
+void RecordingSupervisor::AdoptState(const CallState& state, std::optional<WallTime> presence_time) {
   is_meeting_inherited_ |= state.participant_count > 0;
   if (lookup_state_ != LookupState::kRead) {
     lookup_state_ = LookupState::kCached;
     if (state.recording_id) SetRecordingId(state.recording_id);
   }
-  if (recording_id_ && state.recording_id == recording_id_ && state.participant_count > 0)
-    meeting_.AdoptState(state, context_.scheduler.GetWallTime());
+  const WallTime now = context_.scheduler.GetWallTime();
+  if (meeting_.AdoptState(state, std::min(presence_time.value_or(now), now)) && recording_id_ &&
+      state.recording_id == recording_id_)
+    binding_.AdoptMeeting(meeting_);
 }
 
-void RecordingSupervisor::FillState(const Participant* earliest, bool has_resumed_participant,
-                                    CallState& state) {
-  meeting_.SetRoster(earliest != nullptr ? std::optional(earliest->join_time) : std::nullopt,
-                     has_resumed_participant, context_.scheduler.GetWallTime());
+void RecordingSupervisor::FillState(bool has_confirmed_participant, CallState& state) {
+  meeting_.SetOccupied(has_confirmed_participant, context_.scheduler.GetWallTime());
   UpdateMeeting();
-  if (!std::exchange(has_video_, is_recording_ && earliest != nullptr && !state.publishers.empty()))
+  if (!std::exchange(has_video_, is_recording_ && has_confirmed_participant && !state.publishers.empty()))
     writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
   earliest_publisher_join_time_.reset();
   if (!state.publishers.empty()) {
@@ -88,11 +99,55 @@ void RecordingSupervisor::FillState(const Participant* earliest, bool has_resume
     earliest_publisher_join_time_ = publisher.join_time;
     if (has_video_) UpdateVideoStart(publisher.join_time, publisher.generation > 1);
   }
-  is_meeting_inherited_ |= has_resumed_participant;
   UpdateMeetingNote();
   state.recording_id = is_recording_ ? recording_id_ : std::nullopt;
-  state.recording_fault = save_fault_;
+  state.recording_fault = is_recording_ ? save_fault_ : std::nullopt;
+  state.meeting = DescribeMeeting();
   Reconcile();
+}
+
+std::optional<Meeting> RecordingSupervisor::DescribeMeeting() const {
+  if (!meeting_.IsOccupied()) return std::nullopt;
+  const bool is_undecided = recording_id_ ? binding_.NeedsLastActivityTime() && !HasCallEnded()
+                                          : lookup_state_ != LookupState::kRead;
+  const Meeting& meeting = *meeting_.GetMeeting();
+  return Meeting{meeting.start_time, is_recording_ || (is_undecided && meeting.is_recorded)};
+}
+
+void RecordingSupervisor::ApplySettings(const CallSettings& settings) {
+  call_end_time_ = std::max(call_end_time_, settings.GetLastEndTime());
+  UpdateMeeting();
+}
+
+bool RecordingSupervisor::HasCallEnded() const {
+  return recording_id_ && call_end_time_ && GetCreationTime(*recording_id_) <= *call_end_time_;
+}
+
+bool RecordingSupervisor::IsSuspended() const {
+  const std::optional<PendingStop>& pending_stop = binding_.GetPendingStop();
+  return record_ && meeting_.IsOccupied() && !binding_.IsInProgress() && !HasCallEnded() &&
+         (!pending_stop || pending_stop->reason == StopReason::kParticipantsLost);
+}
+
+std::vector<MeetingNote> RecordingSupervisor::ListNotes() const {
+  return context_.meeting_notes != nullptr ? context_.meeting_notes->ListNotes(call_id_)
+                                           : std::vector<MeetingNote>();
+}
+
+MeetingStatus RecordingSupervisor::GetMeetingStatus(const RecordingChange& change) const {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!record_ || change.recording_id != recording_id_ || announced_revision_ > known_revision_ ||
+      !context_.membership.HasAuthority())
+    return {false};
+  if (binding_.IsInProgress()) return {meeting_.IsOccupied()};
+  if (binding_.IsArmed()) {
+    return {std::ranges::none_of(ListNotes(), [this](const MeetingNote& note) {
+      return note.last_occupied_time >= FindArmedTime(*record_);
+    })};
+  }
+  if (binding_.GetPendingStop()) return {now >= next_pending_stop_time_, binding_.GetPendingStop()};
+  // Nobody has resumed, and the last segments are unreachable.
+  return {now - creation_time_ >= kResumeGracePeriod + 1s, CreateLostStop(context_.scheduler.GetWallTime())};
 }
 
 void RecordingSupervisor::SetCompositeRefused(bool is_refused) {
@@ -120,7 +175,7 @@ void RecordingSupervisor::HandleChange(const RecordingChange& change) {
 }
 
 void RecordingSupervisor::HandleWriterStatus(const WriterStatus& status) {
-  if (status.recording_id != recording_id_ || status.epoch < writer_epoch_ || !meeting_.IsInProgress())
+  if (status.recording_id != recording_id_ || status.epoch < writer_epoch_ || !binding_.IsInProgress())
     return;
   writer_epoch_ = status.epoch;
   writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
@@ -136,6 +191,8 @@ void RecordingSupervisor::RunMaintenance() {
     UpdateMeeting();
     if (has_video_ && now >= writer_deadline_)
       SetSaveFault(is_composite_refused_ ? SaveFault::kNoEncoder : SaveFault::kNoWriter);
+    if (suspension_time_ && now - *suspension_time_ >= kSuspensionReportDelay)
+      SetSaveFault(SaveFault::kNoWriter, "no participant of the recorded meeting is in the call");
     needs_read_ |= tasks_.GetTaskCount() == 0 && now - confirmation_time_ >= kConfirmationTimeout;
   }
   UpdateMeetingNote();
@@ -153,7 +210,8 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   if (recording_id == recording_id_) return;
   recording_id_ = recording_id;
   record_.reset();
-  meeting_.Reset();
+  binding_ = {};
+  suspension_time_.reset();
   stop_time_.reset();
   video_start_time_.reset();
   corrected_video_start_time_.reset();
@@ -167,7 +225,7 @@ void RecordingSupervisor::ObserveRecord(const RecordingRecord& record) {
   const Timestamp now = context_.scheduler.GetNow();
   if (!record_ && !save_fault_) save_fault_ = record.save_fault;
   if (!record.pending_stop) {
-    if (stop_time_ && meeting_.GetPendingStop()) next_pending_stop_time_ = now + kMinPendingStopAge;
+    if (stop_time_ && binding_.GetPendingStop()) next_pending_stop_time_ = now + kMinPendingStopAge;
     stop_time_.reset();
   } else if (!stop_time_ || record_->pending_stop != record.pending_stop) {
     stop_time_ = now + std::clamp(record.pending_stop->deadline - context_.scheduler.GetWallTime(),
@@ -179,27 +237,47 @@ void RecordingSupervisor::ObserveRecord(const RecordingRecord& record) {
 
 void RecordingSupervisor::UpdateMeeting() {
   if (!recording_id_) return;
-  const bool was_in_progress = meeting_.IsInProgress();
-  meeting_.Update(record_ ? &*record_ : nullptr);
-  if (!video_start_time_) video_start_time_ = meeting_.GetMissedVideoTime();
-  if (was_in_progress && !meeting_.IsInProgress())
-    next_pending_stop_time_ = context_.scheduler.GetNow() + kPendingStopDelay;
-  if (meeting_.GetPendingStop()) save_fault_.reset();
-  if (std::exchange(is_recording_, meeting_.MayRecord()) != is_recording_ && on_changed_) on_changed_();
+  const Timestamp now = context_.scheduler.GetNow();
+  const bool was_in_progress = binding_.IsInProgress();
+  if (record_ && !was_in_progress && meeting_.IsOccupied() && FindArmedTime(*record_)) {
+    for (const MeetingNote& note : ListNotes())
+      meeting_.AddEarlierMeeting(note.GetFirstTime(), note.last_occupied_time);
+  }
+  binding_.Update(record_ ? &*record_ : nullptr, meeting_);
+  if (!video_start_time_) video_start_time_ = binding_.GetMissedVideoTime();
+  if (was_in_progress && !binding_.IsInProgress()) next_pending_stop_time_ = now + kPendingStopDelay;
+  if (IsSuspended()) {
+    suspension_time_ = suspension_time_.value_or(now);
+  } else {
+    if (std::exchange(suspension_time_, std::nullopt) && binding_.IsInProgress()) SetSaveFault(std::nullopt);
+    if (binding_.GetPendingStop()) save_fault_.reset();
+  }
+  const bool is_recording = binding_.MayRecord() && !HasCallEnded();
+  if (std::exchange(is_recording_, is_recording) != is_recording && on_changed_) on_changed_();
 }
 
 void RecordingSupervisor::UpdateMeetingNote() {
-  const WallTime time = meeting_.GetLastPresenceTime();
-  bool needs_note = time != WallTime::min();
+  if (std::exchange(noted_meeting_number_, meeting_.GetMeetingNumber()) != noted_meeting_number_) {
+    meeting_note_.FlushNote();
+    meeting_note_.AbandonNote();
+  }
+  const WallTime time = meeting_.GetLastOccupiedTime();
+  bool needs_note = meeting_.GetMeeting().has_value();
+  bool is_unbound = false;
   if (lookup_state_ != LookupState::kRead || announced_revision_ > known_revision_ ||
       (recording_id_ && !record_)) {
     needs_note &=
         !is_meeting_inherited_ || context_.scheduler.GetNow() - creation_time_ >= kInheritedNoteDelay;
   } else {
-    needs_note &= record_ && (record_->armed_time.value_or(WallTime::max()) <= time ||
-                              (video_start_time_ && !record_->video_start_time));
+    is_unbound = record_ && FindArmedTime(*record_).value_or(WallTime::max()) <= time;
+    needs_note &= is_unbound || (record_ && video_start_time_ && !record_->video_start_time);
   }
-  if (needs_note) return meeting_note_.UpdateNote(time, earliest_publisher_join_time_);
+  if (needs_note) {
+    meeting_note_.UpdateNote(meeting_.GetInterval().first_join_time, time, earliest_publisher_join_time_);
+    // The note leaves this node before the state that admits the participants.
+    if (is_unbound) meeting_note_.FlushNote();
+    return;
+  }
   // Only the record itself shows that the note is superfluous.
   if (lookup_state_ == LookupState::kRead && announced_revision_ <= known_revision_)
     return meeting_note_.WithdrawNote();
@@ -232,11 +310,17 @@ void RecordingSupervisor::SetSaveFault(std::optional<SaveFault> fault, std::stri
 bool RecordingSupervisor::EditRecord(RecordingRecord& record) const {
   const Timestamp now = context_.scheduler.GetNow();
   const WallTime wall_time = context_.scheduler.GetWallTime();
-  if (meeting_.IsArmed())
-    return wall_time - *record.armed_time >= kArmedTimeout &&
-           record.SetStopTime(record.start_time, StopReason::kNeverStarted);
-  if (meeting_.NeedsLastActivityTime()) return false;
-  const std::optional<PendingStop>& pending_stop = meeting_.GetPendingStop();
+  if (HasCallEnded()) return record.SetStopTime(wall_time, StopReason::kCallEnded);
+  if (binding_.IsArmed()) {
+    if (record.armed_time)
+      return wall_time - *record.armed_time >= kArmedTimeout &&
+             record.SetStopTime(record.start_time, StopReason::kNeverStarted);
+    // Release 0.1.0 had no such timeout, so it begins with the upgrade.
+    record.armed_time = wall_time;
+    return true;
+  }
+  if (binding_.NeedsLastActivityTime()) return std::exchange(record.save_fault, save_fault_) != save_fault_;
+  const std::optional<PendingStop>& pending_stop = binding_.GetPendingStop();
   if (pending_stop && stop_time_ && now >= *stop_time_)
     return record.SetStopTime(pending_stop->empty_time, pending_stop->reason);
 
@@ -244,9 +328,10 @@ bool RecordingSupervisor::EditRecord(RecordingRecord& record) const {
   const auto assign = [&](auto& field, const auto& value) {
     has_changed |= std::exchange(field, value) != value;
   };
-  if (record.armed_time) {
-    assign(record.armed_time, std::nullopt);
-    record.meeting_time = wall_time;
+  if (FindArmedTime(record)) {
+    record.armed_time.reset();
+    record.meeting_time = binding_.GetMeetingTime();
+    has_changed = true;
   }
   if (!pending_stop || now >= next_pending_stop_time_) assign(record.pending_stop, pending_stop);
   if (video_start_time_ &&
@@ -271,13 +356,13 @@ void RecordingSupervisor::Reconcile() {
   if (needs_read_ || announced_revision_ > known_revision_)
     return tasks_.AddTask(ReadRecord(), handle_outcome);
   if (!record_ || !context_.membership.HasAuthority()) return;
-  // After a failover the participants resume, which saves reading the timeline.
-  if (meeting_.NeedsLastActivityTime() &&
-      (meeting_.IsOccupied() || now - creation_time_ >= kResumeGracePeriod))
-    return tasks_.AddTask(ReadLastActivityTime(), handle_outcome);
   // `record_` lacks the writers' changes of the ledgers.
   if (RecordingRecord record = *record_; needs_encoder_gap_ || EditRecord(record))
-    tasks_.AddTask(WriteRecord(), handle_outcome);
+    return tasks_.AddTask(WriteRecord(), handle_outcome);
+  // After a failover the participants resume, which saves reading the timeline.
+  if (binding_.NeedsLastActivityTime() &&
+      (meeting_.IsOccupied() || now - creation_time_ >= kResumeGracePeriod))
+    tasks_.AddTask(ReadLastActivityTime(), handle_outcome);
 }
 
 Task<Status> RecordingSupervisor::ReadRecord() {
@@ -310,11 +395,14 @@ Task<Status> RecordingSupervisor::ReadLastActivityTime() {
   // Only a controller with participants starts a writer.
   if (!record_->ledgers.empty()) activity_time = std::max(activity_time, record_->ledgers.back().open_time);
   // A time that is too early would take the meeting's own participants for those of the next one.
-  if (activity->is_lower_bound && now < takeover_time + kResumeTimeout &&
-      !meeting_.HasJoinedBy(activity_time + kRejoinTimeout))
+  const bool needs_exact_time = meeting_.IsOccupied()
+                                    ? meeting_.GetMeeting()->start_time > activity_time + kRejoinTimeout
+                                    : now < takeover_time + kResumeTimeout;
+  if (activity->is_lower_bound && needs_exact_time)
     co_return Error{ErrorCode::kUnavailable, "the recording's last segments are unreachable"};
-  meeting_.SetLastActivityTime(activity_time, now);
+  binding_.SetLastActivityTime(activity_time, now);
   UpdateMeeting();
+  if (on_changed_) on_changed_();
   co_return kOk;
 }
 

@@ -3,8 +3,9 @@
 #include "base/io/backoff.h"
 #include "call/controller/call_observer.h"
 #include "call/controller/controller_context.h"
-#include "call/controller/meeting_tracker.h"
+#include "call/controller/meeting_binding.h"
 #include "call/protocol/meeting_note.h"
+#include "recording/model/meeting_status.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {
@@ -24,13 +25,15 @@ class RecordingSupervisor {
 
   // For the call's controller. `on_changed` asks it to call `FillState` from a later task.
   Registration AttachController(std::function<void()> on_changed);
-  void HandleReport(const EdgeReport& report);
+  void HandleReport(const EdgeReport& report, EdgeReportResponse& response);
   // Presumes the recording of an earlier controller's `state`, until the catalog has been read.
-  void AdoptState(const CallState& state);
+  void AdoptState(const CallState& state, std::optional<WallTime> presence_time);
   // Until then renditions must be left alone, because a request without the recording would end its writer.
   bool IsRecordingKnown() const { return lookup_state_ != LookupState::kUnknown; }
-  // Writes the recording into `state`, whose publishers are current. `earliest` is null if the call is empty.
-  void FillState(const Participant* earliest, bool has_resumed_participant, CallState& state);
+  // Writes the meeting and the recording into `state`, whose publishers are current.
+  void FillState(bool has_confirmed_participant, CallState& state);
+  // An end stops every recording that was started before it.
+  void ApplySettings(const CallSettings& settings);
   void SetCompositeRefused(bool is_refused);
 
   void HandleChange(const RecordingChange& change);
@@ -38,6 +41,8 @@ class RecordingSupervisor {
   // Call a few times per second.
   void RunMaintenance();
 
+  // Tells a start request whether it can rely on the recording of `change`.
+  MeetingStatus GetMeetingStatus(const RecordingChange& change) const;
   bool HasController() const { return on_changed_ != nullptr; }
   bool IsFinished() const;
   // Returns the recording if it is not being saved.
@@ -51,6 +56,11 @@ class RecordingSupervisor {
   void SetRecordingId(const std::optional<RecordingId>& recording_id);
   void ObserveRecord(const RecordingRecord& record);
   void UpdateMeeting();
+  std::optional<Meeting> DescribeMeeting() const;
+  bool HasCallEnded() const;
+  // The call has participants, and the recording waits for others.
+  bool IsSuspended() const;
+  std::vector<MeetingNote> ListNotes() const;
   void UpdateMeetingNote();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
   void UpdateVideoStart(WallTime time, bool is_earlier_session);
@@ -81,7 +91,11 @@ class RecordingSupervisor {
   Timestamp confirmation_time_;  // Of the last read or notice.
 
   MeetingTracker meeting_;
+  MeetingBinding binding_;
   MeetingNoteAuthor meeting_note_;
+  int noted_meeting_number_ = 0;
+  std::optional<WallTime> call_end_time_;
+  std::optional<Timestamp> suspension_time_;
   // The meeting began under an earlier supervisor.
   bool is_meeting_inherited_ = false;
   std::optional<WallTime> earliest_publisher_join_time_;

@@ -15,7 +15,8 @@ constexpr TimeDelta kUploadNoticeTimeout = 5s;
 }  // namespace
 
 RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
-                                           RecordingService& recording_service, CallObserver* observer)
+                                           RecordingService& recording_service, SettingsStore& settings_store,
+                                           CallObserver* observer)
     : context_(context),
       recording_service_(recording_service),
       observer_(observer),
@@ -29,7 +30,7 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
         // A controller that is about to be replaced still acts on it.
         if (IsController(call_id) || supervisors_.contains(call_id))
           GetSupervisor(call_id).HandleChange(notice.change);
-        if (IsController(call_id)) return responder(kOk);
+        if (IsController(call_id)) return responder(GetSupervisor(call_id).GetMeetingStatus(notice.change));
         responder(
             Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved", call_id)});
       }));
@@ -49,17 +50,29 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
     context_.messenger.Call(SelectController(context_.membership, *ParseCallId(recording_id)).id,
                             UploadNotice{recording_id, copy}, kUploadNoticeTimeout, std::move(callback));
   };
-  // The announcers repeat a change that this shortcut loses.
-  const auto send_change = [this](const RecordingChange& change) {
+  const auto fetch_meeting_status = [this](const RecordingChange& change,
+                                           RecordingService::Callback<MeetingStatus> callback) {
     context_.messenger.Call(SelectController(context_.membership, change.call_id).id,
-                            RecordingChangeNotice{change}, kNoticeTimeout, [](const Status&) {});
+                            RecordingChangeNotice{change}, kNoticeTimeout, std::move(callback));
+  };
+  // The announcers repeat a change that this shortcut loses.
+  const auto send_change = [fetch_meeting_status](const RecordingChange& change) {
+    fetch_meeting_status(change, [](const Result<MeetingStatus>&) {});
+  };
+  const auto read_end_time = [&settings_store](const CallId& call_id,
+                                               RecordingService::Callback<std::optional<WallTime>> callback) {
+    settings_store.ReadSettings(
+        call_id, [callback = std::move(callback)](const Result<CallSettings>& settings) {
+          settings ? callback(settings->GetLastEndTime()) : callback(settings.GetError());
+        });
   };
   const auto send_status = [this](const WriterStatus& status) {
     if (const Result<CallId> call_id = ParseCallId(status.recording_id))
       context_.messenger.Send(SelectController(context_.membership, *call_id).id,
                               WriterStatusMessage{status});
   };
-  registrations_.push_back(recording_service.SetObserver({send_change, send_status, send_upload}));
+  registrations_.push_back(recording_service.SetObserver(
+      {send_change, send_status, send_upload, {fetch_meeting_status, read_end_time}}));
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 

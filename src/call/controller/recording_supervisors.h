@@ -2,6 +2,7 @@
 
 #include "call/controller/recording_announcer.h"
 #include "call/controller/recording_supervisor.h"
+#include "call/controller/settings_store.h"
 
 namespace ronde {
 
@@ -11,7 +12,7 @@ class RecordingSupervisors {
  public:
   // The arguments must outlive this object. `observer` may be null.
   RecordingSupervisors(const ControllerContext& context, RecordingService& recording_service,
-                       CallObserver* observer);
+                       SettingsStore& settings_store, CallObserver* observer);
 
   // The result is valid while a controller is attached to it.
   RecordingSupervisor& GetSupervisor(const CallId& call_id);

@@ -252,6 +252,10 @@ void Roster::FillState(CallState& state) const {
   for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
   state.attendees =
       list_subscriber_count_ > 0 ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
+  // The state names the meeting once.
+  for (Participant& publisher : state.publishers) publisher.meeting.reset();
+  if (!state.attendees) return;
+  for (Participant& attendee : *state.attendees) attendee.meeting.reset();
 }
 
 }  // namespace ronde

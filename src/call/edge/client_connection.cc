@@ -202,7 +202,8 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
   session_ = std::make_unique<ParticipantSession>(
       host_.context, call, admission_.participant, *observer_,
       ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this),
-                                    [this] { RefreshResumeInfo(false); }});
+                                    [this] { RefreshResumeInfo(false); },
+                                    std::bind_front(&ClientConnection::HandleMeetingChange, this)});
   // The callbacks hold the session's address, so that a frame causes no cache miss on this object.
   ParticipantSession* session = session_.get();
   media_connection_ = host_.transport.CreateConnection(
@@ -272,6 +273,12 @@ void ClientConnection::AdvancePositions(const SourcePositions& positions) {
 
 void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
   if (!RaiseCompositeTimeLimit(admission_, capture_time, host_.context.scheduler.GetWallTime())) return;
+  observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
+}
+
+void ClientConnection::HandleMeetingChange() {
+  session_->CopyMeeting(admission_.participant);
+  if (IsClosing()) return;
   observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
 }
 

@@ -68,6 +68,7 @@ class ClientConnection {
   bool RenewTokenExpiry();
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
+  void HandleMeetingChange();
   void Evict(DepartureReason reason);
 
   const Host& host_;

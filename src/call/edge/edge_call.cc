@@ -37,7 +37,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
-           std::bind_front(&EdgeCall::HandleAcceptance, this)}),
+           std::bind_front(&EdgeCall::HandleAcceptance, this),
+           std::bind_front(&EdgeCall::AssignMeeting, this)}),
       meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -63,6 +64,7 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   if (!controller_link_.IsAttached()) {
+    if (!unreported_presence_time_) first_unreported_join_time_ = context_.scheduler.GetWallTime();
     unreported_presence_time_ = context_.scheduler.GetWallTime();
     has_unreported_join_ |= participant.generation == 1;
     meeting_note_time_ = std::min(
@@ -232,6 +234,16 @@ void EdgeCall::HandleAcknowledgement() {
                                                                       : meeting_note_.WithdrawNote();
 }
 
+// The call's state cannot name a newcomer's meeting, because it may be that of the previous one.
+void EdgeCall::AssignMeeting(const Meeting& meeting) {
+  for (auto& [participant_id, local] : participants_) {
+    if (!local.is_reported_as_confirmed || local.is_superseded || local.participant.meeting == meeting)
+      continue;
+    local.participant.meeting = meeting;
+    if (local.member != nullptr) local.member->HandleMeetingChange(meeting);
+  }
+}
+
 void EdgeCall::UpdateMeetingNote() {
   if (!unreported_presence_time_) return;
   std::optional<WallTime> video_start_time;
@@ -241,7 +253,7 @@ void EdgeCall::UpdateMeetingNote() {
       video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
   }
   if (context_.scheduler.GetNow() >= meeting_note_time_)
-    meeting_note_.UpdateNote(*unreported_presence_time_, video_start_time);
+    meeting_note_.UpdateNote(first_unreported_join_time_, *unreported_presence_time_, video_start_time);
 }
 
 void EdgeCall::SampleQuality() {
@@ -340,7 +352,8 @@ void EdgeCall::FillReport(EdgeReport& report) {
   std::erase_if(participants_, [&](const auto& entry) {
     return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
   });
-  for (const auto& [participant_id, local] : participants_) {
+  for (auto& [participant_id, local] : participants_) {
+    local.is_reported_as_confirmed = !local.is_handover_pending && !local.participant.is_unconfirmed;
     report.has_pending_handover |= local.is_handover_pending;
     if (local.is_handover_pending) {
       report.pending_handovers.emplace_back(participant_id, local.participant.generation);
@@ -363,6 +376,8 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   if (state.participant_count != previous_state.participant_count &&
       std::ranges::any_of(participants_, [](const auto& entry) { return entry.second.is_handover_pending; }))
     controller_link_.ScheduleReport();
+  // The response updates the participants' resume tokens.
+  if (state.meeting && state.meeting != previous_state.meeting) controller_link_.ScheduleReport();
 
   const bool has_media_changed =
       state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
@@ -371,7 +386,7 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
       state.needs_h264_cameras != previous_state.needs_h264_cameras ||
-      state.recording_id != previous_state.recording_id ||
+      state.IsRecorded() != previous_state.IsRecorded() ||
       state.recording_fault != previous_state.recording_fault) {
     BroadcastOverview();
   } else {

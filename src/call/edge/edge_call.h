@@ -27,6 +27,7 @@ class EdgeCall {
     virtual void HandleAdmission() = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
+    virtual void HandleMeetingChange(const Meeting& meeting) = 0;
     // A newer connection of the participant or of its identity exists.
     virtual void HandleSuperseded() = 0;
     // The participant was removed, or the call was ended. The member is no longer in the call.
@@ -119,6 +120,7 @@ class EdgeCall {
     Member* member = nullptr;  // Null while disconnected.
     Timestamp expiry_time;
     bool is_superseded = false;
+    bool is_reported_as_confirmed = false;
     bool is_handover_pending = false;
     bool is_accepted = false;  // By the controller.
     bool is_admitted = false;
@@ -136,6 +138,7 @@ class EdgeCall {
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
   void HandleAcknowledgement();
+  void AssignMeeting(const Meeting& meeting);
   void PrefetchSpeaker(ParticipantId participant_id);
   void BroadcastOverview();
   void BroadcastParticipantList();
@@ -152,6 +155,7 @@ class EdgeCall {
   // While no controller has acknowledged a participant: when the last one was connected, and when the note is
   // due.
   std::optional<WallTime> unreported_presence_time_;
+  WallTime first_unreported_join_time_;
   Timestamp meeting_note_time_ = Timestamp::max();
   bool has_unreported_join_ = false;
   CallAudio audio_;

@@ -219,6 +219,11 @@ void ParticipantSession::HandleSettingsChange() {
   observer_.HandleMutedKinds(muted_kinds_);
 }
 
+void ParticipantSession::HandleMeetingChange(const Meeting& meeting) {
+  participant_.meeting = meeting;
+  callbacks_.on_meeting_changed();
+}
+
 void ParticipantSession::CommitHandover() {
   if (!std::exchange(is_handover_pending_, false)) return;
   context_.counters.Increment("edge_handovers");

@@ -25,6 +25,8 @@ class ParticipantSession final : private EdgeCall::Member {
     std::function<void(DepartureReason)> on_evicted;
     // See `EdgeCall::IsAdmitted`. Runs before the observer hears of the call.
     std::function<void()> on_admitted = [] {};
+    // See `CopyMeeting`.
+    std::function<void()> on_meeting_changed = [] {};
   };
 
   // `observer` must outlive the session.
@@ -49,6 +51,8 @@ class ParticipantSession final : private EdgeCall::Member {
   bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
   void MarkAsLeft() { has_left_ = true; }
+  // Writes the meeting into the `participant` of a resume token or a room record.
+  void CopyMeeting(Participant& participant) const { participant.meeting = participant_.meeting; }
 
   VideoEgress& GetEgress() { return *egress_; }
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
@@ -81,6 +85,7 @@ class ParticipantSession final : private EdgeCall::Member {
   void HandleSuperseded() override;
   void HandleEviction(DepartureReason reason) override;
   void HandleSettingsChange() override;
+  void HandleMeetingChange(const Meeting& meeting) override;
   std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const override {
     return egress_->PredictSpeakerStream(camera);
   }

@@ -21,16 +21,22 @@ struct EdgeReportResponse {
   std::optional<CallSettings> settings;
   // Pending handovers of participants whose current edge may not have reported to this controller yet.
   ConnectionGenerations unlisted_handovers;
+  // Of the report's confirmed participants.
+  std::optional<Meeting> meeting;
+  // When an edge last reported a participant of the call.
+  std::optional<WallTime> presence_time;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers)
+  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers, meeting, presence_time)
 };
 
 // A connection that has ended and will not resume.
 struct Departure {
   Participant participant;
   DepartureReason reason = DepartureReason::kLeft;
+  // Absent in a report of release 0.2.0.
+  std::optional<WallTime> time;
 
-  RONDE_SERIALIZE(participant, reason)
+  RONDE_SERIALIZE(participant, reason, time)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.
@@ -60,10 +66,12 @@ struct EdgeReport {
   std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
   // The connections behind `has_pending_handover`. Release 0.2.0 does not name them.
   ConnectionGenerations pending_handovers;
+  // Sent with `previous_state`, which shows that its meeting was in progress only until this time.
+  std::optional<WallTime> previous_presence_time;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras,
-                  composite_viewers, pending_handovers)
+                  composite_viewers, pending_handovers, previous_presence_time)
 };
 
 struct CallStateUpdate {

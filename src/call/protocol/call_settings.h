@@ -32,14 +32,18 @@ struct CallSettings {
   std::map<std::string, std::set<SourceKind>> muted_kinds_by_identity;
   // Of the composite. Without it, that of the earliest participant applies.
   std::optional<CompositeLayout> layout;
+  // Of the last request to end a call that had ended already.
+  std::optional<WallTime> repeated_end_time;
   Bytes unknown_fields;
 
+  // The recordings that were started until then must stop.
+  std::optional<WallTime> GetLastEndTime() const { return std::max(end_time, repeated_end_time); }
   std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
   std::set<SourceKind> GetMutedKinds(const std::string& identity, WallTime now) const;
 
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
-                  muted_kinds_by_identity, layout)
+                  muted_kinds_by_identity, layout, repeated_end_time)
 };
 
 }  // namespace ronde

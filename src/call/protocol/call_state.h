@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "call/protocol/meeting.h"
 #include "media/model/rendition.h"
 #include "media/policy/delivery_decision.h"
 #include "recording/model/recording_types.h"
@@ -33,13 +34,17 @@ struct Participant {
   std::optional<NodeId> encoder_node_hint;
   // Its client asked for `participants` messages.
   bool needs_participant_list = false;
-  // A room that is silent, or whose ACK or answer to a takeover is outstanding. It may have hung up.
+  // A room that neither sends nor answers, or whose ACK or answer to a takeover is outstanding. It may have
+  // hung up.
   bool is_unconfirmed = false;
+  // Absent until a controller has named it, and in a CallState.
+  std::optional<Meeting> meeting;
 
+  Meeting GetMeeting() const { return meeting.value_or(Meeting{join_time}); }
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
-                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed)
+                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, meeting)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next
@@ -68,7 +73,11 @@ struct CallState {
   bool needs_h264_cameras = false;
   // Set while the recording is not being saved.
   std::optional<SaveFault> recording_fault;
+  // Absent while the call is empty, and in a state of release 0.2.0.
+  std::optional<Meeting> meeting;
 
+  // What the participants are told. It stays true while a new controller looks for the recording.
+  bool IsRecorded() const { return recording_id || (meeting && meeting->is_recorded); }
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
   // Returns the publishers' sources, in order.
@@ -78,7 +87,7 @@ struct CallState {
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
                   recording_id, speaker_change_count, attendees, settings_version, recording_fault,
-                  needs_h264_cameras)
+                  needs_h264_cameras, meeting)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -89,6 +89,7 @@ void ControllerLink::ApplySettings(const CallSettings& settings) {
 }
 
 void ControllerLink::AddDeparture(Departure departure) {
+  departure.time = scheduler_.GetWallTime();
   if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
   ScheduleReport();
 }
@@ -106,6 +107,7 @@ void ControllerLink::SendReport() {
     report.state_version = state_.version;
   } else if (state_.version > 0) {
     report.previous_state = state_;
+    report.previous_presence_time = presence_time_;
     report.previous_settings = settings_;
   }
   report.settings_version = settings_.version;
@@ -137,6 +139,8 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);
   }
+  presence_time_ = response->presence_time;
+  if (response->meeting) callbacks_.on_meeting_named(*response->meeting);
   is_tracked_ = has_participants_;
   std::erase_if(reported_generations_, [&](const auto& connection) {
     return std::ranges::count(response->superseded_generations, connection) > 0 ||

@@ -31,6 +31,8 @@ class ControllerLink {
     std::function<void()> on_acknowledged = [] {};
     // The controller has accepted these connections of a report. Runs after the other callbacks.
     std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
+    // The controller has named the meeting of the last report's participants.
+    std::function<void(const Meeting&)> on_meeting_named = [](const Meeting&) {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -69,6 +71,7 @@ class ControllerLink {
   CallState state_;
   CallSettings settings_;
   std::vector<Departure> departures_;
+  std::optional<WallTime> presence_time_;
   size_t reported_departure_count_ = 0;
   bool has_changes_ = false;
   bool has_participants_ = false;  // As last reported.

@@ -24,16 +24,22 @@ MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messe
       note_{.call_id = std::move(call_id)},
       send_timer_(scheduler, [this] { SendNote(); }) {}
 
-void MeetingNoteAuthor::UpdateNote(WallTime last_occupied_time, std::optional<WallTime> video_start_time) {
+void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
+                                   std::optional<WallTime> video_start_time) {
   if (store_ == nullptr) return;
   if (note_.id == 0) {
     note_ = {scheduler_.GenerateRandom() | 1, note_.call_id};
     send_timer_.StartAfter(kFirstSendDelay);
   }
+  note_.first_join_time = std::min(first_join_time, note_.first_join_time.value_or(WallTime::max()));
   note_.last_occupied_time = last_occupied_time;
   if (video_start_time)
     note_.video_start_time = std::min(*video_start_time, note_.video_start_time.value_or(WallTime::max()));
   store_->StoreNote(note_, scheduler_.GetNow());
+}
+
+void MeetingNoteAuthor::FlushNote() {
+  if (note_.id != 0 && send_count_ == 0) SendNote();
 }
 
 void MeetingNoteAuthor::SendNote() {

@@ -20,8 +20,13 @@ struct MeetingNote {
   std::optional<WallTime> video_start_time;
   // The author no longer needs the note.
   bool is_withdrawn = false;
+  // Absent in a note of release 0.2.0.
+  std::optional<WallTime> first_join_time;
 
-  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn)
+  WallTime GetFirstTime() const {
+    return first_join_time.value_or(video_start_time.value_or(last_occupied_time));
+  }
+  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time)
 };
 
 // Keeps a note on this node and on four others while a meeting is not durable. Destruction abandons the note,
@@ -33,11 +38,14 @@ class MeetingNoteAuthor {
                     MeetingNoteStore* store);
 
   // Call a few times per second. Nothing is sent or written for a note that is withdrawn within 100 ms.
-  void UpdateNote(WallTime last_occupied_time, std::optional<WallTime> video_start_time);
+  void UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
+                  std::optional<WallTime> video_start_time);
+  // Sends and writes a note that is still within those 100 ms.
+  void FlushNote();
   void WithdrawNote();
   // True once the note has been repeated, which takes over a second.
   bool IsOld() const { return send_count_ > 1; }
-  // The next update starts another note.
+  // The next update starts another note. A note describes one meeting.
   void AbandonNote();
 
  private:

@@ -68,10 +68,21 @@ void MeetingNoteStore::PersistNote(uint64_t note_id) {
 }
 
 std::optional<MeetingNote> MeetingNoteStore::FindAbandonedNote(Timestamp now) const {
+  const MeetingNote* earliest = nullptr;
   for (const auto& [note_id, entry] : entries_) {
-    if (entry.abandon_time <= now) return entry.note;
+    if (entry.abandon_time <= now &&
+        (earliest == nullptr || entry.note.GetFirstTime() < earliest->GetFirstTime()))
+      earliest = &entry.note;
   }
-  return std::nullopt;
+  return earliest != nullptr ? std::optional(*earliest) : std::nullopt;
+}
+
+std::vector<MeetingNote> MeetingNoteStore::ListNotes(const CallId& call_id) const {
+  std::vector<MeetingNote> notes;
+  for (const auto& [note_id, entry] : entries_) {
+    if (entry.note.call_id == call_id) notes.push_back(entry.note);
+  }
+  return notes;
 }
 
 void MeetingNoteStore::RemoveNote(uint64_t note_id) {

@@ -21,8 +21,11 @@ class MeetingNoteStore {
   // Writes the note's file, unless it has one or the disk is busy with others. After a failure the note is
   // only in memory.
   void PersistNote(uint64_t note_id);
-  // Returns a note whose author has ceased to repeat it.
+  // Returns the earliest note whose author has ceased to repeat it, because a recording belongs to its first
+  // meeting.
   std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;
+  // Visits every note.
+  std::vector<MeetingNote> ListNotes(const CallId& call_id) const;
   void RemoveNote(uint64_t note_id);
 
  private:

@@ -4,13 +4,13 @@
 // each.
 
 #include "cluster/membership/message.h"
-#include "recording/model/recording_types.h"
+#include "recording/model/meeting_status.h"
 
 namespace ronde {
 
 struct RecordingChangeNotice {
   static constexpr MessageType kType{"call.recording_change", Lane::kControl};
-  using Response = std::monostate;
+  using Response = MeetingStatus;
 
   RecordingChange change;
   RONDE_SERIALIZE(change)

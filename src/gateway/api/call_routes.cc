@@ -46,7 +46,7 @@ CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings
       settings_store_(settings_store),
       recording_service_(recording_service),
       survey_(survey),
-      settings_publisher_(context, settings_store, survey),
+      settings_publisher_(context, settings_store, survey, recording_service),
       tasks_(context.scheduler) {}
 
 void CallRoutes::AddRoutes(HttpRouter& router) {
@@ -187,6 +187,9 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   context_.counters.Increment("api_call_settings_changes");
 
   const CallSettingsNotice notice{request->call_id, *settings, request->identity};
+  // It finds the recording before the controller stops it, and so can wait for the last frames.
+  std::optional<Task<Status>> stop;
+  if (action == SettingsAction::kEnd) stop.emplace(StopActiveRecording(notice.call_id));
   const SettingsOutcome outcome = co_await settings_publisher_.PublishSettings(notice);
   if (!outcome.unreachable_nodes.empty()) {
     co_return Error{
@@ -196,8 +199,8 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
             json::serialize(ToIdArray(outcome.unreachable_nodes)))};
   }
   if (!notice.identity.empty()) co_return DescribeIdentity(notice, outcome, context_.scheduler.GetWallTime());
-  if (action == SettingsAction::kEnd) {
-    const Status status = co_await StopActiveRecording(notice.call_id);
+  if (stop) {
+    const Status status = co_await *stop;
     if (!status) co_return status.GetError();
   }
   const DescribeCallRequest describe_request{notice.call_id};

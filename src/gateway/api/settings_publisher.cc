@@ -21,10 +21,11 @@ constexpr std::string_view kReconcilerKey = "pending-settings";
 }  // namespace
 
 SettingsPublisher::SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store,
-                                     ClusterSurvey& survey)
+                                     ClusterSurvey& survey, RecordingService& recording_service)
     : context_(context),
       settings_store_(settings_store),
       survey_(survey),
+      recording_service_(recording_service),
       membership_observer_(context.membership.AddObserver({.on_node_revoked =
                                                                [this](const NodeIdentity&) {
                                                                  revoked_edge_stop_time_ =
@@ -79,6 +80,22 @@ Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice noti
   co_return outcome;
 }
 
+Task<Status> SettingsPublisher::StopRecordingOfEndedCall(CallId call_id, CallSettings settings) {
+  if (!settings.GetLastEndTime()) co_return kOk;
+  const Result<ActiveRecord> active = co_await recording_service_.ReadActiveRecord(call_id);
+  if (!active) co_return active.GetError();
+  if (!active->recording || GetCreationTime(active->recording->id) > settings.GetLastEndTime()) co_return kOk;
+  using Change = RecordingCatalog::Change;
+  const RecordingCatalog::Mutation stop = [this](RecordingRecord& record) -> Result<Change> {
+    return record.SetStopTime(context_.scheduler.GetWallTime(), StopReason::kCallEnded) ? Change::kWrite
+                                                                                        : Change::kNone;
+  };
+  const Result<StoredRecording> stored =
+      co_await recording_service_.UpdateRecord(active->recording->id, stop);
+  if (!stored) co_return stored.GetError();
+  co_return kOk;
+}
+
 Task<bool> SettingsPublisher::ReconcilePendingChanges() {
   using Changes = std::vector<SettingsStore::PendingChange>;
   for (CallId start_after;;) {
@@ -93,12 +110,16 @@ Task<bool> SettingsPublisher::ReconcilePendingChanges() {
     if (!changes) continue;
     if (std::ssize(*changes) == SettingsStore::kPendingPageSize) start_after = changes->back().call_id;
     std::vector<Task<SettingsOutcome>> publications;
-    for (const SettingsStore::PendingChange& change : *changes)
+    std::vector<Task<Status>> stops;
+    for (const SettingsStore::PendingChange& change : *changes) {
       publications.push_back(PublishSettings({change.call_id, change.settings}));
+      stops.push_back(StopRecordingOfEndedCall(change.call_id, change.settings));
+    }
     Changes confirmed_changes;
     for (size_t index = 0; index < publications.size(); ++index) {
       const SettingsOutcome outcome = co_await publications[index];
-      if (outcome.unreachable_nodes.empty()) confirmed_changes.push_back((*changes)[index]);
+      const Status stop = co_await stops[index];
+      if (stop && outcome.unreachable_nodes.empty()) confirmed_changes.push_back((*changes)[index]);
     }
     settings_store_.ClearPendingChanges(confirmed_changes);
   }

@@ -3,6 +3,7 @@
 #include "base/io/task.h"
 #include "call/controller/settings_store.h"
 #include "gateway/api/cluster_survey.h"
+#include "recording/service/recording_service.h"
 
 namespace ronde {
 
@@ -12,7 +13,8 @@ namespace ronde {
 class SettingsPublisher {
  public:
   // The arguments must outlive this object.
-  SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey);
+  SettingsPublisher(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey,
+                    RecordingService& recording_service);
 
   // Retries for longer than the revocation of a failed node takes. The settings hold on every node but the
   // outcome's `unreachable_nodes`.
@@ -20,10 +22,13 @@ class SettingsPublisher {
 
  private:
   Task<bool> ReconcilePendingChanges();
+  // Stops the call's recording if it was started before the last end of `settings`.
+  Task<Status> StopRecordingOfEndedCall(CallId call_id, CallSettings settings);
 
   const ControllerContext context_;
   SettingsStore& settings_store_;
   ClusterSurvey& survey_;
+  RecordingService& recording_service_;
   Timestamp revoked_edge_stop_time_ = Timestamp::min();
   Registration membership_observer_;
   TaskSet tasks_;

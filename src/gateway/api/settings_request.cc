@@ -84,7 +84,7 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       settings.creation_time = settings.creation_time.value_or(now);
       break;
     case SettingsAction::kEnd:
-      if (!std::exchange(settings.has_ended, true)) settings.end_time = now;
+      (std::exchange(settings.has_ended, true) ? settings.repeated_end_time : settings.end_time) = now;
       settings.creation_time.reset();
       muted_kinds.clear();
       break;

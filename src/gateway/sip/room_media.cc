@@ -129,7 +129,7 @@ void RoomMedia::UpdateParticipant() {
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
   }
-  participant_->ApplyDescription(remote_, is_started_, is_silent_);
+  participant_->ApplyDescription(remote_, is_started_, presence_);
 }
 
 std::function<void()> RoomMedia::BindParticipant(void (RoomParticipant::*method)()) {
@@ -243,7 +243,7 @@ std::string RoomMedia::WriteDescription() {
 
 void RoomMedia::HandleFrame(const ReceivedFrame& received) {
   if (entry_) return entry_->HandleAudio(*received.frame);
-  if (is_silent_) SetSilent(false);
+  SetPresence(RoomPresence::kSending);
   has_recent_frame_ = true;
   if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
     const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
@@ -254,13 +254,13 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
 }
 
 void RoomMedia::Start() {
-  SetSilent(false);
+  SetPresence(RoomPresence::kSending);
   if (!std::exchange(is_started_, true)) entry_ ? entry_->Start() : UpdateParticipant();
 }
 
-void RoomMedia::SetSilent(bool is_silent) {
-  is_silent &= !std::exchange(has_recent_frame_, false);
-  if (std::exchange(is_silent_, is_silent) != is_silent && participant_) UpdateParticipant();
+void RoomMedia::SetPresence(RoomPresence presence) {
+  if (std::exchange(has_recent_frame_, false)) presence = RoomPresence::kSending;
+  if (std::exchange(presence_, presence) != presence && participant_) UpdateParticipant();
 }
 
 bool RoomMedia::IsReceivingVideo() const {
@@ -269,7 +269,10 @@ bool RoomMedia::IsReceivingVideo() const {
 }
 
 void RoomMedia::UpdateRecord() {
-  if (participant_) record_.composite_time = participant_->GetCompositeTime();
+  if (participant_) {
+    record_.composite_time = participant_->GetCompositeTime();
+    participant_->CopyMeeting(record_.admission.participant);
+  }
   const RoomConnection::Progress& progress = connection_.PollProgress();
   record_.srtp_indexes = progress.srtp_indexes;
   record_.sent_streams = progress.sent_streams;

@@ -34,9 +34,8 @@ class RoomMedia {
   std::string CreateFullOffer();
   // Call once the room has this node's addresses.
   void Start();
-  // A silent room may be gone, so it has no tile, and does not keep a recording's meeting in progress. Its
-  // next frame ends that.
-  void SetSilent(bool is_silent);
+  // The room's next frame makes it kSending.
+  void SetPresence(RoomPresence presence);
 
   void HandleKeyframeRequest();
   void HandleKey(char key);
@@ -66,8 +65,8 @@ class RoomMedia {
   SipDescription remote_;
   std::string last_local_sdp_;
   bool is_started_ = false;
-  bool is_silent_ = false;
-  bool has_recent_frame_ = false;  // Since the last `SetSilent`.
+  RoomPresence presence_ = RoomPresence::kSending;
+  bool has_recent_frame_ = false;  // Since the last `SetPresence`.
   RoomConnection connection_;
   // One of the two is present once a description is applied.
   std::optional<RoomEntry> entry_;

@@ -38,13 +38,13 @@ VideoIngress& RoomParticipant::EnterCall() {
                                  {&kRoomCameraFormat, 1}, false);
 }
 
-void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_started, bool is_silent) {
+void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_started, RoomPresence presence) {
   if (is_evicted_) return;
   const std::optional<SipStream>& audio = remote.streams[MediaKind::kAudio];
   const std::optional<SipStream>& video = remote.streams[MediaKind::kVideo];
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
-  const bool is_hidden = is_silent || (!is_started && !is_resumed_);
-  session_.SetUnconfirmed(is_silent || !is_started);
+  const bool is_hidden = presence != RoomPresence::kSending || (!is_started && !is_resumed_);
+  session_.SetUnconfirmed(presence == RoomPresence::kLost || !is_started);
   session_.SetSourcesHidden(is_hidden);
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending));

@@ -8,6 +8,12 @@ namespace ronde {
 // What a room is asked to send, and is assumed to send until its first keyframe.
 inline constexpr VideoFormat kRoomCameraFormat{1280, 720, 30, 1, DataRate::FromKbps(1500)};
 
+enum class RoomPresence {
+  kSending,
+  kSilent,  // It sends no packets, and so has no tile, but it answers requests.
+  kLost,    // It does neither, so it does not keep a meeting in progress.
+};
+
 // Adapts one connection generation of a room to a ParticipantSession, which publishes its camera and
 // microphone and sends it the composite and a mix. It is the connection that the edge sees, and adds to the
 // SIP media what only a room needs.
@@ -30,8 +36,8 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
                   std::optional<CaptureTime> composite_time, Callbacks callbacks);
 
   // Follows the room's directions and limits. Until `is_started`, the composite is reserved but nothing is
-  // sent. With `is_silent`, its sources are hidden.
-  void ApplyDescription(const SipDescription& remote, bool is_started, bool is_silent);
+  // sent.
+  void ApplyDescription(const SipDescription& remote, bool is_started, RoomPresence presence);
   // Call before `ApplyDescription`. The composite may then start at any keyframe that is published after
   // `time`.
   void HandlePreviousOwnerEnd(Timestamp time) { session_.GetEgress().HandlePreviousConnectionEnd(time); }
@@ -43,6 +49,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
   // Without this, the room counts as disconnected once this object is destroyed.
   void MarkAsLeft() { session_.MarkAsLeft(); }
+  void CopyMeeting(Participant& participant) const { session_.CopyMeeting(participant); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:

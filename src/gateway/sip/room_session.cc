@@ -18,6 +18,9 @@ constexpr TimeDelta kSilenceTimeout = 30s;
 // A room that sends no media still sends RTCP every 5 s, on average (RFC 3550, section 6.2).
 constexpr TimeDelta kPresenceTimeout = 8s;
 constexpr TimeDelta kTakeoverPresenceTimeout = 3s;
+// A muted or held phone may send nothing. An OPTIONS request after this long, with two retransmissions, fits
+// into kPresenceTimeout.
+constexpr TimeDelta kProbeInterval = 5s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
@@ -26,6 +29,12 @@ constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
 constexpr TimeDelta kRelayTimeout = 4s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
+
+// False for the statuses with which a proxy or the endpoint reports that the room or the dialog is gone.
+bool IsAnswerOfRoom(const SipMessage& response) {
+  constexpr std::array kRefusalStatuses = {400, 401, 403, 405, 406, 415, 486, 488, 491, 501, 603};
+  return response.IsSuccess() || std::ranges::count(kRefusalStatuses, response.status) > 0;
+}
 
 // "Signal=5" among other lines, or only the key (RFC 6086, section 2). Some phones send 10 for * and 11 for
 // #.
@@ -381,11 +390,27 @@ void RoomSession::RunMaintenance() {
     return HangUp("the composite or the standbys were not ready in time");
   if (!IsOwner() || !context_.membership.HasLease() || port_reservation_) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
-  media_.SetSilent(now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >=
-                   (state_ == State::kTakingOver ? kTakeoverPresenceTimeout : kPresenceTimeout));
+  CheckPresence(now);
   ReplicateRecord();
   ReportAdmission();
   if (state_ != State::kAdmitting) CheckTimeouts(now);
+}
+
+void RoomSession::CheckPresence(Timestamp now) {
+  const TimeDelta timeout = state_ == State::kTakingOver ? kTakeoverPresenceTimeout : kPresenceTimeout;
+  const Timestamp receive_time = std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime());
+  media_.SetPresence(now - receive_time < timeout         ? RoomPresence::kSending
+                     : now - probe_answer_time_ < timeout ? RoomPresence::kSilent
+                                                          : RoomPresence::kLost);
+  if (state_ != State::kEstablished || is_probe_pending_ || is_reinvite_pending_ ||
+      now - std::max(receive_time, probe_time_) < kProbeInterval)
+    return;
+  is_probe_pending_ = true;
+  probe_time_ = now;
+  SendRequest(record_.dialog.CreateRequest("OPTIONS"), guard_.Bind([this](const SipMessage& response) {
+    is_probe_pending_ = false;
+    if (IsAnswerOfRoom(response)) probe_answer_time_ = context_.scheduler.GetNow();
+  }));
 }
 
 void RoomSession::CheckTimeouts(Timestamp now) {

@@ -74,6 +74,7 @@ class RoomSession {
   void ReplicateRecord();
   void Evict();
   void RunMaintenance();
+  void CheckPresence(Timestamp now);
   void CheckTimeouts(Timestamp now);
   bool IsSilent(Timestamp now);
   void FinishHandover(bool is_successful);
@@ -95,6 +96,9 @@ class RoomSession {
   Backoff reinvite_backoff_;
   bool is_superseded_ = false;
   Timestamp refresh_time_;
+  bool is_probe_pending_ = false;
+  Timestamp probe_time_;
+  Timestamp probe_answer_time_;
   std::optional<DeliveryDecision> decision_;
   std::optional<Error> eviction_;
   Timer eviction_timer_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace ronde {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500
 constexpr int kMaxConflictCount = 16;
 // About 8 MB. Repair and scrub visit recordings in the order of their keys.
 constexpr size_t kMaxCachedPageCount = 16;
+// Calls share the fences, which are never deleted. With fewer, more starts conflict with another call's stop.
+constexpr uint64_t kStartFenceCount = 256;
+
+std::string GetFenceKey(const CallId& call_id) {
+  return fmt::format("{}{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStartFenceCount);
+}
 
 std::string GetActiveKey(const CallId& call_id) { return std::string(kActivePrefix) + call_id; }
 
@@ -27,7 +35,8 @@ Error CreateNotFoundError(const RecordingId& recording_id) {
   return {ErrorCode::kNotFound, fmt::format("recording_id={} does not exist", recording_id)};
 }
 
-Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording recording) {
+Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording recording,
+                                                            std::optional<MetadataCondition> fence) {
   const bool is_active = !recording.record.stop_time;
   const std::string active_key = GetActiveKey(*ParseCallId(recording.id));
   const std::string record_key = GetRecordKey(recording.id);
@@ -40,26 +49,41 @@ Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording reco
     transaction.writes.push_back({active_key, recording.id});
     transaction.reads = {{.key = active_key}};
   }
+  if (fence) {
+    transaction.conditions.push_back(*fence);
+    transaction.reads.push_back({.key = record_key});
+  }
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   // Without an active recording, an earlier attempt has added the record.
   const RecordingId id =
       is_active && !response->reads.at(0).empty() ? response->reads[0].front().value : recording.id;
+  if (fence && id == recording.id && response->reads.back().empty())
+    co_return Error{ErrorCode::kConflict,
+                    fmt::format("a stop has preceded the insertion of recording_id={}", id)};
   if (response->conditions_held) recording.revision = response->revision;
   if (response->conditions_held || (is_active && id == recording.id))
     on_written_(recording, response->conditions_held && is_active);
   co_return id;
 }
 
-Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_id) {
+Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_id,
+                                                                    FenceAccess fence_access) {
   if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
   MetadataTransaction transaction;
   transaction.reads = {{.key = GetActiveKey(call_id)}};
+  if (fence_access == FenceAccess::kRead) transaction.reads.push_back({.key = GetFenceKey(call_id)});
+  if (fence_access == FenceAccess::kWrite) transaction.writes.push_back({GetFenceKey(call_id), ""});
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   const std::vector<MetadataEntry>& entries = response->reads.at(0);
-  if (entries.empty()) co_return ActiveRecording{.revision = response->revision};
-  co_return ActiveRecording{entries.front().value, entries.front().revision};
+  if (!entries.empty()) co_return ActiveRecording{entries.front().value, entries.front().revision};
+  ActiveRecording active{.revision = response->revision};
+  if (fence_access == FenceAccess::kRead) {
+    const std::vector<MetadataEntry>& fences = response->reads.at(1);
+    active.fence = {GetFenceKey(call_id), fences.empty() ? 0 : fences.front().revision};
+  }
+  co_return active;
 }
 
 Registration RecordingCatalog::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
@@ -196,6 +220,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     if (affects_controller)
       transaction.writes.push_back(
           {GetActiveKey(call_id), is_active ? std::optional(recording_id) : std::nullopt});
+    if (was_active && !is_active) transaction.writes.push_back({GetFenceKey(call_id), ""});
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {

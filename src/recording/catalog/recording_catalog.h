@@ -23,7 +23,12 @@ struct CatalogRange {
 struct ActiveRecording {
   std::optional<RecordingId> id;
   Revision revision = 0;  // Each change up to this one is included.
+  // With FenceAccess::kRead: the condition that the call has had no stop since.
+  std::optional<MetadataCondition> fence;
 };
+
+// See kStartFencePrefix.
+enum class FenceAccess : uint8_t { kNone, kRead, kWrite };
 
 // The recordings' records: their keys in the metadata store, and else their entries in the archive. A failed
 // transaction is retried for about 2 s, which covers the election of an etcd leader.
@@ -56,9 +61,14 @@ class RecordingCatalog {
   void SetHolderAssigner(HolderAssigner assign_holders) { assign_holders_ = std::move(assign_holders); }
 
   // Adds `recording`, and returns its ID. If both are active, it adds nothing and returns the ID of the
-  // call's active recording. It never replaces a record.
-  Task<Result<RecordingId>> InsertRecording(StoredRecording recording);
-  Task<Result<ActiveRecording>> FindActiveRecording(CallId call_id);
+  // call's active recording. It never replaces a record. kConflict means that only `fence` did not hold.
+  Task<Result<RecordingId>> InsertRecording(StoredRecording recording,
+                                            std::optional<MetadataCondition> fence);
+  Task<Result<RecordingId>> InsertRecording(StoredRecording recording) {
+    return InsertRecording(std::move(recording), std::nullopt);
+  }
+  Task<Result<ActiveRecording>> FindActiveRecording(CallId call_id,
+                                                    FenceAccess fence_access = FenceAccess::kNone);
   Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
   // Also returns the tombstone of a deleted recording.
   Task<Result<StoredRecording>> ReadRecording(RecordingId recording_id);

@@ -4,10 +4,8 @@
 
 #include "recording/model/messages.h"
 #include "recording/model/timeline.h"
-#include "recording/repair/catalog_restore.h"
 #include "recording/repair/record_copies.h"
 #include "recording/repair/saved_record.h"
-#include "recording/store/disk_probe.h"
 
 namespace ronde {
 namespace {
@@ -19,27 +17,6 @@ constexpr TimeDelta kStopTimeout = 10s;
 constexpr TimeDelta kWriterTimeout = 4s;
 // Only a recovery that cannot finish, or a writer that does not answer, takes more than one attempt.
 constexpr BackoffPolicy kStopRetryPolicy = {.initial_delay = 200ms, .max_delay = 2s};
-// Each further attempt means that the call's active recording has just ended.
-constexpr int kMaxStartAttemptCount = 4;
-
-// Makes a start request apply to a recording that is active already, so that it cannot end with a meeting
-// that was over before the request. One whose call is known to be empty is stopped instead.
-Task<Result<StoredRecording>> RearmRecording(RecordingContext& context, RecordingId recording_id,
-                                             WallTime now) {
-  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
-  if (stored) stored = co_await ConfirmGeneration(context, *stored);
-  if (!stored) co_return stored;
-  const RecordingCatalog::Mutation rearm = [&](RecordingRecord& record) -> Result<Change> {
-    if (record.stop_time || record.armed_time == now) return Change::kNone;
-    if (const std::optional<PendingStop> pending_stop = record.pending_stop) {
-      record.SetStopTime(pending_stop->empty_time, pending_stop->reason);
-    } else {
-      record.armed_time = now;
-    }
-    return Change::kWrite;
-  };
-  co_return co_await context.catalog.UpdateRecording(recording_id, rearm);
-}
 
 Task<Status> WaitForWriters(RecordingContext& context, RecordingRecord record, TimeDelta timeout) {
   std::vector<Task<Status>> calls;
@@ -53,34 +30,6 @@ Task<Status> WaitForWriters(RecordingContext& context, RecordingRecord record, T
 }
 
 }  // namespace
-
-Task<Result<StoredRecording>> StartRecording(RecordingContext& context, CallId call_id) {
-  if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
-  if (call_id == kArchiveCallId)
-    co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id)};
-  const WallTime now = context.scheduler.GetWallTime();
-  const StoredRecording recording{
-      CreateRecordingId(call_id, now, context.scheduler.GenerateRandom()),
-      {.start_time = now, .cluster_generation = context.GetClusterGeneration(), .armed_time = now}};
-  const Status capacity = co_await CheckDiskCapacity(context, recording.id);
-  for (int attempt_count = 0; attempt_count < kMaxStartAttemptCount; ++attempt_count) {
-    Result<RecordingId> active_id = recording.id;
-    if (capacity) {
-      active_id = co_await context.catalog.InsertRecording(recording);
-    } else {
-      const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
-      if (!active) co_return active.GetError();
-      if (!active->id) context.counters.Increment("recording_starts_refused");
-      active_id = active->id ? Result<RecordingId>(*active->id) : capacity.GetError();
-    }
-    if (!active_id) co_return active_id.GetError();
-    if (*active_id == recording.id) co_return recording;
-    Result<StoredRecording> active = co_await RearmRecording(context, *active_id, now);
-    if (!active || !active->record.stop_time) co_return active;
-  }
-  co_return Error{ErrorCode::kUnavailable,
-                  fmt::format("other requests keep stopping the recording of call_id={}", call_id)};
-}
 
 Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, RecordingId recording_id,
                                              StopReason reason) {
@@ -109,7 +58,8 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
 }
 
 Task<Status> StopCallRecording(RecordingContext& context, CallId call_id, StopReason reason) {
-  const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
+  const Result<ActiveRecording> active =
+      co_await context.catalog.FindActiveRecording(call_id, FenceAccess::kWrite);
   if (!active) co_return active.GetError();
   if (!active->id) co_return kOk;
   const Result<RecordingSummary> summary = co_await StopRecording(context, *active->id, reason);

@@ -6,7 +6,6 @@ namespace ronde {
 
 // The operations of RecordingService that change a recording's state. It documents them.
 
-Task<Result<StoredRecording>> StartRecording(RecordingContext& context, CallId call_id);
 Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, RecordingId recording_id,
                                              StopReason reason);
 Task<Status> StopCallRecording(RecordingContext& context, CallId call_id, StopReason reason);

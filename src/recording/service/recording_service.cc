@@ -6,6 +6,7 @@
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
 #include "recording/service/recording_control.h"
+#include "recording/service/recording_start.h"
 #include "recording/service/recording_sweeper.h"
 #include "recording/store/disk_probe.h"
 #include "recording/store/scrubber.h"
@@ -108,7 +109,7 @@ Registration RecordingService::SetObserver(RecordingObserver observer) {
 void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
   RecordingContext& context = components_->context;
   components_->tasks.AddTask(
-      ronde::StartRecording(context, call_id),
+      ronde::StartRecording(context, components_->observer.meeting_queries, call_id),
       [&context, callback = std::move(callback)](const Result<StoredRecording>& stored) {
         if (!stored) return callback(stored.GetError());
         callback(CreateSummary(stored->id, stored->record, context.membership.GetLiveNodes()));

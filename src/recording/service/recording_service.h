@@ -10,6 +10,7 @@
 #include "base/io/scheduler.h"
 #include "media/model/recording_sink.h"
 #include "recording/catalog/recording_catalog.h"
+#include "recording/model/meeting_status.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 #include "recording/model/upload_config.h"
@@ -47,6 +48,7 @@ struct RecordingObserver {
   std::function<void(const WriterStatus&)> on_writer_status;
   // This node has uploaded the recording. It repeats the call until the last argument gets a success.
   std::function<void(const RecordingId&, const UploadedCopy&, std::function<void(Status)>)> on_uploaded;
+  MeetingQueries meeting_queries;
 };
 
 struct ActiveRecord {

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+#include "recording/model/ledger.h"
+
+namespace ronde {
+
+// What a call's controller knows of the meeting of the call's active recording.
+struct MeetingStatus {
+  // False while the controller cannot tell yet. Absent in the answer of release 0.2.0.
+  std::optional<bool> is_known;
+  // Absent if the meeting is in progress, or has not begun.
+  std::optional<PendingStop> end;
+
+  RONDE_SERIALIZE(is_known, end)
+};
+
+// What a start request asks about its call. Either function may be null.
+struct MeetingQueries {
+  std::function<void(const RecordingChange&, std::function<void(Result<MeetingStatus>)>)> fetch_status;
+  // Of the last stored request to end the call.
+  std::function<void(const CallId&, std::function<void(Result<std::optional<WallTime>>)>)> read_call_end_time;
+};
+
+}  // namespace ronde

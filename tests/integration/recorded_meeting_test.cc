@@ -1,0 +1,289 @@
+// Which of a call ID's meetings a recording holds.
+
+#include <fmt/format.h>
+
+#include "recording/catalog/catalog_format.h"
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/scripted_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::string_view kRoomSdp =
+    "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\na=rtpmap:97 H264/90000\n"
+    "a=fmtp:97 profile-level-id=42e01f;packetization-mode=1\n";
+
+// An empty call. The API's node has no role in it.
+class RecordedMeetingTest : public ApiTest {
+ protected:
+  RecordedMeetingTest() {
+    ScriptedParticipant& probe = Join("probe", 0);
+    controller_index_ = FindController();
+    api_node_index_ = (controller_index_ + 1) % kNodeCount;
+    edge_index_ = (controller_index_ + 2) % kNodeCount;
+    Leave(probe);
+    world_.RunFor(15s);
+  }
+
+  std::string StartRecording() {
+    const json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    return "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+  }
+  json::value GetField(const std::string& path, std::string_view name) {
+    return RequestJson("GET", path).at(name);
+  }
+  size_t CountSegments(const std::string& path) { return GetField(path, "segments").as_array().size(); }
+  void Leave(ScriptedParticipant& participant, TimeDelta duration = 500ms) {
+    participant.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(duration);
+  }
+  bool IsToldOfRecording(const ScriptedParticipant& participant) {
+    return participant.FindLastMessage("call").at("recording").as_bool();
+  }
+  // The clients see their nodes fail, and do not resume by themselves.
+  void RestartNodes(TimeDelta downtime) {
+    for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+    world_.RunFor(downtime);
+    GetMetadata().SetAvailable(true);
+    for (int index = 0; index < kNodeCount; ++index)
+      ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+  }
+  // The end is stored, and its node crashes before it does anything else.
+  void StoreEndAndCrash() {
+    const auto read_revision = [this] {
+      const std::vector<MetadataEntry> entries = GetMetadata().ReadRange({"call-settings/call"});
+      return entries.empty() ? 0 : entries.front().revision;
+    };
+    const Revision revision = read_revision();
+    client_host_.SendHttpRequest(
+        cluster_.GetEndpoints().http_addresses.at(edge_index_),
+        {"POST", "/v1/calls/call/end", "Bearer " + cluster_.GetEndpoints().keys.api_key}, 1s,
+        [](const auto&) {});
+    ASSERT_TRUE(world_.RunUntil([&] { return read_revision() != revision; }, 1s));
+    cluster_.KillNode(edge_index_);
+  }
+  simulation::SimulatedMetadataService& GetMetadata() { return world_.GetMetadataService(); }
+
+  int controller_index_ = 0;
+  int edge_index_ = 0;
+};
+
+TEST_F(RecordedMeetingTest, StartRightAfterLastLeaveGivesNewRecording) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string first_path = StartRecording();
+  world_.RunFor(5s);
+  EXPECT_EQ(StartRecording(), first_path);
+  Leave(alice, 20ms);
+  const std::string second_path = StartRecording();
+  EXPECT_NE(second_path, first_path);
+  world_.RunFor(25s);
+  EXPECT_EQ(GetField(first_path, "stop_reason"), "participants_left");
+  const size_t segment_count = CountSegments(first_path);
+  Join("bob", edge_index_);
+  world_.RunFor(6s);
+  EXPECT_EQ(CountSegments(first_path), segment_count);
+  EXPECT_GT(CountSegments(second_path), 0);
+}
+
+TEST_F(RecordedMeetingTest, StartAfterLossOfAllNodesGivesNewRecording) {
+  Join("alice", edge_index_);
+  const std::string first_path = StartRecording();
+  world_.RunFor(5s);
+  RestartNodes(20s);
+  EXPECT_NE(StartRecording(), first_path);
+  EXPECT_EQ(GetField(first_path, "stop_reason"), "participants_lost");
+}
+
+TEST_F(RecordedMeetingTest, RepeatedStartDuringFailoverKeepsRecording) {
+  ScriptedParticipant& alice = Join("alice", controller_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  cluster_.KillNode(controller_index_);
+  client_host_.ScheduleTask(client_host_.GetNow() + 2s, [&] { alice.Connect(edge_index_); });
+  EXPECT_EQ(StartRecording(), path);
+}
+
+TEST_F(RecordedMeetingTest, StoredEndStopsRunningRecording) {
+  Join("alice", controller_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  StoreEndAndCrash();
+  world_.RunFor(3s);
+  EXPECT_EQ(GetField(path, "stop_reason"), "call_ended");
+}
+
+TEST_F(RecordedMeetingTest, StoredEndStopsWaitingRecordingAlsoIfCallHadEnded) {
+  RequestJson("POST", "/v1/calls/call/end");
+  const std::string path = StartRecording();
+  world_.RunFor(3s);
+  EXPECT_EQ(GetField(path, "state"), "recording");
+  StoreEndAndCrash();
+  world_.RunFor(3s);
+  EXPECT_EQ(GetField(path, "stop_reason"), "call_ended");
+}
+
+TEST_F(RecordedMeetingTest, StartAfterStoredEndGivesNewRecording) {
+  const std::string first_path = StartRecording();
+  world_.RunFor(1s);
+  StoreEndAndCrash();
+  const std::string second_path = StartRecording();
+  EXPECT_EQ(GetField(first_path, "stop_reason"), "call_ended");
+  world_.RunFor(3s);
+  RequestJson("POST", "/v1/calls", R"({"call_id": "call"})");
+  Join("bob", api_node_index_);
+  world_.RunFor(6s);
+  EXPECT_GT(CountSegments(second_path), 0);
+}
+
+TEST_F(RecordedMeetingTest, DelayedStartHasNoEffectAfterStop) {
+  // The transactions of a start that fails are applied up to seconds later.
+  for (int round = 0; round < 40; ++round) {
+    const auto is_done = std::make_shared<bool>();
+    client_host_.SendHttpRequest(cluster_.GetEndpoints().http_addresses.at(edge_index_),
+                                 {"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key,
+                                  R"({"call_id": "call"})"},
+                                 20s, [is_done](const auto&) { *is_done = true; });
+    GetMetadata().SetUnknownOutcomeProbability(0.5);
+    ASSERT_TRUE(world_.RunUntil([&] { return *is_done; }, 21s));
+    GetMetadata().SetUnknownOutcomeProbability(0);
+    RequestJson("POST", StartRecording() + "/stop");
+    world_.RunFor(5s);
+    ASSERT_EQ(GetMetadata().ReadRange({"active-recordings/", true}).size(), 0) << "round=" << round;
+  }
+}
+
+TEST_F(RecordedMeetingTest, ResumeOfNextMeetingDoesNotContinueRecording) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  const size_t max_segment_count = CountSegments(path) + 1;
+  GetMetadata().SetAvailable(false);
+  Leave(alice, 25s);
+  ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(2s);
+  RestartNodes(2s);
+  stranger.Connect(edge_index_);
+  world_.RunFor(10s);
+  EXPECT_FALSE(IsToldOfRecording(stranger));
+  EXPECT_LE(CountSegments(path), max_segment_count);
+}
+
+TEST_F(RecordedMeetingTest, ResumeOfLateParticipantContinuesRecordingWhoseSegmentsEndEarlier) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  for (const int index : {0, 1, 2}) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, true));
+  world_.RunFor(30s);
+  ScriptedParticipant& bob = Join("bob", controller_index_);
+  Leave(alice, 2s);
+  for (const int index : {0, 1, 2}) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, false));
+  RestartNodes(2s);
+  bob.Connect(edge_index_);
+  // No state in between denies the recording.
+  ASSERT_TRUE(world_.RunUntil([&] { return bob.IsInCall(); }, 5s));
+  EXPECT_FALSE(world_.RunUntil([&] { return !IsToldOfRecording(bob); }, 10s));
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("recording_id"), GetField(path, "recording_id"));
+}
+
+TEST_F(RecordedMeetingTest, SecondMeetingDuringMetadataOutageIsNotRecorded) {
+  const std::string path = StartRecording();
+  // The controller's next incarnation cannot read the recording.
+  cluster_.KillNode(controller_index_);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  GetMetadata().SetAvailable(false);
+  Leave(alice, 25s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  GetMetadata().SetAvailable(true);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 10s));
+}
+
+TEST_F(RecordedMeetingTest, RoomThatDialsByShortPinIsNewcomerAndRecordingSaysSo) {
+  const json::value pin = RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})").at("pin");
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  RestartNodes(30s);
+  const size_t segment_count = CountSegments(path);
+  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+  const auto use_pin = [&](SipMessage& invite) {
+    invite.request_uri.text = fmt::format("sip:*{}@node", std::string_view(pin.as_string()));
+  };
+  ASSERT_EQ(room.Dial(edge_index_, "call", use_pin).status, 200);
+  room.StartCamera();
+  world_.RunFor(5s);
+  ASSERT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 1);
+  EXPECT_EQ(GetField(path, "health"), "not_saving");
+  EXPECT_LE(CountSegments(path), segment_count + 1);
+
+  alice.Connect(edge_index_);
+  world_.RunFor(8s);
+  EXPECT_GT(CountSegments(path), segment_count + 2);
+  EXPECT_NE(GetField(path, "health"), "not_saving");
+}
+
+TEST_F(RecordedMeetingTest, RoomThatSendsNothingButAnswersIsPresent) {
+  const std::string path = StartRecording();
+  ScriptedRoom room(world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n");
+  ASSERT_EQ(room.Dial(edge_index_, "call").status, 200);
+  room.sockets = {};
+  world_.RunFor(22s);
+  const ScriptedParticipant& bob = Join("bob", controller_index_);
+  world_.RunFor(5s);
+  EXPECT_TRUE(IsToldOfRecording(bob));
+  EXPECT_GT(CountSegments(path), 0);
+}
+
+TEST_F(RecordedMeetingTest, WaitingRecordOfRelease010RecordsNextMeeting) {
+  const WallTime start_time = client_host_.GetWallTime() - 48h;
+  const RecordingId id = CreateRecordingId("call", start_time, 1);
+  ASSERT_TRUE(
+      GetMetadata().ApplyTransaction({.writes = {{GetRecordKey(id), EncodeRecord({.start_time = start_time})},
+                                                 {"active-recordings/call", id}}}));
+  world_.RunFor(150s);
+  Join("alice", edge_index_);
+  world_.RunFor(5s);
+  EXPECT_GT(CountSegments("/v1/recordings/" + id), 0);
+}
+
+TEST_F(RecordedMeetingTest, MeetingCountsIfItsOnlyNodeCrashesRightAfterAdmission) {
+  StartRecording();
+  world_.RunFor(1s);
+  GetMetadata().SetAvailable(false);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(controller_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 5s));
+  cluster_.KillNode(controller_index_);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(15s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 5s));
+}
+
+TEST_F(RecordedMeetingTest, NoteDatesRecordingFromBeginningOfItsMeeting) {
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  GetMetadata().SetAvailable(false);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.are_sources_enabled = false;
+  const WallTime join_time = client_host_.GetWallTime();
+  alice.Connect(controller_index_);
+  world_.RunFor(20s);
+  cluster_.KillNode(controller_index_);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(8s);
+  RequestJson("POST", path + "/stop");
+  // The timeline's first gap starts at this time.
+  const RecordingRecord record =
+      DecodeEntry(GetMetadata().ReadRange({"recordings/call/", true}).at(0))->record;
+  EXPECT_LT(std::chrono::abs(record.meeting_time.value() - join_time), 1s);
+}
+
+}  // namespace
+}  // namespace ronde::tools
