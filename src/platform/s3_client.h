@@ -26,7 +26,7 @@ class S3Client : public ObjectStore {
   // Aborts the requests in flight, which takes up to a second.
   ~S3Client() override { is_stopping_ = true; }
 
-  std::string GetLocation(const std::string& key) const override { return config_.url + "/" + key; }
+  std::string GetBucketUrl() const override { return config_.url; }
   void PutObject(std::string key, std::string content_type, Bytes data,
                  Callback<std::monostate> callback) override;
   void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) override;

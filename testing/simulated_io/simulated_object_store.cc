@@ -44,10 +44,13 @@ void SimulatedObjectStore::DeleteObject(std::string key, Callback<std::monostate
 }
 
 void SimulatedObjectStore::CreateUpload(std::string key, std::string, Callback<std::string> callback) {
-  RunOperation(std::move(callback), [this, key, upload_id = std::to_string(bucket_.request_count)] {
-    bucket_.uploads[{key, upload_id}];
-    return upload_id;
-  });
+  RunOperation(std::move(callback),
+               [this, key, upload_id = std::to_string(bucket_.request_count)]() -> Result<std::string> {
+                 if (bucket_.denied_prefix && key.starts_with(*bucket_.denied_prefix))
+                   return Error{ErrorCode::kUnavailable, "access to " + key + " is denied"};
+                 bucket_.uploads[{key, upload_id}];
+                 return upload_id;
+               });
 }
 
 void SimulatedObjectStore::UploadPart(std::string key, std::string upload_id, size_t part_number,

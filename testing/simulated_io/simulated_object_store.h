@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/io/object_store.h"
 #include "base/io/scheduler.h"
@@ -9,6 +10,7 @@ namespace ronde::simulation {
 
 // What the hosts' clients share.
 struct SimulatedBucket {
+  std::string url = "https://store/bucket";
   std::map<std::string, Bytes> objects;
   // The parts of the unfinished uploads, by key and upload ID.
   std::map<std::pair<std::string, std::string>, std::map<size_t, Bytes>> uploads;
@@ -18,6 +20,8 @@ struct SimulatedBucket {
   bool is_available = true;
   // Each completed upload has one wrong byte.
   bool corrupts_uploads = false;
+  // No upload can be created for a key that starts with it.
+  std::optional<std::string> denied_prefix;
 };
 
 // One host's client. A request takes effect when it completes, unless the host has crashed by then.
@@ -28,7 +32,7 @@ class SimulatedObjectStore : public ObjectStore {
 
   void SetReachable(bool is_reachable) { is_reachable_ = is_reachable; }
 
-  std::string GetLocation(const std::string& key) const override { return "https://store/bucket/" + key; }
+  std::string GetBucketUrl() const override { return bucket_.url; }
   void PutObject(std::string key, std::string content_type, Bytes data,
                  Callback<std::monostate> callback) override;
   void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) override;

@@ -23,8 +23,10 @@ class ObjectStore {
 
   virtual ~ObjectStore() = default;
 
+  // Without a trailing '/'.
+  virtual std::string GetBucketUrl() const = 0;
   // The URL of `key`.
-  virtual std::string GetLocation(const std::string& key) const = 0;
+  std::string GetLocation(const std::string& key) const { return GetBucketUrl() + "/" + key; }
 
   virtual void PutObject(std::string key, std::string content_type, Bytes data,
                          Callback<std::monostate> callback) = 0;

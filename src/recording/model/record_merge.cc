@@ -35,6 +35,8 @@ bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
   UploadState& upload = *record.upload;
   bool has_changed = upload.attempt_count < copy.upload->attempt_count;
   upload.attempt_count = std::max(upload.attempt_count, copy.upload->attempt_count);
+  for (const std::string& url : copy.upload->bucket_urls)
+    has_changed |= upload.bucket_urls.insert(url).second;
   if (copy.upload->copy && (!upload.copy || upload.copy->attempt < copy.upload->copy->attempt)) {
     upload.copy = copy.upload->copy;
     upload.is_announced = copy.upload->is_announced;

@@ -52,6 +52,25 @@ class UploadTest : public testing::Test {
     EXPECT_EQ(GetGapReasons(timeline), GetGapReasons(expected_timeline));
     cluster.ExpectValidTimeline(reader, timeline);
   }
+  std::vector<Registration> ObserveAnnouncements(const std::function<Status()>& on_announcement) {
+    std::vector<Registration> observers;
+    observers.reserve(kNodeCount);
+    for (size_t index = 0; index < kNodeCount; ++index) {
+      observers.push_back(cluster.GetService(index).SetObserver(
+          {.on_uploaded = [=](const auto&, const auto&, const auto& callback) {
+            callback(on_announcement());
+          }}));
+    }
+    return observers;
+  }
+  RecordingId RecordCall(const CallId& call_id) {
+    RecordingId recording_id = cluster.StartRecording(0, call_id);
+    cluster.StartEncoder(3, recording_id);
+    world.RunFor(300ms);
+    cluster.StopRecording(0, recording_id);
+    cluster.StopEncoders(3);
+    return recording_id;
+  }
   void DeleteRecording() {
     ASSERT_TRUE(cluster.CallService<std::monostate>(0, &RecordingService::DeleteRecording, id));
   }
@@ -143,6 +162,65 @@ TEST_F(UploadTest, RepeatsAnnouncementUntilItSucceedsAndOnlyThenDropsReplicas) {
   ExpectOnlyUploadedCopy();
 }
 
+TEST_F(UploadTest, RepeatsUnannouncedUploadInNewBucket) {
+  const std::string old_url = bucket.url;
+  const auto observers = ObserveAnnouncements(
+      [&] { return bucket.url == old_url ? Status(Error{ErrorCode::kUnavailable}) : kOk; });
+  StopRecording();
+  world.RunFor(5s);
+  ASSERT_EQ(ReadRecord().upload.value().GetCopyBucketUrl(), old_url);
+  bucket.url = "https://store/other";
+  bucket.objects.clear();
+  world.RunFor(30s);
+  ASSERT_EQ(ReadRecord().upload->GetCopyBucketUrl(), bucket.url);
+  EXPECT_THAT(ReadRecord().upload->bucket_urls, testing::ElementsAre(old_url, bucket.url));
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, RepeatsUploadThatStoreLosesBeforeReplicasAreDropped) {
+  int announcement_count = 0;
+  const auto observers = ObserveAnnouncements([&]() -> Status {
+    if (++announcement_count == 1) bucket.objects.clear();
+    return kOk;
+  });
+  StopRecording();
+  world.RunFor(30s);
+  ASSERT_EQ(announcement_count, 2);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(UploadTest, FailingJobsDoNotStarveNewRecording) {
+  StopRecording();
+  bucket.denied_prefix = "prefix/denied";
+  for (int index = 0; index < 100; ++index) RecordCall("denied");
+  const RecordingId new_id = RecordCall("new");
+  world.RunFor(16s);
+  EXPECT_TRUE(cluster.GetTimeline(0, new_id).summary.uploaded_copy);
+}
+
+TEST_F(UploadTest, UploadsAgainOnceLostSegmentReturns) {
+  bucket.is_available = false;
+  StopRecording();
+  const std::vector<NodeId> nodes = ReadRecord().ledgers.at(1).fragments.at(0).nodes;
+  const size_t restored_node = ToInteger(nodes.at(0));
+  const simulation::SimulatedDisk::Snapshot snapshot = cluster.GetDisk(restored_node).TakeSnapshot();
+  for (const NodeId node_id : nodes)
+    cluster.GetDisk(ToInteger(node_id)).CorruptByte(id + ".1.2.segments", 100);
+  ASSERT_EQ(cluster.VerifyRecording(0, id).corrupt_copy_count, 3);
+  bucket.is_available = true;
+  world.RunFor(200s);
+  ASSERT_EQ(ReadRecord().upload.value().copy.value().lost_segment_count, 1);
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
+
+  cluster.CrashNode(restored_node);
+  cluster.GetDisk(restored_node).RestoreSnapshot(snapshot);
+  cluster.RestartNode(restored_node);
+  world.RunFor(30s);
+  ASSERT_EQ(ReadRecord().upload->copy->lost_segment_count, 0);
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 2);
+  ExpectOnlyUploadedCopy();
+}
+
 TEST_F(UploadTest, ReportsStoreThatIsDownAsUnreachableAndCorruptObjectAsCorrupt) {
   StopRecording();
   world.RunFor(5s);
@@ -154,6 +232,7 @@ TEST_F(UploadTest, ReportsStoreThatIsDownAsUnreachableAndCorruptObjectAsCorrupt)
   Bytes& video = bucket.objects.at("prefix/" + id + "/1/recording.mp4");
   video.at(video.size() - 100) ^= 1;
   EXPECT_EQ(cluster.VerifyRecording(3, id).corrupt_copy_count, 1);
+  EXPECT_EQ(cluster.GetTimeline(0, id).summary.health, RecordingHealth::kDamaged);
 }
 
 TEST_F(UploadTest, DeletionReachesStoreThatWasDown) {

@@ -64,13 +64,8 @@ class UploadAttempt {
         upload_id_(std::move(upload_id)) {}
 
   Task<Result<UploadedCopy>> Run() {
-    const Result<RecordingTimeline> timeline =
-        co_await context_.reader.ReadEntries(recording_.id, UnreachableSegments::kMarkAsGap);
+    const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context_, recording_.id);
     if (!timeline) co_return timeline.GetError();
-    if (timeline->unreachable_segment_count > 0) {
-      co_return Error{ErrorCode::kUnavailable, fmt::format("no node that stores {} saved segments answers",
-                                                           timeline->unreachable_segment_count)};
-    }
     const Playlist playlist = CreatePlaylist(*timeline, PlaylistKind::kSnapshot);
     Status status = co_await UploadVideo(playlist);
     for (const Range& range : parts_) {
@@ -205,6 +200,14 @@ class UploadAttempt {
 
 }  // namespace
 
+Task<Result<RecordingTimeline>> ReadUploadTimeline(UploadContext& context, RecordingId recording_id) {
+  Result<RecordingTimeline> timeline =
+      co_await context.reader.ReadEntries(recording_id, UnreachableSegments::kMarkAsGap);
+  if (!timeline || timeline->unreachable_segment_count == 0) co_return timeline;
+  co_return Error{ErrorCode::kUnavailable, fmt::format("no node that stores {} saved segments answers",
+                                                       timeline->unreachable_segment_count)};
+}
+
 Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording recording,
                                          std::string upload_id) {
   UploadAttempt attempt(context, std::move(recording), std::move(upload_id));
@@ -213,12 +216,18 @@ Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording
 
 Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
   recording.record.DropReplicas();
-  const Result<RecordingTimeline> timeline =
-      co_await context.reader.ListTimeline(recording.id, recording.record);
+  // The node's reader may have cached the index.
+  RecordingReader reader(context.recording, &context.store);
+  const Result<RecordingTimeline> timeline = co_await reader.ListTimeline(recording.id, recording.record);
   if (!timeline) co_return timeline.GetError();
+  if (timeline->segments.size() != recording.record.CountSealedSegments()) {
+    co_return Error{ErrorCode::kDataCorrupted,
+                    fmt::format("the uploaded index lists {} of {} segments", timeline->segments.size(),
+                                recording.record.CountSealedSegments())};
+  }
   for (const TimelineSegment& entry : timeline->segments) {
     const Result<Segment> segment =
-        co_await context.reader.FetchSavedSegment(recording.id, recording.record, entry.index);
+        co_await reader.FetchSavedSegment(recording.id, recording.record, entry.index);
     if (!segment) co_return segment.GetError();
     co_await context.read_pacer.WaitForTurn(context.config.max_rate.GetTransmissionTime(segment->info.size),
                                             kMaxBurst);

@@ -20,6 +20,29 @@ constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay =
 // Lets the other recordings pass one that always fails.
 constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
 
+bool CanUpload(const RecordingRecord& record) {
+  return !record.deletion_time && record.GetState() == RecordingState::kStopped &&
+         !record.AreReplicasDropped();
+}
+
+uint64_t CountUploadedSegments(const RecordingRecord& record) {
+  if (!record.upload || !record.upload->copy) return 0;
+  return record.upload->copy->segment_count - record.upload->copy->lost_segment_count;
+}
+
+// A ledger that was closed without one replica can gain segments after the upload.
+bool HasNewSegments(const RecordingRecord& record) {
+  return record.CountSealedSegments() >
+         (record.upload && record.upload->copy ? record.upload->copy->segment_count : 0);
+}
+
+// A lost segment can return too.
+bool MayNeedUpload(const RecordingRecord& record) {
+  return CanUpload(record) &&
+         (HasNewSegments(record) ||
+          record.CountSealedSegments() > CountUploadedSegments(record) + record.lost_segment_count);
+}
+
 }  // namespace
 
 UploadScheduler::UploadScheduler(UploadContext context, Announcer announce)
@@ -30,12 +53,13 @@ UploadScheduler::UploadScheduler(UploadContext context, Announcer announce)
       timer_(recording_context_.scheduler, [this] { StartDueJobs(); }),
       tasks_(recording_context_.scheduler) {}
 
-// A ledger that was closed without one replica can gain segments after the upload.
-bool UploadScheduler::NeedsUpload(const RecordingRecord& record) {
-  if (record.deletion_time || record.GetState() != RecordingState::kStopped || record.AreReplicasDropped())
-    return false;
-  return record.CountSealedSegments() >
-         (record.upload && record.upload->copy ? record.upload->copy->segment_count : 0);
+UploadScheduler::Priority UploadScheduler::GetPriority(const RecordingId& recording_id, const Job& job) {
+  return {job.total_failure_count, -job.start_time.time_since_epoch(), recording_id};
+}
+
+bool UploadScheduler::NeedsRelocation(const RecordingRecord& record) const {
+  return CanUpload(record) && NeedsFinish(record) &&
+         record.upload->GetCopyBucketUrl() != context_.store.GetBucketUrl();
 }
 
 bool UploadScheduler::NeedsFinish(const RecordingRecord& record) const {
@@ -82,21 +106,21 @@ size_t UploadScheduler::ComputeRank(const StoredRecording& recording) const {
 void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_ledgers) {
   if (IsArchivePage(recording.id)) return;
   const RecordingRecord& record = recording.record;
-  const bool has_work = has_ledgers && (NeedsUpload(record) || NeedsFinish(record));
+  const bool has_work = has_ledgers && (MayNeedUpload(record) || NeedsFinish(record));
   auto entry = jobs_.find(recording.id);
   if (entry != jobs_.end() && entry->second.is_running) {
     entry->second.has_new_work = has_work;
   } else if (has_work) {
     const size_t rank = ComputeRank(recording);
     if (entry != jobs_.end() && entry->second.rank <= rank) return;
-    Job& job = jobs_[recording.id];
+    Job& job = jobs_.try_emplace(recording.id, Job{.start_time = record.start_time}).first->second;
     job.rank = rank;
     SetDueTime(recording.id, job,
                recording_context_.scheduler.GetNow() + kTakeoverDelay * static_cast<int>(rank));
   } else if (entry != jobs_.end() &&
              (!has_ledgers || record.deletion_time || (record.upload && record.upload->is_announced))) {
     // Any other record without work is older than the one that created the job.
-    waiting_jobs_.erase({entry->second.due_time, recording.id});
+    DequeueJob(recording.id, entry->second);
     jobs_.erase(entry);
   }
 }
@@ -106,18 +130,27 @@ size_t UploadScheduler::CountPendingUploads() const {
 }
 
 void UploadScheduler::SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time) {
-  waiting_jobs_.erase({job.due_time, recording_id});
+  DequeueJob(recording_id, job);
   job.due_time = due_time;
   waiting_jobs_.emplace(due_time, recording_id);
   timer_.StartNoLaterThan(std::max(due_time, next_start_time_));
 }
 
+void UploadScheduler::DequeueJob(const RecordingId& recording_id, const Job& job) {
+  waiting_jobs_.erase({job.due_time, recording_id});
+  due_jobs_.erase(GetPriority(recording_id, job));
+}
+
 void UploadScheduler::StartDueJobs() {
-  while (!waiting_jobs_.empty() &&
-         tasks_.GetTaskCount() < (backoff_.GetRetryCount() > 0 ? 1 : kMaxRunningJobs)) {
-    const Timestamp start_time = std::max(waiting_jobs_.begin()->first, next_start_time_);
-    if (start_time > recording_context_.scheduler.GetNow()) return timer_.StartNoLaterThan(start_time);
+  const Timestamp now = recording_context_.scheduler.GetNow();
+  if (now < next_start_time_) return timer_.StartNoLaterThan(next_start_time_);
+  while (!waiting_jobs_.empty() && waiting_jobs_.begin()->first <= now) {
     const RecordingId recording_id = waiting_jobs_.extract(waiting_jobs_.begin()).value().second;
+    due_jobs_.insert(GetPriority(recording_id, jobs_.at(recording_id)));
+  }
+  if (!waiting_jobs_.empty()) timer_.StartNoLaterThan(waiting_jobs_.begin()->first);
+  while (!due_jobs_.empty() && tasks_.GetTaskCount() < (backoff_.GetRetryCount() > 0 ? 1 : kMaxRunningJobs)) {
+    const RecordingId recording_id = std::get<RecordingId>(due_jobs_.extract(due_jobs_.begin()).value());
     Job& job = jobs_.at(recording_id);
     job.is_running = true;
     job.has_new_work = false;
@@ -136,6 +169,7 @@ void UploadScheduler::FinishJob(const RecordingId& recording_id, const Result<Ou
     next_start_time_ = scheduler.GetNow() + backoff_.TakeDelay(scheduler);
     // While nothing succeeds the store is at fault, and the node's delay is enough.
     if (backoff_.GetRetryCount() == 1) ++job.failure_count;
+    ++job.total_failure_count;
     SetDueTime(recording_id, job,
                scheduler.GetNow() + AddJitter(kJobRetryPolicy.GetMaxDelay(job.failure_count), scheduler));
   } else if (*outcome == Outcome::kClaimedElsewhere || job.has_new_work) {
@@ -153,16 +187,34 @@ void UploadScheduler::FinishJob(const RecordingId& recording_id, const Result<Ou
 Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recording_id) {
   Result<StoredRecording> stored = co_await recording_context_.catalog.ReadRecording(recording_id);
   if (!stored && stored.GetError().code == ErrorCode::kNotFound) co_return Outcome::kDone;
-  if (stored && NeedsUpload(stored->record)) {
-    if (IsClaimedElsewhere(stored->record)) co_return Outcome::kClaimedElsewhere;
-    stored = co_await UploadRecording(*stored);
-    if (!stored && stored.GetError().code == ErrorCode::kConflict) co_return Outcome::kClaimedElsewhere;
-  }
   if (!stored) co_return stored.GetError();
-  Status status = kOk;
-  if (NeedsFinish(stored->record)) status = co_await FinishUpload(*stored);
+  const Result<bool> should_upload = co_await ShouldUpload(*stored);
+  if (!should_upload) co_return should_upload.GetError();
+  if (!*should_upload) {
+    const Status status = co_await FinishUpload(*stored);
+    if (status) co_return Outcome::kDone;
+    if (status.GetError().code != ErrorCode::kDataCorrupted) co_return status.GetError();
+    spdlog::warn("event=recording_upload_lost recording_id={} error={:?}", recording_id,
+                 status.GetError().message);
+  }
+  if (IsClaimedElsewhere(stored->record)) co_return Outcome::kClaimedElsewhere;
+  stored = co_await UploadRecording(*stored);
+  if (!stored && stored.GetError().code == ErrorCode::kConflict) co_return Outcome::kClaimedElsewhere;
+  if (!stored) co_return stored.GetError();
+  const Status status = co_await FinishUpload(*stored);
   if (!status) co_return status.GetError();
   co_return Outcome::kDone;
+}
+
+Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
+  const RecordingRecord& record = recording.record;
+  if (NeedsRelocation(record)) co_return true;
+  if (!MayNeedUpload(record)) co_return false;
+  if (HasNewSegments(record)) co_return true;
+  // The upload may have found a loss that repair has not recorded yet.
+  const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context_, recording.id);
+  if (!timeline) co_return timeline.GetError();
+  co_return timeline->segments.size() > CountUploadedSegments(record);
 }
 
 Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording recording) {
@@ -184,11 +236,13 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
   };
   const RecordingCatalog::Mutation claim = [&](RecordingRecord& record) -> Result<Change> {
     if (has_claim(record)) return Change::kNone;
-    if (!NeedsUpload(record) || record.upload.value_or(previous).attempt_count != previous.attempt_count)
+    if (!CanUpload(record) || record.upload.value_or(previous).attempt_count != previous.attempt_count)
       return conflict;
     if (!record.upload) record.upload = previous;
     record.upload->attempt_count = attempt;
     record.upload->uploader = self;
+    record.upload->bucket_urls = record.upload->ListBucketUrls();
+    record.upload->bucket_urls.insert(context_.store.GetBucketUrl());
     return Change::kWrite;
   };
   const Result<StoredRecording> claimed = co_await catalog.UpdateRecording(recording.id, claim);
@@ -203,8 +257,8 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
     if (record.upload && record.upload->copy && record.upload->copy->attempt == attempt) return Change::kNone;
     if (!has_claim(record)) return conflict;
     record.upload->uploader.reset();
-    // Writing a tombstone has its objects deleted again.
-    if (copy && !record.deletion_time) {
+    // Writing a tombstone has its objects deleted again. The copy for which replicas were dropped stays.
+    if (copy && !record.deletion_time && !record.AreReplicasDropped()) {
       record.upload->copy = *copy;
       record.upload->is_announced = false;
     }
@@ -216,13 +270,16 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
     co_await SleepFor(recording_context_.scheduler, backoff.TakeDelay(recording_context_.scheduler));
     released = co_await catalog.UpdateRecording(recording.id, release);
   }
-  if (!copy || (!released && released.GetError().code == ErrorCode::kConflict))
-    std::ignore = co_await DeleteObjects(context_, *claimed, attempt, attempt);
+  const bool is_superseded =
+      released ? released->record.AreReplicasDropped() && released->record.upload->copy->attempt != attempt
+               : released.GetError().code == ErrorCode::kConflict;
+  if (!copy || is_superseded) std::ignore = co_await DeleteObjects(context_, *claimed, attempt, attempt);
   if (!copy && released) co_return copy.GetError();
   co_return released;
 }
 
 Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
+  if (!NeedsFinish(recording.record)) co_return kOk;
   const UploadedCopy copy = *recording.record.upload->copy;
   if (!recording.record.upload->is_announced) {
     Channel<Status> announcements;
@@ -233,21 +290,22 @@ Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
     recording_context_.counters.Increment("recording_uploads");
     spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,
                  copy.location, copy.byte_count);
-  } else {
-    // The operator has turned on dropping since the upload, and the objects may be gone by now.
-    const Status status = co_await VerifyObjects(context_, recording);
-    if (!status) co_return status;
   }
+  // Any time may have passed since the read-back, so the objects may be gone by now.
+  const bool should_drop = CanDropReplicas(recording.record);
+  Status verification = kOk;
+  if (should_drop) verification = co_await VerifyObjects(context_, recording);
+  if (!verification && recording.record.upload->is_announced) co_return verification;
   const RecordingCatalog::Mutation finish = [&](RecordingRecord& record) -> Result<Change> {
     if (!NeedsFinish(record) || record.upload->copy->attempt != copy.attempt) return Change::kNone;
     record.upload->is_announced = true;
-    if (CanDropReplicas(record)) record.DropReplicas();
+    if (should_drop && verification && CanDropReplicas(record)) record.DropReplicas();
     return Change::kWrite;
   };
   const Result<StoredRecording> stored =
       co_await recording_context_.catalog.UpdateRecording(recording.id, finish);
   if (!stored) co_return stored.GetError();
-  co_return kOk;
+  co_return verification;
 }
 
 Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {

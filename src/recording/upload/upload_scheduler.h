@@ -14,7 +14,7 @@ namespace ronde {
 //   2. Write the attempt's objects, and read them back.
 //   3. Record the copy, if the claim still holds.
 //   4. Queue the webhook, and delete the objects of earlier attempts.
-//   5. Record that, and drop the replicas if the operator wants it.
+//   5. Record that. If the operator wants it, read the objects once more and drop the replicas.
 class UploadScheduler {
  public:
   // Calls back with success once the webhook can no longer be lost.
@@ -34,24 +34,36 @@ class UploadScheduler {
     Timestamp due_time;
     // Of this node among the live holders, which take their turns in this order.
     size_t rank = 0;
+    WallTime start_time;  // Of the recording.
+    // The first omits the failures that followed another one of this node.
     int failure_count = 0;
+    int total_failure_count = 0;
     bool is_running = false;
     bool has_new_work = false;  // As of the last record that arrived while it ran.
   };
   enum class Outcome : uint8_t { kDone, kClaimedElsewhere };
 
-  static bool NeedsUpload(const RecordingRecord& record);
+  // The fewest failures go first, and then the latest recording, so no number of failing jobs delays a new
+  // one.
+  using Priority = std::tuple<int, TimeDelta, RecordingId>;
+
+  static Priority GetPriority(const RecordingId& recording_id, const Job& job);
+  // True if a step remains that needs the copy, which is in another bucket than this node's.
+  bool NeedsRelocation(const RecordingRecord& record) const;
   bool NeedsFinish(const RecordingRecord& record) const;
   bool CanDropReplicas(const RecordingRecord& record) const;
   bool IsClaimedElsewhere(const RecordingRecord& record) const;
   size_t ComputeRank(const StoredRecording& recording) const;
   void SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time);
+  void DequeueJob(const RecordingId& recording_id, const Job& job);
   void StartDueJobs();
   void FinishJob(const RecordingId& recording_id, const Result<Outcome>& outcome);
 
   Task<Result<Outcome>> RunJob(RecordingId recording_id);
+  Task<Result<bool>> ShouldUpload(StoredRecording recording);
   // Steps 1 to 3. kConflict means that another node has the claim.
   Task<Result<StoredRecording>> UploadRecording(StoredRecording recording);
+  // Steps 4 and 5. kDataCorrupted means that the store has lost or changed the copy.
   Task<Status> FinishUpload(StoredRecording recording);
 
   UploadContext context_;
@@ -59,6 +71,7 @@ class UploadScheduler {
   const Announcer announce_;
   std::map<RecordingId, Job> jobs_;
   std::set<std::pair<Timestamp, RecordingId>> waiting_jobs_;
+  std::set<Priority> due_jobs_;
   // While the store fails, one job at a time tries it, so neither it nor the metadata store sees the whole
   // queue.
   Backoff backoff_;
