@@ -73,6 +73,7 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
     RandomSource& random = host_.GetShard().GetRandomSource();
     TimeDelta delay = service_.GenerateLatency(random);
     std::weak_ptr<Request> weak_request = request;
+    if (service_.are_responses_lost_) weak_request.reset();
     if (random.GenerateBoolean(service_.unknown_outcome_probability_)) {
       weak_request.reset();
       if (random.GenerateBoolean(1.0 / 3)) return;

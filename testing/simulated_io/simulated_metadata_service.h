@@ -48,6 +48,8 @@ class SimulatedMetadataService {
   // timeout, and never applied.
   void SetUnknownOutcomeProbability(double probability) { unknown_outcome_probability_ = probability; }
 
+  // Every batch is then applied, and its client times out.
+  void SetResponsesLost(bool are_lost) { are_responses_lost_ = are_lost; }
   // As etcd at its quota, the store then refuses each batch that would write a value.
   void SetFull(bool is_full) { is_full_ = is_full; }
 
@@ -96,6 +98,7 @@ class SimulatedMetadataService {
   TimeDelta jitter_{};
   bool is_available_ = true;
   bool is_full_ = false;
+  bool are_responses_lost_ = false;
   double unknown_outcome_probability_ = 0;
   std::set<uint32_t> unreachable_ips_;
   std::set<uint32_t> stalled_watch_ips_;

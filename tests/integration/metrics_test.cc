@@ -64,6 +64,8 @@ TEST_F(MetricsTest, FollowsRecordedCallAndItsRepair) {
   ScriptedRoom room(world_, cluster_,
                     "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\nm=video {video} RTP/AVP 97\n"
                     "a=rtpmap:97 H264/90000\na=fmtp:97 packetization-mode=1\n");
+  // Node 0 or 1 is then a replica.
+  ASSERT_TRUE(cluster_.SetNodeDiskFull(3, true));
   ASSERT_EQ(room.Dial(4, "secret-call").status, 200);
   room.StartCamera();
   const auto recording_id = boost::json::value_to<std::string>(

@@ -183,6 +183,7 @@ TEST_F(ParticipantAccessTest, RemovalWaitsForNodeOfPendingHandover) {
   const int controller_index = StartCall();
   const int target_index = (controller_index + 2) % kNodeCount;
   ScriptedParticipant& handover = CopyParticipant(Join("guest", host_->node_index), 2);
+  world_.RunFor(500ms);
   handover.is_handover = true;
   handover.Connect(target_index);
   ASSERT_TRUE(world_.RunUntil([&] { return handover.IsInCall(); }, 1s));

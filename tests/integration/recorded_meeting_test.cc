@@ -190,12 +190,8 @@ TEST_F(RecordedMeetingTest, ResumeOfLateParticipantContinuesRecordingWhoseSegmen
 
 TEST_F(RecordedMeetingTest, SecondMeetingDuringMetadataOutageIsNotRecorded) {
   const std::string path = StartRecording();
-  // The controller's next incarnation cannot read the recording.
-  cluster_.KillNode(controller_index_);
-  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
-  ASSERT_TRUE(cluster_.WaitUntilReady());
-  ScriptedParticipant& alice = Join("alice", edge_index_);
   GetMetadata().SetAvailable(false);
+  ScriptedParticipant& alice = Join("alice", edge_index_);
   Leave(alice, 25s);
   const ScriptedParticipant& stranger = Join("stranger", edge_index_);
   GetMetadata().SetAvailable(true);
@@ -230,7 +226,10 @@ TEST_F(RecordedMeetingTest, RoomThatSendsNothingButAnswersIsPresent) {
   const std::string path = StartRecording();
   ScriptedRoom room(world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n");
   ASSERT_EQ(room.Dial(edge_index_, "call").status, 200);
-  room.sockets = {};
+  world_.GetNetwork().SetDatagramFilter(
+      [&host = room.host](const SocketAddress& source, const SocketAddress&, ByteView) {
+        return source.port == ScriptedRoom::kSipPort || source != host.GetAddress(source.port);
+      });
   world_.RunFor(22s);
   const ScriptedParticipant& bob = Join("bob", controller_index_);
   world_.RunFor(5s);

@@ -158,6 +158,11 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
     Evict(*reason);
     return kOk;
   }
+  if (context.has_session_ended(admission_.participant.id)) {
+    CloseWithError(
+        {ErrorCode::kConflict, "the resume token's participant has left the call, or was replaced"});
+    return kOk;
+  }
   Result<std::string> answer_sdp = AcceptOffer(join, call);
   if (!answer_sdp) return answer_sdp.GetError();
 

@@ -21,6 +21,8 @@ struct EdgeContext {
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
   MixObserver mix_observer = nullptr;
   MeetingNoteStore* meeting_notes = nullptr;  // Without it, no meeting note is kept.
+  // True if this node knows that the participant has left. Otherwise the controller decides.
+  std::function<bool(ParticipantId)> has_session_ended = [](ParticipantId) { return false; };
 };
 
 }  // namespace ronde

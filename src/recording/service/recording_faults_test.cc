@@ -109,13 +109,13 @@ TEST_F(RecordingFaultTest, SavesNothingWhileOutcomeOfReplacementIsUnknown) {
   // The replacement reads the record, and its write is then applied without a response.
   ASSERT_TRUE(world.RunUntil(
       [&, count = metadata.GetTransactionCount()] { return metadata.GetTransactionCount() > count; }, 1s));
-  metadata.SetUnknownOutcomeProbability(1);
+  metadata.SetResponsesLost(true);
   cluster.GetDisk(replicas[0]).SetFull(false);
   const Revision previous_revision = get_revision();
   world.RunFor(20s);
   ASSERT_GT(get_revision(), previous_revision);
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 2);
-  metadata.SetUnknownOutcomeProbability(0);
+  metadata.SetResponsesLost(false);
   world.RunFor(5s);
   EXPECT_THAT(StopAndCheckRecording().gaps, IsEmpty());
   cluster.ExpectThreeCopies(reader, id);
