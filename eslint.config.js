@@ -3,7 +3,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 const pageGlobals = Object.fromEntries(
-  ["app", "delays", "lateTiles", "peerConnection", "sender", "standbys", "viewer"].map((name) => [
+  ["app", "delays", "lateTiles", "node", "peerConnection", "sender", "standbys", "viewer"].map((name) => [
     name,
     "readonly",
   ]),

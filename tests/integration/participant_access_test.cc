@@ -2,6 +2,7 @@
 
 #include "base/auth/tokens.h"
 #include "call/protocol/call_state.h"
+#include "cluster/membership/rendezvous_hash.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -224,6 +225,52 @@ TEST_F(ParticipantAccessTest, NodeThatCanOnlySendForwardsNoRequestOfRemovedParti
   SendMessage(guest, R"({"type":"recording","enabled":true})", 2s);
   EXPECT_EQ(host_->FindLastMessage("data"), nullptr);
   EXPECT_EQ(host_->FindLastMessage("call").at("recording"), false);
+}
+
+TEST_F(ParticipantAccessTest, NewControllerRefusesRosterAndDataUntilEachEdgeHasReported) {
+  const int controller_index = StartCall();
+  ScriptedParticipant& guest =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "guest");
+  guest.has_sources = false;
+  std::vector<NodeRecord> nodes;
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    if (std::cmp_not_equal(index, host_->node_index)) nodes.push_back({{NodeId{index}}});
+  }
+  guest.Connect(static_cast<int>(ToInteger(RankNodesByHash(nodes, "call").back()->identity.id)));
+  world_.RunFor(1s);
+  cluster_.KillNode(controller_index);
+  // The pause spans the controller's revocation, and is too short for that of the guest's node.
+  world_.RunFor(450ms);
+  cluster_.GetNodeHost(guest.node_index).Pause();
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    SendMessage(*host_, kData, 20ms);
+    SendMessage(*host_, R"({"type":"roster"})", 20ms);
+  }
+  EXPECT_EQ(host_->FindLastMessage("done"), nullptr);
+  EXPECT_EQ(host_->FindLastMessage("roster"), nullptr);
+  EXPECT_TRUE(host_->FindLastMessage("error").at("message").as_string().starts_with("the new controller"))
+      << host_->FindLastMessage("error");
+
+  cluster_.GetNodeHost(guest.node_index).Resume();
+  world_.RunFor(1s);
+  SendMessage(*host_, kData);
+  const int64_t first_number = guest.FindLastMessage("data").at_pointer("/sequence/number").as_int64();
+  SendMessage(*host_, kData);
+  EXPECT_GT(guest.FindLastMessage("data").at_pointer("/sequence/number").as_int64(), first_number);
+}
+
+TEST_F(ParticipantAccessTest, TimelineHasNoFailureOfNodeWhoseParticipantsHaveMoved) {
+  Join("host", 0);
+  const int controller_index = FindController();
+  const int edge_index = controller_index == 1 ? 2 : 1;
+  Join("guest", edge_index).Connect(controller_index);
+  world_.RunFor(3s);
+  cluster_.KillNode(edge_index);
+  world_.RunFor(2s);
+  api_node_index_ = controller_index;
+  const boost::json::value explanation = RequestJson("GET", "/v1/calls/call/explain");
+  ASSERT_FALSE(explanation.at("timeline").as_array().empty());
+  for (const auto& event : explanation.at("timeline").as_array()) EXPECT_NE(event.at("type"), "node_failed");
 }
 
 }  // namespace

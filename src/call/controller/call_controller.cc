@@ -170,6 +170,9 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
   const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
   for (const Participant* participant : state.ListParticipants())
     edges_.try_emplace(participant->edge_node, adopted_edge);
+  for (const NodeIdentity& node : state.edge_nodes) {
+    if (!context_.membership.IsRevoked(node)) edges_.try_emplace(node, adopted_edge);
+  }
   for (const NodeIdentity& node : state.audio_nodes) {
     Edge& edge = edges_.try_emplace(node, adopted_edge).first->second;
     edge.has_adopted_audio = !edge.report_time;
@@ -201,29 +204,49 @@ void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
   ScheduleUpdate();
 }
 
+Status CallController::CheckEdgesKnown() const {
+  const auto is_awaited = [this](const auto& entry) {
+    return !entry.second.report_time && !context_.membership.IsRevoked(entry.first);
+  };
+  if (!edges_.empty() && std::ranges::none_of(edges_, is_awaited)) return kOk;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the new controller of call_id={} awaits the reports of its edges", call_id_)};
+}
+
 Status CallController::PublishData(const DataMessage& message) {
+  if (Status status = CheckEdgesKnown(); !status) return status;
   const WallTime now = context_.scheduler.GetWallTime();
   if (const auto reason =
           settings_.FindEviction({.identity = message.sender_identity, .join_time = now}, now))
     return MakeEvictionError(*reason);
   Status status =
       data_limiter_.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
-  if (status) context_.messenger.SendToMany(ListReportingEdges(), DataDelivery{call_id_, message});
-  return status;
+  if (!status) return status;
+  DataDelivery delivery{call_id_, message};
+  delivery.message.sequencer = ToInteger(state_.controller.incarnation);
+  // The monotonic clock keeps the numbers increasing across the controllers that this incarnation runs.
+  data_sequence_number_ =
+      std::max<uint64_t>(data_sequence_number_ + 1, context_.scheduler.GetNow().time_since_epoch().count());
+  delivery.message.sequence_number = data_sequence_number_;
+  context_.messenger.SendToMany(ListReportingEdges(), delivery);
+  return kOk;
 }
 
 void CallController::HandleNodeRevoked(NodeIdentity node) {
   renditions_.HandleNodeRevoked(node);
   if (const auto edge = edges_.find(node); edge != edges_.end()) {
-    AddTimelineEvent(TimelineEventType::kNodeFailed, node.id, "edge");
+    // A node that has drained has reported that it has no connections.
+    if (edge->second.HasConnections() || !edge->second.report_time)
+      AddTimelineEvent(TimelineEventType::kNodeFailed, node.id, "edge");
     edge->second.expiry_time =
         std::min(edge->second.expiry_time, context_.scheduler.GetNow() + kResumeGracePeriod);
   }
 }
 
-RosterPage CallController::GetRosterPage(uint32_t offset) const {
-  return {static_cast<uint32_t>(roster_.GetParticipantCount()),
-          roster_.ListParticipants(offset, RosterRequest::kPageSize)};
+Result<RosterPage> CallController::GetRosterPage(uint32_t offset) const {
+  if (const Status status = CheckEdgesKnown(); !status) return status.GetError();
+  return RosterPage{static_cast<uint32_t>(roster_.GetParticipantCount()),
+                    roster_.ListParticipants(offset, RosterRequest::kPageSize)};
 }
 
 CallSummary CallController::GetSummary() const {
@@ -293,7 +316,9 @@ void CallController::UpdateState() {
                   [&](const VideoSource& source) { return muted_kinds.contains(source.id.kind); });
   }
   is_adoption_pending_ = false;
+  state.edge_nodes.clear();
   for (const auto& [node, edge] : edges_) {
+    if (edge.HasConnections() || !edge.report_time) state.edge_nodes.push_back(node);
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }

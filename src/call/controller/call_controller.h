@@ -41,7 +41,7 @@ class CallController {
   Status PublishData(const DataMessage& message);
   void HandleNodeRevoked(NodeIdentity node);
   void HandleLeaseChange() { ScheduleUpdate(); }
-  RosterPage GetRosterPage(uint32_t offset) const;
+  Result<RosterPage> GetRosterPage(uint32_t offset) const;
   std::map<NodeId, int> CountParticipantsByEdge() const;
 
   // Call a few times per second. Removes expired edges. Returns false once the call has ended.
@@ -63,6 +63,8 @@ class CallController {
   };
 
   bool IsInRecoveryPeriod() const;
+  // Fails until each edge of the previous controller has reported, has expired or is revoked.
+  Status CheckEdgesKnown() const;
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   // Updates the roster, and lists the connections of `report` that it does not accept in `response`.
   void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);
@@ -91,6 +93,7 @@ class CallController {
   // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
   bool is_adoption_pending_ = false;
   DataLimiter data_limiter_;
+  uint64_t data_sequence_number_ = 0;
   RecordingSupervisor& recording_;
 
   Timestamp h264_end_time_ = Timestamp::min();

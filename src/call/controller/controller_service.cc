@@ -9,6 +9,10 @@ namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 250ms;
 
+Error MakeMovingError(const CallId& call_id) {
+  return {ErrorCode::kUnavailable, fmt::format("the controller of call_id={} is moving", call_id)};
+}
+
 }  // namespace
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
@@ -50,7 +54,8 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         if (const Status status = CheckAuthority(request.call_id); !status)
           return responder(status.GetError());
         const CallController* controller = FindController(request.call_id);
-        responder(controller != nullptr ? controller->GetRosterPage(request.offset) : RosterPage{});
+        responder(controller != nullptr ? controller->GetRosterPage(request.offset)
+                                        : MakeMovingError(request.call_id));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<PublishDataRequest>(
       [this](const MessageSender& sender, const PublishDataRequest& request, const auto& responder) {
@@ -59,8 +64,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
           return responder(status);
         if (CallController* controller = FindController(request.call_id))
           return responder(controller->PublishData(request.message));
-        responder(Error{ErrorCode::kUnavailable,
-                        fmt::format("the controller of call_id={} is moving", request.call_id)});
+        responder(MakeMovingError(request.call_id));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
       [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {

@@ -77,7 +77,11 @@ struct CallState {
   std::optional<Meeting> meeting;
 
   // What the participants are told. It stays true while a new controller looks for the recording.
-  bool IsRecorded() const { return recording_id || (meeting && meeting->is_recorded); }
+  bool IsRecorded() const {
+    return recording_id || (meeting && meeting->is_recorded);
+  }  // The nodes with connections, for whose reports a successor waits. Release 0.2.0 does not list them.
+  std::vector<NodeIdentity> edge_nodes;
+
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
   // Returns the publishers' sources, in order.
@@ -87,7 +91,7 @@ struct CallState {
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
                   recording_id, speaker_change_count, attendees, settings_version, recording_fault,
-                  needs_h264_cameras, meeting)
+                  needs_h264_cameras, meeting, edge_nodes)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -24,8 +24,12 @@ struct DataMessage {
   std::string payload;
   // Identities. Empty for all other participants.
   std::vector<std::string> recipients;
+  // Set by the controller, except in release 0.2.0. The number increases within its node's incarnation.
+  uint64_t sequencer = 0;
+  uint64_t sequence_number = 0;
 
-  RONDE_SERIALIZE(sender_id, sender_identity, sender_name, topic, payload, recipients)
+  RONDE_SERIALIZE(sender_id, sender_identity, sender_name, topic, payload, recipients, sequencer,
+                  sequence_number)
 };
 
 // From the sender's edge to the controller, which puts the call's messages in one order.

@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 
 #include "cluster/membership/membership_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -110,6 +111,18 @@ TEST(OutageLeaseTest, DoesNotApplyToIsolatedHalfOrZone) {
     cluster.SetNodesIsolated(isolated, false);
     EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 500ms));
   }
+}
+
+TEST(OutageLeaseTest, KnownIssueMinorityWithMostOfSampleKeepsLeaseAfterRevocation) {
+  MembershipTestCluster cluster(14);
+  cluster.should_check_leases = false;
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  const auto sample = SelectPeerSample(cluster.nodes[0].agent->GetLiveNodes(), identity.id);
+  std::set<size_t> isolated;
+  for (size_t index = 0; index <= kPeerSampleSize / 2; ++index) isolated.insert(ToInteger(sample[index].id));
+  cluster.SetNodesIsolated(isolated, true);
+  cluster.RunFor(3s);
+  ExpectKnownIssue("LEAK-15", cluster.IsInStore(identity) || !cluster.HasLease(0));
 }
 
 TEST(OutageLeaseTest, KeepsBothSidesRunningWhenMostNodesAreCutFromMonitors) {

@@ -30,6 +30,9 @@ const STANDBY_PROBE_TIMEOUT_MS = 1000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
 
+// Settles once the joins that `leave` found in flight are answered. Each would replace a join that overtook it.
+let cancelledJoins: Promise<unknown> | undefined;
+
 /** A join token, or a function that fetches a fresh one whenever the SDK needs it. */
 export type TokenSource = string | (() => string | Promise<string>);
 
@@ -71,6 +74,10 @@ export function convertToSignallingUrl(text: string): string {
   return url.href;
 }
 
+function createCancellationError(): RondeError {
+  return new RondeError("cancelled", "disconnect was called before the join completed");
+}
+
 /** One participant's connection. It joins through any node, and moves to a standby when that node fails. */
 export class CallClient {
   readonly requests = new RequestQueue();
@@ -85,6 +92,16 @@ export class CallClient {
   /** Set while the node's silence is the only cause of a reconnect. */
   private silenceTime: number | undefined;
   private abandonedJoinTime = -Infinity;
+  /** Of a join with a join token, which replaces this client's participant if a node carries it out. */
+  private abandonedNewJoinTime = -Infinity;
+  private pendingJoin: Promise<Joined> | undefined;
+  private isResumable = true;
+  /** A node reports the absence of mutes only to a resume. */
+  private hasStaleMutes = false;
+  private readonly lastNumbersBySequencer = new Map<string, number>();
+  /** Set from the first `joined` until the call has admitted the participant. */
+  private admission: { resolve(): void; reject(error: Error): void } | undefined;
+  private deferredMessages: [Session, NodeMessage][] | undefined;
   private hasLeft = false;
   private handover: Promise<void> | undefined;
 
@@ -100,12 +117,20 @@ export class CallClient {
 
   async join(): Promise<void> {
     const token = await this.fetchToken();
+    await cancelledJoins;
     this.startSession(...(await this.connectFirst(token)));
-    if (this.hasLeft) throw new RondeError("cancelled", "disconnect was called before the join completed");
+    if (this.hasLeft) throw createCancellationError();
+    await new Promise<void>((resolve, reject) => {
+      this.admission = { resolve, reject };
+      const message = `the call did not admit the participant within ${FIRST_JOIN_TIMEOUT_MS} ms`;
+      setTimeout(() => reject(new RondeError("unavailable", message)), FIRST_JOIN_TIMEOUT_MS);
+    });
   }
 
   leave(): void {
     this.hasLeft = true;
+    if (this.pendingJoin) cancelledJoins = Promise.allSettled([cancelledJoins, this.pendingJoin]);
+    this.admission?.reject(createCancellationError());
     this.session?.signalling.send({ type: "leave" });
     this.closeSession();
     this.requests.close();
@@ -166,10 +191,13 @@ export class CallClient {
       this.reconnect();
     });
     const connecting = SignallingConnection.connect(urls, timeoutMs, spares);
+    let credentials: Credentials | undefined;
     try {
       const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
-      const joined = await signalling.sendRequest(
+      if (this.hasLeft) throw createCancellationError();
+      credentials = createCredentials();
+      this.pendingJoin = signalling.sendRequest(
         {
           type: "join",
           version: PROTOCOL_VERSION,
@@ -177,16 +205,20 @@ export class CallClient {
           sources,
           view: this.view,
           list_participants: true,
-          ...createCredentials(),
+          ...credentials,
         },
         "joined",
         timeoutMs,
       );
-      return [signalling, media, joined] as const;
+      return [signalling, media, await this.pendingJoin] as const;
     } catch (error) {
+      if (error instanceof UnansweredJoin && credentials && "token" in credentials)
+        this.abandonedNewJoinTime = performance.now();
       media.close();
       connecting.then((signalling) => signalling.close()).catch(() => {});
       throw error;
+    } finally {
+      this.pendingJoin = undefined;
     }
   }
 
@@ -214,6 +246,8 @@ export class CallClient {
     this.isReconnecting = false;
     this.backoff.recordJoin();
     this.resumeInfo = joined;
+    this.hasStaleMutes = !this.isResumable;
+    this.isResumable = true;
     signalling.setHandlers(
       (message) => this.handleMessage(session, message),
       () => this.reconnect(),
@@ -267,9 +301,24 @@ export class CallClient {
     }
   }
 
+  /** Defers messages to a later task, so that the caller of `join` has added its listeners. */
+  private completeAdmission(): void {
+    if (!this.admission) return;
+    this.admission.resolve();
+    this.admission = undefined;
+    const messages: [Session, NodeMessage][] = (this.deferredMessages = []);
+    setTimeout(() => {
+      this.deferredMessages = undefined;
+      for (const [session, message] of messages)
+        if (session === this.session) this.handleMessage(session, message);
+    });
+  }
+
   private handleMessage(session: Session, message: NodeMessage): void {
     const { media, silenceDetector } = session;
     silenceDetector.recordMessage();
+    if (message.type === "call" || message.type === "participants") this.completeAdmission();
+    if (this.deferredMessages) return void this.deferredMessages.push([session, message]);
     if ("request_id" in message) return this.requests.handleResponse(message);
     switch (message.type) {
       case "resume_token":
@@ -277,10 +326,20 @@ export class CallClient {
         return;
       case "call":
         media.setH264Requested(message.camera_codec === "h264");
+        if (this.hasStaleMutes) this.handleMessage(session, { type: "muted", kinds: [] });
+        return this.listener.onMessage(message);
+      case "data":
+        if (message.sequence) {
+          // The node of a new connection may lag behind that of the previous one.
+          const { sequencer, number } = message.sequence;
+          if (number <= (this.lastNumbersBySequencer.get(sequencer) ?? 0)) return;
+          this.lastNumbersBySequencer.set(sequencer, number);
+        }
+        return this.listener.onMessage(message);
+      case "muted":
+        this.hasStaleMutes = false;
         return this.listener.onMessage(message);
       case "participants":
-      case "data":
-      case "muted":
       case "late_tiles":
         return this.listener.onMessage(message);
       case "slots":
@@ -297,6 +356,12 @@ export class CallClient {
         if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));
         if (message.code !== "conflict")
           return console.warn(`the node reported ${message.code}: ${message.message}`);
+        if (performance.now() - this.abandonedNewJoinTime < ABANDONED_JOIN_LIFETIME_MS) {
+          // The replacement has ended the resume token.
+          this.abandonedNewJoinTime = -Infinity;
+          this.isResumable = false;
+          return this.reconnect();
+        }
         // A newer connection has replaced this one. During a failover, that is this client's own.
         if (this.isReconnecting || performance.now() - this.abandonedJoinTime < ABANDONED_JOIN_LIFETIME_MS)
           return this.reconnect();
@@ -338,7 +403,6 @@ export class CallClient {
     if (this.handover) await this.handover;
     if (this.session !== failedSession) return;
     let joinToken: string | undefined;
-    let isResumable = true;
     const createCredentials = (): Credentials => {
       if (this.hasSilenceEnded()) throw new RondeError("unavailable", "the previous node has answered");
       if (joinToken !== undefined) return { token: joinToken };
@@ -363,13 +427,13 @@ export class CallClient {
         maxPendingCount: attemptUrls.length * (this.backoff.hasTimedOut() || attemptUrls.length < 2 ? 1 : 2),
       };
       try {
-        if (!isResumable) joinToken = await this.fetchToken();
+        if (!this.isResumable) joinToken = await this.fetchToken();
         const timeoutMs = this.backoff.getJoinTimeout();
         return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs, spares)));
       } catch (error) {
         const code = error instanceof RondeError && error.code;
         // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.
-        if (code === "unauthenticated" && isResumable) isResumable = false;
+        if (code === "unauthenticated" && this.isResumable) this.isResumable = false;
         else if (code !== "unavailable" || performance.now() > deadline) throw error;
         if (error instanceof UnansweredJoin) this.abandonedJoinTime = performance.now();
         delayMs =
@@ -402,7 +466,9 @@ export class CallClient {
 
   private fail(error: Error): void {
     if (this.hasLeft) return;
+    const failure = error instanceof RondeError ? error : new RondeError("internal", error.message);
+    this.admission?.reject(failure);
     this.leave();
-    this.listener.onFailed(error instanceof RondeError ? error : new RondeError("internal", error.message));
+    if (!this.admission) this.listener.onFailed(failure);
   }
 }

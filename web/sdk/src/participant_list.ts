@@ -4,13 +4,15 @@ import { convertToParticipantInfo, type RemoteParticipant } from "./remote_parti
 import type { RoomEvents } from "./room_events.js";
 import type { Subscriptions } from "./subscriptions.js";
 
-// A call's new controller learns its participants from all nodes within this time.
-const REMOVAL_DELAY_AFTER_FAILOVER_MS = 1500;
+// The protocol's grace period, in which the other participants of a failed node resume.
+const REMOVAL_DELAY_AFTER_FAILOVER_MS = 5000;
 
 /** Turns the node's snapshots of the other participants into objects and events. */
 export class ParticipantList {
   readonly participantsByIdentity = new Map<string, RemoteParticipant>();
   private snapshot: ListedParticipant[] = [];
+  /** Those whom no snapshot has listed since the failover. */
+  private awaitedIdentities = new Set<string>();
   private removalTimer: number | undefined;
 
   constructor(
@@ -21,15 +23,16 @@ export class ParticipantList {
   /** Keeps those who are missing from the next snapshots for a moment. */
   delayRemovals(): void {
     clearTimeout(this.removalTimer);
+    this.awaitedIdentities = new Set(this.participantsByIdentity.keys());
     this.removalTimer = setTimeout(() => {
-      this.removalTimer = undefined;
+      this.awaitedIdentities.clear();
       this.applySnapshot(this.snapshot);
     }, REMOVAL_DELAY_AFTER_FAILOVER_MS);
   }
 
   removeAll(): void {
     clearTimeout(this.removalTimer);
-    this.removalTimer = undefined;
+    this.awaitedIdentities.clear();
     this.applySnapshot([]);
   }
 
@@ -38,7 +41,8 @@ export class ParticipantList {
     const entriesByIdentity = new Map(snapshot.map((entry) => [entry.identity, entry]));
     for (const [identity, participant] of this.participantsByIdentity) {
       const entry = entriesByIdentity.get(identity);
-      if (entry ? entry.participant_id === participant.id : this.removalTimer !== undefined) continue;
+      if (entry) this.awaitedIdentities.delete(identity);
+      if (entry ? entry.participant_id === participant.id : this.awaitedIdentities.has(identity)) continue;
       this.updateTracks(participant, []);
       this.participantsByIdentity.delete(identity);
       this.events.emit("participantDisconnected", participant);

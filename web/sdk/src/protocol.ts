@@ -146,7 +146,13 @@ export type ClientMessage =
 export type CallMessage =
   | ({ type: "call" } & CallState)
   | { type: "participants"; participants: ListedParticipant[] }
-  | { type: "data"; sender: RosterEntry; topic: string; payload: string }
+  | {
+      type: "data";
+      sender: RosterEntry;
+      topic: string;
+      payload: string;
+      sequence?: { sequencer: string; number: number };
+    }
   | { type: "muted"; kinds: SourceKind[] }
   | { type: "late_tiles"; sources: string[] };
 

@@ -96,7 +96,7 @@ export class Room extends EventEmitter<RoomEvents> {
     return this.client?.getStandbyUrls() ?? [];
   }
 
-  /** Resolves once a node has accepted the token. After a rejection, it may be called again. */
+  /** Resolves once the call has admitted the participant. After a rejection, it may be called again. */
   async connect(url: string, token: TokenSource): Promise<void> {
     if (this.state !== "new")
       throw new RondeError("conflict", `cannot connect a room with state=${this.state}`);
@@ -120,7 +120,8 @@ export class Room extends EventEmitter<RoomEvents> {
       await this.client.join();
     } catch (error) {
       this.client.leave();
-      if (this.state === "connecting") this.state = "new";
+      if (!this.listenerLifetime.signal.aborted) this.state = "new";
+      this.setMediaConnected(false);
       throw error;
     }
     const { signal } = this.listenerLifetime;

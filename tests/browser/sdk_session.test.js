@@ -1,0 +1,139 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster } from "./cluster.js";
+import { SdkClient } from "./sdk_client.js";
+
+// Runs in the page. Replaces the WebSocket with a node whose messages the test scripts.
+function installMockNode() {
+  window.node = {
+    joins: [],
+    onJoin: (socket) => socket.admit(),
+    sleep: (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)),
+    join: () => app.join({ url: "ws://node", tokens: ["token"], cameraHeight: 0, hasMicrophone: false }),
+  };
+  app.events = [];
+  RTCPeerConnection.prototype.setRemoteDescription = () => new Promise(() => {});
+  window.WebSocket = class {
+    static OPEN = 1;
+    readyState = 1;
+
+    constructor(url) {
+      this.url = url;
+      setTimeout(() => this.onopen());
+    }
+
+    send(text) {
+      const message = JSON.parse(text);
+      if (message.type === "ping") setTimeout(() => this.deliver({ type: "pong" }));
+      if (message.type !== "join") return;
+      node.socket = this;
+      node.joins.push(message);
+      setTimeout(() => node.onJoin(this, message));
+    }
+
+    deliver(message) {
+      this.onmessage?.({ data: JSON.stringify(message) });
+    }
+
+    admit(nextMessage = { type: "call", participant_count: 1, sources: [], recording: false }) {
+      this.deliver({
+        type: "joined",
+        identity: "alice",
+        sdp: "",
+        ice_servers: [],
+        resume_token: "resume",
+        standbys: [],
+      });
+      setTimeout(() => this.deliver(nextMessage));
+    }
+
+    close() {}
+  };
+}
+
+test("the SDK's session", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+  const runCase = (name, verify) =>
+    context.test(name, async () => {
+      await client.evaluate(() => app.room?.disconnect());
+      await client.evaluate(installMockNode);
+      await verify();
+    });
+
+  await runCase("sends no join after disconnect", async () => {
+    const outcome = await client.evaluate(async () => {
+      const joining = node.join().catch((error) => error.code);
+      app.room.disconnect();
+      return [await joining, node.joins.length];
+    });
+    assert.deepEqual(outcome, ["cancelled", 0]);
+  });
+
+  await runCase("joins anew when its abandoned join replaces it", async () => {
+    await client.evaluate(async () => {
+      node.onJoin = (socket) => {
+        if (node.joins.length === 1) socket.deliver({ type: "redirect", url: "ws://other" });
+        if (node.joins.length > 2) socket.admit();
+      };
+      await node.join();
+      node.socket.deliver({ type: "error", code: "conflict", message: "replaced" });
+    });
+    await client.waitForEvent("reconnected");
+    assert.equal(await client.evaluate(() => node.joins[3].token), "token");
+  });
+
+  await runCase("rejects connect if a removal follows joined", async () => {
+    const outcome = await client.evaluate(async () => {
+      node.onJoin = (socket) => socket.admit({ type: "error", code: "permission_denied", reason: "removed" });
+      return [await node.join().catch((error) => error.reason), app.room.state];
+    });
+    assert.deepEqual(outcome, ["removed", "new"]);
+  });
+
+  await runCase("emits no data message twice", async () => {
+    await client.evaluate(async () => {
+      await node.join();
+      for (const payload of ["a1", "a2", "a1", "a2", "b1"]) {
+        const sequence = { sequencer: payload[0], number: Number(payload[1]) };
+        node.socket.deliver({ type: "data", sender: { identity: "bob" }, topic: "", payload, sequence });
+      }
+    });
+    await client.waitForEvent("dataReceived b1 bob");
+    const events = await client.listEvents("dataReceived");
+    assert.deepEqual(
+      events.map((event) => event.split(" ")[1]),
+      ["a1", "a2", "b1"],
+    );
+  });
+
+  await runCase("ends a mute that a new join does not repeat", async () => {
+    await client.evaluate(async () => {
+      await node.join();
+      await node.sleep(0);
+      node.socket.deliver({ type: "muted", kinds: ["microphone"] });
+      node.onJoin = (socket, { resume }) =>
+        resume ? socket.deliver({ type: "error", code: "unauthenticated" }) : socket.admit();
+      node.socket.onclose();
+    });
+    await client.waitForEvent("serverMuteChanged microphone false");
+  });
+
+  await runCase("keeps a participant who resumes within the grace period", async () => {
+    const outcome = await client.evaluate(async () => {
+      const participants = [{ participant_id: 2, identity: "bob", sources: [] }];
+      await node.join();
+      await node.sleep(0);
+      node.socket.deliver({ type: "participants", participants });
+      await new Promise((resolve) => (app.room.on("reconnected", resolve), node.socket.onclose()));
+      node.socket.deliver({ type: "participants", participants: [] });
+      await node.sleep(4000);
+      const countBeforeResume = app.room.remoteParticipants.size;
+      node.socket.deliver({ type: "participants", participants });
+      node.socket.deliver({ type: "participants", participants: [] });
+      return [countBeforeResume, app.room.remoteParticipants.size];
+    });
+    assert.deepEqual(outcome, [1, 0]);
+  });
+});
