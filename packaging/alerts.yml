@@ -83,6 +83,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Uploads to object storage fail. The recordings stay on the nodes' disks meanwhile.
+      - alert: RondeDeletionsDelayed
+        expr: sum(rate(ronde_recording_object_deletion_failures_total[10m])) > 0 or sum(rate(ronde_recording_sweep_failures_total[10m])) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Deleted or expired recordings are not removed.
       - alert: RondeDiskErrors
         expr: increase(ronde_recording_disk_write_errors_total[10m]) > 0 or increase(ronde_recording_corrupt_reads_total[10m]) > 0
         labels: { severity: warning }

@@ -91,7 +91,11 @@ Result<int> ListRecordings(const RecordingOptions& options) {
   if (!listing) return listing.GetError();
   const json::array& recordings = listing->at("recordings").as_array();
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
-  return 0;
+  const json::value* is_complete = listing->as_object().if_contains("is_complete");
+  if (is_complete == nullptr || *is_complete == true) return 0;
+  return Error{
+      ErrorCode::kDataCorrupted,
+      "the list omits records that the node cannot decode; see recording_record_unreadable in the logs"};
 }
 
 Result<int> VerifyRecording(const RecordingOptions& options) {

@@ -105,6 +105,9 @@ class DirectoryDisk final : public Disk {
  public:
   DirectoryDisk(EventLoop& loop, Path directory, FileDescriptor lock)
       : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {}
+  // Completes the queued writes, but starts no further sync: nobody gets its result, and a slow disk's
+  // backlog would delay the exit.
+  ~DirectoryDisk() override { is_closing_ = true; }
 
   void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) override {
     RunFileOperation(name, std::move(callback), [offset, data = std::move(data)](const Path& path, Shard&) {
@@ -113,7 +116,10 @@ class DirectoryDisk final : public Disk {
   }
 
   void SyncFile(std::string name, StatusCallback callback) override {
-    RunFileOperation(name, std::move(callback), SyncPath);
+    RunFileOperation(name, std::move(callback), [this](const Path& path, Shard& shard) -> Status {
+      if (is_closing_) return Error{ErrorCode::kUnavailable, "the disk is closing"};
+      return SyncPath(path, shard);
+    });
   }
 
   void ReadFile(std::string name, uint64_t offset, size_t size,
@@ -168,6 +174,7 @@ class DirectoryDisk final : public Disk {
   EventLoop& loop_;
   const Path directory_;
   const FileDescriptor lock_;
+  std::atomic<bool> is_closing_ = false;
   CallbackGuard guard_;
   std::array<Shard, kShardCount> shards_;
 };

@@ -1,11 +1,32 @@
 #include "platform/directory_disk.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <optional>
+#include <thread>
 
 #include "platform/fault_injector.h"
 #include "platform/files.h"
+
+namespace {
+
+std::atomic<bool> is_sync_slow = false;
+std::atomic<int> slow_sync_count = 0;
+
+}  // namespace
+
+// Replaces the C library's function in this test program.
+// NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  if (is_sync_slow) {
+    ++slow_sync_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
 
 namespace ronde {
 namespace {
@@ -35,6 +56,19 @@ TEST_F(DirectoryDiskTest, KeepsWritesInOrderAndAcrossReopening) {
   disk = *OpenDirectoryDisk(loop, path);
   EXPECT_EQ(*CallAndWait<Bytes>(&Disk::ReadFile, "a", 1, 100), (Bytes{1, 2, 2}));
   EXPECT_EQ(*CallAndWait<Bytes>(&Disk::ReadFile, "a", 50, 100), Bytes());
+}
+
+TEST_F(DirectoryDiskTest, DestructionCompletesQueuedWritesAndSkipsQueuedSyncs) {
+  constexpr int kWriteCount = 100;
+  is_sync_slow = true;
+  for (int index = 0; index < kWriteCount; ++index) {
+    disk->WriteFile("a", index, Bytes(1), [](const Status&) {});
+    disk->SyncFile("a", [](const Status&) {});
+  }
+  disk.reset();
+  is_sync_slow = false;
+  EXPECT_LT(slow_sync_count.exchange(0), kWriteCount);
+  EXPECT_EQ(std::filesystem::file_size(path / "a"), kWriteCount);
 }
 
 TEST_F(DirectoryDiskTest, ListReflectsEarlierOperations) {

@@ -10,6 +10,7 @@ namespace ronde {
 
 class CallHistory;
 class MeetingNoteStore;
+class SettingsFiles;
 class SlotShortage;
 
 // The services of one incarnation that controllers use. They outlive them.
@@ -20,6 +21,7 @@ struct ControllerContext {
   Counters& counters;
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
   MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
+  SettingsFiles* settings_files = nullptr;      // Without it, a restore undoes later settings.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
 };

@@ -8,6 +8,7 @@
 #include "call/controller/edge_coverage.h"
 #include "call/controller/meeting_note_holder.h"
 #include "call/controller/recording_supervisors.h"
+#include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
 
 namespace ronde {
@@ -49,6 +50,7 @@ class ControllerService {
   SettingsStore settings_store_;
   SettingsCache settings_cache_{context_};
   EndedSessions ended_sessions_{context_};
+  Task<Status> settings_restore_ = RestoreSettings(context_, settings_store_);
   MeetingNoteHolder meeting_note_holder_{context_, recording_service_};
   RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};
   std::map<CallId, CallController> controllers_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "call/controller/settings_files.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -43,6 +44,7 @@ void SettingsCache::HandleViewChange() {
 }
 
 void SettingsCache::AddSettings(const CallId& call_id, const CallSettings& settings) {
+  if (context_.settings_files != nullptr) context_.settings_files->AddCopy(call_id, settings);
   const auto [entry, is_new] = settings_by_call_.try_emplace(call_id);
   if (entry->second.version < settings.version) entry->second = settings;
   if (is_new) insertion_order_.push_back(call_id);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "call/controller/settings_cache.h"
+#include "call/controller/settings_files.h"
+#include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -26,6 +28,10 @@ constexpr TimeDelta kCopyTimeout = 500ms;
 std::string GetSettingsKey(std::string_view call_id) { return fmt::format("{}{}", kSettingsPrefix, call_id); }
 std::string GetPendingKey(std::string_view call_id) { return fmt::format("{}{}", kPendingPrefix, call_id); }
 std::string GetCreatedKey(std::string_view call_id) { return fmt::format("{}{}", kCreatedPrefix, call_id); }
+
+uint32_t GetClusterGeneration(const ControllerContext& context) {
+  return GetGeneration(context.membership.GetSelf().identity.incarnation);
+}
 
 Error MakeUnavailableError(const Error& cause) {
   return {ErrorCode::kUnavailable, "the metadata store is unavailable: " + cause.message};
@@ -56,9 +62,14 @@ Result<CallSettings> SettingsStore::DecodeSettings(const std::vector<MetadataEnt
 void SettingsStore::ReadSettings(const CallId& call_id, Callback callback) {
   store_.ExecuteTransaction(
       {.reads = {{.key = GetSettingsKey(call_id)}}},
-      guard_.Bind([this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
-        callback(response ? DecodeSettings(response->reads.at(0))
-                          : MakeUnavailableError(response.GetError()));
+      guard_.Bind([this, call_id, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        if (!response) return callback(MakeUnavailableError(response.GetError()));
+        Result<CallSettings> settings = DecodeSettings(response->reads.at(0));
+        // After a restore, this node's copies apply before they are written back.
+        if (settings && context_.settings_files != nullptr)
+          context_.settings_files->MergeCopies(call_id, GetClusterGeneration(context_),
+                                               context_.scheduler.GetWallTime(), *settings);
+        callback(std::move(settings));
       }));
 }
 
@@ -78,7 +89,11 @@ void SettingsStore::StartUpdate(const Update& update) {
 void SettingsStore::WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries) {
   Result<CallSettings> settings = DecodeSettings(entries);
   if (!settings) return update.callback(settings.GetError());
+  const std::optional<WallTime> change_time = settings->change_time;
   if (const Status status = update.mutation(*settings); !status) return update.callback(status.GetError());
+  // A restored copy keeps its time, so that a later copy can still replace it.
+  if (settings->change_time == change_time)
+    settings->MarkChanged(GetClusterGeneration(context_), context_.scheduler.GetWallTime());
   const std::string key = GetSettingsKey(update.call_id);
   store_.ExecuteTransaction(
       {.conditions = {{key, entries.empty() ? 0 : entries.front().revision}},

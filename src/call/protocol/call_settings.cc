@@ -26,4 +26,33 @@ std::set<SourceKind> CallSettings::GetMutedKinds(const std::string& identity, Wa
   return now < expiry_time && entry != muted_kinds_by_identity.end() ? entry->second : std::set<SourceKind>();
 }
 
+void CallSettings::MarkChanged(uint32_t generation, WallTime now) {
+  if (change_generation < generation) inherited_change_time = std::max(inherited_change_time, change_time);
+  change_generation = std::max(change_generation, generation);
+  change_time = change_time ? std::max(now, *change_time + 1us) : now;
+}
+
+bool CallSettings::MergeCopy(const CallSettings& copy) {
+  if (change_generation <= copy.change_generation) {
+    if (std::tie(copy.change_generation, copy.change_time) <= std::tie(change_generation, change_time))
+      return false;
+    const Epoch stored_version = std::exchange(*this, copy).version;
+    version = std::max(version, stored_version);
+    return true;
+  }
+  if (copy.change_time <= inherited_change_time) return false;
+  inherited_change_time = copy.change_time;
+  expiry_time = std::max(expiry_time, copy.expiry_time);
+  removed_identities.insert(copy.removed_identities.begin(), copy.removed_identities.end());
+  for (const auto& [identity, kinds] : copy.muted_kinds_by_identity)
+    muted_kinds_by_identity[identity].insert(kinds.begin(), kinds.end());
+  if (!layout) layout = copy.layout;
+  end_time = std::max(end_time, copy.end_time);
+  repeated_end_time = std::max(repeated_end_time, copy.repeated_end_time);
+  creation_time = std::max(creation_time, copy.creation_time);
+  has_ended = (has_ended || copy.has_ended) && creation_time <= end_time;
+  if (has_ended) creation_time.reset();
+  return true;
+}
+
 }  // namespace ronde

@@ -34,16 +34,26 @@ struct CallSettings {
   std::optional<CompositeLayout> layout;
   // Of the last request to end a call that had ended already.
   std::optional<WallTime> repeated_end_time;
+  // Of the last change. Unlike `version`, they keep their order through a restore of the metadata store.
+  std::optional<WallTime> change_time;
+  uint32_t change_generation = 0;
+  // The last `change_time` of an earlier generation that these settings include.
+  std::optional<WallTime> inherited_change_time;
   Bytes unknown_fields;
 
   // The recordings that were started until then must stop.
   std::optional<WallTime> GetLastEndTime() const { return std::max(end_time, repeated_end_time); }
   std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
   std::set<SourceKind> GetMutedKinds(const std::string& identity, WallTime now) const;
+  void MarkChanged(uint32_t generation, WallTime now);
+  // Adds the changes of `copy` that a restore has undone. If these settings were changed without them since,
+  // the restrictions of both apply. Returns false if there are none.
+  bool MergeCopy(const CallSettings& copy);
 
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
-                  muted_kinds_by_identity, layout, repeated_end_time)
+                  muted_kinds_by_identity, layout, repeated_end_time, change_time, change_generation,
+                  inherited_change_time)
 };
 
 }  // namespace ronde

@@ -38,7 +38,9 @@ json::object ToJson(const RecordingSummary& summary) {
 json::object ToJson(const RecordingPage& page) {
   json::array recordings;
   for (const RecordingSummary& summary : page.recordings) recordings.emplace_back(ToJson(summary));
-  return {{"recordings", std::move(recordings)}, {"next_start_after", ToNullable(page.next_start_after)}};
+  return {{"recordings", std::move(recordings)},
+          {"next_start_after", ToNullable(page.next_start_after)},
+          {"is_complete", page.is_complete}};
 }
 
 json::object ToJson(const RecordingTimeline& timeline) {

@@ -135,6 +135,8 @@ struct RecordingPage {
   std::vector<RecordingSummary> recordings;
   // Set if more recordings may follow: the `start_after` of the next page.
   std::optional<RecordingId> next_start_after;
+  // False if the examined keys include a record that this release cannot decode.
+  bool is_complete = true;
 };
 
 // Intervals are half-open and on the recording's timeline, which is the composite's capture time plus

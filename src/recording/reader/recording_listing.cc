@@ -50,6 +50,7 @@ Task<Result<RecordingPage>> ListRecordings(RecordingContext& context, RecordingQ
   for (int key_count = query.limit;; key_count = kMaxPageSize) {
     if (cursor->starts_with(archive_prefix)) cursor = archive_prefix + std::string(kPrefixEnd);
     const Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, *cursor, key_count);
+    page.is_complete &= range && range->unreadable_records.empty();
     if (!range || !range->page) co_return range ? range->page.GetError() : range.GetError();
     for (auto next = range->recordings.begin(); next != range->recordings.end();) {
       const size_t max_batch_size = std::min(

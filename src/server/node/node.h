@@ -55,6 +55,7 @@ class MeetingNoteStore;
 class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
+class SettingsFiles;
 
 // A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
 // has revoked the current one.
@@ -89,6 +90,7 @@ class Node : public HttpService {
   const ClusterKeyRings keys_;
   const NodeEnvironment environment_;
   const std::unique_ptr<MeetingNoteStore> meeting_notes_;
+  const std::unique_ptr<SettingsFiles> settings_files_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;

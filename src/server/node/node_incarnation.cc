@@ -63,7 +63,8 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
-                                 MeetingNoteStore& meeting_notes, std::function<void(bool)> on_drained)
+                                 MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
+                                 std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       call_history_(cluster_clock, messenger, membership,
@@ -89,9 +90,9 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                     : std::make_unique<WebhookService>(
                           ControllerContext{cluster_clock, messenger, membership, environment.counters},
                           recording_service_, *environment.webhook_transport, config.webhook_secret)),
-      controller_service_(
-          {cluster_clock, messenger, membership, environment.counters, &call_history_, &meeting_notes},
-          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
+      controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_,
+                           &meeting_notes, &settings_files},
+                          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_, config.mix_observer, &meeting_notes,

@@ -25,7 +25,8 @@ class NodeIncarnation {
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
-                  MeetingNoteStore& meeting_notes, std::function<void(bool is_decommissioned)> on_drained);
+                  MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
+                  std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
