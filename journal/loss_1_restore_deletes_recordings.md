@@ -9,4 +9,4 @@ Each removal of segments is logged with its reason. The audit of the other remov
 
 **Tests.** `RestoreTest.LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone`. `StorageFaultTest.OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone` is unchanged, and its mutant now drops the other nodes' copies. Both of the tester's scripts hold.
 
-**Cost.** A disk image that returns after all copies of the tombstone have expired, 30 days after the deletion, brings the recording back. A node that merely stayed down does not, since its tombstone waits for it.
+**Cost.** The fix caused [OP-4](op_4_old_disk_image.md).

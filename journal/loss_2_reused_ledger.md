@@ -12,4 +12,4 @@ Two leads had the same root. One stale answer confirmed a record: it now takes a
 
 **Tests.** `RestoreTest`: `ContinuesRecordingThatWaitedAtTheBackupInNewLedger`, `ReservesLedgerOfWhichOnlyFilesRemain`, `DoesNotTrustOneStaleCopy` and `ReportsAndThenStopsRecordingWhoseNodesAllStayAway`; `FindEndIndexTest`. Both modes of the tester's script hold.
 
-**Cost.** After a restore, each active recording sends one request to every node, and records nothing for 20 s if one of its nodes is absent.
+**Cost.** After a restore, each active recording sends one request to every node, and [waits](op_2_pause_after_restore.md) if one of its nodes is absent.

@@ -203,6 +203,10 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
       co_return stored;
     }
     has_sent_write = true;
+    if (!record.stop_time &&
+        (GetMeetingState(record) != meeting_state || record.meeting_time != stored->record.meeting_time))
+      record.meeting_change_count = std::max(record.meeting_change_count.value_or(0),
+                                             stored->record.meeting_change_count.value_or(0) + 1);
     stored->record = std::move(record);
     stored->record.UpdateStorageNodes();
     assign_holders_(recording_id, stored->record);

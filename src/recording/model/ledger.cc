@@ -98,6 +98,7 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
   armed_time.reset();
   if (video_start_time) meeting_time.reset();
   pending_stop.reset();
+  meeting_change_count.reset();
   save_fault.reset();
   return true;
 }

@@ -145,6 +145,9 @@ struct RecordingRecord {
   bool has_failed_repair = false;
   // In a tombstone, it is set until the objects are deleted.
   std::optional<UploadState> upload;
+  // Orders the changes of `armed_time`, `meeting_time` and `pending_stop`, for a restore. Absent after the
+  // stop.
+  std::optional<uint32_t> meeting_change_count;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -165,7 +168,7 @@ struct RecordingRecord {
 
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, armed_time, meeting_time, pending_stop, save_fault, trim_count,
-                  lost_segment_count, has_failed_repair, upload)
+                  lost_segment_count, has_failed_repair, upload, meeting_change_count)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -29,6 +29,22 @@ bool MergeLedger(const Ledger& copy, Ledger& ledger) {
   return true;
 }
 
+bool HasReplicas(const RecordingRecord& record) {
+  return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
+    return std::ranges::any_of(ledger.fragments,
+                               [](const Fragment& fragment) { return !fragment.nodes.empty(); });
+  });
+}
+
+bool MergeMeetingState(const RecordingRecord& copy, RecordingRecord& record) {
+  if (record.stop_time || copy.meeting_change_count <= record.meeting_change_count) return false;
+  record.armed_time = copy.armed_time;
+  record.meeting_time = copy.meeting_time;
+  record.pending_stop = copy.pending_stop;
+  record.meeting_change_count = copy.meeting_change_count;
+  return true;
+}
+
 bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
   if (!copy.upload || record.deletion_time) return false;
   if (!record.upload) record.upload.emplace().key_prefix = copy.upload->key_prefix;
@@ -42,9 +58,10 @@ bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
     upload.is_announced = copy.upload->is_announced;
     has_changed = true;
   }
-  if (copy.AreReplicasDropped() && !record.AreReplicasDropped() &&
+  if (copy.AreReplicasDropped() && HasReplicas(record) &&
       record.CountSealedSegments() <= copy.CountSealedSegments()) {
     record.DropReplicas();
+    record.lost_segment_count = 0;
     has_changed = true;
   }
   return has_changed;
@@ -72,6 +89,7 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
     has_changed |= MergeLedger(copy.ledgers[number], record.ledgers[number]);
   }
   for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
+  has_changed |= MergeMeetingState(copy, record);
   has_changed |= MergeUpload(copy, record);
   if (copy.deletion_time) record.MarkDeleted(*copy.deletion_time);
   return has_changed || copy.deletion_time;

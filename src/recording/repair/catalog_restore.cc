@@ -14,6 +14,8 @@ using Change = RecordingCatalog::Change;
 // After a restore, an active recording waits this long for each of its storage nodes. It then continues
 // without up to two of them, since each change is on three, or without any number that three others replace.
 constexpr TimeDelta kRegistrationTimeout = 20s;
+// It applies instead once two nodes have answered with a copy. A longer wait is reported as a save fault.
+constexpr TimeDelta kShortRegistrationTimeout = 2s;
 // If three stay away for this long, the recording is stopped. Their return still adds its segments.
 constexpr TimeDelta kConfirmationTimeout = 10min;
 
@@ -46,6 +48,12 @@ Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, Recording
     const ReadRecordCopyRequest request{recording_id};
     const std::set<NodeId> nodes = predates_restore ? record->storage_nodes : ListLiveNodeIds(context);
     const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
+    // The catalog of this generation had the recording, and every copy of its tombstone may have expired.
+    if (copy && !predates_restore && collected.copies.size() == collected.copies.count(context.GetSelfId()) &&
+        context.scheduler.GetWallTime() - copy->write_time >= kMaxBackupAge) {
+      spdlog::warn("event=recording_files_orphaned recording_id={}", recording_id);
+      co_return CreateNotFoundError(recording_id);
+    }
     for (const auto& entry : collected.copies) {
       if (entry.second.storage_nodes.empty()) continue;
       if (!record) record = entry.second;
@@ -135,7 +143,8 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
     if (collected.failed_nodes.contains(node_id)) absent_ids.push_back(ToInteger(node_id));
   }
   const TimeDelta elapsed_time = context.scheduler.GetNow() - context.start_time;
-  const bool is_overdue = elapsed_time >= kRegistrationTimeout;
+  const bool is_overdue =
+      elapsed_time >= (copy_count >= 2 ? kShortRegistrationTimeout : kRegistrationTimeout);
   const bool is_confirmed =
       (!holders.empty() && copy_count == holders.size()) ||
       (is_overdue && (copy_count >= kReplicaCount ||
@@ -147,9 +156,10 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
     if (!PredatesRestore(context, record)) return has_changed ? Change::kWrite : Change::kNone;
     if (is_confirmed) {
       record.cluster_generation = context.GetClusterGeneration();
+      if (record.save_fault == SaveFault::kStorageUnavailable) record.save_fault.reset();
     } else if (elapsed_time >= kConfirmationTimeout) {
       record.SetStopTime(context.scheduler.GetWallTime(), StopReason::kCatalogRestored);
-    } else if (is_overdue && !record.save_fault) {
+    } else if (elapsed_time >= kShortRegistrationTimeout && !record.save_fault) {
       record.save_fault = SaveFault::kStorageUnavailable;
     } else if (!has_changed) {
       return Change::kNone;

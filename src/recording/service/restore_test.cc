@@ -258,6 +258,66 @@ TEST_F(RestoreTest, DecommissionFailsIfDiskWasNotListedSinceTheRestore) {
   EXPECT_THAT(status.GetError().message, testing::HasSubstr("cannot be listed"));
 }
 
+TEST_F(RestoreTest, ContinuesWithinSecondsWithoutOneNode) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  cluster.KillNode(ListUsedNodes().back());
+  backup = cluster.SaveBackup();
+  cluster.RestoreBackup(backup);
+  world.RunFor(3s);
+  EXPECT_TRUE(ReadActiveRecord());
+}
+
+TEST_F(RestoreTest, KeepsCancellationOfPendingStop) {
+  const RecordingId id = cluster.StartRecording(0);
+  const auto set_pending_stop = [&](std::optional<PendingStop> pending_stop) {
+    const auto update = cluster.GetService(0).UpdateRecord(id, [=](RecordingRecord& record) {
+      record.pending_stop = pending_stop;
+      return RecordingCatalog::Change::kWrite;
+    });
+    world.RunFor(1s);
+  };
+  set_pending_stop(PendingStop());
+  backup = cluster.SaveBackup();
+  set_pending_stop(std::nullopt);
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  EXPECT_FALSE(ReadActiveRecord()->recording.value().record.pending_stop);
+}
+
+TEST_F(RestoreTest, DiskImageOfAnyAgeDoesNotReturnDeletedRecording) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  const size_t index = ListUsedNodes().front();
+  const simulation::SimulatedDisk::Snapshot image = cluster.GetDisk(index).TakeSnapshot();
+  DeleteRecording(id);
+  cluster.StepWallClocks(1000 * 24h);
+  world.RunFor(30s);
+  cluster.KillNode(index);
+  cluster.GetDisk(index).RestoreSnapshot(image);
+  cluster.RestartNode(index);
+  world.RunFor(10s);
+  ExpectDeleted(id);
+  EXPECT_EQ(cluster.GetDisk(index).TakeSnapshot(), image);
+}
+
+TEST(UploadRestoreTest, KeepsEveryLedgerOfRecordingWhoseReplicasWereDropped) {
+  RecordingCluster cluster(6, 1, {}, UploadConfig{"prefix/", true});
+  const RecordingId id = cluster.StartRecording(0);
+  for (const size_t writer : {1, 2}) {
+    cluster.StopEncoders(1);
+    cluster.StartEncoder(writer, id);
+    cluster.GetWorld().RunFor(5s);
+  }
+  const std::vector<MetadataEntry> backup = cluster.SaveBackup();
+  cluster.StopRecording(0, id);
+  cluster.GetWorld().RunFor(20s);
+  const RecordingTimeline expected = cluster.GetTimeline(0, id);
+  cluster.RestoreBackup(backup);
+  cluster.GetWorld().RunFor(20s);
+  ExpectSegmentsKept(expected.segments, cluster.GetTimeline(0, id));
+  cluster.ExpectValidTimeline(0, expected);
+}
+
 TEST(FindEndIndexTest, PassesHoleThatIsLongerThanOneRead) {
   simulation::SimulatedWorld world;
   LedgerFiles files(world.AddHost().GetDisk());

@@ -8,11 +8,18 @@ namespace {
 
 // A counter exists from its first event, which Prometheus's `increase` would miss. These start at zero,
 // because packaging/alerts.yml fires on one event.
-constexpr std::array kAlertCounterNames = {"encoding_pictures_skipped",    "webhook_failed_requests",
-                                           "membership_self_revocations",  "recording_corrupt_reads",
-                                           "recording_disk_write_errors",  "recording_frames_dropped",
-                                           "udp_receive_overflows",        "webhook_events_lost",
-                                           "metadata_out_of_space_errors", "recording_upload_failures"};
+constexpr std::array kAlertCounterNames = {"encoding_pictures_skipped",
+                                           "webhook_failed_requests",
+                                           "membership_self_revocations",
+                                           "recording_corrupt_reads",
+                                           "recording_disk_write_errors",
+                                           "recording_frames_dropped",
+                                           "udp_receive_overflows",
+                                           "webhook_events_lost",
+                                           "metadata_out_of_space_errors",
+                                           "recording_upload_failures",
+                                           "recording_object_deletion_failures",
+                                           "recording_sweep_failures"};
 
 void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
   std::map<std::pair<DeliveryMode, DeliveryReason>, int> counts;
