@@ -116,8 +116,14 @@ inline constexpr TimeDelta kWriterStatusInterval = 2s;
 
 // The recordings with a missing copy that one node answers for. The nodes' counts add up to the cluster's.
 struct DegradedRecordings {
+  static constexpr size_t kMaxNamedCount = 10;
+
   uint32_t count = 0;
   std::vector<RecordingId> first_ids;
+
+  void AddRecording(const RecordingId& recording_id) {
+    if (++count <= kMaxNamedCount) first_ids.push_back(recording_id);
+  }
 };
 
 struct RecordingQuery {

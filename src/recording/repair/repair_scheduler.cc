@@ -22,7 +22,6 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 250ms, .max_delay = 32s
 // A node repairs a fragment itself once the node that it delegates to has made no progress for about 4 s.
 constexpr int kMaxDelegatedAttempts = 4;
 constexpr TimeDelta kDiskSweepInterval = 24h;
-constexpr size_t kMaxNamedRecordingCount = 10;
 
 // While a zone is down, stopped recordings that still have two copies wait this long for its return.
 // Otherwise the survivors would copy a third of all stored data during their failover.
@@ -227,7 +226,7 @@ DegradedRecordings RepairScheduler::ListDegradedRecordings() const {
         reporting_node = *node;
     }
     if (reporting_node != context_.GetSelfId()) continue;
-    if (++degraded.count <= kMaxNamedRecordingCount) degraded.first_ids.push_back(recording_id);
+    degraded.AddRecording(recording_id);
   }
   return degraded;
 }

@@ -1,6 +1,7 @@
 // What readers are told while they cannot know all of a recording's segments or copies.
 
 #include "recording/service/recording_fault_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -17,6 +18,12 @@ class RecordingHealthTest : public RecordingFaultTest {
     EXPECT_EQ(GetListedSummary().health, expected_health);
     EXPECT_EQ(GetReachablePart().summary.health, expected_health);
     EXPECT_EQ(cluster.VerifyRecording(reader, id).health, expected_health);
+  }
+  uint32_t CountDegradedRecordings() {
+    uint32_t count = 0;
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
+      count += cluster.IsRunning(index) ? cluster.GetService(index).ListDegradedRecordings().count : 0;
+    return count;
   }
   RecordingTimeline GetReachablePart() {
     return *cluster.CallService<RecordingTimeline>(reader, &RecordingService::GetReachablePart, id);
@@ -130,6 +137,35 @@ TEST_F(RecordingHealthTest, ReportsEachCorruptCopyOnce) {
   ExpectHealth(RecordingHealth::kDamaged);
   // Two reads of one copy can overlap.
   EXPECT_THAT(cluster.GetCounter("recording_corrupt_reads"), testing::AllOf(testing::Ge(3), testing::Le(6)));
+}
+
+TEST_F(RecordingHealthTest, CountsRecordingWhileAllReplicasAreDown) {
+  StopAndCheckRecording();
+  for (const size_t replica : replicas) cluster.KillNode(replica);
+  world.RunFor(15s);
+  EXPECT_EQ(CountDegradedRecordings(), 1);
+  cluster.RestartNode(replicas[0]);
+  world.RunFor(15s);
+  EXPECT_EQ(CountDegradedRecordings(), 0);
+}
+
+TEST_F(RecordingHealthTest, CountsDamagedRecordingUntilItIsDeleted) {
+  StopAndCheckRecording();
+  for (const size_t replica : replicas) cluster.GetDisk(replica).CorruptByte(id + ".0.1.segments", 100);
+  world.RunFor(60s);
+  EXPECT_EQ(CountDegradedRecordings(), 1);
+  ASSERT_TRUE(cluster.CallService<std::monostate>(reader, &RecordingService::DeleteRecording, id));
+  world.RunFor(15s);
+  EXPECT_EQ(CountDegradedRecordings(), 0);
+}
+
+TEST_F(RecordingHealthTest, ListsSavedSegmentsAfterPowerLossWhileOneReplicaStaysAway) {
+  for (const size_t index : {writer, replicas[0], replicas[1], replicas[2]}) cluster.KillNode(index);
+  cluster.RestartNode(replicas[0]);
+  cluster.RestartNode(replicas[1]);
+  world.RunFor(120s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ExpectKnownIssue("1.2", GetGapReasons(timeline) == std::vector{GapReason::kWriterFailed});
 }
 
 TEST_F(RecordingHealthTest, RefusedStartCountsDiskErrors) {

@@ -53,7 +53,8 @@ struct RecordingService::Components {
             observer.on_uploaded ? observer.on_uploaded(id, copy, std::move(callback)) : callback(kOk);
           });
     }
-    tasks.AddTask(SweepRecordings(context, uploads ? &*uploads : nullptr, environment.retention));
+    tasks.AddTask(SweepRecordings(context, unreadable_recordings, uploads ? &*uploads : nullptr,
+                                  environment.retention));
     tasks.AddTask(ScrubSegments(context, files, store, [this](const RecordingId& id) {
       repair_scheduler.ScheduleRoutineCheck(id, 1s);
     }));
@@ -91,6 +92,7 @@ struct RecordingService::Components {
   TailStore tail_store;
   WriterHost writer_host;
   RecordingReader reader;
+  UnreadableRecordings unreadable_recordings{context};
   std::optional<UploadScheduler> uploads;
   size_t unevacuated_count = 0;
   TaskSet tasks;
@@ -184,7 +186,9 @@ std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId&
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
 
 DegradedRecordings RecordingService::ListDegradedRecordings() const {
-  return components_->repair_scheduler.ListDegradedRecordings();
+  DegradedRecordings degraded = components_->repair_scheduler.ListDegradedRecordings();
+  components_->unreadable_recordings.AddRecordings(degraded);
+  return degraded;
 }
 
 size_t RecordingService::CountPendingUploads() const {

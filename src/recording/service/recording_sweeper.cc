@@ -110,19 +110,26 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
 
 }  // namespace
 
-Task<Status> SweepRecordings(RecordingContext& context, UploadScheduler* uploads,
-                             std::optional<TimeDelta> retention) {
+Task<Status> SweepRecordings(RecordingContext& context, UnreadableRecordings& unreadable,
+                             UploadScheduler* uploads, std::optional<TimeDelta> retention) {
   const std::string prefix(kRecordingPrefix);
   std::string cursor = prefix;
   while (true) {
     co_await SleepFor(context.scheduler, cursor == prefix ? kPassInterval : kRangeInterval);
     const std::vector<NodeRecord>& nodes = context.membership.GetSchedulableNodes();
-    if (nodes.empty() || nodes.front().identity != context.membership.GetSelf().identity) continue;
+    if (nodes.empty() || nodes.front().identity != context.membership.GetSelf().identity) {
+      unreadable.FinishPass();
+      continue;
+    }
     Result<CatalogRange> range = co_await context.catalog.ReadRange(prefix, cursor, kMaxRangeKeyCount);
     // Other components report an outage of the metadata store.
     if (!range && range.GetError().code == ErrorCode::kUnavailable) continue;
     Status status = range ? Status(kOk) : range.GetError();
     cursor = !range || range->is_last ? prefix : range->end_key;
+    if (range) {
+      for (const StoredRecording& stored : range->recordings) unreadable.HandleRecord(stored);
+      if (range->is_last) unreadable.FinishPass();
+    }
     if (range) status = co_await SweepRange(context, uploads, std::move(*range), retention);
     if (status) continue;
     // The next pass retries.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "recording/service/unreadable_recordings.h"
 #include "recording/upload/upload_scheduler.h"
 
 namespace ronde {
@@ -8,7 +9,7 @@ namespace ronde {
 // once their files are gone, and moves the records of stopped ones from the metadata store to the archive. It
 // runs forever, and is idle except on the schedulable node with the lowest ID.
 // `uploads` is null without an object store.
-Task<Status> SweepRecordings(RecordingContext& context, UploadScheduler* uploads,
-                             std::optional<TimeDelta> retention);
+Task<Status> SweepRecordings(RecordingContext& context, UnreadableRecordings& unreadable,
+                             UploadScheduler* uploads, std::optional<TimeDelta> retention);
 
 }  // namespace ronde

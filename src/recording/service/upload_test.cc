@@ -2,6 +2,7 @@
 
 #include "base/crypto/sha256.h"
 #include "recording/service/recording_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -233,6 +234,31 @@ TEST_F(UploadTest, ReportsStoreThatIsDownAsUnreachableAndCorruptObjectAsCorrupt)
   video.at(video.size() - 100) ^= 1;
   EXPECT_EQ(cluster.VerifyRecording(3, id).corrupt_copy_count, 1);
   EXPECT_EQ(cluster.GetTimeline(0, id).summary.health, RecordingHealth::kDamaged);
+}
+
+TEST_F(UploadTest, StoreThatLosesUnsyncedObjectsLosesRecording) {
+  StopRecording();
+  world.RunFor(5s);
+  ASSERT_THAT(bucket.objects, SizeIs(3));
+  bucket.objects.clear();
+  world.RunFor(200s);
+  ExpectKnownIssue("1.4", cluster.VerifyRecording(0, id).corrupt_copy_count == 0);
+}
+
+TEST_F(UploadTest, VerificationThatOverlapsDropOfReplicasFindsNoLoss) {
+  StopRecording();
+  ASSERT_TRUE(HasReplicas());
+  int request_count = 0;
+  int intact_count = 0;
+  for (; HasReplicas() && request_count < 2000; ++request_count) {
+    cluster.GetService(0).VerifyRecording(id, [&](const Result<VerificationReport>& report) {
+      intact_count += report && report->missing_copy_count + report->corrupt_copy_count == 0 ? 1 : 0;
+    });
+    world.RunFor(3ms);
+  }
+  world.RunFor(5s);
+  EXPECT_FALSE(HasReplicas());
+  EXPECT_EQ(intact_count, request_count);
 }
 
 TEST_F(UploadTest, DeletionReachesStoreThatWasDown) {
