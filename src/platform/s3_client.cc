@@ -145,6 +145,12 @@ Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
   if (curl_header* header = nullptr;
       curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK)
     response.entity_tag = header->value;
+  for (const char* name : {"x-amz-delete-marker", "x-amz-version-id"}) {
+    curl_header* header = nullptr;
+    response.is_versioned |= curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK &&
+                             header->value != std::string_view("false") &&
+                             header->value != std::string_view("null");
+  }
   // The completion of an upload can fail with status 200.
   const Xml error =
       status / 100 == 2 && request.method != std::string_view("POST") ? Xml() : ParseXml(response.body);
@@ -172,7 +178,41 @@ void S3Client::ReadObject(std::string key, uint64_t offset, size_t size, Callbac
 }
 
 void S3Client::DeleteObject(std::string key, Callback<std::monostate> callback) {
-  RunOperation(std::move(callback), [=, this] { return IgnoreAbsence(SendRequest({"DELETE", key})); });
+  RunOperation(std::move(callback), [=, this]() -> Status {
+    // With versioning, this request only adds a delete marker.
+    const Result<Response> response = SendRequest({"DELETE", key});
+    if (!response || !response->is_versioned) return IgnoreAbsence(response);
+    return DeleteVersions(key);
+  });
+}
+
+Status S3Client::DeleteVersions(const std::string& key) {
+  const Result<Response> listing = SendRequest({"GET", "", {{"prefix", key}, {"versions", ""}}});
+  if (!listing) return listing.GetError();
+  const Xml versions = ParseXml(listing->body).get_child("ListVersionsResult", Xml());
+  // The markers hide the versions until those are gone.
+  for (const char* element : {"Version", "DeleteMarker"}) {
+    for (const auto& [name, version] : versions) {
+      if (name != element || version.get("Key", "") != key) continue;
+      Status status =
+          IgnoreAbsence(SendRequest({"DELETE", key, {{"versionId", version.get("VersionId", "")}}}));
+      if (!status) return status;
+    }
+  }
+  if (versions.get("IsTruncated", "") == "false") return kOk;
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("the listing of the versions of {} is incomplete", GetLocation(key))};
+}
+
+ObjectStore& S3Client::OpenBucket(const std::string& url) {
+  if (url == config_.url) return *this;
+  std::unique_ptr<S3Client>& client = other_buckets_[url];
+  if (!client) {
+    S3Config config = config_;
+    config.url = url;
+    client = std::make_unique<S3Client>(loop_, std::move(config));
+  }
+  return *client;
 }
 
 void S3Client::CreateUpload(std::string key, std::string content_type, Callback<std::string> callback) {

@@ -27,6 +27,7 @@ class S3Client : public ObjectStore {
   ~S3Client() override { is_stopping_ = true; }
 
   std::string GetBucketUrl() const override { return config_.url; }
+  ObjectStore& OpenBucket(const std::string& url) override;
   void PutObject(std::string key, std::string content_type, Bytes data,
                  Callback<std::monostate> callback) override;
   void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) override;
@@ -49,17 +50,20 @@ class S3Client : public ObjectStore {
   struct Response {
     Bytes body;
     std::string entity_tag;
+    bool is_versioned = false;
   };
 
   // Runs `operation` on one of the threads.
   template <typename T, typename Operation>
   void RunOperation(Callback<T> callback, Operation operation);
   Result<Response> SendRequest(const Request& request);
+  Status DeleteVersions(const std::string& key);
 
   EventLoop& loop_;
   const S3Config config_;
   size_t pending_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
+  std::map<std::string, std::unique_ptr<S3Client>> other_buckets_;
   CallbackGuard guard_;
   ThreadPool threads_;
 };

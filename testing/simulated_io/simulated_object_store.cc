@@ -17,6 +17,13 @@ void SimulatedObjectStore::RunOperation(Callback<T> callback, Operation operatio
                           });
 }
 
+ObjectStore& SimulatedObjectStore::OpenBucket(const std::string& url) {
+  if (!bucket_.other_buckets.contains(url)) return *this;
+  std::unique_ptr<SimulatedObjectStore>& store = other_stores_[url];
+  if (!store) store = std::make_unique<SimulatedObjectStore>(scheduler_, *bucket_.other_buckets.at(url));
+  return *store;
+}
+
 void SimulatedObjectStore::PutObject(std::string key, std::string, Bytes data,
                                      Callback<std::monostate> callback) {
   RunOperation(std::move(callback), [=, this]() -> Status {
@@ -38,6 +45,8 @@ void SimulatedObjectStore::ReadObject(std::string key, uint64_t offset, size_t s
 
 void SimulatedObjectStore::DeleteObject(std::string key, Callback<std::monostate> callback) {
   RunOperation(std::move(callback), [=, this]() -> Status {
+    if (bucket_.denied_prefix && key.starts_with(*bucket_.denied_prefix))
+      return Error{ErrorCode::kUnavailable, "access to " + key + " is denied"};
     bucket_.objects.erase(key);
     return kOk;
   });

@@ -14,13 +14,14 @@ struct SimulatedBucket {
   std::map<std::string, Bytes> objects;
   // The parts of the unfinished uploads, by key and upload ID.
   std::map<std::pair<std::string, std::string>, std::map<size_t, Bytes>> uploads;
+  std::map<std::string, SimulatedBucket*> other_buckets;  // By URL. Any other URL is an alias of this bucket.
   uint64_t request_count = 0;
 
   TimeDelta latency = 10ms;
   bool is_available = true;
   // Each completed upload has one wrong byte.
   bool corrupts_uploads = false;
-  // No upload can be created for a key that starts with it.
+  // No upload can be created, and no object deleted, for a key that starts with it.
   std::optional<std::string> denied_prefix;
 };
 
@@ -33,6 +34,7 @@ class SimulatedObjectStore : public ObjectStore {
   void SetReachable(bool is_reachable) { is_reachable_ = is_reachable; }
 
   std::string GetBucketUrl() const override { return bucket_.url; }
+  ObjectStore& OpenBucket(const std::string& url) override;
   void PutObject(std::string key, std::string content_type, Bytes data,
                  Callback<std::monostate> callback) override;
   void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) override;
@@ -50,6 +52,7 @@ class SimulatedObjectStore : public ObjectStore {
 
   Scheduler& scheduler_;
   SimulatedBucket& bucket_;
+  std::map<std::string, std::unique_ptr<SimulatedObjectStore>> other_stores_;
   bool is_reachable_ = true;
 };
 

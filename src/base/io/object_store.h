@@ -25,6 +25,8 @@ class ObjectStore {
 
   // Without a trailing '/'.
   virtual std::string GetBucketUrl() const = 0;
+  // Returns the bucket at `url`, with the same credentials. It lives as long as this object.
+  virtual ObjectStore& OpenBucket(const std::string& url) = 0;
   // The URL of `key`.
   std::string GetLocation(const std::string& key) const { return GetBucketUrl() + "/" + key; }
 
@@ -32,7 +34,7 @@ class ObjectStore {
                          Callback<std::monostate> callback) = 0;
   // Returns fewer than `size` bytes at the end of the object. `size` is positive.
   virtual void ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) = 0;
-  // Succeeds if the object is absent.
+  // Deletes every version. Succeeds if the object is absent.
   virtual void DeleteObject(std::string key, Callback<std::monostate> callback) = 0;
 
   // Returns the ID of a multipart upload.

@@ -95,6 +95,15 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   return has_changed || copy.deletion_time;
 }
 
+bool AddObjectsToTombstone(const RecordingRecord& copy, RecordingRecord& record) {
+  if (!record.deletion_time || !copy.upload ||
+      (record.upload && record.upload->attempt_count >= copy.upload->attempt_count))
+    return false;
+  record.upload = copy.upload;
+  record.MarkDeleted(*record.deletion_time);
+  return true;
+}
+
 bool ContainsSegments(const RecordingRecord& record, const StoredSegments& segments) {
   if (segments.end_index == 0 || record.deletion_time) return true;
   if (segments.ledger_id.number >= record.ledgers.size()) return false;

@@ -9,6 +9,10 @@ namespace ronde {
 // changes nothing. Returns true if `record` has changed.
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record);
 
+// Makes `record`, if it is a tombstone, ask for the deletion of the objects that only `copy` names. Only a
+// copy from before a restore can name any that still exist. Returns true if `record` has changed.
+bool AddObjectsToTombstone(const RecordingRecord& copy, RecordingRecord& record);
+
 // What one node's files hold of a ledger.
 struct StoredSegments {
   LedgerId ledger_id;

@@ -46,7 +46,8 @@ Result<ObjectIndex> ObjectIndex::Decode(ByteView bytes, std::string_view key) {
 Task<Status> UploadedSegments::ListSegments(RecordingId recording_id, RecordingRecord record,
                                             std::vector<LedgerListing>& listings) {
   const ObjectKeys keys = GetKeys(recording_id, record);
-  const Result<IndexPointer> index = co_await LoadIndex(keys);
+  const std::string bucket_url = record.upload->GetCopyBucketUrl();
+  const Result<IndexPointer> index = co_await LoadIndex(bucket_url, keys);
   if (!index) co_return index.GetError();
   for (const auto& [segment_index, entry] : (*index)->entries) {
     if (segment_index / kMaxLedgerSegments < listings.size())
@@ -58,24 +59,26 @@ Task<Status> UploadedSegments::ListSegments(RecordingId recording_id, RecordingR
 Task<Result<Segment>> UploadedSegments::ReadSegment(RecordingId recording_id, RecordingRecord record,
                                                     uint64_t segment_index) {
   const ObjectKeys keys = GetKeys(recording_id, record);
-  const Result<IndexPointer> index = co_await LoadIndex(keys);
+  const std::string bucket_url = record.upload->GetCopyBucketUrl();
+  const Result<IndexPointer> index = co_await LoadIndex(bucket_url, keys);
   if (!index) co_return index.GetError();
   const auto entry = (*index)->entries.find(segment_index);
   if (entry == (*index)->entries.end())
     co_return Error{ErrorCode::kDataCorrupted,
                     fmt::format("segment={} was lost before the upload", segment_index)};
   const Result<Bytes> media_segment =
-      co_await ReadObject(keys.video, entry->second.offset, entry->second.size);
+      co_await ReadObject(bucket_url, keys.video, entry->second.offset, entry->second.size);
   if (!media_segment) co_return media_segment.GetError();
   co_return RestoreSegment(entry->second.info, *media_segment);
 }
 
-Task<Result<UploadedSegments::IndexPointer>> UploadedSegments::LoadIndex(ObjectKeys keys) {
+Task<Result<UploadedSegments::IndexPointer>> UploadedSegments::LoadIndex(std::string bucket_url,
+                                                                         ObjectKeys keys) {
   if (const auto cached = cached_indexes_.find(keys.index); cached != cached_indexes_.end()) {
     cached->second.first = ++use_count_;
     co_return cached->second.second;
   }
-  const Result<Bytes> bytes = co_await ReadObject(keys.index, 0, kMaxIndexSize);
+  const Result<Bytes> bytes = co_await ReadObject(bucket_url, keys.index, 0, kMaxIndexSize);
   Result<ObjectIndex> index = bytes ? ObjectIndex::Decode(*bytes, keys.index) : bytes.GetError();
   if (!index) co_return index.GetError();
   if (cached_indexes_.size() >= kMaxCachedIndexCount) {
@@ -87,12 +90,13 @@ Task<Result<UploadedSegments::IndexPointer>> UploadedSegments::LoadIndex(ObjectK
   co_return pointer;
 }
 
-Task<Result<Bytes>> UploadedSegments::ReadObject(std::string key, uint64_t offset, size_t size) {
+Task<Result<Bytes>> UploadedSegments::ReadObject(std::string bucket_url, std::string key, uint64_t offset,
+                                                 size_t size) {
   if (store_ == nullptr)
     co_return Error{ErrorCode::kUnavailable,
                     "the recording is in object storage, and this node has no object_storage_url"};
   Channel<Result<Bytes>> reads;
-  store_->ReadObject(key, offset, size, reads.CreateCallback());
+  store_->OpenBucket(bucket_url).ReadObject(key, offset, size, reads.CreateCallback());
   Result<Bytes> bytes = co_await reads.Receive();
   // Not kNotFound, which would deny the existence of the recording.
   if (!bytes && bytes.GetError().code == ErrorCode::kNotFound)

@@ -50,8 +50,8 @@ class UploadedSegments {
  private:
   using IndexPointer = std::shared_ptr<const ObjectIndex>;
 
-  Task<Result<IndexPointer>> LoadIndex(ObjectKeys keys);
-  Task<Result<Bytes>> ReadObject(std::string key, uint64_t offset, size_t size);
+  Task<Result<IndexPointer>> LoadIndex(std::string bucket_url, ObjectKeys keys);
+  Task<Result<Bytes>> ReadObject(std::string bucket_url, std::string key, uint64_t offset, size_t size);
 
   ObjectStore* const store_;
   // By key, with the number of the last use. An object never changes.

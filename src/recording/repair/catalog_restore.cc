@@ -109,6 +109,8 @@ Task<Result<ReconciledRecording>> ReconcileWithLocalFiles(RecordingContext& cont
   bool has_changed = false;
   const RecordingCatalog::Mutation merge_files = [&](RecordingRecord& record) -> Result<Change> {
     has_changed = *copy && MergeRecord((*copy)->record, record);
+    if (*copy && (*copy)->cluster_generation != context.GetClusterGeneration())
+      has_changed |= AddObjectsToTombstone((*copy)->record, record);
     for (const StoredSegments& segments : *ends)
       has_changed |= AddStoredSegments(segments, context.GetSelfId(), record);
     return has_changed ? Change::kWrite : Change::kNone;

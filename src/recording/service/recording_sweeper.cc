@@ -54,14 +54,35 @@ bool IsDueForArchive(const StoredRecording& stored, WallTime now) {
          now - record.deletion_time.value_or(*record.stop_time) >= kMinArchiveAge;
 }
 
+// Failures end it after `kPassInterval`. It starts at a random tombstone, so that they block no other.
+Task<Status> RemoveObjects(RecordingContext& context, UploadScheduler* uploads,
+                           std::vector<StoredRecording> tombstones) {
+  if (tombstones.size() > 1)
+    std::ranges::rotate(tombstones, tombstones.begin() + static_cast<int>(context.scheduler.GenerateRandom() %
+                                                                          tombstones.size()));
+  const Timestamp deadline = context.scheduler.GetNow() + kPassInterval;
+  Status result = kOk;
+  for (const StoredRecording& tombstone : tombstones) {
+    Status status = Error{ErrorCode::kUnavailable, "this node has no object_storage_url"};
+    if (uploads != nullptr) status = co_await uploads->RemoveObjects(tombstone);
+    if (status) continue;
+    context.counters.Increment("recording_object_deletion_failures");
+    if (std::exchange(result, status)) {
+      spdlog::warn("event=recording_object_deletion_failed recording_id={} error={:?}", tombstone.id,
+                   status.GetError().message);
+    }
+    if (context.scheduler.GetNow() >= deadline) break;
+  }
+  co_return result;
+}
+
 Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, CatalogRange range,
                         std::optional<TimeDelta> retention) {
   if (!range.page) co_return range.page.GetError();
   ArchivePage page = **range.page;
   std::vector<StoredRecording> page_changes;
   std::vector<StoredRecording> unarchived_tombstones;
-  // After a failure, the rest of the range does not wait for the object store.
-  Status object_status = kOk;
+  std::vector<StoredRecording> uploaded_tombstones;
   for (const auto& [recording_id, error] : range.unreadable_records) {
     context.counters.Increment("recording_sweep_failures");
     spdlog::error("event=recording_record_unreadable recording_id={} error={:?}", recording_id,
@@ -79,7 +100,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
       context.messenger.Send(context.GetSelfId(), CheckRecordingMessage{stored.id});
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
     if (deletion_time && stored.record.upload) {
-      if (uploads != nullptr && object_status) object_status = co_await uploads->RemoveObjects(stored);
+      uploaded_tombstones.push_back(stored);
       continue;
     }
     bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
@@ -91,10 +112,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
       page_changes.push_back(stored);
     }
   }
-  if (!object_status) {
-    context.counters.Increment("recording_object_deletion_failures");
-    spdlog::warn("event=recording_object_deletion_failed error={:?}", object_status.GetError().message);
-  }
+  std::ignore = co_await RemoveObjects(context, uploads, uploaded_tombstones);
   const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
   Status status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
   if (!status) co_return status;

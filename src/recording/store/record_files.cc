@@ -76,7 +76,9 @@ Task<Status> RecordFiles::MergeIntoFile(RecordingId recording_id, RecordingRecor
   if (!existing) co_return existing.GetError();
   uint32_t generation = context_.GetClusterGeneration();
   if (const std::optional<RecordCopy>& copy = *existing) {
-    if (MergeRecord(copy->record, record)) generation = copy->cluster_generation;
+    if (MergeRecord(copy->record, record) ||
+        (generation != copy->cluster_generation && AddObjectsToTombstone(copy->record, record)))
+      generation = copy->cluster_generation;
     if (generation == copy->cluster_generation && EncodeRecord(record) == EncodeRecord(copy->record))
       co_return kOk;
   }

@@ -235,16 +235,19 @@ Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
   co_return kOk;
 }
 
-Task<Status> DeleteObjects(UploadContext& context, StoredRecording recording, uint32_t first_attempt,
+Task<Status> DeleteObjects(ObjectStore& store, StoredRecording recording, uint32_t first_attempt,
                            uint32_t last_attempt) {
   const std::string any_upload;
   for (uint32_t attempt = first_attempt; attempt <= last_attempt; ++attempt) {
     const ObjectKeys keys(recording.id, *recording.record.upload, attempt);
-    Status status =
-        co_await context.CallStore<std::monostate>(&ObjectStore::AbortUploads, keys.video, any_upload);
+    Channel<Status> results;
+    store.AbortUploads(keys.video, any_upload, results.CreateCallback());
+    Status status = co_await results.Receive();
     const std::array object_keys = {keys.manifest, keys.index, keys.video};
     for (const std::string& key : object_keys) {
-      if (status) status = co_await context.CallStore<std::monostate>(&ObjectStore::DeleteObject, key);
+      if (!status) break;
+      store.DeleteObject(key, results.CreateCallback());
+      status = co_await results.Receive();
     }
     if (!status) co_return status;
   }

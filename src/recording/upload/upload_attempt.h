@@ -17,7 +17,7 @@ Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording
 Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording);
 
 // Deletes the objects and the unfinished uploads of the attempts from `first_attempt` to `last_attempt`.
-Task<Status> DeleteObjects(UploadContext& context, StoredRecording recording, uint32_t first_attempt,
+Task<Status> DeleteObjects(ObjectStore& store, StoredRecording recording, uint32_t first_attempt,
                            uint32_t last_attempt);
 
 }  // namespace ronde

@@ -273,7 +273,8 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
   const bool is_superseded =
       released ? released->record.AreReplicasDropped() && released->record.upload->copy->attempt != attempt
                : released.GetError().code == ErrorCode::kConflict;
-  if (!copy || is_superseded) std::ignore = co_await DeleteObjects(context_, *claimed, attempt, attempt);
+  if (!copy || is_superseded)
+    std::ignore = co_await DeleteObjects(context_.store, *claimed, attempt, attempt);
   if (!copy && released) co_return copy.GetError();
   co_return released;
 }
@@ -285,7 +286,7 @@ Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
     Channel<Status> announcements;
     announce_(recording.id, copy, announcements.CreateCallback());
     Status status = co_await announcements.Receive();
-    if (status) status = co_await DeleteObjects(context_, recording, 1, copy.attempt - 1);
+    if (status) status = co_await DeleteObjects(context_.store, recording, 1, copy.attempt - 1);
     if (!status) co_return status;
     recording_context_.counters.Increment("recording_uploads");
     spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,
@@ -312,9 +313,15 @@ Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {
   // An uploader that is running can write more objects, so the tombstone keeps asking for their deletion.
   const std::optional<NodeIdentity> uploader = tombstone.record.upload->uploader;
   const bool is_upload_running = uploader && recording_context_.membership.IsLive(*uploader);
-  // An upload that never got its claim has the next number.
-  const Status status =
-      co_await DeleteObjects(context_, tombstone, 1, tombstone.record.upload->attempt_count + 1);
+  std::set<std::string> bucket_urls = tombstone.record.upload->ListBucketUrls();
+  bucket_urls.insert(context_.store.GetBucketUrl());
+  Status status = kOk;
+  for (const std::string& url : bucket_urls) {
+    // An upload that never got its claim has the next number.
+    const Status deletion = co_await DeleteObjects(context_.store.OpenBucket(url), tombstone, 1,
+                                                   tombstone.record.upload->attempt_count + 1);
+    if (!deletion) status = deletion;
+  }
   if (!status || is_upload_running) co_return status;
   const RecordingCatalog::Mutation clear_upload = [](RecordingRecord& record) -> Result<Change> {
     return std::exchange(record.upload, std::nullopt) ? Change::kWrite : Change::kNone;

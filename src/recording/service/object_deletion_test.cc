@@ -1,0 +1,68 @@
+#include "recording/service/recording_test_support.h"
+
+namespace ronde {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class ObjectDeletionTest : public testing::Test {
+ protected:
+  RecordingId UploadRecording(const CallId& call_id) {
+    RecordingId id = cluster.StartRecording(0, call_id);
+    cluster.StartEncoder(1, id);
+    world.RunFor(5s);
+    cluster.StopRecording(0, id);
+    cluster.StopEncoders(1);
+    world.RunFor(20s);
+    return id;
+  }
+  void DeleteRecording(const RecordingId& id) {
+    ASSERT_TRUE(cluster.CallService<std::monostate>(0, &RecordingService::DeleteRecording, id));
+  }
+
+  simulation::SimulatedBucket former_bucket;
+  RecordingCluster cluster{4, 1, {}, UploadConfig{"prefix/", true}};
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  simulation::SimulatedBucket& bucket = cluster.GetBucket();
+};
+
+TEST_F(ObjectDeletionTest, ReadsAndDeletesInFormerBucket) {
+  const RecordingId id = UploadRecording("call");
+  former_bucket = std::exchange(bucket, {.url = "https://store/new"});
+  bucket.other_buckets[former_bucket.url] = &former_bucket;
+  ASSERT_THAT(former_bucket.objects, SizeIs(3));
+  cluster.ExpectValidTimeline(2, cluster.GetTimeline(2, id));
+  DeleteRecording(id);
+  world.RunFor(1s);
+  EXPECT_THAT(former_bucket.objects, IsEmpty());
+}
+
+TEST_F(ObjectDeletionTest, DeniedDeletionIsReportedAndBlocksNoOther) {
+  const std::array ids = {UploadRecording("a"), UploadRecording("b")};
+  bucket.denied_prefix = "prefix/a";
+  bucket.is_available = false;
+  for (const RecordingId& id : ids) DeleteRecording(id);
+  world.RunFor(1s);
+  bucket.is_available = true;
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.objects, SizeIs(3));
+  EXPECT_GT(cluster.GetCounter("recording_object_deletion_failures"), 0);
+}
+
+TEST_F(ObjectDeletionTest, DeletionAfterRestoreRemovesUploadThatTheBackupLacks) {
+  bucket.is_available = false;
+  const RecordingId id = UploadRecording("call");
+  const std::vector<MetadataEntry> backup = cluster.SaveBackup();
+  bucket.is_available = true;
+  world.RunFor(60s);
+  ASSERT_THAT(bucket.objects, SizeIs(3));
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.GetDisk(index).SetLatency(200ms);
+  cluster.RestoreBackup(backup);
+  DeleteRecording(id);
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.objects, SizeIs(0));
+}
+
+}  // namespace
+}  // namespace ronde
