@@ -286,5 +286,15 @@ TEST_F(RecordingWithoutSlotTest, SaysWithin5SecondsThatItHasNoEncoder) {
   EXPECT_EQ(RequestJson("GET", "/v1/recordings").at_pointer("/recordings/0/not_saving_reason"), "no_encoder");
 }
 
+TEST_F(RecordingWithoutSlotTest, ReportsTheFaultOfACallWithoutCameras) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  alice.are_sources_enabled = false;
+  alice.Connect(0);
+  world_.RunFor(1s);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(5s);
+  EXPECT_EQ(alice.FindLastMessage("call").at("recording_fault"), "no_encoder");
+}
+
 }  // namespace
 }  // namespace ronde::tools

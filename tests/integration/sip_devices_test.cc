@@ -267,5 +267,29 @@ TEST_F(SipDevicesTest, DrainHangsUpARoomThatCannotMove) {
   EXPECT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 2s));
 }
 
+TEST_F(SipDevicesTest, DrainingNodeRepeatsALostBye) {
+  ScriptedRoom& room = DialRoom();
+  room.reinvite_status = 403;
+  room.admitted_node = room.dialog.next_hop.address;
+  world_.GetNetwork().SetDatagramFilter([this, first_bye_time = Timestamp::max()](const SocketAddress&,
+                                                                                  const SocketAddress&,
+                                                                                  ByteView datagram) mutable {
+    if (!AsText(datagram).starts_with("BYE ")) return true;
+    first_bye_time = std::min(first_bye_time, world_.GetNow());
+    return world_.GetNow() - first_bye_time > 1s;
+  });
+  cluster_.DrainNode(0);
+  EXPECT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 18s));
+}
+
+TEST_F(SipDevicesTest, DropsASilentRoomWhoseProxyCannotReachIt) {
+  for (const int status : {480, 500, 503}) DialRoom().reinvite_status = status;
+  world_.GetNetwork().SetDatagramFilter([](const SocketAddress& source, const SocketAddress&, ByteView) {
+    return source.port < ScriptedRoom::kAudioPort || source.port > ScriptedRoom::kVideoPort + 1;
+  });
+  world_.RunFor(62s);
+  for (const ScriptedRoom& room : rooms_) EXPECT_EQ(room.CountRequests("BYE"), 1) << room.reinvite_status;
+}
+
 }  // namespace
 }  // namespace ronde::tools

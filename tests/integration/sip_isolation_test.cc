@@ -63,6 +63,31 @@ TEST_F(SipIsolationTest, StreamOfAnEarlierDialogBehindTheSameNatIsNotLatched) {
   EXPECT_EQ(leaked_count, 0);
 }
 
+TEST_F(SipIsolationTest, TakeoverOfManyRoomsLatchesNoStreamOfAnEarlierDialog) {
+  std::vector<std::unique_ptr<DatagramSocket>> stale_sockets;
+  size_t leaked_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    ScriptedRoom& room = AddPhone(kNatPhoneSdp);
+    ASSERT_EQ(room.Dial(0, "call").status, 200);
+    stale_sockets.push_back(room.host.BindDatagramSocket());
+    stale_sockets.back()->SetReceiver(
+        [&](const SocketAddress&, MutableByteView, Timestamp) { ++leaked_count; });
+  }
+  const Bytes packet = {0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7, 0x80};
+  cluster_.DrainNode(0);
+  for (int step = 0; step < 15; ++step) {
+    const RtpPortRange range;
+    for (int port = range.first; port < range.last; port += 2) {
+      if (!world_.GetNetwork().IsDatagramPortBound(cluster_.GetNodeHost(1), port)) continue;
+      for (const auto& socket : stale_sockets)
+        socket->SendDatagram(cluster_.GetNodeHost(1).GetAddress(port), packet);
+    }
+    world_.RunFor(200ms);
+  }
+  EXPECT_GT(Counters(cluster_.GetNodeCounters(1)).GetCounter("sip_takeovers"), 16);
+  EXPECT_EQ(leaked_count, 0);
+}
+
 TEST_F(SipIsolationTest, RoomThatIsRemovedDuringItsHandoverIsNotHeard) {
   ScriptedRoom& speaker = AddPhone(kPhoneSdp);
   const SipMessage answer = speaker.Dial(0, "call");

@@ -194,7 +194,7 @@ endfunction()
 
 add_checker_test(recording_failover recording pipeline/encoding/rendition_host.cc "output->SetRecording("
                  "if (request.admission_class != AdmissionClass::kFailover) output->SetRecording(")
-add_checker_test(failover_admission resume media/policy/placement.cc "return slots_free > reserve"
-                 "return priority != AdmissionPriority::kFailover && slots_free > reserve")
+add_checker_test(failover_admission resume media/policy/placement.cc "if (surpluses[index] > deficit)"
+                 "if (priority != AdmissionPriority::kFailover && surpluses[index] > deficit)")
 add_checker_test(composite_stall composite_deadline pipeline/encoding/compositor.cc "!output_.CheckLease()"
                  "!output_.CheckLease() || environment_.scheduler.GetNow().time_since_epoch() % 2s < 400ms")

@@ -154,6 +154,7 @@ void RecordingSupervisor::SetCompositeRefused(bool is_refused) {
   is_refused &= is_recording_;
   if (std::exchange(is_composite_refused_, is_refused) == is_refused) return;
   needs_encoder_gap_ = is_refused;
+  refusal_time_ = context_.scheduler.GetNow();
   Reconcile();
 }
 
@@ -189,7 +190,7 @@ void RecordingSupervisor::RunMaintenance() {
   if (!context_.membership.HasAuthority()) writer_deadline_ = now + kWriterTimeout;
   if (recording_id_) {
     UpdateMeeting();
-    if (has_video_ && now >= writer_deadline_)
+    if (has_video_ ? now >= writer_deadline_ : is_composite_refused_ && now >= refusal_time_ + kWriterTimeout)
       SetSaveFault(is_composite_refused_ ? SaveFault::kNoEncoder : SaveFault::kNoWriter);
     if (suspension_time_ && now - *suspension_time_ >= kSuspensionReportDelay)
       SetSaveFault(SaveFault::kNoWriter, "no participant of the recorded meeting is in the call");
@@ -218,6 +219,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   save_fault_.reset();
   is_recording_ = has_video_ = is_composite_refused_ = needs_encoder_gap_ = false;
   writer_epoch_ = {};
+  is_fault_reported_ = false;
   if (observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
 }
 
@@ -295,7 +297,8 @@ void RecordingSupervisor::UpdateVideoStart(WallTime time, bool is_earlier_sessio
 }
 
 void RecordingSupervisor::SetSaveFault(std::optional<SaveFault> fault, std::string_view detail) {
-  if (std::exchange(save_fault_, fault) == fault) return;
+  const bool was_reported = std::exchange(is_fault_reported_, fault.has_value());
+  if (std::exchange(save_fault_, fault) == fault && (fault || !was_reported)) return;
   if (fault) {
     context_.counters.Increment("recording_save_faults");
     spdlog::error("event=recording_not_saving recording_id={} cause={} detail={:?}", *recording_id_,

@@ -108,6 +108,9 @@ class RecordingSupervisor {
   std::optional<WallTime> video_start_time_;
   std::optional<WallTime> corrected_video_start_time_;
   bool is_composite_refused_ = false;
+  Timestamp refusal_time_;
+  // The observer's last event was a fault, also if the meeting has paused since.
+  bool is_fault_reported_ = false;
   bool needs_encoder_gap_ = false;
   std::optional<SaveFault> save_fault_;
   Epoch writer_epoch_{};

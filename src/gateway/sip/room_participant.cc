@@ -24,7 +24,11 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
       load_registration_(context.edge.GetOverloadControl().AddClient(ClientPriority::kJoin, admission.call_id,
                                                                      /*weight=*/1)),
       session_(context, context.edge.GetCall(admission.call_id), admission.participant, *this,
-               {callbacks_.on_superseded, std::bind_front(&RoomParticipant::HandleEviction, this)}),
+               {[this] {
+                  is_evicted_ = true;
+                  callbacks_.on_superseded();
+                },
+                std::bind_front(&RoomParticipant::HandleEviction, this)}),
       camera_(EnterCall()),
       keyframe_timer_(context.scheduler, [this] { HandleKeyframeRequest(); }) {
   if (composite_time) session_.GetEgress().AdvancePositions({{kCompositeSource, {0, *composite_time}}});

@@ -58,7 +58,7 @@ size_t RoomService::MoveRooms() {
   for (auto& [key, session] : sessions_) {
     if (started_count < kMaxBatchSize && session.StartHandover()) ++started_count;
   }
-  return sessions_.size();
+  return std::max<size_t>(sessions_.size(), endpoint_.MayRetransmit() ? 1 : 0);
 }
 
 void RoomService::HangUpRooms() {

@@ -36,6 +36,10 @@ bool IsAnswerOfRoom(const SipMessage& response) {
   return response.IsSuccess() || std::ranges::count(kRefusalStatuses, response.status) > 0;
 }
 
+bool IsDeliveryFailure(int status) {
+  return std::ranges::count(std::array{404, 410, 477, 480, 500, 502, 503, 504}, status) > 0;
+}
+
 // "Signal=5" among other lines, or only the key (RFC 6086, section 2). Some phones send 10 for * and 11 for
 // #.
 std::optional<char> ReadDtmfKey(const SipMessage& info) {
@@ -87,6 +91,10 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
+  ReservePorts();
+}
+
+void RoomSession::ReservePorts() {
   port_reservation_ = context_.port_pool.ReservePorts();
   if (port_reservation_->ready_time > start_time_) return port_timer_.StartAt(port_reservation_->ready_time);
   InitializeMedia();
@@ -94,6 +102,11 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
 
 void RoomSession::InitializeMedia() {
   port_reservation_.reset();
+  if (state_ == State::kTakingOver) {
+    if (const Status status = media_.Initialize(); !status) return HangUp(status.GetError().message);
+    ReplicateRecord();
+    return SendReinvite();
+  }
   if (state_ != State::kAdmitting) return;
   const SipMessage& invite = first_invite_->first;
   if (const Status status = media_.Initialize(); !status)
@@ -110,9 +123,7 @@ void RoomSession::TakeOver(std::optional<NodeIdentity> relay_node) {
   context_.counters.Increment("sip_takeovers");
   spdlog::info("taking over room call_id={} participant_id={} term={}", record_.admission.call_id,
                ToInteger(record_.GetId()), record_.term);
-  if (const Status status = media_.Initialize(); !status) return HangUp(status.GetError().message);
-  ReplicateRecord();
-  SendReinvite();
+  ReservePorts();
 }
 
 void RoomSession::HandleDecision(const std::optional<DeliveryDecision>& decision) {
@@ -209,7 +220,7 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
     EndSession("the room hung up");
-  } else if (state_ == State::kHandingOver) {
+  } else if (state_ == State::kHandingOver || port_reservation_) {
     response = CreateRefusal(request, 500, "the call is moving to another node");
   } else if (!context_.membership.HasLease()) {
     response = CreateRefusal(request, 500, "this node is cut off from the cluster");
@@ -344,7 +355,13 @@ void RoomSession::HandleReinviteFailure(int status) {
   const Timestamp now = context_.scheduler.GetNow();
   if (status == 481) return EndSession("the room no longer knows the dialog");
   const bool is_taking_over = state_ == State::kTakingOver;
-  if (status == 491 || status == 500 || (is_taking_over && now - start_time_ < kRefusedTakeoverTimeout))
+  // A proxy answers for a room that it cannot reach (RFC 3261, sections 16.7 and 16.9).
+  const bool may_be_gone = !is_taking_over && IsSilent(now) && IsDeliveryFailure(status);
+  if (may_be_gone &&
+      now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >= 2 * kSilenceTimeout)
+    return HangUp(fmt::format("the room is unreachable: status={}", status), Departure::kDisconnected);
+  if (status == 491 || status == 500 || may_be_gone ||
+      (is_taking_over && now - start_time_ < kRefusedTakeoverTimeout))
     return reinvite_timer_.StartAfter(reinvite_backoff_.TakeDelay(context_.scheduler));
   // Any response shows that the room exists, and leaves an established session as it was. So does its media:
   // after a handover, a firewall may admit no request from this node.

@@ -46,6 +46,7 @@ class RoomSession {
     bool has_answer = false;
   };
 
+  void ReservePorts();
   void InitializeMedia();
   void HandleDecision(const std::optional<DeliveryDecision>& decision);
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.

@@ -41,6 +41,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                      ComposeDuePicture();
                    }),
       recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
+        last_input_time_ = environment_.scheduler.GetNow();
         output_.WriteRecordingAudio(GetCaptureTime(time), packet);
       }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },

@@ -103,5 +103,11 @@ TEST_F(RecordingAudioTest, RecoversFromLateFirstPacket) {
   EXPECT_THAT(std::vector(offsets_ms.end() - 100, offsets_ms.end()), testing::Each(testing::Le(25)));
 }
 
+TEST_F(RecordingAudioTest, SpeechKeepsTheWriterRunningWithoutAController) {
+  ScheduleSpeech(1s, 20s);
+  cluster.world.RunFor(18s);
+  EXPECT_EQ(cluster.hosts[0].ListRenditions().size(), 1);
+}
+
 }  // namespace
 }  // namespace ronde

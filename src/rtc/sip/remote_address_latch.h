@@ -36,6 +36,9 @@ class RemoteAddressLatch {
   // The source before the signalled address changed. Its late packets are refused until the given time.
   SocketAddress previous_address_;
   Timestamp previous_address_expiry_time_;
+  int remaining_late_packet_count_ = 0;
+  bool has_previous_stream_ = false;
+  Timestamp restart_expiry_time_;
 };
 
 }  // namespace ronde

@@ -51,5 +51,22 @@ TEST_F(RemoteAddressLatchTest, RefusesThePreviousMappingOnlyWhileItsPacketsMayBe
   EXPECT_TRUE(AcceptPacket("203.0.113.1:1000", 1));
 }
 
+TEST_F(RemoteAddressLatchTest, ReturnsToAPreviousSignalledAddressThatKeepsSending) {
+  SignalAddress("203.0.113.1:6000");
+  EXPECT_TRUE(AcceptPacket("203.0.113.1:6000", 1));
+  SignalAddress("192.168.0.2:6000");
+  for (int index = 0; index < 75; ++index, now_ += 20ms) AcceptPacket("203.0.113.1:6000", 1);
+  EXPECT_TRUE(AcceptPacket("203.0.113.1:6000", 1));
+}
+
+TEST_F(RemoteAddressLatchTest, FollowsAStreamThatRestartsAtTheAnswer) {
+  for (int index = 0; index < 2; ++index) {
+    SignalAddress("192.168.0.2:6000");
+    EXPECT_TRUE(AcceptPacket("203.0.113.1:1000", 1));
+  }
+  now_ += 1s;
+  EXPECT_TRUE(AcceptPacket("203.0.113.1:2000", 2));
+}
+
 }  // namespace
 }  // namespace ronde

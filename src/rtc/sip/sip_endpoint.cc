@@ -53,6 +53,16 @@ void SipEndpoint::SendRequest(SipMessage request, const SipPeer& peer,
   StartTransmission(transaction, transaction.request->ToString(), peer.protocol == SipProtocol::kUdp);
 }
 
+bool SipEndpoint::MayRetransmit() const {
+  // Covers three retransmissions.
+  const Timestamp min_expiry_time =
+      scheduler_.GetNow() + kSipTransactionTimeout - kSipMaxRetransmissionInterval;
+  return std::ranges::any_of(client_transactions_, [&](const auto& entry) {
+    const std::string& method = entry.second.request->method;
+    return (method == "BYE" || method == "INVITE") && entry.second.expiry_time > min_expiry_time;
+  });
+}
+
 void SipEndpoint::HandleRequest(const SipMessage& request, const SipPeer& peer) {
   const bool is_ack = request.method == "ACK";
   const auto entry = server_transactions_.find(

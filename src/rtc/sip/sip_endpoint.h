@@ -40,6 +40,9 @@ class SipEndpoint {
   void SendRequest(SipMessage request, const SipPeer& peer,
                    std::function<void(const SipMessage& response)> on_response);
 
+  // True while a recent BYE or ACK may need a retransmission, so that the process should not exit.
+  bool MayRetransmit() const;
+
  private:
   // Call-ID, From tag, sequence number and method. Unlike the branch, it also matches the ACK of a 2xx.
   using ServerKey = std::tuple<std::string, std::string, uint32_t, std::string>;
