@@ -62,6 +62,22 @@ TEST_F(LobbyTest, PreviewRefusesTruncatedTokenAndRemovedIdentity) {
   EXPECT_EQ(FetchPreview(token).at("reason"), "removed");
 }
 
+TEST_F(LobbyTest, PreviewOfEmptyCallReportsRecordingRemovalAndEnd) {
+  const std::string token = CreateToken("bob");
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  EXPECT_EQ(FetchPreview(token).at("recording"), true);
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+  EXPECT_EQ(FetchPreview(token).at("reason"), "removed");
+  RequestJson("POST", "/v1/calls/call/end");
+  EXPECT_EQ(FetchPreview(CreateToken("alice")).at("reason"), "call_ended");
+}
+
+TEST_F(LobbyTest, PreviewOfEmptyCallFailsWhileRecordingIsUnknown) {
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.GetMetadataService().SetAvailable(false);
+  EXPECT_EQ(FetchPreview(CreateToken("bob")).at("code"), "unavailable");
+}
+
 TEST_F(LobbyTest, ViewerJoinsWithDisabledSourcesAndCannotEnableThem) {
   ScriptedParticipant& viewer =
       participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "viewer");

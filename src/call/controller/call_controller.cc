@@ -271,7 +271,8 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
       .participants = roster_.ListParticipantsByIdentity(
           request.start_after,
           request.identity.empty() ? request.participant_limit + 1 : roster_.GetParticipantCount()),
-      .settings = settings_};
+      .settings = settings_,
+      .may_be_recorded = state_.IsRecorded() || recording_.MayHaveRecording()};
   std::erase_if(description.participants, [&](const Participant& participant) {
     return !request.identity.empty() && participant.identity != request.identity;
   });
@@ -356,6 +357,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   };
   for (const Participant& publisher : state.publishers) add_name(publisher);
   if (demand.recording_id) {
+    demand.has_recording_fault = state.recording_fault.has_value();
     demand.keys.insert(kMainComposite);
     demand.AddConsumer(kMainComposite, ParticipantId{});
   }

@@ -39,6 +39,10 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         settings_cache_.AddSettings(copy.call_id, copy.settings);
         responder(kOk);
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<StoredCallRequest>(
+      [this](const MessageSender&, const StoredCallRequest& request, const auto& responder) {
+        ReadStoredCall(request.call_id, responder);
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
         responder(DescribeCall(request));
@@ -135,6 +139,18 @@ Result<std::optional<CallDescription>> ControllerService::DescribeCall(const Des
   const CallController* controller = FindController(request.call_id);
   if (controller == nullptr || !controller->IsActive()) return std::optional<CallDescription>();
   return std::optional(controller->DescribeCall(request));
+}
+
+void ControllerService::ReadStoredCall(const CallId& call_id,
+                                       const Messenger::ResponseCallback<StoredCallRequest>& responder) {
+  settings_store_.ReadSettings(call_id, [this, call_id, responder](const Result<CallSettings>& settings) {
+    if (!settings) return responder(settings.GetError());
+    recording_service_.FindActiveRecording(
+        call_id, [settings = *settings, responder](const Result<std::optional<RecordingId>>& recording_id) {
+          if (!recording_id) return responder(recording_id.GetError());
+          responder(StoredCall{settings, recording_id->has_value()});
+        });
+  });
 }
 
 Status ControllerService::CheckOwnership(const CallId& call_id) const {

@@ -10,6 +10,7 @@
 #include "call/controller/recording_supervisors.h"
 #include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
+#include "call/protocol/preview_messages.h"
 
 namespace ronde {
 
@@ -40,6 +41,7 @@ class ControllerService {
   void HandleSettingsNotice(const CallSettingsNotice& notice,
                             const Messenger::ResponseCallback<CallSettingsNotice>& responder);
   Result<std::optional<CallDescription>> DescribeCall(const DescribeCallRequest& request);
+  void ReadStoredCall(const CallId& call_id, const Messenger::ResponseCallback<StoredCallRequest>& responder);
   void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
 

@@ -30,6 +30,9 @@ class RecordingSupervisor {
   void AdoptState(const CallState& state, std::optional<WallTime> presence_time);
   // Until then renditions must be left alone, because a request without the recording would end its writer.
   bool IsRecordingKnown() const { return lookup_state_ != LookupState::kUnknown; }
+  bool MayHaveRecording() const {
+    return recording_id_ || lookup_state_ != LookupState::kRead || announced_revision_ > known_revision_;
+  }
   // Writes the meeting and the recording into `state`, whose publishers are current.
   void FillState(bool has_confirmed_participant, CallState& state);
   // An end stops every recording that was started before it.

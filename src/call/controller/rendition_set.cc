@@ -21,7 +21,9 @@ std::optional<CompositeTiles> SelectContent(const RenditionKey& key, const Rendi
 }
 
 CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDemand& demand) {
-  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value(), .name_tiles = content.name_tiles};
+  CompositeOverlay overlay{.is_recording = demand.recording_id.has_value(),
+                           .name_tiles = content.name_tiles,
+                           .has_recording_fault = demand.has_recording_fault};
   const auto add_name = [&](ParticipantId participant_id) {
     if (const auto name = demand.names.find(participant_id); name != demand.names.end())
       overlay.names.insert(*name);

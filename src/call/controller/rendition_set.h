@@ -24,6 +24,7 @@ struct RenditionDemand {
   std::vector<ParticipantId> voices;
   // For each composite that has a consumer: the only one, or zero for a recording or several.
   std::map<RenditionKey, ParticipantId> sole_viewers;
+  bool has_recording_fault = false;
 
   void AddConsumer(const RenditionKey& key, ParticipantId viewer) {
     if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second;

@@ -2,17 +2,18 @@
 
 #include "call/protocol/controller_link.h"
 #include "call/protocol/inspection_messages.h"
+#include "call/protocol/preview_messages.h"
 
 namespace ronde {
 namespace {
 
 constexpr TimeDelta kControllerTimeout = 1s;
+constexpr TimeDelta kStoreTimeout = 1s;
 
-CallPreview CreatePreview(const JoinClaims& claims, const std::optional<CallDescription>& call,
+CallPreview CreatePreview(const JoinClaims& claims, uint32_t participant_count, const StoredCall& call,
                           WallTime now) {
-  if (!call) return {claims};
-  return {claims, call->summary.participant_count, call->summary.recording_id.has_value(),
-          call->settings.FindEviction({.identity = claims.identity, .join_time = now}, now)};
+  return {claims, participant_count, call.has_active_recording,
+          call.settings.FindEviction({.identity = claims.identity, .join_time = now}, now)};
 }
 
 }  // namespace
@@ -25,12 +26,25 @@ void FetchCallPreview(const EdgeContext& context, const std::string& token, cons
   context.messenger.Call(
       SelectController(context.membership, claims->call_id).id, DescribeCallRequest{claims->call_id},
       kControllerTimeout,
-      [claims = *claims, now,
+      [&messenger = context.messenger, self = context.membership.GetSelf().identity.id, claims = *claims, now,
        callback = std::move(callback)](const Result<std::optional<CallDescription>>& call) {
         if (!call)
           return callback(Error{ErrorCode::kUnavailable,
                                 "the call's controller did not answer: " + call.GetError().message});
-        callback(CreatePreview(claims, *call, now));
+        const std::optional<CallDescription>& description = *call;
+        const uint32_t participant_count = description ? description->summary.participant_count : 0;
+        if (description && (description->summary.recording_id || !description->may_be_recorded)) {
+          return callback(
+              CreatePreview(claims, participant_count,
+                            {description->settings, description->summary.recording_id.has_value()}, now));
+        }
+        messenger.Call(
+            self, StoredCallRequest{claims.call_id}, kStoreTimeout,
+            [claims, participant_count, now, callback](const Result<StoredCall>& stored) {
+              if (stored) return callback(CreatePreview(claims, participant_count, *stored, now));
+              callback(Error{ErrorCode::kUnavailable,
+                             "it is unknown whether the call is recorded: " + stored.GetError().message});
+            });
       });
 }
 

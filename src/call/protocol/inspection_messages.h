@@ -32,9 +32,11 @@ struct CallDescription {
   std::vector<Participant> participants;
   bool has_more_participants = false;
   CallSettings settings;
+  // The call has or may have an active recording, also if `summary` names none.
+  bool may_be_recorded = false;
 
   RONDE_SERIALIZE(summary, active_speaker, publishers, renditions, participants, has_more_participants,
-                  settings)
+                  settings, may_be_recorded)
 };
 
 struct DescribeCallRequest {

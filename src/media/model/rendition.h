@@ -31,9 +31,11 @@ struct CompositeOverlay {
   bool is_recording = false;
   // Participants without video, whose tiles follow the others and show only their names.
   std::vector<ParticipantId> name_tiles;
+  // With `is_recording`: the recording is not being saved.
+  bool has_recording_fault = false;
 
   bool operator==(const CompositeOverlay&) const = default;
-  RONDE_SERIALIZE(names, is_recording, name_tiles)
+  RONDE_SERIALIZE(names, is_recording, name_tiles, has_recording_fault)
 };
 
 // Identifies a shared encode within a call: the call's composite, or a transcode of one source.

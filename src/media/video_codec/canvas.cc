@@ -42,7 +42,9 @@ const ImageView& Canvas::DrawScene(const Scene& scene) {
   changed_areas_.clear();
   const bool has_same_cells = std::ranges::equal(scene.tiles, tiles_, {}, &SceneTile::cell,
                                                  [](const DrawnTile& drawn) { return drawn.content.cell; });
-  if (!has_same_cells || (recording_indicator_ && !scene.is_recording)) {
+  const bool has_fault_changed =
+      std::exchange(has_recording_fault_, scene.has_recording_fault) != scene.has_recording_fault;
+  if (!has_same_cells || (recording_indicator_ && (!scene.is_recording || has_fault_changed))) {
     FillImage(view, kBlack);
     changed_areas_.push_back({0, 0, view.width, view.height});
     tiles_.assign(scene.tiles.size(), {});
@@ -54,7 +56,8 @@ const ImageView& Canvas::DrawScene(const Scene& scene) {
   if (scene.is_recording) {
     if (!recording_indicator_) {
       recording_indicator_ =
-          RenderLabel("\u25cf REC", ComputeLabelHeight(view.height), view.width, kRecordingIndicatorColor);
+          RenderLabel(has_recording_fault_ ? "\u25cf REC: NOT SAVING" : "\u25cf REC",
+                      ComputeLabelHeight(view.height), view.width, kRecordingIndicatorColor);
       changed_areas_.push_back({0, 0, view.width, recording_indicator_->GetView().height});
     }
     DrawLabel(*recording_indicator_, view.width - recording_indicator_->GetView().width, 0);

@@ -42,6 +42,7 @@ class Canvas {
   Image image_;
   std::vector<DrawnTile> tiles_;
   ImagePointer recording_indicator_;
+  bool has_recording_fault_ = false;  // As `recording_indicator_` shows it.
   std::vector<Rectangle> changed_areas_;
 };
 

@@ -34,6 +34,7 @@ RC_GTEST_PROP(CanvasTest, DrawsEachSceneAsANewCanvasWould, ()) {
   for (int step = 0; step < 8; ++step) {
     if (*rc::gen::element(false, false, true)) scene.tiles.resize(*rc::gen::element(0, 1, 2, 4));
     if (*rc::gen::element(false, false, true)) scene.is_recording = !scene.is_recording;
+    scene.has_recording_fault = *rc::gen::arbitrary<bool>();
     for (int index = 0; index < std::ssize(scene.tiles); ++index) {
       SceneTile& tile = scene.tiles[index];
       tile.cell = {index % 2 * 160, index / 2 * 90, 160, 90};

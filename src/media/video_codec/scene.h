@@ -25,6 +25,7 @@ struct SceneTile {
 struct Scene {
   std::vector<SceneTile> tiles;
   bool is_recording = false;
+  bool has_recording_fault = false;
 };
 
 }  // namespace ronde

@@ -56,6 +56,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
 
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
+  has_recording_fault_ = request.overlay.has_recording_fault;
   recording_audio_.SetLocations(request.audio_locations);
   const std::vector<Rectangle> cells =
       ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
@@ -161,7 +162,7 @@ void Compositor::ComposeDuePicture() {
                                           output_.GetKey().rung);
   Picture picture{.position = {.capture_time = last_capture_time_},
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
-                  .scene = {.is_recording = is_recording_}};
+                  .scene = {.is_recording = is_recording_, .has_recording_fault = has_recording_fault_}};
   for (Tile* tile : visible_tiles_) {
     const SourceState source = tile->reader->GetSourceState();
     if (tile->IsBehindPredecessor() || tile->position <= source.withdrawn_position) tile->state.ClearFrames();

@@ -68,6 +68,7 @@ class Compositor : public PictureProducer {
   Timestamp catch_up_deadline_;
   std::optional<CaptureTime> continuation_time_;
   bool is_recording_ = false;
+  bool has_recording_fault_ = false;
   bool is_picture_due_ = false;
   Timer frame_timer_;
   RecordingAudio recording_audio_;

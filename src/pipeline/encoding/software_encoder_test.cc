@@ -259,6 +259,19 @@ TEST_F(SoftwareEncoderTest, ShowsIndicatorOnlyWhileTheCallIsRecorded) {
   }
 }
 
+TEST_F(SoftwareEncoderTest, IndicatorHasWarningWhileRecordingIsNotSaved) {
+  const TestViewer& viewer = WatchRendition(request);
+  request.overlay.is_recording = true;
+  const auto measure_indicator_width = [&](bool has_recording_fault) {
+    request.overlay.has_recording_fault = has_recording_fault;
+    cluster.StartRendition(1, request);
+    return FindColor(DecodeAfter(200ms, viewer), kRecordingIndicatorColor).width;
+  };
+  const int normal_width = measure_indicator_width(false);
+  EXPECT_GT(measure_indicator_width(true), 2 * normal_width);
+  EXPECT_NEAR(measure_indicator_width(false), normal_width, 4);
+}
+
 TEST_F(SoftwareEncoderTest, DecodesEachSourceOnceFromTheSmallestLayerThatSuffices) {
   const PatternSender& sender = AddSender(Codec::kH264, 3);
   request.tiles = {sender.source};

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "call/protocol/call_settings.h"
+#include "cluster/membership/message.h"
+
+namespace ronde {
+
+// What the metadata store has of a call.
+struct StoredCall {
+  CallSettings settings;
+  bool has_active_recording = false;
+
+  RONDE_SERIALIZE(settings, has_active_recording)
+};
+
+// Any node answers it. An edge asks its own node, because release 0.2.0 lacks this request.
+struct StoredCallRequest {
+  static constexpr MessageType kType{"call.stored_call", Lane::kBulk};
+  using Response = StoredCall;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
+};
+
+}  // namespace ronde
