@@ -26,7 +26,8 @@ function createHttpsOptions(context) {
   ];
 }
 
-test("Chromium plays a link over HTTPS while the call is recorded, and to its end", async (context) => {
+/** Starts the live player once `prepare` has returned. */
+async function playRecording(context, prepare) {
   const cluster = await Cluster.start(context, createHttpsOptions(context));
   const browser = await chromium.launch({ executablePath: CHROMIUM, args: ["--ignore-certificate-errors"] });
   cluster.browsers.push(browser);
@@ -45,11 +46,7 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
   const playedIndexes = new Set();
   page.on("request", (request) => playedIndexes.add(Number(request.url().match(/segments\/(\d+)/)?.[1])));
   await page.goto(new URL("/healthz", url).href);
-  // The player starts with the last three entries of a live playlist, and fails if they are very short.
-  await waitUntilPasses(async () => {
-    const lastSegments = (await readSegments()).slice(-3);
-    assert.equal(lastSegments.filter((segment) => sumSeconds([segment]) > 1.5).length, 3);
-  });
+  await prepare(cluster, readSegments);
   await page.setContent(`<video src="${url}" muted autoplay></video>`);
   const readPlayer = () =>
     page.$eval("video", (video) => ({
@@ -58,7 +55,8 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
       hasEnded: video.ended,
       error: video.error?.message,
     }));
-  const initialSeconds = sumSeconds(await readSegments());
+  const initialSegments = await readSegments();
+  const initialSeconds = initialSegments.length > 0 ? sumSeconds(initialSegments) : 0;
   await waitUntilPasses(async () => {
     const player = await readPlayer();
     assert.ok(player.time > initialSeconds + 6, JSON.stringify(player));
@@ -84,4 +82,7 @@ test("Chromium plays a link over HTTPS while the call is recorded, and to its en
   );
   const { time } = await readPlayer();
   assert.ok(time > sumSeconds(segments) - 0.5, `ended at ${time} s of ${sumSeconds(segments)} s`);
-});
+}
+
+test("Chromium plays a link over HTTPS from the recording's first second to its end", (context) =>
+  playRecording(context, () => {}));

@@ -103,11 +103,13 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
     SendRequest({"GET", target, "Bearer " + cluster_.GetEndpoints().keys.api_key});
   for (const std::string& uri : ListPlaylistUris(download("/hls/snapshot.m3u8"))) download("/hls/" + uri);
   for (const char* suffix :
-       {"/segments/0", "/hls/live.m3u8", "/hls/init.mp4", "/hls/gaps/1000000/0/0/9000/media.m4s"})
+       {"/segments/0", "/hls/live.m3u8", "/hls/init.mp4", "/hls/gaps/1000000/0/0/9000/media.m4s",
+        "/hls/gaps/g-1000-0-0-1/media.m4s", "/hls/segments/s-0-0-0-90/media.m4s"})
     download(suffix);
   const std::string link(RequestJson("POST", recording + "/links").at("path").as_string());
   std::vector<std::string> uris = ListPlaylistUris(SendRequest({"GET", link}).body);
-  uris.insert(uris.end(), {"snapshot.m3u8", "gaps/1000000/0/0/30/media.m4s"});
+  uris.insert(uris.end(), {"snapshot.m3u8", "gaps/1000000/0/0/30/media.m4s", "gaps/g-1000-0-0-1/media.m4s",
+                           "segments/s-0-0-0-90/media.m4s"});
   for (const std::string& uri : uris) SendRequest({"GET", link.substr(0, link.rfind('/') + 1) + uri});
   RequestJson("POST", recording + "/stop");
   RequestJson("POST", recording + "/verify");

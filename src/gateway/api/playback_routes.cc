@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/split.hpp>
+
+#include "base/io/task.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/playback_link.h"
@@ -18,12 +21,19 @@ constexpr TimeDelta kMaxStartTime = 24h * 366 * 100;
 constexpr TimeDelta kMaxVideoDuration = 10min;
 constexpr TimeDelta kDefaultLinkLifetime = 1h;
 constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
+// Chromium gives up on a live playlist with fewer files, so the answer to a link waits for them.
+constexpr size_t kMinLiveFileCount = 3;
+constexpr TimeDelta kLivePlaylistTimeout = 20s;
+constexpr TimeDelta kLivePlaylistPollInterval = 500ms;
+
+using Parameters = decltype(ApiRequest::path_parameters);
 
 // `Duration` is the parameter's unit.
 template <typename Duration>
-Result<Duration> ParseTimeParameter(const ApiRequest& request, const std::string& name, TimeDelta max_time) {
+Result<Duration> ParseTimeParameter(const Parameters& parameters, const std::string& name,
+                                    TimeDelta max_time) {
   const int64_t max_value = std::chrono::floor<Duration>(max_time).count();
-  const Result<int64_t> value = ParseInteger<int64_t>(name, request.path_parameters.at(name));
+  const Result<int64_t> value = ParseInteger<int64_t>(name, parameters.at(name));
   if (!value) return value.GetError();
   if (*value >= 0 && *value <= max_value) return Duration(*value);
   return Error{ErrorCode::kInvalidArgument,
@@ -31,14 +41,75 @@ Result<Duration> ParseTimeParameter(const ApiRequest& request, const std::string
 }
 
 // A media segment's URI holds its position, so that serving it does not read the recording's timeline.
-Result<PlaylistEntry> ParsePosition(const ApiRequest& request) {
-  const auto start_time = ParseTimeParameter<TimeDelta>(request, "start_us", kMaxStartTime);
+Result<PlaylistEntry> ParseEntry(const Parameters& parameters) {
+  const auto start_time = ParseTimeParameter<TimeDelta>(parameters, "start_us", kMaxStartTime);
   if (!start_time) return start_time.GetError();
-  const auto begin_tick = ParseTimeParameter<VideoTicks>(request, "begin_tick", kMaxStartTime);
+  const auto begin_tick = ParseTimeParameter<VideoTicks>(parameters, "begin_tick", kMaxStartTime);
   if (!begin_tick) return begin_tick.GetError();
-  const auto tick_count = ParseTimeParameter<VideoTicks>(request, "tick_count", kMaxVideoDuration);
+  const auto tick_count = ParseTimeParameter<VideoTicks>(parameters, "tick_count", kMaxVideoDuration);
   if (!tick_count) return tick_count.GetError();
-  return PlaylistEntry{.start_time = *start_time, .video_ticks = {*begin_tick, *begin_tick + *tick_count}};
+  PlaylistEntry entry{.start_time = *start_time,
+                      .duration = std::chrono::round<TimeDelta>(*tick_count),
+                      .video_ticks = {*begin_tick, *begin_tick + *tick_count}};
+  if (parameters.contains("index")) {
+    const Result<uint64_t> index = ParseInteger<uint64_t>("index", parameters.at("index"));
+    if (!index) return index.GetError();
+    entry.segment_index = *index;
+  } else {
+    const auto duration = ParseTimeParameter<TimeDelta>(parameters, "duration_us", kMaxGapEntryDuration);
+    if (!duration) return duration.GetError();
+    entry.duration = *duration;
+  }
+  if (!parameters.contains("previous_index")) return entry;
+  const Result<uint64_t> index = ParseInteger<uint64_t>("previous_index", parameters.at("previous_index"));
+  if (!index) return index.GetError();
+  const auto previous_start_time =
+      ParseTimeParameter<TimeDelta>(parameters, "previous_start_us", *start_time);
+  if (!previous_start_time) return previous_start_time.GetError();
+  const auto previous_end_time = ParseTimeParameter<TimeDelta>(parameters, "previous_end_us", *start_time);
+  if (!previous_end_time) return previous_end_time.GetError();
+  entry.audio_predecessor = {*index, *previous_start_time, *previous_end_time};
+  return entry;
+}
+
+std::vector<std::string> SplitFields(const std::string& text, char separator) {
+  std::vector<std::string> fields;
+  boost::split(fields, text, [&](char character) { return character == separator; });
+  return fields;
+}
+
+// Reverses the URI of `FormatPlaylist`.
+Result<std::vector<PlaylistEntry>> ParseParts(const Parameters& path_parameters) {
+  std::vector<Parameters> parts = {path_parameters};
+  if (path_parameters.contains("parts")) {
+    parts.clear();
+    for (const std::string& text : SplitFields(path_parameters.at("parts"), '_')) {
+      const std::vector<std::string> fields = SplitFields(text, '-');
+      if ((fields.size() != 5 && fields.size() != 8) || (fields[0] != "s" && fields[0] != "g") ||
+          parts.size() == kMaxPartCount)
+        return Error{ErrorCode::kInvalidArgument, "parts is not a list that a playlist names"};
+      const std::array<const char*, 7> names = {fields[0] == "s" ? "index" : "duration_us",
+                                                "start_us",
+                                                "begin_tick",
+                                                "tick_count",
+                                                "previous_index",
+                                                "previous_start_us",
+                                                "previous_end_us"};
+      Parameters& part = parts.emplace_back();
+      for (size_t index = 1; index < fields.size(); ++index) part[names[index - 1]] = fields[index];
+    }
+  }
+  std::vector<PlaylistEntry> entries;
+  VideoTicks tick_count{};
+  for (const Parameters& part : parts) {
+    const Result<PlaylistEntry> entry = ParseEntry(part);
+    if (!entry) return entry.GetError();
+    tick_count += entry->video_ticks.end - entry->video_ticks.begin;
+    entries.push_back(*entry);
+  }
+  if (tick_count <= kMaxVideoDuration) return entries;
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("the parts' total tick_count={} is too high", tick_count.count())};
 }
 
 void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> create_file,
@@ -54,53 +125,89 @@ void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> crea
        .on_complete = [response, responder = std::move(responder)] { responder(std::move(*response)); }});
 }
 
-void SendPlaylist(RecordingService& service, PlaylistKind kind, const ApiRequest& request,
-                  HttpResponder responder) {
+Task<Result<Playlist>> ReadPlaylist(RecordingService& service, Scheduler& scheduler, PlaylistKind kind,
+                                    ApiRequest request) {
   const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
-  if (!unreachable) return responder(MakeErrorResponse(unreachable.GetError()));
-  service.GetTimelineEntries(
-      request.path_parameters.at("id"), *unreachable,
-      [kind, responder = std::move(responder)](const Result<RecordingTimeline>& timeline) {
-        if (!timeline) return responder(MakeErrorResponse(timeline.GetError()));
-        responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(CreatePlaylist(*timeline, kind))});
-      });
+  if (!unreachable) co_return unreachable.GetError();
+  const bool is_link = request.path_parameters.contains("token");
+  const Timestamp deadline = scheduler.GetNow() + (is_link ? kLivePlaylistTimeout : 0s);
+  while (true) {
+    Channel<Result<RecordingTimeline>> reads;
+    service.GetTimelineEntries(request.path_parameters.at("id"), *unreachable, reads.CreateCallback());
+    const Result<RecordingTimeline> timeline = co_await reads.Receive();
+    if (!timeline) co_return timeline.GetError();
+    Playlist playlist = CreatePlaylist(*timeline, kind);
+    if (playlist.has_ended || CountMediaFiles(playlist) >= kMinLiveFileCount ||
+        scheduler.GetNow() >= deadline)
+      co_return playlist;
+    co_await SleepFor(scheduler, kLivePlaylistPollInterval);
+  }
 }
 
-void SendMediaSegment(RecordingService& service, WorkerPool& worker_pool, const ApiRequest& request,
-                      HttpResponder responder) {
-  const Result<PlaylistEntry> entry = ParsePosition(request);
-  if (!entry) return responder(MakeErrorResponse(entry.GetError()));
-  const Result<uint64_t> index = ParseInteger<uint64_t>("index", request.path_parameters.at("index"));
-  if (!index) return responder(MakeErrorResponse(index.GetError()));
-  service.ReadStoredSegment(
-      request.path_parameters.at("id"), *index,
-      [&worker_pool, entry = *entry, may_substitute = !request.query_parameters.contains("strict"),
-       responder = std::move(responder)](Result<Segment> segment) {
-        // A player would stop at an error. The next playlist has a gap here.
-        if (!segment && segment.GetError().code == ErrorCode::kDataCorrupted && may_substitute) {
-          const auto duration =
-              std::chrono::round<TimeDelta>(entry.video_ticks.end - entry.video_ticks.begin);
-          return RespondWithMp4(
-              worker_pool, std::bind_front(CreateGapSegment, entry.start_time, duration, entry.video_ticks),
-              responder);
-        }
-        if (!segment) return responder(MakeErrorResponse(segment.GetError()));
-        RespondWithMp4(
-            worker_pool,
-            std::bind_front(CreateMediaSegment, std::move(*segment), entry.start_time, entry.video_ticks),
-            responder);
-      });
+void SendPlaylist(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks, PlaylistKind kind,
+                  const ApiRequest& request, HttpResponder responder) {
+  tasks->AddTask(ReadPlaylist(context.service, context.scheduler, kind, request),
+                 [responder = std::move(responder)](const Result<Playlist>& playlist) {
+                   if (!playlist) return responder(MakeErrorResponse(playlist.GetError()));
+                   responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(*playlist)});
+                 });
 }
 
-void SendGapSegment(WorkerPool& worker_pool, const ApiRequest& request, HttpResponder responder) {
-  const Result<PlaylistEntry> entry = ParsePosition(request);
-  if (!entry) return responder(MakeErrorResponse(entry.GetError()));
-  const Result<TimeDelta> duration =
-      ParseTimeParameter<TimeDelta>(request, "duration_us", kMaxGapEntryDuration);
-  if (!duration) return responder(MakeErrorResponse(duration.GetError()));
-  RespondWithMp4(worker_pool,
-                 std::bind_front(CreateGapSegment, entry->start_time, *duration, entry->video_ticks),
-                 std::move(responder));
+// A segment without data in `segments` plays as a gap.
+Result<Bytes> CreateMediaFile(const std::vector<PlaylistEntry>& parts,
+                              const std::map<uint64_t, Segment>& segments) {
+  Bytes file;
+  for (const PlaylistEntry& part : parts) {
+    std::optional<TimeDelta> audio_start_time;
+    if (const auto& predecessor = part.audio_predecessor)
+      audio_start_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
+    if (!part.segment_index || segments.at(*part.segment_index).data.empty()) {
+      AppendBytes(file, CreateGapSegment(part.start_time, part.duration, part.video_ticks, audio_start_time));
+      continue;
+    }
+    const Result<Bytes> data = CreateMediaSegment(segments.at(*part.segment_index), part.start_time,
+                                                  part.video_ticks, audio_start_time);
+    if (!data) return data.GetError();
+    AppendBytes(file, *data);
+  }
+  return file;
+}
+
+Task<Result<std::map<uint64_t, Segment>>> ReadSegments(RecordingService& service, RecordingId recording_id,
+                                                       std::vector<PlaylistEntry> parts, bool is_strict) {
+  std::map<uint64_t, Segment> segments;
+  for (const PlaylistEntry& part : parts) {
+    if (part.segment_index) segments.try_emplace(*part.segment_index);
+    if (part.audio_predecessor) segments.try_emplace(part.audio_predecessor->segment_index);
+  }
+  for (auto& entry : segments) {
+    Channel<Result<Segment>> reads;
+    service.ReadStoredSegment(recording_id, entry.first, reads.CreateCallback());
+    Result<Segment> segment = co_await reads.Receive();
+    if (segment) {
+      entry.second = std::move(*segment);
+      continue;
+    }
+    // A player would stop at an error. The next playlist has a gap here.
+    const bool may_substitute = !is_strict || std::ranges::count(parts, std::optional(entry.first),
+                                                                 &PlaylistEntry::segment_index) == 0;
+    if (segment.GetError().code != ErrorCode::kDataCorrupted || !may_substitute) co_return segment.GetError();
+  }
+  co_return segments;
+}
+
+void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks,
+                   const ApiRequest& request, HttpResponder responder) {
+  const Result<std::vector<PlaylistEntry>> parts = ParseParts(request.path_parameters);
+  if (!parts) return responder(MakeErrorResponse(parts.GetError()));
+  tasks->AddTask(ReadSegments(context.service, request.path_parameters.at("id"), *parts,
+                              request.query_parameters.contains("strict")),
+                 [&worker_pool = context.worker_pool, parts = *parts,
+                  responder = std::move(responder)](Result<std::map<uint64_t, Segment>> segments) {
+                   if (!segments) return responder(MakeErrorResponse(segments.GetError()));
+                   RespondWithMp4(worker_pool, std::bind_front(CreateMediaFile, parts, std::move(*segments)),
+                                  responder);
+                 });
 }
 
 Result<TimeDelta> ParseLinkLifetime(const ApiRequest& request) {
@@ -150,7 +257,7 @@ void HandleLinkRequest(const PlaybackContext& context, const HttpRouter::Handler
 }  // namespace
 
 void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
-  RecordingService& service = context.service;
+  const auto tasks = std::make_shared<TaskSet>(context.scheduler);
   WorkerPool& worker_pool = context.worker_pool;
   router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
   const auto add_route = [&](std::string_view path, const HttpRouter::Handler& handler) {
@@ -158,15 +265,15 @@ void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
     router.AddRoute("GET", fmt::format("/v1/playback/{{id}}/{{token}}/{}", path),
                     std::bind_front(HandleLinkRequest, context, handler), HttpRouter::Access::kPublic);
   };
-  add_route("live.m3u8", std::bind_front(SendPlaylist, std::ref(service), PlaylistKind::kLive));
-  add_route("snapshot.m3u8", std::bind_front(SendPlaylist, std::ref(service), PlaylistKind::kSnapshot));
+  add_route("live.m3u8", std::bind_front(SendPlaylist, context, tasks, PlaylistKind::kLive));
+  add_route("snapshot.m3u8", std::bind_front(SendPlaylist, context, tasks, PlaylistKind::kSnapshot));
   add_route("init.mp4", [&worker_pool](const ApiRequest&, HttpResponder responder) {
     RespondWithMp4(worker_pool, CreateInitializationSegment, std::move(responder));
   });
-  add_route("segments/{index}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
-            std::bind_front(SendMediaSegment, std::ref(service), std::ref(worker_pool)));
-  add_route("gaps/{duration_us}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
-            std::bind_front(SendGapSegment, std::ref(worker_pool)));
+  for (const char* path : {"segments/{index}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
+                           "gaps/{duration_us}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
+                           "segments/{parts}/media.m4s", "gaps/{parts}/media.m4s"})
+    add_route(path, std::bind_front(SendMediaFile, context, tasks));
 }
 
 }  // namespace ronde

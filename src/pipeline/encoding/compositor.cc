@@ -17,6 +17,8 @@ constexpr TimeDelta kMaxHandoverInterval = 150ms;
 // The first picture waits this long for a tile whose frames reach this node later than the predecessor's. The
 // tile is then left out until it has caught up.
 constexpr TimeDelta kCatchUpTimeout = 100ms;
+// Of 20 ms each. They cover the time by which a successor's first picture is backdated.
+constexpr size_t kMaxPendingAudioCount = 50;
 // Removed tiles are kept for their transit times.
 constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 
@@ -42,7 +44,9 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                    }),
       recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
         last_input_time_ = environment_.scheduler.GetNow();
-        output_.WriteRecordingAudio(GetCaptureTime(time), packet);
+        if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.erase(pending_audio_.begin());
+        pending_audio_.emplace_back(time, packet);
+        if (output_.GetLastPosition()) WritePendingAudio();
       }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
                        .on_position_reported =
@@ -146,6 +150,11 @@ void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer&
 
 // A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
 // moment.
+void Compositor::WritePendingAudio() {
+  for (const auto& [time, packet] : pending_audio_) output_.WriteRecordingAudio(GetCaptureTime(time), packet);
+  pending_audio_.clear();
+}
+
 void Compositor::ComposeDuePicture() {
   if (!is_picture_due_ || !output_.IsReady()) return;
   is_picture_due_ = false;
@@ -177,6 +186,7 @@ void Compositor::ComposeDuePicture() {
     picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
   picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
+  WritePendingAudio();
   output_.EncodePicture(std::move(picture));
 }
 

@@ -49,6 +49,7 @@ class Compositor : public PictureProducer {
   void HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image);
   void EraseRemovedTiles();
   void ComposeDuePicture();
+  void WritePendingAudio();
   CaptureTime GetCaptureTime(Timestamp now) const {
     return CaptureTime(now.time_since_epoch() + clock_offset_);
   }
@@ -71,6 +72,8 @@ class Compositor : public PictureProducer {
   bool has_recording_fault_ = false;
   bool is_picture_due_ = false;
   Timer frame_timer_;
+  // The mix from before the first picture, when the recording has no writer and no timeline yet.
+  std::vector<std::pair<Timestamp, FramePointer>> pending_audio_;
   RecordingAudio recording_audio_;
 };
 

@@ -22,9 +22,9 @@ void AudioBuffer::AddPacket(CaptureTime time, const FramePointer& packet) {
 
 SegmentTrack AudioBuffer::TakeTrack(CaptureTime start_time, CaptureTime end_time) {
   SegmentTrack track{Codec::kOpus};
-  for (; !packets_.empty() && packets_.front().first < end_time - kSegmentAudioLag; packets_.pop_front()) {
+  for (; !packets_.empty() && packets_.front().first < end_time; packets_.pop_front()) {
     const auto& [time, packet] = packets_.front();
-    if (time >= start_time - kSegmentAudioLag) track.AddSample(time, packet->payload, true);
+    if (time >= start_time) track.AddSample(time, packet->payload, true);
   }
   return track;
 }

@@ -11,7 +11,7 @@ class AudioBuffer {
  public:
   // Drops the packet if its position is taken.
   void AddPacket(CaptureTime time, const FramePointer& packet);
-  // Returns the audio of the segment whose video has these times, and discards all earlier audio.
+  // Returns the packets that start in this half-open interval, and discards all earlier audio.
   SegmentTrack TakeTrack(CaptureTime start_time, CaptureTime end_time);
 
  private:

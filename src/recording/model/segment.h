@@ -52,7 +52,7 @@ struct SegmentTrack {
 };
 
 // A segment holds the audio from this long before its start to this long before its end, so that completing
-// it never waits for a packet. A packet that is delayed more than this across a segment boundary is lost.
+// it never waits for a packet. If no segment follows at once, it also holds the audio up to its end.
 inline constexpr TimeDelta kSegmentAudioLag = 120ms;
 
 // `frames` are H.264 access units in order, of which the first is a keyframe. Leaves the segment's position

@@ -29,12 +29,12 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
     const bool is_consecutive = frame->sequence == previous_frame_->sequence + 1;
     const bool is_full = frame_bytes_ >= kMaxSegmentBytes;
     if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxRecordedFrameInterval) {
-      CompleteSegment(std::min(*GetEndTime(), time));
+      CompleteSegment(std::min(*GetEndTime(), time), frame->is_keyframe && time <= *GetEndTime());
       has_dropped_frames_ |= !is_consecutive;
       has_lost_frames_ |= !is_consecutive;
     } else if (is_full ||
                (frame->is_keyframe && time - frames_.front()->position.capture_time >= kMinSegmentDuration)) {
-      CompleteSegment(time);
+      CompleteSegment(time, frame->is_keyframe);
     }
   }
 
@@ -60,7 +60,7 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
 }
 
 void SegmentAssembler::FlushSegment() {
-  if (!frames_.empty()) CompleteSegment(*GetEndTime());
+  if (!frames_.empty()) CompleteSegment(*GetEndTime(), false);
 }
 
 std::shared_ptr<const Segment> SegmentAssembler::GetOldestSegment() const {
@@ -77,12 +77,14 @@ std::optional<CaptureTime> SegmentAssembler::GetEndTime() const {
   return previous_frame_->position.capture_time + kFrameDuration;
 }
 
-void SegmentAssembler::CompleteSegment(CaptureTime end_time) {
+void SegmentAssembler::CompleteSegment(CaptureTime end_time, bool has_successor) {
   if (queued_bytes_ + frame_bytes_ > kMaxQueuedBytes || next_index_ == kMaxLedgerSegments) {
     DropFrames(frames_.size());
   } else {
     Segment segment =
-        EncodeSegment(frames_, end_time, audio_.TakeTrack(frames_.front()->position.capture_time, end_time));
+        EncodeSegment(frames_, end_time,
+                      audio_.TakeTrack(frames_.front()->position.capture_time - kSegmentAudioLag,
+                                       has_successor ? end_time - kSegmentAudioLag : end_time));
     segment.info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
     QueueSegment(std::move(segment));
   }

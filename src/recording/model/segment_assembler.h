@@ -36,7 +36,8 @@ class SegmentAssembler {
   bool HasLostFrames() const { return has_lost_frames_ || !queue_.empty(); }
 
  private:
-  void CompleteSegment(CaptureTime end_time);
+  // `has_successor` is true if the next segment starts at `end_time`.
+  void CompleteSegment(CaptureTime end_time, bool has_successor);
   void QueueSegment(Segment segment);
   void DropFrames(size_t frame_count);
 

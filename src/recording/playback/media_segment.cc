@@ -42,15 +42,27 @@ ByteView GetGapKeyframe(size_t frame_index) {
   return kKeyframes[frame_index % kKeyframes.size()];
 }
 
-// The fragment has no video samples yet. Its audio covers the same times as that of a stored segment.
-Mp4Fragment CreateSilentFragment(TimeDelta start_time, TimeDelta end_time, TickRange video_ticks) {
-  const auto get_audio_time = [](TimeDelta time) -> TimeDelta {
-    return std::chrono::ceil<AudioPacketCount>(std::max(0us, time - kSegmentAudioLag));
-  };
-  const size_t packet_count = (get_audio_time(end_time) - get_audio_time(start_time)) / kAudioPacketDuration;
+// Returns the boundary in the audio track that belongs to the boundary of two entries at `time`.
+TimeDelta GetAudioTime(TimeDelta time) {
+  return std::chrono::ceil<AudioPacketCount>(std::max(0us, time - kSegmentAudioLag));
+}
+
+TimeDelta GetAudioEndTime(const SegmentTrack& track, CaptureTime origin, TimeDelta end_time) {
+  if (track.codec != Codec::kOpus || track.samples.empty()) return GetAudioTime(end_time);
+  return std::clamp(track.samples.back().time - origin + kAudioPacketDuration, GetAudioTime(end_time),
+                    GetAudioTime(end_time + kSegmentAudioLag));
+}
+
+// The fragment has no video samples yet.
+Mp4Fragment CreateSilentFragment(TimeDelta start_time, std::optional<TimeDelta> audio_start_time,
+                                 TimeDelta audio_end_time, TickRange video_ticks) {
+  if (!audio_start_time) audio_start_time = GetAudioTime(start_time);
+  // It comes from a URI, and must not determine the size of the response.
+  audio_start_time = std::max(*audio_start_time, GetAudioTime(start_time - kSegmentAudioLag));
+  const size_t packet_count = std::max(0us, audio_end_time - *audio_start_time) / kAudioPacketDuration;
   return {.sequence_number = static_cast<uint32_t>(start_time / 1ms + 1),
           .video_end_time = video_ticks.end,
-          .audio_start_time = get_audio_time(start_time),
+          .audio_start_time = *audio_start_time,
           .audio_packets = std::vector<ByteView>(packet_count, kOpusSilence)};
 }
 
@@ -83,7 +95,15 @@ void AddAudio(const SegmentTrack& track, CaptureTime origin, Mp4Fragment& fragme
 
 Bytes CreateInitializationSegment() { return WriteMp4InitializationSegment(GetGapKeyframe(0)); }
 
-Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks) {
+TimeDelta FindAudioStartTime(const AudioPredecessor& predecessor, const Segment& segment) {
+  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
+  if (!tracks) return GetAudioTime(predecessor.previous_end_time);
+  return GetAudioEndTime(tracks->back(), segment.info.start_time - predecessor.start_time,
+                         predecessor.previous_end_time);
+}
+
+Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks,
+                                 std::optional<TimeDelta> audio_start_time) {
   const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
   if (!tracks) return tracks.GetError();
   const int64_t tick_count = (video_ticks.end - video_ticks.begin).count();
@@ -93,14 +113,18 @@ Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, T
         fmt::format("tick_count={} is less than the segment's frame_count={}", tick_count, frame_count)};
   }
   const CaptureTime origin = segment.info.start_time - start_time;
-  Mp4Fragment fragment = CreateSilentFragment(start_time, segment.info.end_time - origin, video_ticks);
+  Mp4Fragment fragment = CreateSilentFragment(
+      start_time, audio_start_time, GetAudioEndTime(tracks->back(), origin, segment.info.end_time - origin),
+      video_ticks);
   AddVideo(tracks->front(), origin, video_ticks, fragment);
   if (tracks->back().codec == Codec::kOpus) AddAudio(tracks->back(), origin, fragment);
   return WriteMp4MediaSegment(fragment);
 }
 
-Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks) {
-  Mp4Fragment fragment = CreateSilentFragment(start_time, start_time + duration, video_ticks);
+Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks,
+                       std::optional<TimeDelta> audio_start_time) {
+  Mp4Fragment fragment =
+      CreateSilentFragment(start_time, audio_start_time, GetAudioTime(start_time + duration), video_ticks);
   for (VideoTicks tick = video_ticks.begin; tick < video_ticks.end; tick += kGapFrameInterval)
     fragment.video_samples.push_back({tick, GetGapKeyframe(fragment.video_samples.size()), true});
   return WriteMp4MediaSegment(fragment);

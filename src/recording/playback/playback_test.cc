@@ -68,10 +68,13 @@ void WriteMp4File(const std::vector<Segment>& segments, const std::string& path)
   std::ofstream file(path);
   file << AsText(CreateInitializationSegment());
   for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries) {
-    file << AsText(
-        entry.segment_index
-            ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time, entry.video_ticks)
-            : CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks));
+    std::optional<TimeDelta> audio_time;
+    if (const auto& predecessor = entry.audio_predecessor)
+      audio_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
+    file << AsText(entry.segment_index
+                       ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time,
+                                             entry.video_ticks, audio_time)
+                       : CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_time));
   }
 }
 
@@ -91,12 +94,86 @@ TEST(PlaybackTest, FfmpegDecodesSpeechSilenceAndGapAtTheirTimes) {
 
   // The samples are read in sequence, so a missing packet would move all later ones.
   const std::string samples = RunCommand(fmt::format("ffmpeg -v error -i {} -vn -ar 8000 -f s8 -", path));
-  EXPECT_NEAR(static_cast<double>(samples.size()) / 8000, 50 - ToSeconds(kSegmentAudioLag), 0.03);
+  EXPECT_NEAR(static_cast<double>(samples.size()) / 8000, 49.92, 0.01);
   for (size_t time_ms = 40; (time_ms + 10) * 8 <= samples.size(); time_ms += 10) {
     if ((time_ms >= 9'990 && time_ms < 10'040) || (time_ms >= 39'990 && time_ms < 40'040)) continue;
     const bool is_audible = std::ranges::max(samples.substr(time_ms * 8, 80)) > 30;
     ASSERT_EQ(is_audible, time_ms < 10'000 || time_ms >= 40'000) << "time_ms=" << time_ms;
   }
+}
+
+TEST(PlaybackTest, KeepsAudioUpToEachGapAndTheStop) {
+  SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
+  const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
+  SegmentAssembler assembler;
+  for (TimeDelta time = 0s; time < 3s; time += kAudioPacketDuration) {
+    assembler.AddAudio(
+        kStartTime + time,
+        std::make_shared<Frame>(Frame{.payload = encoder->EncodePacket(GenerateTone(400, 10, 48'000))}));
+  }
+  for (int frame_index = 0; frame_index < 90; ++frame_index) {
+    if (frame_index / 30 == 1) continue;
+    auto frame =
+        std::make_shared<Frame>(video.GenerateFrame({.source = kCompositeSource}, frame_index % 60 == 0));
+    frame->position.capture_time = kStartTime + frame_index * kFrameInterval;
+    std::ignore = assembler.AddFrame(frame);
+  }
+  std::vector<Segment> segments;
+  for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
+    segments.push_back(*assembler.GetOldestSegment());
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath() / "call.mp4";
+  WriteMp4File(segments, path);
+
+  const std::string samples = RunCommand(fmt::format("ffmpeg -v error -i {} -vn -ar 8000 -f s8 -", path));
+  EXPECT_NEAR(static_cast<double>(samples.size()) / 8000, 3, 0.01);
+  for (size_t time_ms = 40; (time_ms + 10) * 8 <= samples.size(); time_ms += 10) {
+    if (time_ms >= 1000 && time_ms < 2000) continue;
+    ASSERT_GT(std::ranges::max(samples.substr(time_ms * 8, 80)), 30) << "time_ms=" << time_ms;
+  }
+}
+
+TEST(PlaylistTest, HasNoGapAtHandoverWithClockOffset) {
+  const RecordingTimeline timeline{.segments = {{.start_time = kStartTime, .end_time = kStartTime + 2s},
+                                                {.index = kMaxLedgerSegments,
+                                                 .start_time = kStartTime + 2s,
+                                                 .end_time = kStartTime + 4s,
+                                                 .time_offset = 3us}}};
+  const Playlist playlist = CreatePlaylist(timeline, PlaylistKind::kSnapshot);
+  ASSERT_EQ(playlist.entries.size(), 2);
+  EXPECT_TRUE(playlist.entries[1].audio_predecessor);
+}
+
+// Segments and gaps alternate.
+RecordingTimeline CreateInterruptedTimeline(uint64_t segment_count, TimeDelta segment_duration,
+                                            TimeDelta gap_duration) {
+  RecordingTimeline timeline;
+  CaptureTime time = kStartTime;
+  for (uint64_t index = 0; index < segment_count; ++index, time += segment_duration + gap_duration) {
+    timeline.segments.push_back({.index = index, .start_time = time, .end_time = time + segment_duration});
+    timeline.gaps.push_back({time + segment_duration, time + segment_duration + gap_duration});
+  }
+  return timeline;
+}
+
+TEST(PlaylistTest, ShortensGapsBeyondOneDayInTotal) {
+  const Playlist playlist =
+      CreatePlaylist(CreateInterruptedTimeline(3, 2s, 30 * 24h), PlaylistKind::kSnapshot);
+  ASSERT_EQ(playlist.entries.size(), 6);
+  EXPECT_NEAR(ToSeconds(playlist.entries[4].start_time), 12, 0.05);
+  EXPECT_EQ(CreatePlaylist(CreateInterruptedTimeline(10, 2s, 20h), PlaylistKind::kSnapshot).entries.size(),
+            20h / kMaxGapEntryDuration + 19);
+}
+
+TEST(PlaylistTest, LivePlaylistJoinsShortEntriesAndOnlyGrows) {
+  std::string previous_text;
+  for (uint64_t segment_count = 1; segment_count < 30; ++segment_count) {
+    const std::string text = FormatPlaylist(
+        CreatePlaylist(CreateInterruptedTimeline(segment_count, 67ms, 200ms), PlaylistKind::kLive));
+    ASSERT_THAT(text, testing::Not(testing::HasSubstr("#EXTINF:0.")));
+    ASSERT_THAT(text, testing::StartsWith(std::exchange(previous_text, text)));
+  }
+  EXPECT_EQ(ListPlaylistUris(previous_text).size(), 8);
 }
 
 // Each gap has the given reason, and each ledger its own clock offset.
@@ -157,8 +234,14 @@ RC_GTEST_PROP(PlaylistTest, LivePlaylistOmitsWhatMayStillChange, ()) {
   const Playlist playlist = CreatePlaylist(timeline, PlaylistKind::kLive);
   const CaptureTime gap_time = timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time;
   RC_ASSERT(!playlist.has_ended);
-  RC_ASSERT(std::ssize(playlist.entries) ==
-            std::ranges::count_if(timeline.segments, [&](const TimelineSegment& segment) {
+  // Only the segments of a last file that is under 1 s are withheld.
+  auto expected_count = std::ssize(playlist.entries);
+  for (TimeDelta duration{}; expected_count < std::ssize(timeline.segments); ++expected_count) {
+    const TimelineSegment& segment = timeline.segments[expected_count];
+    duration += segment.end_time - segment.start_time;
+    if (duration >= 1s || segment.start_time >= gap_time) break;
+  }
+  RC_ASSERT(expected_count == std::ranges::count_if(timeline.segments, [&](const TimelineSegment& segment) {
               return segment.start_time < gap_time;
             }));
 }

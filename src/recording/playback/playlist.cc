@@ -3,9 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <span>
 #include <sstream>
+#include <utility>
 
 #include "media/model/audio_packet.h"
+#include "recording/model/segment.h"
 
 namespace ronde {
 namespace {
@@ -15,6 +19,11 @@ using std::chrono::floor;
 
 // A shorter entry would not advance the fragment's sequence number.
 constexpr TimeDelta kMinEntryDuration = 1ms;
+// Of all gaps together, which a step of the clock can make as long as years. A gap that exceeds it gets one
+// entry.
+constexpr TimeDelta kMaxTotalGapDuration = 25h;
+// Of a live playlist's files.
+constexpr TimeDelta kMinFileDuration = 1s;
 constexpr std::string_view kMapPrefix = "#EXT-X-MAP:URI=\"";
 
 TimeDelta GetEndTime(const Playlist& playlist) {
@@ -22,18 +31,76 @@ TimeDelta GetEndTime(const Playlist& playlist) {
                                   : playlist.entries.back().start_time + playlist.entries.back().duration;
 }
 
-void AppendEntry(Playlist& playlist, PlaylistEntry entry, uint32_t frame_count) {
+std::optional<AudioPredecessor> FindAudioPredecessor(const Playlist& playlist) {
+  const TimeDelta end_time = GetEndTime(playlist);
+  for (size_t count = playlist.entries.size(); count > 0; --count) {
+    const PlaylistEntry& entry = playlist.entries[count - 1];
+    if (entry.start_time + entry.duration + kSegmentAudioLag <= end_time) break;
+    if (entry.segment_index) return AudioPredecessor{*entry.segment_index, entry.start_time, end_time};
+  }
+  return std::nullopt;
+}
+
+// `is_continuation` is true for a segment that follows one of the same writer without a gap.
+void AppendEntry(Playlist& playlist, PlaylistEntry entry, uint32_t frame_count,
+                 bool is_continuation = false) {
   TickRange& ticks = entry.video_ticks;
   if (!playlist.entries.empty()) ticks.begin = playlist.entries.back().video_ticks.end;
   ticks.end =
       std::max(ticks.begin + VideoTicks(frame_count), floor<VideoTicks>(entry.start_time + entry.duration));
+  if (!is_continuation) entry.audio_predecessor = FindAudioPredecessor(playlist);
   playlist.entries.push_back(entry);
 }
 
-void AppendGap(Playlist& playlist, TimeDelta end_time) {
+// Deducts the gap from `remaining_duration`, or else shortens it. Returns the omitted duration.
+TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining_duration) {
+  const TimeDelta duration = std::max(0us, end_time - GetEndTime(playlist));
+  TimeDelta omitted_duration{};
+  if (duration <= remaining_duration) {
+    remaining_duration -= duration;
+  } else {
+    omitted_duration = ceil<AudioPacketCount>(std::max(0us, duration - kMaxGapEntryDuration));
+    end_time -= omitted_duration;
+  }
   for (TimeDelta time = GetEndTime(playlist); end_time - time >= kMinEntryDuration;
        time = GetEndTime(playlist))
     AppendEntry(playlist, {std::nullopt, time, std::min(end_time - time, kMaxGapEntryDuration)}, 0);
+  return omitted_duration;
+}
+
+// A last file that may still grow is withheld.
+void JoinShortEntries(Playlist& playlist) {
+  size_t part_count = 0;
+  TimeDelta duration{};
+  for (PlaylistEntry& entry : playlist.entries) {
+    entry.is_joined = part_count++ > 0;
+    duration += entry.duration;
+    if (duration < kMinFileDuration && part_count < kMaxPartCount) continue;
+    part_count = 0;
+    duration = {};
+  }
+  if (!playlist.has_ended) playlist.entries.resize(playlist.entries.size() - part_count);
+}
+
+std::string FormatUri(std::span<const PlaylistEntry> parts) {
+  std::string uri = parts.front().segment_index ? "segments/" : "gaps/";
+  for (const PlaylistEntry& part : parts) {
+    const uint64_t content = part.segment_index.value_or(part.duration.count());
+    const auto [begin_tick, end_tick] = part.video_ticks;
+    const std::array position = {part.start_time.count(), begin_tick.count(),
+                                 (end_tick - begin_tick).count()};
+    if (parts.size() == 1 && !part.audio_predecessor) {
+      uri += fmt::format("{}/{}", content, fmt::join(position, "/"));
+      break;
+    }
+    uri += fmt::format("{}{}-{}-{}", part.is_joined ? "_" : "", part.segment_index ? 's' : 'g', content,
+                       fmt::join(position, "-"));
+    if (const auto& predecessor = part.audio_predecessor) {
+      uri += fmt::format("-{}-{}-{}", predecessor->segment_index, predecessor->start_time.count(),
+                         predecessor->previous_end_time.count());
+    }
+  }
+  return uri + "/media.m4s";
 }
 
 CaptureTime GetStartTime(const RecordingTimeline& timeline) {
@@ -50,41 +117,59 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   if (timeline.segments.empty() && timeline.gaps.empty()) return playlist;
   const CaptureTime origin = playlist.origin = floor<AudioPacketCount>(GetStartTime(timeline));
   const auto recovering_gap = std::ranges::find_if(timeline.gaps, &TimelineGap::is_pending);
+  TimeDelta remaining_gap_duration = kMaxTotalGapDuration;
+  TimeDelta omitted_duration{};
+  const TimelineSegment* previous = nullptr;
 
   for (const TimelineSegment& segment : timeline.segments) {
     if (!playlist.has_ended && recovering_gap != timeline.gaps.end() &&
         segment.start_time >= recovering_gap->start_time) {
       break;
     }
-    TimeDelta start_time =
-        segment.start_time - origin - segment.time_offset + ceil<AudioPacketCount>(segment.time_offset);
+    TimeDelta start_time = segment.start_time - origin - omitted_duration - segment.time_offset +
+                           ceil<AudioPacketCount>(segment.time_offset);
     start_time += ceil<AudioPacketCount>(std::max(0us, GetEndTime(playlist) - start_time));
-    if (segment.start_time != GetStartTime(timeline)) AppendGap(playlist, start_time);
+    const bool follows_gap =
+        segment.start_time != (previous != nullptr ? previous->end_time : GetStartTime(timeline));
+    if (follows_gap) {
+      const TimeDelta duration = AppendGap(playlist, start_time, remaining_gap_duration);
+      start_time -= duration;
+      omitted_duration += duration;
+    }
     AppendEntry(playlist, {segment.index, start_time, segment.end_time - segment.start_time},
-                segment.frame_count);
+                segment.frame_count,
+                !follows_gap && previous != nullptr && previous->index + 1 == segment.index);
+    previous = &segment;
   }
   const bool ends_with_gap =
       !timeline.gaps.empty() &&
       (timeline.segments.empty() || timeline.gaps.back().end_time > timeline.segments.back().end_time);
-  if (playlist.has_ended && ends_with_gap) AppendGap(playlist, timeline.gaps.back().end_time - origin);
+  if (playlist.has_ended && ends_with_gap)
+    AppendGap(playlist, timeline.gaps.back().end_time - origin - omitted_duration, remaining_gap_duration);
+  if (kind == PlaylistKind::kLive) JoinShortEntries(playlist);
   return playlist;
+}
+
+size_t CountMediaFiles(const Playlist& playlist) {
+  return std::ranges::count(playlist.entries, false, &PlaylistEntry::is_joined);
 }
 
 std::string FormatPlaylist(const Playlist& playlist) {
   TimeDelta max_duration = kMaxGapEntryDuration;
-  for (const PlaylistEntry& entry : playlist.entries) max_duration = std::max(max_duration, entry.duration);
+  std::string files;
+  for (auto begin = playlist.entries.begin(); begin != playlist.entries.end();) {
+    const auto end = std::ranges::find(begin + 1, playlist.entries.end(), false, &PlaylistEntry::is_joined);
+    const std::span parts(std::exchange(begin, end), end);
+    const TimeDelta duration = parts.back().start_time + parts.back().duration - parts.front().start_time;
+    max_duration = std::max(max_duration, duration);
+    files += fmt::format("#EXTINF:{:.6f},\n{}\n", ToSeconds(duration), FormatUri(parts));
+  }
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n"
       "#EXT-X-PLAYLIST-TYPE:EVENT\n"
       "#EXT-X-INDEPENDENT-SEGMENTS\n{}init.mp4\"\n",
       ceil<std::chrono::seconds>(max_duration).count(), kMapPrefix);
-  for (const PlaylistEntry& entry : playlist.entries) {
-    const std::string content = entry.segment_index ? fmt::format("segments/{}", *entry.segment_index)
-                                                    : fmt::format("gaps/{}", entry.duration.count());
-    const auto [begin_tick, end_tick] = entry.video_ticks;
-    text += fmt::format("#EXTINF:{:.6f},\n{}/{}/{}/{}/media.m4s\n", ToSeconds(entry.duration), content,
-                        entry.start_time.count(), begin_tick.count(), (end_tick - begin_tick).count());
-  }
+  text += files;
   if (playlist.has_ended) text += "#EXT-X-ENDLIST\n";
   return text;
 }

@@ -10,6 +10,17 @@ namespace ronde {
 // A longer gap is split into several entries.
 inline constexpr TimeDelta kMaxGapEntryDuration = 4s;
 
+// The most entries that a live playlist joins into one file.
+inline constexpr size_t kMaxPartCount = 16;
+
+// A segment before a gap or another writer's segment. Its audio can reach into the entries that follow it.
+struct AudioPredecessor {
+  uint64_t segment_index = 0;
+  TimeDelta start_time{};
+  // Of the entry just before the one that refers to the segment.
+  TimeDelta previous_end_time{};
+};
+
 // One media segment on the playback timeline, which starts at zero.
 struct PlaylistEntry {
   // Absent for a gap.
@@ -18,6 +29,9 @@ struct PlaylistEntry {
   TimeDelta duration{};
   // Starts where that of the previous entry ends, and has a tick for each frame.
   TickRange video_ticks;
+  std::optional<AudioPredecessor> audio_predecessor;
+  // It is in the same file as the previous entry.
+  bool is_joined = false;
 };
 
 struct Playlist {
@@ -28,12 +42,14 @@ struct Playlist {
 
 enum class PlaylistKind : uint8_t {
   // It only grows until the recording has stopped, so it ends before a gap whose length may still change.
+  // Short entries are joined, because a live player starts with the last three files.
   kLive,
   // Everything that is saved now.
   kSnapshot,
 };
 
 Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind);
+size_t CountMediaFiles(const Playlist& playlist);
 // Returns an HLS media playlist (RFC 8216) with relative URIs.
 std::string FormatPlaylist(const Playlist& playlist);
 // Returns the URIs in the result of `FormatPlaylist`, that of the initialization segment first.

@@ -35,14 +35,20 @@ struct VideoFile {
     size += data.size();
   }
 
+  Segment previous_segment;
+
   Status AppendEntry(const PlaylistEntry& entry, const Segment& segment) {
     part.reserve(kPartSize + (1 << 20));
     if (size == 0) AppendData(CreateInitializationSegment());
+    std::optional<TimeDelta> audio_start_time;
+    if (entry.audio_predecessor)
+      audio_start_time = FindAudioStartTime(*entry.audio_predecessor, previous_segment);
     if (!entry.segment_index) {
-      AppendData(CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks));
+      AppendData(CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_start_time));
       return kOk;
     }
-    Result<Bytes> data = CreateMediaSegment(segment, entry.start_time, entry.video_ticks);
+    Result<Bytes> data = CreateMediaSegment(segment, entry.start_time, entry.video_ticks, audio_start_time);
+    previous_segment = segment;
     if (!data) return data.GetError();
     if (Status status = AppendRestorationBox(segment, *data); !status) return status;
     // The replicas may be dropped on the strength of this.
