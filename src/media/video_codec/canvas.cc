@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "media/video_codec/color_conversion.h"
 #include "media/video_codec/label.h"
