@@ -71,7 +71,10 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
 TEST_P(RandomOperationTest, KeepsExactlyTheUndeletedRecordings) {
   for (int count = 0; count < 25; ++count) {
     ASSERT_NO_FATAL_FAILURE(RunOperation());
+    // The background work that follows every third operation finds the metadata store full.
+    world.GetMetadataService().SetFull(count % 3 == 0);
     world.RunFor(1s + random.GenerateDelay(15s));
+    world.GetMetadataService().SetFull(false);
   }
   cluster.GetBucket().is_available = true;
   world.RunFor(3min);
