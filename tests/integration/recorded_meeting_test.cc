@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "recording/catalog/catalog_format.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/scripted_room_test_support.h"
 
@@ -231,6 +232,7 @@ TEST_F(RecordedMeetingTest, RoomThatSendsNothingButAnswersIsPresent) {
         return source.port == ScriptedRoom::kSipPort || source != host.GetAddress(source.port);
       });
   world_.RunFor(22s);
+  EXPECT_GT(room.CountRequests("OPTIONS"), 1);
   const ScriptedParticipant& bob = Join("bob", controller_index_);
   world_.RunFor(5s);
   EXPECT_TRUE(IsToldOfRecording(bob));
@@ -262,6 +264,24 @@ TEST_F(RecordedMeetingTest, MeetingCountsIfItsOnlyNodeCrashesRightAfterAdmission
   world_.RunFor(15s);
   const ScriptedParticipant& stranger = Join("stranger", edge_index_);
   EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 5s));
+}
+
+TEST_F(RecordedMeetingTest, MeetingCountsAfterLossOfAllItsNotes) {
+  StartRecording();
+  world_.RunFor(1s);
+  GetMetadata().SetAvailable(false);
+  Join("alice", controller_index_);
+  world_.RunFor(1s);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  world_.RunFor(1s);
+  GetMetadata().SetAvailable(true);
+  for (int index = 0; index < kNodeCount; ++index)
+    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  world_.RunFor(15s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(2s);
+  ExpectKnownIssue("2.1", !IsToldOfRecording(stranger));
 }
 
 TEST_F(RecordedMeetingTest, NoteDatesRecordingFromBeginningOfItsMeeting) {
