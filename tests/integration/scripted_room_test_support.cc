@@ -20,7 +20,7 @@ ScriptedRoom::ScriptedRoom(simulation::SimulatedWorld& world, SimulatedCluster& 
                         if (requests_keyframes)
                           connection.RequestKeyframe(SipMediaConnection::kVideoReceiveTrack, 0);
                       },
-                  .on_keyframe_requested = [this] { is_keyframe_requested_ = true; },
+                  .on_keyframe_requested = [this] { is_keyframe_requested_ = !ignores_keyframe_requests; },
                   .on_estimate_changed = [] {}}),
       world_(world),
       endpoints_(cluster.GetEndpoints()),

@@ -32,6 +32,7 @@ class ScriptedRoom {
   void StartCamera();
   // Sends a tone in the first negotiated audio format, which must be G.711.
   void StartMicrophone();
+  void StopMicrophone() { microphone_timer_.reset(); }
   // Sends an INVITE without an offer in the current dialog, and the answer in the ACK. Returns the 200.
   SipMessage SendInviteWithoutOffer(SipMessage invite, std::string answer_template);
   size_t CountAudiblePackets() const;
@@ -51,6 +52,7 @@ class ScriptedRoom {
   int reinvite_status = 200;
   // If set, requests from other IP addresses are dropped, as by a stateful firewall.
   std::optional<SocketAddress> admitted_node;
+  bool ignores_keyframe_requests = false;
   bool requests_keyframes = false;  // After a loss.
 
  private:

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/membership_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -23,6 +24,15 @@ TEST(ClusterClockTest, IgnoresNodeClocksAndTwoWrongMonitors) {
   cluster.StartNode(1);
   cluster.RunFor(1s);
   for (size_t index = 0; index < 3; ++index) EXPECT_LT(MeasureClockError(cluster, index), 5ms);
+}
+
+TEST(ClusterClockTest, IgnoresAStepOfThreeMonitors) {
+  MembershipTestCluster cluster(3);
+  cluster.RunFor(1s);
+  ASSERT_LT(MeasureClockError(cluster, 0), 5ms);
+  for (size_t index = 0; index < 3; ++index) cluster.monitors[index].host.StepWallClock(24h);
+  cluster.RunFor(1s);
+  ExpectKnownIssue("2.14", MeasureClockError(cluster, 0) < 1h);
 }
 
 TEST(ClusterClockTest, ContinuesWithoutMonitors) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -155,6 +156,24 @@ TEST_F(StreamSwitcherTest, DeliversLastPictureOfStaticScreenFromDroppedTemporalL
     world_.RunFor(1s);
     EXPECT_EQ(output_.back()->position.capture_time, CaptureTime(kFrameInterval * picture_index_));
   }
+}
+
+TEST_F(StreamSwitcherTest, DeliversLastPictureOfStaticScreenThatReferencesAnEarlierDroppedFrame) {
+  switcher_.SetTarget({layers_[0].publication->GetLocation(), 0, 0, /*can_be_static=*/true});
+  // Frames alternate between temporal layers 0 and 1, and frame 3 references frame 1.
+  for (int index = 0; index < 4; ++index) {
+    Frame frame{.epoch = Epoch{1}, .position = {1, CaptureTime(1s + index * 200ms)}, .payload = {1}};
+    frame.is_keyframe = index == 0;
+    frame.temporal_layer = index % 2;
+    layers_[0].chain.LinkFrame(frame, /*is_layer_sync=*/index == 1);
+    world_.RunFor(200ms);
+    layers_[0].publication->SendFrame(std::make_shared<Frame>(frame));
+  }
+  ASSERT_EQ(output_.size(), 2);
+  layers_[0].is_keyframe_requested = false;
+  world_.RunFor(10s);
+  ExpectKnownIssue("2.10", output_.back()->position.capture_time == CaptureTime(1600ms) ||
+                               layers_[0].is_keyframe_requested);
 }
 
 TEST_F(StreamSwitcherTest, ReplaysLastPictureOfStaticScreenFromUpperTemporalLayer) {

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "rtc/rtp/h264_syntax.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -107,6 +108,17 @@ TEST_F(FrameAssemblerTest, MarksH264RecoveryPointsAndBidirectionalSlices) {
   EXPECT_TRUE(output[2].received.frame->is_keyframe);
   EXPECT_EQ(output[2].received.frame->refresh, Refresh::kGradual);
   EXPECT_EQ(output[2].received.frame->payload, JoinUnits({kSps, kPps, recovery_point, slice}));
+}
+
+TEST_F(FrameAssemblerTest, NeedsKeyframeAfterSenderDiscardsAnH264ReferencePicture) {
+  // P slices, whose frame_num has 4 bits with kSps.
+  const Bytes slice_of_frame_1 = {0x41, 0x9a, 0x21};
+  const Bytes slice_of_frame_3 = {0x41, 0x9a, 0x63};
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 0, unit == kIdrSlice);
+  AddPayload(Codec::kH264, slice_of_frame_1, 3000, true);
+  ASSERT_EQ(output.size(), 2);
+  AddPayload(Codec::kH264, slice_of_frame_3, 9000, true);
+  ExpectKnownIssue("2.12", assembler.NeedsKeyframe());
 }
 
 TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {

@@ -1,0 +1,10 @@
+# Known issue 2.14: wrong cluster clock
+
+**Open.** If three control hosts have wrong clocks, gap lengths and token expiry are wrong.
+
+The developers recorded it in [cluster_clock.md](cluster_clock.md). No fix was attempted when this test was added.
+
+**Cause.** The cluster clock is the median of the control hosts' clocks.
+
+**Expected failure.** `IgnoresAStepOfThreeMonitors` in `src/cluster/membership/cluster_clock_test.cc`. It shows the wrong cluster clock, not
+its effect on gaps and tokens.

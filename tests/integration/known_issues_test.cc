@@ -1,0 +1,174 @@
+// Expected failures of the README's known issues that scripted clients can show.
+
+#include <fmt/format.h>
+
+#include "testing/known_issue.h"
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/sip_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+class KnownIssueTest : public ApiTest {
+ protected:
+  ScriptedRoom& AddRoom() { return rooms_.emplace_back(world_, cluster_, CreateSdp()); }
+
+  static SipMessage DialShortPin(ScriptedRoom& room, int node_index, std::string_view pin) {
+    return room.Dial(node_index, "call",
+                     [&](SipMessage& invite) { invite.request_uri.text = fmt::format("sip:*{}@node", pin); });
+  }
+
+  // Dials 25 wrong PINs from each of 5 new addresses, and returns how many the node checked.
+  int DialWrongShortPins(int node_index) {
+    int checked_count = 0;
+    for (int address_index = 0; address_index < 5; ++address_index) {
+      ScriptedRoom& room = AddRoom();
+      for (int attempt_index = 0; attempt_index < 25; ++attempt_index) {
+        if (DialShortPin(room, node_index, "123456789").IsSuccess()) ++checked_count;
+        world_.RunFor(20ms);
+      }
+    }
+    return checked_count;
+  }
+
+  bool HasEvent(std::string_view type, std::string_view identity) const {
+    return std::ranges::any_of(events_, [&](const json::value& event) {
+      return event.at("type").as_string() == type && event.at("identity").as_string() == identity;
+    });
+  }
+
+  std::deque<ScriptedRoom> rooms_;
+};
+
+TEST_F(KnownIssueTest, QueuedWebhookEventsSurviveACrashOfAllNodes) {
+  get_receiver_status_ = [] { return 503; };
+  Join("alice", 0).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(2s);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  get_receiver_status_ = [] { return 200; };
+  Join("bob", 0);
+  world_.RunFor(70s);
+  ASSERT_TRUE(HasEvent("participant.joined", "bob"));
+  ExpectKnownIssue("1.6", HasEvent("participant.joined", "alice") && HasEvent("participant.left", "alice"));
+}
+
+TEST_F(KnownIssueTest, SpeakerOrderSurvivesACrashOfAllNodes) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  const auto is_alice_first = [&] {
+    const json::value call = alice.FindLastMessage("call");
+    EXPECT_EQ(call.at("sources").as_array().size(), 2);
+    return call.at_pointer("/sources/0/identity") == "alice";
+  };
+  ScriptedRoom& speaker = AddRoom();
+  ASSERT_EQ(speaker.Dial(0, "call").status, 200);
+  speaker.StartCamera();
+  speaker.StartMicrophone();
+  world_.RunFor(3s);
+  speaker.StopMicrophone();
+  world_.RunFor(3s);
+  ASSERT_FALSE(is_alice_first());
+  RestartAllNodes();
+  alice.Connect(0);
+  world_.RunFor(10s);
+  ExpectKnownIssue("2.9", !is_alice_first());
+}
+
+TEST_F(KnownIssueTest, CallOnOneNodeContinuesWithoutMostControlHostsAndNodes) {
+  ScriptedRoom& speaker = AddRoom();
+  ScriptedRoom& listener = AddRoom();
+  for (ScriptedRoom& room : rooms_) ASSERT_EQ(room.Dial(0, "call").status, 200);
+  speaker.StartMicrophone();
+  const auto is_speaker_audible = [&] {
+    world_.RunFor(3s);
+    listener.frames.clear();
+    world_.RunFor(1s);
+    return listener.CountAudiblePackets() > 0;
+  };
+  for (int index = 0; index < 3; ++index) cluster_.KillControlHost(index);
+  ASSERT_TRUE(is_speaker_audible());
+  for (int index = 2; index < kNodeCount; ++index) cluster_.KillNode(index);
+  ExpectKnownIssue("3.4", is_speaker_audible());
+}
+
+TEST_F(KnownIssueTest, CallAdmitsWithoutEtcdJustAfterItsSettingsHoldersWereReplaced) {
+  RestartAllNodes();
+  world_.GetMetadataService().SetAvailable(false);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(0);
+  ExpectKnownIssue("3.5", world_.RunUntil([&] { return alice.IsInCall(); }, 5s));
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
+}
+
+TEST_F(KnownIssueTest, LateViewerSeesACameraThatSendsNoFurtherKeyframe) {
+  const auto is_camera_shown = [&](const CallId& call_id, bool ignores_keyframe_requests) {
+    ScriptedRoom& sender = rooms_.emplace_back(world_, cluster_, CreateSdp() + "a=sendonly\n");
+    EXPECT_EQ(sender.Dial(0, call_id).status, 200);
+    sender.StartCamera();
+    world_.RunFor(1s);
+    sender.ignores_keyframe_requests = ignores_keyframe_requests;
+    world_.RunFor(15s);
+    ScriptedRoom& viewer = AddRoom();
+    EXPECT_EQ(viewer.Dial(0, call_id).status, 200);
+    world_.RunFor(10s);
+    return std::ranges::any_of(viewer.frames, [](const ReceivedFrame& received) {
+      return !IsAudioCodec(received.frame->codec) &&
+             !ReadFrameStamp(Codec::kH264, received.frame->payload)->tiles.empty();
+    });
+  };
+  ASSERT_TRUE(is_camera_shown("control", /*ignores_keyframe_requests=*/false));
+  ExpectKnownIssue("3.11", is_camera_shown("call", /*ignores_keyframe_requests=*/true));
+}
+
+TEST_F(KnownIssueTest, WrongShortPinsOfOtherAddressesDoNotBlockARoom) {
+  const std::string pin(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})").at("pin").as_string());
+  ASSERT_EQ(DialShortPin(AddRoom(), 0, pin).status, 200);
+  DialWrongShortPins(0);
+  const SipMessage response = DialShortPin(AddRoom(), 0, pin);
+  ExpectKnownIssue("4.1", response.warning.find("too many wrong PINs") == std::string::npos);
+}
+
+TEST_F(KnownIssueTest, LimitOfWrongShortPinsDoesNotGrowWithTheNodeCount) {
+  const int first_node_count = DialWrongShortPins(0);
+  ASSERT_GT(first_node_count, 0);
+  ASSERT_LT(first_node_count, 125);
+  int total_count = first_node_count;
+  for (int index = 1; index < kNodeCount; ++index) total_count += DialWrongShortPins(index);
+  ExpectKnownIssue("4.2", total_count < 4 * first_node_count);
+}
+
+TEST_F(KnownIssueTest, RemovedRoomCannotDialAgainWithItsPin) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  world_.RunFor(1s);
+  const std::string identity(alice.FindLastMessage("call").at_pointer("/sources/1/identity").as_string());
+  RequestJson("POST", fmt::format("/v1/calls/call/participants/{}/remove", identity));
+  world_.RunFor(2s);
+  ASSERT_EQ(room.CountRequests("BYE"), 1);
+  ASSERT_EQ(alice.FindLastMessage("call").at("participant_count"), 1);
+  room.Dial(0, "call", [](SipMessage& invite) { invite.from.uri = "sip:renamed@room"; });
+  world_.RunFor(2s);
+  ExpectKnownIssue("4.3", alice.FindLastMessage("call").at("participant_count") == 1);
+}
+
+TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  room.StartCamera();
+  world_.RunFor(3s);
+  world_.GetMetadataService().SetAvailable(false);
+  cluster_.KillNode(0);
+  const auto is_reinvited = [&] { return room.CountRequests("INVITE") > 0; };
+  ExpectKnownIssue("5.19", world_.RunUntil(is_reinvited, 5s));
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(world_.RunUntil(is_reinvited, 5s));
+}
+
+}  // namespace
+}  // namespace ronde::tools
