@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "testing/known_issue.h"
+
 namespace ronde {
 namespace {
 
@@ -44,6 +46,31 @@ TEST(TimelineTest, DoesNotMarkWaitForMeetingWithoutCameras) {
   listings[0].segments[0].end_time = CaptureTime(9s);
   ASSERT_TRUE(record.SetStopTime(WallTime(9s), StopReason::kParticipantsLeft));
   EXPECT_TRUE(CreateTimeline({}, record, listings, WallTime(10s)).gaps.empty());
+}
+
+// Each writer finished after one segment of 2 s.
+RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_times, TimeDelta stop_time) {
+  RecordingRecord record{.start_time = WallTime(start_times.front()), .stop_time = WallTime(stop_time)};
+  std::vector<LedgerListing> listings;
+  for (const TimeDelta time : start_times) {
+    record.ledgers.push_back(
+        {.state = LedgerState::kFinished, .open_time = WallTime(time), .fragments = {{0, 1}}});
+    listings.emplace_back().segments[0] = {.start_time = CaptureTime(time),
+                                           .end_time = CaptureTime(time + 2s)};
+  }
+  return CreateTimeline({}, record, listings, WallTime(stop_time));
+}
+
+TEST(TimelineTest, MarksShortHoleBeforeStop) {
+  const RecordingTimeline timeline = CreateStoppedTimeline({10s}, 12'400ms);
+  ASSERT_EQ(timeline.segments.size(), 1);
+  ExpectKnownIssue("2.7", !timeline.gaps.empty());
+}
+
+TEST(TimelineTest, MarksReloadAfterBackwardClockStep) {
+  const RecordingTimeline timeline = CreateStoppedTimeline({100s, 50s}, 100s);
+  ASSERT_EQ(timeline.segments.size(), 2);
+  ExpectKnownIssue("2.7", !timeline.gaps.empty());
 }
 
 }  // namespace

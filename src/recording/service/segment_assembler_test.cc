@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "recording/service/recording_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -71,6 +72,15 @@ TEST(SegmentAssemblerTest, DropsAndFlagsSegmentsWhileQueueIsFull) {
   EXPECT_EQ(assembler.GetDroppedFrameCount(), 40);
   add_keyframes(1);
   EXPECT_TRUE(assembler.GetOldestSegment()->info.follows_dropped_frames);
+}
+
+TEST(SegmentAssemblerTest, EndsSegmentAtShortStall) {
+  SegmentAssembler assembler;
+  std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, 1, CaptureTime(0ms), true));
+  std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, 2, CaptureTime(140ms), true));
+  assembler.FlushSegment();
+  ASSERT_TRUE(assembler.GetOldestSegment());
+  ExpectKnownIssue("2.7", assembler.GetOldestSegment()->info.end_time < CaptureTime(140ms));
 }
 
 }  // namespace

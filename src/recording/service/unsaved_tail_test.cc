@@ -1,4 +1,5 @@
 #include "recording/service/recording_fault_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -87,6 +88,15 @@ TEST_F(WriterBufferTest, LosesNothingWhenWritersChangeDuringStorageFault) {
   const RecordingTimeline timeline = StopAndCheckRecording();
   EXPECT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kNoVideo, GapReason::kNoVideo));
   EXPECT_GE(CountFrames(timeline), 50 * 30);
+}
+
+TEST_F(WriterBufferTest, LosesNothingWhenStoppedDuringStorageFault) {
+  SetStorageFault(true);
+  world.RunFor(10s);
+  cluster.StopRecording(reader, id);
+  SetStorageFault(false);
+  world.RunFor(5s);
+  ExpectKnownIssue("LOSS-11", StopAndCheckRecording().gaps.empty());
 }
 
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {
