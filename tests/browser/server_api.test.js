@@ -131,6 +131,6 @@ test("commands mute, remove and end, and the page, the SDK and webhooks report i
   await cluster.runUp();
   run("call", "create", "demo");
   await guest.page.goto(`${cluster.getNodeUrl(2)}/#token=${cluster.createToken(identity)}`);
-  await guest.page.locator("#join").click();
   await guest.page.getByRole("heading", { name: /removed/ }).waitFor();
+  assert.ok(await guest.page.locator("#join").isHidden());
 });

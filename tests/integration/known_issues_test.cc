@@ -170,5 +170,72 @@ TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {
   EXPECT_TRUE(world_.RunUntil(is_reinvited, 5s));
 }
 
+TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrain) {
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  room.admitted_node = room.dialog.next_hop.address;
+  world_.RunFor(1s);
+  cluster_.DrainNode(0);
+  world_.RunFor(8s);
+  ASSERT_EQ(room.CountRequests("INVITE"), 1);
+  cluster_.DrainNode(std::stoi(std::string(
+      std::ranges::find(room.requests, "INVITE", &SipMessage::method)->FindHeader(kNodeIdHeader))));
+  world_.RunFor(20s);
+  ExpectKnownIssue("ROOM-1", room.CountRequests("INVITE") + room.CountRequests("BYE") > 1);
+}
+
+TEST_F(KnownIssueTest, TakeoverRaisesTheSdpVersionAboveTheLastAnswer) {
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  world_.RunFor(1s);
+  for (int index = 1; index < kNodeCount; ++index)
+    world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(0), cluster_.GetNodeHost(index), true);
+  const SipMessage answer = room.SendOffer(CreateSdp() + "a=sendonly\n");
+  ASSERT_EQ(answer.status, 200);
+  cluster_.KillNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") == 1; }, 3s));
+  const auto read_version = [](const std::string& sdp) {
+    return std::stoull(sdp.substr(sdp.find(' ', sdp.find(' ', sdp.find("o=")) + 1)));
+  };
+  ExpectKnownIssue("ROOM-3", read_version(room.requests.back().body) > read_version(answer.body));
+}
+
+TEST_F(KnownIssueTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {
+  ScriptedParticipant& first = Join("alice", 0);
+  world_.RunFor(1s);
+  cluster_.KillNode(0);
+  world_.RunFor(8s);
+  Join("alice", 1).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(1s);
+  first.Connect(1);
+  world_.RunFor(2s);
+  ExpectKnownIssue("LEAK-13", !first.IsInCall());
+}
+
+TEST_F(KnownIssueTest, RefusedJoinLeavesAWaitingRecordingAlone) {
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(15s);
+  ScriptedParticipant& guest =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "guest");
+  guest.pipelined_message = R"({"type": "leave"})";
+  guest.Connect(1);
+  world_.RunFor(30s);
+  ExpectKnownIssue("FIX-2",
+                   RequestJson("GET", "/v1/recordings").at_pointer("/recordings/0/state") != "stopped");
+}
+
+TEST_F(KnownIssueTest, ReplacementKeepsItsReasonThroughADrain) {
+  ScriptedParticipant& first = Join("alice", 0);
+  const int controller_index = FindController();
+  first.Connect((controller_index + 1) % kNodeCount);
+  world_.RunFor(1s);
+  Join("alice", (controller_index + 2) % kNodeCount);
+  world_.RunFor(1s);
+  cluster_.DrainNode(controller_index);
+  world_.RunFor(10s);
+  ExpectKnownIssue("C7", HasEvent("participant.left", "alice"));
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -109,29 +109,38 @@ TEST_F(StaleViewTest, RemovalReachesEdgeThatIsCutFromStoreAfterControllerHasFail
   EXPECT_EQ(WaitForEviction(bob), "removed");
 }
 
-TEST_F(StaleViewTest, NewControllerDoesNotConfirmRemovalForEdgeThatHasNotReported) {
-  const int controller_index = PrepareController();
-  Join("alice", api_node_index_);
-  cluster_.KillNode(controller_index);
-  world_.RunFor(2s);
-  const int successor_index = FindController();
-  ASSERT_TRUE(cluster_.RestartNode(controller_index, EventDisk::kKept));
-  world_.RunFor(6s);
-  const int edge_index = SelectOtherNode({controller_index, successor_index, api_node_index_});
-  ScriptedParticipant& bob = Join("bob", edge_index);
-  bob.SendMessage(R"({"type": "source", "kind": "camera", "enabled": false})");
-  bob.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
-  world_.RunFor(100ms);
+class UnreportedEdgeTest : public StaleViewTest {
+ protected:
+  // Another edge offers the new controller a state that names the paused edge.
+  void ExpectRemovalToWait(bool has_other_edge) {
+    const int controller_index = PrepareController();
+    ScriptedParticipant& alice = Join("alice", api_node_index_);
+    cluster_.KillNode(controller_index);
+    world_.RunFor(2s);
+    const int successor_index = FindController();
+    if (!has_other_edge) alice.SendMessage(R"({"type": "leave"})");
+    ASSERT_TRUE(cluster_.RestartNode(controller_index, EventDisk::kKept));
+    world_.RunFor(6s);
+    const int edge_index = SelectOtherNode({controller_index, successor_index, api_node_index_});
+    ScriptedParticipant& bob = Join("bob", edge_index);
+    bob.SendMessage(R"({"type": "source", "kind": "camera", "enabled": false})");
+    bob.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
+    world_.RunFor(100ms);
 
-  cluster_.SetNodePaused(edge_index, true);
-  cluster_.DrainNode(controller_index);
-  world_.RunFor(50ms);
-  client_host_.ScheduleTask(client_host_.GetNow() + 300ms,
-                            [&] { cluster_.SetNodePaused(edge_index, false); });
-  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
-  world_.RunFor(20ms);
-  EXPECT_FALSE(bob.is_open);
-}
+    cluster_.SetNodePaused(edge_index, true);
+    cluster_.DrainNode(controller_index);
+    world_.RunFor(50ms);
+    client_host_.ScheduleTask(client_host_.GetNow() + 300ms,
+                              [&] { cluster_.SetNodePaused(edge_index, false); });
+    RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+    world_.RunFor(20ms);
+    EXPECT_FALSE(bob.is_open);
+  }
+};
+
+TEST_F(UnreportedEdgeTest, NewControllerWaitsForEdgeOfAdoptedState) { ExpectRemovalToWait(true); }
+
+TEST_F(UnreportedEdgeTest, RemovalWaitsForEdgeThatNewControllerDoesNotKnow) { ExpectRemovalToWait(false); }
 
 TEST_F(StaleViewTest, RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect) {
   PrepareController();

@@ -155,7 +155,7 @@ add_mutation_test(
   newer_requester encoding_test RenditionHostTest.RejectsControllerWithOlderViewThanLastRequester
   pipeline/encoding/rendition_host.cc "entry->second->request.view_version > view_version" "false")
 add_mutation_test(
-  unknown_edges integration_test StaleViewTest.NewControllerDoesNotConfirmRemovalForEdgeThatHasNotReported
+  unknown_edges integration_test UnreportedEdgeTest.RemovalWaitsForEdgeThatNewControllerDoesNotKnow
   gateway/api/settings_publisher.cc "response->may_have_unknown_edges" "false")
 add_mutation_test(
   pending_settings integration_test StaleViewTest.RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect

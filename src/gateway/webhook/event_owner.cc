@@ -132,7 +132,7 @@ bool EventOwner::IsDue(const Peer& peer) const {
 
 // A later tick repeats a request that fails.
 template <typename Request, typename Callback>
-void EventOwner::CallPeer(NodeId node_id, const Request& request, Callback on_success) {
+void EventOwner::CallPeer(NodeId node_id, const Request& request, const Callback& on_success) {
   Peer& peer = peers_.at(node_id);
   peer.is_awaited = true;
   context_.messenger.Call(node_id, request, kPeerTimeout,

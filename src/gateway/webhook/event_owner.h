@@ -68,7 +68,7 @@ class EventOwner {
   void AnnounceUploads();
   Peer& GetPeer(const NodeRecord& node);
   template <typename Request, typename Callback>
-  void CallPeer(NodeId node_id, const Request& request, Callback on_success);
+  void CallPeer(NodeId node_id, const Request& request, const Callback& on_success);
   bool IsDue(const Peer& peer) const;
   void FetchCopies();
   void ReadSettings();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "pipeline/encoding/encoding_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -107,6 +108,14 @@ TEST_F(RecordingAudioTest, SpeechKeepsTheWriterRunningWithoutAController) {
   ScheduleSpeech(1s, 20s);
   cluster.world.RunFor(18s);
   EXPECT_EQ(cluster.hosts[0].ListRenditions().size(), 1);
+}
+
+TEST_F(RecordingAudioTest, StopKeepsSpeechThatFollowedAStall) {
+  ScheduleSpeech(1s, 7s, 20ms, 4s);
+  RunFor(7s);
+  request.recording_id.reset();
+  RunFor(5s);
+  ExpectKnownIssue("FIX-1", cluster.recordings.at(0).audio.back().second->sequence + 2 >= send_times.size());
 }
 
 }  // namespace

@@ -299,6 +299,8 @@ TEST(RenditionHostTest, RejectsMalformedRequestsByFieldAndValue) {
     // An unknown enum value is refused already when the message is decoded.
     const Error error = Deserialize<Request>(Serialize(request)) ? response.GetError()
                                                                  : ValidateStartRequest(request).GetError();
+    EXPECT_EQ(response.GetError().code, Deserialize<Request>(Serialize(request)) ? ErrorCode::kInvalidArgument
+                                                                                 : ErrorCode::kDataCorrupted);
     EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
     EXPECT_THAT(error.message, HasSubstr(expected_text));
   }

@@ -4,6 +4,7 @@
 
 #include "rtc/rtp/rtp_time.h"
 #include "rtc/rtp/session_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -207,6 +208,13 @@ TEST_F(DeviceStreamsTest, ReportsEachKeyPressOnce) {
   }
   EXPECT_EQ(keys_, "77*#");
   EXPECT_EQ(frames_.size(), 25);
+}
+
+TEST_F(DeviceStreamsTest, ReportsKeysThatShareATimestamp) {
+  StartAudioSession();
+  for (const uint8_t event : {1, 2}) ReceivePacket(kEventPayloadType, {event, 0x8a, 0, 160});
+  ASSERT_TRUE(keys_.starts_with("1"));
+  ExpectKnownIssue("ROOM-9", keys_ == "12");
 }
 
 }  // namespace
