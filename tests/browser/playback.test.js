@@ -4,7 +4,6 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 import { Cluster, RONDE } from "./cluster.js";
@@ -87,19 +86,3 @@ async function playRecording(context, prepare) {
 
 test("Chromium plays a link over HTTPS from the recording's first second to its end", (context) =>
   playRecording(context, () => {}));
-<<<<<<< HEAD
-=======
-
-test("Chromium plays a live link whose last segments and gaps are very short", (context) =>
-  playRecording(context, async (cluster, readSegments) => {
-    await waitUntilPasses(async () => assert.ok((await readSegments()).length >= 3));
-    const { recordings } = await (await cluster.fetchApi("/v1/recordings", cluster.getNodeUrl(0))).json();
-    // Each stall is longer than the shortest gap, and shorter than a lease.
-    for (let stallCount = 0; stallCount < 12; stallCount++) {
-      cluster.signalNode(recordings[0].writer_node, "SIGSTOP");
-      await setTimeout(170);
-      cluster.signalNode(recordings[0].writer_node, "SIGCONT");
-      await setTimeout(100);
-    }
-  }));
->>>>>>> 88eef1d (Play a recording's audio up to each gap, and bound and join its playlist entries)

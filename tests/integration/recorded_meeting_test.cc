@@ -190,7 +190,7 @@ TEST_F(RecordedMeetingTest, ResumeOfLateParticipantContinuesRecordingWhoseSegmen
 }
 
 TEST_F(RecordedMeetingTest, SecondMeetingDuringMetadataOutageIsNotRecorded) {
-  const std::string path = StartRecording();
+  StartRecording();
   GetMetadata().SetAvailable(false);
   ScriptedParticipant& alice = Join("alice", edge_index_);
   Leave(alice, 25s);

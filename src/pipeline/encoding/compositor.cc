@@ -43,10 +43,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                      ComposeDuePicture();
                    }),
       recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
-<<<<<<< HEAD
         last_input_time_ = environment_.scheduler.GetNow();
-=======
->>>>>>> 88eef1d (Play a recording's audio up to each gap, and bound and join its playlist entries)
         if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.erase(pending_audio_.begin());
         pending_audio_.emplace_back(time, packet);
         if (output_.GetLastPosition()) WritePendingAudio();

@@ -46,6 +46,7 @@ std::optional<std::string_view> FindMultipartContent(std::string_view body, std:
     const std::string_view line = TakeLine(body);
     if (!IsDelimiter(line, boundary)) continue;
     if (part_begin != nullptr) {
+      // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): the pointers delimit a range.
       std::string_view part(part_begin, line.data());
       // The line end before a delimiter belongs to the delimiter.
       if (part.ends_with('\n')) part.remove_suffix(part.ends_with("\r\n") ? 2 : 1);
