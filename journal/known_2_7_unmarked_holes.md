@@ -11,6 +11,3 @@ Known from independent_check.md, with three leads that a model tester read in th
 | Up to 150 ms without a frame | A gap ends a segment, and costs a keyframe | `SegmentAssemblerTest.EndsSegmentAtShortStall` |
 | Up to 500 ms before the stop | The stop's time comes from another node's clock | `TimelineTest.MarksShortHoleBeforeStop` |
 | A reload, while the cluster clock steps back by more than its duration | The record cannot tell this from a handover | `TimelineTest.MarksReloadAfterBackwardClockStep` |
-
-The third lead is confirmed only by reading, and has no test: `RecordingSupervisor` clears its fault when the call becomes empty, so
-`recording.saving` does not follow `recording.not_saving` if the fault ends before the next join.

@@ -7,4 +7,4 @@ Found by `playback.test.js` on oversubscribed cores (unreliable_tests.md).
 **Fix.** The live playlist joins up to 16 entries until they last 1 s, and withholds a last file that is still shorter. That can delay the
 last second before a pause until the next video or the stop, which `LivePlaylistOmitsWhatMayStillChange` now allows.
 
-**Tests.** `PlaylistTest.LivePlaylistJoinsShortEntriesAndOnlyGrows`, and a case in `playback.test.js` that stalls the writer twelve times.
+**Tests.** `PlaylistTest.LivePlaylistJoinsShortEntriesAndOnlyGrows`.

@@ -13,3 +13,7 @@ so that a failover does not wait for it, and closes it when the controller refus
 **Test.** `ParticipantAccessTest.ResumeTokenEndsWithLeave`, `ResumeTokenEndsWithReplacement`, `LeaveOutlastsMeetingAndRestartOfEachNode` and `RefusedAttemptDoesNotExtendAccess`.
 
 **Cost.** Two messages per leave, and up to 250,000 records per node.
+
+**Still open**, as a model tester found. An old resume token still works after all nodes restart, or if its identity joined again over 5 s after its connection closed.
+
+A test with this ID is expected to fail.

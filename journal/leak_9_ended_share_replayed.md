@@ -10,3 +10,7 @@ A node without its lease replays nothing, because it may have missed a mute.
 **Test.** `VideoPathTest.ReplaysNothingOfAScreenThatWasTurnedOff`. The tester's three cases hold.
 
 **Cost.** After an unmute, a screen that ignores keyframe requests has no picture until its next keyframe.
+
+**Still open**, as a model tester found. If `publishTrack` replaces a screen share without turning it off, a later guest can get the earlier slides.
+
+It has no test yet.
