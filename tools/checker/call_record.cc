@@ -88,6 +88,18 @@ std::span<const SentFrameRecord> CallRecord::FindSentFrames(PlannedSource source
                               [&](const SentFrameRecord& frame) { return frame.capture_time >= end; })};
 }
 
+std::vector<const WorkloadEvent*> CallRecord::FindClientEvents(ClientIndex client_index, RunTime start,
+                                                               RunTime end) const {
+  std::vector<const WorkloadEvent*> events;
+  for (const PlannedEvent& planned_event : plan.events) {
+    const WorkloadEvent& event = planned_event.definition;
+    if (event.time <= end && start < event.time + event.duration.value_or(end) &&
+        std::ranges::binary_search(planned_event.client_indexes, client_index))
+      events.push_back(&event);
+  }
+  return events;
+}
+
 std::optional<RunTime> CallRecord::FindFirstCameraTime() const {
   const auto state =
       std::ranges::find_if(states, [](const CallState& state) { return !state.cameras.empty(); });

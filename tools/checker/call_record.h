@@ -48,6 +48,9 @@ class CallRecord {
   const RenditionFrame& GetRenditionFrame(const ReceivedStreamRecord& stream, uint32_t frame_number) const {
     return rendition_outputs_.at({*stream.rendition, stream.epoch}).frames.at(frame_number);
   }
+  // Returns the events that affect the client at some time of the interval.
+  std::vector<const WorkloadEvent*> FindClientEvents(ClientIndex client_index, RunTime start,
+                                                     RunTime end) const;
   bool IsStaticScreen(std::optional<PlannedSource> source) const {
     return source && source->kind == SourceKind::kScreen && plan.GetGroup(call).slide_interval;
   }

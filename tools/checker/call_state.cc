@@ -11,9 +11,6 @@ namespace {
 // A request that succeeds within this time counts as applied when it was sent.
 constexpr TimeDelta kShortModeration = 200ms;
 
-// A node that has failed stays its calls' controller for this long.
-constexpr TimeDelta kMinRevocationDelay = 600ms;
-
 enum class ChangeType : uint8_t {
   kJoin,
   kForgetSpeakers,
@@ -29,6 +26,7 @@ struct CallChange {
   RunTime time{};
   ChangeType type{};
   ClientIndex client_index = 0;
+  const WorkloadEvent* moderation = nullptr;
 
   auto operator<=>(const CallChange&) const = default;
 };
@@ -59,10 +57,10 @@ void ApplyChange(const CallChange& change, const PlannedClient& client, CallStat
       std::erase(state.cameras, index);
       break;
     case ChangeType::kBeginModeration:
-      ++state.pending_moderation_count;
+      state.pending_moderations.push_back({index, change.moderation});
       break;
     case ChangeType::kEndModeration:
-      --state.pending_moderation_count;
+      std::erase(state.pending_moderations, PendingModeration{index, change.moderation});
       break;
   }
 }
@@ -113,22 +111,11 @@ bool HasUndisturbedEdge(const ClientHistory& client, const ClusterTimeline& clus
   });
 }
 
-// An edge gets the speaker order from a controller, so it has none until the failover that brought its client
-// has replaced the controller.
-bool HasJustFailedOver(const ClientHistory& client, const ClusterTimeline& cluster, RunTime time) {
-  return std::ranges::any_of(client.connections, [&](const ConnectionRecord& connection) {
-    return connection.joined_time && *connection.joined_time <= time &&
-           cluster.IsFailingOver(*connection.joined_time, *connection.joined_time) &&
-           time - *connection.joined_time < kMinRevocationDelay;
-  });
-}
-
 // Returns true if the event takes away the node of each client of the call at about the same time.
 bool LosesAllEdges(const RunHistory& history, const ClusterTimeline& cluster, const PlannedCall& call,
                    RunTime time) {
   return std::ranges::none_of(call.client_indexes, [&](ClientIndex index) {
-    return HasUndisturbedEdge(history.clients[index], cluster, time) &&
-           !HasJustFailedOver(history.clients[index], cluster, time);
+    return HasUndisturbedEdge(history.clients[index], cluster, time);
   });
 }
 
@@ -227,11 +214,11 @@ std::vector<CallState> CreateObservedCallStates(const RunHistory& history, const
   };
   std::vector<CallChange> changes = ListLostSpeakerOrders(history, links, cluster, call);
   for (const ModerationRecord* record : ListModerations(history, call)) {
-    const RunTime request_time = history.plan.events[record->event_index].definition.time;
+    const WorkloadEvent& event = history.plan.events[record->event_index].definition;
     const RunTime success_time = record->success_time.value_or(history.plan.workload.duration);
-    if (success_time - request_time <= kShortModeration) continue;
-    changes.push_back({request_time, ChangeType::kBeginModeration});
-    changes.push_back({success_time, ChangeType::kEndModeration});
+    if (success_time - event.time <= kShortModeration) continue;
+    changes.push_back({event.time, ChangeType::kBeginModeration, record->client_index, &event});
+    changes.push_back({success_time, ChangeType::kEndModeration, record->client_index, &event});
   }
   return CreateCallStates(history.plan, call, find_join_time, find_turn_start, std::move(changes));
 }

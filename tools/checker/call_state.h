@@ -21,6 +21,14 @@ struct PlannedSource {
 // Returns the formats that a camera or screen sends, smallest first, or the composite's.
 std::span<const VideoFormat> GetSourceLayers(const RunPlan& plan, PlannedSource source);
 
+// A moderation request whose outcome is unknown.
+struct PendingModeration {
+  ClientIndex client_index = 0;
+  const WorkloadEvent* event = nullptr;
+
+  bool operator==(const PendingModeration&) const = default;
+};
+
 // What a call offers to its viewers from `time` to the time of the next state.
 struct CallState {
   bool HasCamera(ClientIndex client_index) const;
@@ -32,8 +40,8 @@ struct CallState {
   std::optional<ClientIndex> screen;
   // The latest two distinct speakers that have a camera, latest first. They may have left.
   std::vector<ClientIndex> recent_speakers;
-  // Moderation requests whose outcome is unknown. Nobody's view is defined while there are any.
-  int pending_moderation_count = 0;
+  // The other members describe the call as if these had succeeded.
+  std::vector<PendingModeration> pending_moderations;
 };
 
 std::optional<RunTime> FindFirstJoinTime(const ClientHistory& client);

@@ -1,6 +1,7 @@
 #include "tools/checker/cluster_timeline.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "tools/checker/thresholds.h"
@@ -60,14 +61,18 @@ bool CanStopWriter(const WorkloadEvent& event) {
     return is_unspecified || event.delay + event.jitter >= kMinLeaseBreakingDelay ||
            event.loss_percent >= kMinLeaseBreakingLossPercent;
   }
-  return (RemovesHosts(event) && event.action != EventAction::kDrainNode) ||
-         event.action == EventAction::kSlowNode;
+  return RemovesHosts(event) && event.action != EventAction::kDrainNode;
 }
 
 bool AffectsPackets(const WorkloadEvent& event) {
   return RemovesHosts(event) || event.action == EventAction::kSlowNode ||
          event.action == EventAction::kImpairNetwork || event.action == EventAction::kPartitionLink ||
          event.action == EventAction::kPartitionControl;
+}
+
+bool DisconnectsNode(const WorkloadEvent& event) {
+  return RemovesHostsFromMetadata(event) || CanStopWriter(event) ||
+         event.action == EventAction::kPartitionLink || event.action == EventAction::kPartitionControl;
 }
 
 // Live video depends on no disk and no wall clock.
@@ -95,6 +100,24 @@ bool IsControlMajority(const std::vector<const NodeEventRecord*>& events) {
   return 2 * CollectIds(events, &NodeEventRecord::control_host_indexes).size() > kWorkloadControlHostCount;
 }
 
+// Returns the nodes whose load just before `slowdown` no longer fits their cores. Later load is theirs to
+// refuse.
+std::vector<NodeId> ListOverloadedNodes(const RunHistory& history, const NodeEventRecord& slowdown) {
+  const double factor = history.plan.events.at(slowdown.event_index).definition.slowdown_factor;
+  std::vector<NodeId> node_ids;
+  for (const NodeLoadRecord& load : history.simulation.node_loads) {
+    if (load.time > slowdown.apply_time || load.time <= slowdown.apply_time - 1s ||
+        std::ranges::count(slowdown.node_ids, load.node_id) == 0)
+      continue;
+    const double core_count =
+        factor * ToSeconds(load.main_thread_time + load.media_thread_time + load.encoder_time);
+    if (factor * ToSeconds(load.main_thread_time) > 1 ||
+        core_count > history.plan.workload.cluster.node_core_count.value_or(HUGE_VAL))
+      node_ids.push_back(load.node_id);
+  }
+  return node_ids;
+}
+
 }  // namespace
 
 ClusterTimeline::ClusterTimeline(const RunHistory& history) : history_(history) {
@@ -102,6 +125,7 @@ ClusterTimeline::ClusterTimeline(const RunHistory& history) : history_(history) 
     const EventAction action = history.plan.events.at(event.event_index).definition.action;
     transitions_.push_back({event.apply_time, action});
     if (event.undo_time) transitions_.push_back({*event.undo_time, action, true});
+    if (action == EventAction::kSlowNode) overloaded_nodes_[&event] = ListOverloadedNodes(history, event);
   }
   std::ranges::stable_sort(transitions_, {}, &Transition::time);
 
@@ -152,12 +176,25 @@ std::set<NodeId> ClusterTimeline::FindNodes(EventFilter filter, RunTime start, R
   return CollectIds(FindEvents(filter, start, end), &NodeEventRecord::node_ids);
 }
 
+std::set<NodeId> ClusterTimeline::FindNodesOrOverloadedOnes(EventFilter filter, RunTime start,
+                                                            RunTime end) const {
+  std::set<NodeId> nodes = FindNodes(filter, start, end);
+  for (const auto& [slowdown, node_ids] : overloaded_nodes_) {
+    if (IsInEffect(*slowdown, start, end)) nodes.insert(node_ids.begin(), node_ids.end());
+  }
+  return nodes;
+}
+
 bool ClusterTimeline::CanStopNode(NodeId node_id, RunTime start, RunTime end) const {
-  return FindNodes(CanStopWriter, start, end).contains(node_id);
+  return FindNodesOrOverloadedOnes(CanStopWriter, start, end).contains(node_id);
 }
 
 bool ClusterTimeline::CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const {
   return FindNodes(AffectsPackets, start, end).contains(node_id);
+}
+
+bool ClusterTimeline::CanDisconnectNode(NodeId node_id, RunTime start, RunTime end) const {
+  return FindNodes(DisconnectsNode, start, end).contains(node_id);
 }
 
 bool ClusterTimeline::IsDraining(NodeId node_id, RunTime time) const {
@@ -187,18 +224,10 @@ bool ClusterTimeline::IsControlMajorityAbsent(RunTime time) const {
   return IsControlMajority(FindEvents(RemovesHosts, time, time));
 }
 
-// A node that has returned registers once the control hosts have had a quorum for the time of an election.
-int ClusterTimeline::CountUnregisteredNodes(RunTime time) const {
-  RunTime start = time - kElectionAllowance;
-  while (start > RunTime() && IsControlMajority(FindEvents(RemovesHosts, start, start + kElectionAllowance)))
-    start -= kSlotUsageStep;
-  return FindNodes(RemovesHosts, start, time).size();
-}
-
 bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
   const auto are_both_absent = [&](RunTime time) {
     return IsControlMajorityAbsent(time) &&
-           2 * CountUnregisteredNodes(time) >= history_.plan.workload.cluster.node_count;
+           2 * CountAbsentNodes(time) >= history_.plan.workload.cluster.node_count;
   };
   const auto holds_from = [&](RunTime time) {
     if (start <= time && time <= end && are_both_absent(time)) return true;
@@ -209,12 +238,10 @@ bool ClusterTimeline::IsLeaseUnobtainable(RunTime start, RunTime end) const {
 }
 
 bool ClusterTimeline::IsOutage(RunTime time) const {
-  const auto takes_nodes_away = [](const WorkloadEvent& event) {
-    return RemovesHostsFromMetadata(event) || event.action == EventAction::kSlowNode;
-  };
   return !FindEvents(RemovesMetadataQuorum, time, time).empty() ||
          IsControlMajority(FindEvents(RemovesHostsFromMetadata, time, time)) ||
-         2 * std::ssize(FindNodes(takes_nodes_away, time, time)) > history_.plan.workload.cluster.node_count;
+         2 * std::ssize(FindNodesOrOverloadedOnes(RemovesHostsFromMetadata, time, time)) >
+             history_.plan.workload.cluster.node_count;
 }
 
 std::optional<RunTime> ClusterTimeline::FindOutageEnd(RunTime start, RunTime end) const {

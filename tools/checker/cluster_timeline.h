@@ -38,6 +38,8 @@ class ClusterTimeline {
   // delay or drop its packets.
   bool CanStopNode(NodeId node_id, RunTime start, RunTime end) const;
   bool CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const;
+  // Returns true if an event stops the node, or cuts it off from etcd or a peer.
+  bool CanDisconnectNode(NodeId node_id, RunTime start, RunTime end) const;
   bool IsDraining(NodeId node_id, RunTime time) const;
   // Returns true if a fault starts in the interval that can cost a recording its writer or a replica, or if
   // at some time of the interval there is an outage, or fewer than three nodes can store a segment.
@@ -54,7 +56,7 @@ class ClusterTimeline {
   // interrupt video counts like the end of an outage, and both start the interval again.
   std::optional<RunTime> FindOutageEnd(RunTime start, RunTime end) const;
   // Returns true if, at some time of the interval, the monitors' majority is absent and half the nodes are
-  // absent or have not registered since their return. The remaining nodes cannot tell that from being cut
+  // absent. The remaining nodes cannot tell that from being cut
   // off, and must stop writing. That lasts up to 1 s beyond the monitors' return.
   bool IsLeaseUnobtainable(RunTime start, RunTime end) const;
 
@@ -68,13 +70,15 @@ class ClusterTimeline {
 
   std::vector<const NodeEventRecord*> FindEvents(EventFilter filter, RunTime start, RunTime end) const;
   std::set<NodeId> FindNodes(EventFilter filter, RunTime start, RunTime end) const;
-  int CountUnregisteredNodes(RunTime time) const;
+  std::set<NodeId> FindNodesOrOverloadedOnes(EventFilter filter, RunTime start, RunTime end) const;
   bool IsControlMajorityAbsent(RunTime time) const;
   bool IsOutage(RunTime time) const;
   SlotUsage SumSlotUsage(RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const;
 
   const RunHistory& history_;
   std::vector<Transition> transitions_;  // By time.
+  // For each slowdown, the nodes that it leaves with less capacity than they have admitted.
+  std::map<const NodeEventRecord*, std::vector<NodeId>> overloaded_nodes_;
   std::map<RunTime, SlotUsage> slot_usages_;
 };
 

@@ -7,9 +7,8 @@
 namespace ronde::tools {
 namespace {
 
-// A source's recent transit time is the minimum over this long, allowing for a clock that loses this share.
+// A source's recent transit time is the minimum over this long.
 constexpr TimeDelta kTransitWindow = 1s;
-constexpr double kMaxClockDrift = 0.25;
 // A tile whose frames arrive moves again within this time.
 constexpr TimeDelta kMaxFreezeDuration = 2s;
 // The compositor measures arrival at its own node, and the checker at the cluster's ingress.
@@ -198,9 +197,14 @@ class CompositeInspector {
   bool CanBeStaticScreen(PlannedSource source, const TileRecord& tile, TimeDelta max_age) const {
     // The frame was written by then, however long it has waited for its viewer's link.
     const RunTime write_time = current_->record->capture_time + min_output_delay_;
-    return source.kind == SourceKind::kScreen &&
-           (!IsPathIntact(source) ||
-            !HasEnteredFrame(source, tile.capture_time + 1us, {}, write_time - max_age));
+    if (source.kind != SourceKind::kScreen) return false;
+    const RunTime due_time = write_time - max_age;
+    const auto is_dropped = [&](const SentFrameRecord& sent) {
+      return call_.links.IsDropped(source.client_index, LinkSide::kUplink, sent.capture_time, write_time);
+    };
+    if (std::ranges::any_of(call_.FindSentFrames(source, tile.capture_time + 1us, due_time), is_dropped))
+      return false;
+    return !IsPathIntact(source) || !HasEnteredFrame(source, tile.capture_time + 1us, {}, due_time);
   }
 
   // A tile does not name its simulcast layer, so this compares its fastest layer with the slowest layers of
@@ -228,13 +232,22 @@ class CompositeInspector {
     for (const RunTime capture_time : state.recent_capture_times) {
       const TimeDelta transit_time = find_transit_times(capture_time).second;
       if (capture_time < window_start || transit_time < 0us) continue;
-      const auto drift = std::chrono::round<TimeDelta>((tile.capture_time - capture_time) * kMaxClockDrift);
+      const auto drift = std::chrono::round<TimeDelta>(
+          (tile.capture_time - capture_time) * GetClockDrift(source, window_start, tile.capture_time));
       excess = std::max(excess, fastest - transit_time - drift);
     }
     CheckFact(excess <= kTileDeadline + kTransitTolerance, [&] {
       return fmt::format("{} arrived {:.0f} ms later than its recent transit time and has no flag",
                          call_.DescribeSource(source, tile.capture_time), ToMilliseconds(excess));
     });
+  }
+
+  // Returns the largest share of real time that the workload makes the sender's clock lose in the interval.
+  double GetClockDrift(PlannedSource source, RunTime start, RunTime end) const {
+    double drift = 0;
+    for (const WorkloadEvent* event : call_.FindClientEvents(source.client_index, start, end))
+      drift = std::max(drift, 1 - event->clock_rate);
+    return drift;
   }
 
   RunTime FindLatestJoinTime(PlannedSource source, const TileRecord& tile) const {

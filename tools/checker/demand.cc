@@ -26,7 +26,6 @@ class ViewBuilder {
       : call_(call), state_(state), viewer_index_(viewer_index), slots_(slots) {}
 
   std::vector<ViewEntry> BuildView() && {
-    if (state_.pending_moderation_count > 0) return {};
     const ClientKind kind = call_.plan.clients[viewer_index_].kind;
     const size_t camera_count = state_.cameras.size() - (state_.HasCamera(viewer_index_) ? 1 : 0);
     const bool shows_screen = state_.screen && state_.screen != viewer_index_;
@@ -84,6 +83,35 @@ class ViewBuilder {
   const std::span<const SlotRecord> slots_;
   std::vector<ViewEntry> view_;
 };
+
+// Returns the state in which none of the pending moderation requests has taken effect.
+CallState UndoPendingModerations(const CallRecord& call, CallState state) {
+  for (const auto& [index, event] : state.pending_moderations) {
+    const CallState& earlier_state = *FindCallState(call.states, event->time - 1us);
+    if (earlier_state.screen == index) state.screen = index;
+    if (earlier_state.HasCamera(index) && !state.HasCamera(index))
+      state.cameras.insert(std::ranges::lower_bound(state.cameras, index), index);
+  }
+  return state;
+}
+
+// While moderation requests are pending, the view has what is due both with and without their effect.
+std::vector<ViewEntry> BuildDemandedView(const CallRecord& call, const CallState& state,
+                                         ClientIndex viewer_index, std::span<const SlotRecord> slots) {
+  std::vector<ViewEntry> view = ViewBuilder(call, state, viewer_index, slots).BuildView();
+  if (state.pending_moderations.empty()) return view;
+  std::vector<ViewEntry> other_view =
+      ViewBuilder(call, UndoPendingModerations(call, state), viewer_index, slots).BuildView();
+  std::vector<ViewEntry> common_view;
+  for (ViewEntry entry : view) {
+    const auto other = std::ranges::find(other_view, entry.source, &ViewEntry::source);
+    if (other == other_view.end()) continue;
+    entry.height = std::min(entry.height, other->height);
+    common_view.push_back(entry);
+    other_view.erase(other);
+  }
+  return common_view;
+}
 
 // Turns a sequence of views into subscriptions.
 class SubscriptionBuilder {
@@ -177,7 +205,7 @@ std::vector<DemandedSubscription> DeriveDemand(const CallRecord& call, ClientInd
     const auto next_message = std::ranges::upper_bound(messages, time, {}, &SlotsMessageRecord::time);
     std::span<const SlotRecord> slots;
     if (next_message != messages.begin()) slots = std::prev(next_message)->slots;
-    builder.SetView(time, ViewBuilder(call, *state, viewer_index, slots).BuildView());
+    builder.SetView(time, BuildDemandedView(call, *state, viewer_index, slots));
     time = std::min(std::next(state) == call.states.end() ? leave_time : std::next(state)->time,
                     next_message == messages.end() ? leave_time : next_message->time);
   }

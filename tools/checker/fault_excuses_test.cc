@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "tools/checker/cluster_timeline.h"
 #include "tools/checker/example_history_test_support.h"
 
 namespace ronde::tools {
@@ -24,6 +25,11 @@ class FaultExcuseTest : public testing::Test {
   void RefuseComposite(RunTime time, const std::string& reason) {
     for (const ClientIndex index : {kFirstRoom, kSecondRoom})
       history_.clients[index].slots_messages = {{time, {{kCompositeSource, true, "refuse", reason}}}};
+  }
+  // Kills node 4 at 10 s. The phone's view resumes with the keyframe at 14.5 s.
+  void InterruptPhonesView() {
+    AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 10s, .node_ids = {NodeId{4}}});
+    EraseFrames(history_, kPhone, GetExampleCamera(kSpeakingBrowser), 10s, 14s);
   }
   void SetUsedSlots(uint32_t count_per_node) {
     for (NodeSampleRecord& sample : history_.node_samples) sample.slots_used = count_per_node;
@@ -125,6 +131,70 @@ TEST_F(FaultExcuseTest, RedialExcusesOnlyTheAttemptsAtFailedNodesAfterAnOutage) 
   EXPECT_EQ(CountViolations("resume"), 0);
   history_.clients[kFirstRoom].connections.back().node_id = kSecondEncoder.id;
   EXPECT_EQ(CountViolations("resume"), 1);
+}
+
+TEST_F(FaultExcuseTest, SendersDownlinkExcusesALateResumeOnlyWhileItIsDown) {
+  history_.plan.workload.has_overlapping_faults = true;
+  InterruptPhonesView();
+  history_.plan.events.push_back({{.time = 9s,
+                                   .duration = 3s,
+                                   .action = EventAction::kImpairLink,
+                                   .direction = ImpairedDirection::kDown,
+                                   .loss_percent = 80},
+                                  {kSpeakingBrowser}});
+  EXPECT_EQ(CountViolations("resume"), 1);
+  history_.plan.events.back().definition.loss_percent = 100;
+  EXPECT_EQ(CountViolations("resume"), 0);
+}
+
+TEST_F(FaultExcuseTest, KeyframeIntervalExcusesALateResumeOnlyIfTheSendersNodeFailed) {
+  InterruptPhonesView();
+  history_.plan.events.push_back(
+      {{.action = EventAction::kIgnoreKeyframeRequests, .keyframe_interval = 2s}, {kSpeakingBrowser}});
+  EXPECT_EQ(CountViolations("resume"), 1);
+  history_.clients[kSpeakingBrowser].connections.front().node_id = NodeId{4};
+  EXPECT_EQ(CountViolations("resume"), 0);
+}
+
+TEST_F(FaultExcuseTest, SheddingOnSlowNodesExcusesALateResumeOnlyIfTheirLoadNoLongerFits) {
+  InterruptPhonesView();
+  history_.node_events.back().node_ids = {NodeId{0}, NodeId{3}, NodeId{4}};
+  WorkloadEvent& slowdown = history_.plan.events.back().definition;
+  slowdown.action = EventAction::kSlowNode;
+  history_.clients[kPhone].slots_messages.push_back(
+      {11s, {{GetExampleCamera(kSpeakingBrowser), true, "refuse", "node_overloaded"}}});
+  for (const NodeId node_id : history_.node_events.back().node_ids)
+    history_.simulation.node_loads.push_back({.time = 10s, .node_id = node_id, .main_thread_time = 100ms});
+  slowdown.slowdown_factor = 5;
+  EXPECT_EQ(CountViolations("resume"), 1);
+  EXPECT_LT(GetFigure(CreateRunReport(history_), "/admitted_served_share"), 1);
+  slowdown.slowdown_factor = 20;
+  EXPECT_EQ(CountViolations("resume"), 0);
+}
+
+TEST_F(FaultExcuseTest, RefusalExcusesNoLateResumeOfARenditionThatKeptRunning) {
+  AddNodeEvent(history_, EventAction::kKillNode, {.apply_time = 10s, .node_ids = {NodeId{4}}});
+  EraseFrames(history_, kFirstRoom, kCompositeSource, 10s, 14s);
+  RefuseComposite(11s, "encoder_budget_exhausted");
+  SetUsedSlots(24);
+  EXPECT_EQ(CountViolations("resume"), 1);
+}
+
+TEST_F(FaultExcuseTest, PendingModerationWaivesOnlyTheVideoThatItAffects) {
+  InterruptPhonesView();
+  history_.moderations.push_back({1, kSilentBrowser, std::nullopt, "status=503"});
+  history_.plan.events.push_back({{.time = 9s, .action = EventAction::kRemoveParticipant}, {kSilentBrowser}});
+  history_.plan.clients[kSilentBrowser].leave_time = 9s;
+  EXPECT_EQ(CountViolations("resume"), 1);
+}
+
+TEST_F(FaultExcuseTest, LeaseIsObtainableOnceTheNodesHaveReturned) {
+  AddNodeEvent(history_, EventAction::kKillNode,
+               {.apply_time = 5s, .undo_time = 7s, .node_ids = {NodeId{0}, NodeId{3}, NodeId{4}}});
+  AddNodeEvent(history_, EventAction::kKillMetadata, {.apply_time = 6s, .control_host_indexes = {0, 1, 2}});
+  const ClusterTimeline cluster(history_);
+  EXPECT_TRUE(cluster.IsLeaseUnobtainable(6s, 7s));
+  EXPECT_FALSE(cluster.IsLeaseUnobtainable(9s, 10s));
 }
 
 TEST_F(FaultExcuseTest, BacklogOfTheRemainingViewerIsNoStall) {

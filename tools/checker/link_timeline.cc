@@ -49,6 +49,12 @@ bool LinkTimeline::IsImpaired(ClientIndex client_index, LinkSide side, RunTime s
   return !FindImpairments(client_index, side, start, end).empty();
 }
 
+bool LinkTimeline::IsDropped(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const {
+  return std::ranges::any_of(
+      FindImpairments(client_index, side, start, start),
+      [&](const Impairment& impairment) { return impairment.delivered_share == 0 && end < impairment.end; });
+}
+
 DataRate LinkTimeline::GetMinCapacity(ClientIndex client_index, LinkSide side, RunTime start,
                                       RunTime end) const {
   const ClientProfile& profile = GetClientProfile(plan_.clients[client_index].kind);

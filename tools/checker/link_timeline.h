@@ -16,6 +16,8 @@ class LinkTimeline {
 
   // Returns true if an event limits, impairs or drops the link at some time of the interval.
   bool IsImpaired(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const;
+  // Returns true if one event drops the link for the whole interval.
+  bool IsDropped(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const;
   // Returns the lowest usable IP rate of the interval: the link's rate less its random loss.
   DataRate GetMinCapacity(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const;
 

@@ -204,6 +204,8 @@ TEST_F(PromiseCheckTest, CountsFromAcceptedStartOnlyIfEachFailedAttemptMetAFault
   GetRecording().failed_starts = {{NodeId{3}, 0s, 1s}, {NodeId{4}, 1100ms, 2100ms}};
   AddNodeEvent(history_, EventAction::kPartitionMetadata, {.undo_time = 3s, .node_ids = {NodeId{3}}});
   ExpectViolation("recording", "the first camera was on at 0.100 s");
+  AddNodeEvent(history_, EventAction::kSkewNodeClock, {.undo_time = 3s, .node_ids = {NodeId{4}}});
+  ExpectViolation("recording", "the first camera was on at 0.100 s");
   GetRecording().failed_starts.back().node_id = NodeId{3};
   ExpectNoViolation();
 }
@@ -450,7 +452,18 @@ TEST_F(PromiseCheckTest, RejectsDelayedTileWithoutFlag) {
   for (SentFrameRecord& frame : history_.clients[kSpeakingBrowser].sent_frames) {
     if (frame.capture_time > 8s) *frame.entry_time += 300ms;
   }
-  ExpectViolation("composite_deadline", "arrived 292 ms later than its recent transit time");
+  ExpectViolation("composite_deadline", "arrived 300 ms later than its recent transit time");
+}
+
+TEST_F(PromiseCheckTest, RejectsGrowingDelayUnlessTheSendersClockIsSlow) {
+  for (SentFrameRecord& frame : history_.clients[kSpeakingBrowser].sent_frames) {
+    if (frame.capture_time > 8s)
+      *frame.entry_time += std::min<TimeDelta>((frame.capture_time - 8s) * 2 / 5, 280ms);
+  }
+  ExpectViolation("composite_deadline", "later than its recent transit time");
+  history_.plan.events.push_back(
+      {{.action = EventAction::kDriftClock, .clock_rate = 0.9}, {kSpeakingBrowser}});
+  ExpectNoViolation();
 }
 
 TEST_F(PromiseCheckTest, RejectsTileThatStaysFlaggedWhileItsFramesArrive) {

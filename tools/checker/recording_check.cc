@@ -96,10 +96,11 @@ class RecordingInspector {
                 std::max(recording_.start_request_time, recording_.start_response_time - kResumeDeadline)));
   }
 
-  // True if there were failed attempts, and each went to a node that a fault affected at that time.
+  // True if there were failed attempts, and each went to a node that was stopped or cut off.
   bool WasStartSentToFailedNodes() const {
     const auto has_fault = [this](const FailedAttemptRecord& attempt) {
-      return call_.cluster.HasFault(attempt.node_id, attempt.send_time - kResumeDeadline, attempt.end_time);
+      return call_.cluster.CanDisconnectNode(attempt.node_id, attempt.send_time - kResumeDeadline,
+                                             attempt.end_time);
     };
     return !recording_.failed_starts.empty() && std::ranges::all_of(recording_.failed_starts, has_fault);
   }

@@ -28,13 +28,11 @@ RunTime GetResumeDeadline(const ClusterTimeline& cluster, RunTime fault_time) {
 bool OverlapsLinkFault(const ViewerRecord& viewer, std::optional<PlannedSource> source, RunTime start,
                        RunTime end) {
   const auto is_impaired = [&](RunTime from, RunTime to) {
-    if (viewer.IsPathImpaired(source, from, to)) return true;
-    if (!source || source->IsComposite()) return false;
-    // Keyframe requests cross the sender's downlink, which loses them once most of its capacity is gone.
-    const DataRate full_rate =
-        GetClientProfile(viewer.call.plan.clients[source->client_index].kind).downlink_rate;
-    return viewer.call.links.GetMinCapacity(source->client_index, LinkSide::kDownlink, from, to) <
-           full_rate * 0.25;
+    // Keyframe requests cross the sender's downlink.
+    return viewer.IsPathImpaired(source, from, to) ||
+           (source && !source->IsComposite() &&
+            viewer.call.links.GetMinCapacity(source->client_index, LinkSide::kDownlink, from, to) ==
+                DataRate());
   };
   return viewer.call.plan.workload.has_overlapping_faults &&
          is_impaired(start - kLinkRecoveryAllowance, GetResumeDeadline(viewer.call.cluster, start)) &&
@@ -145,16 +143,25 @@ bool WasDeniedForBudget(const ViewerRecord& viewer, std::optional<PlannedSource>
   return WasDeniedForBudget(viewer, successor->source, remaining_gap, gap.end, deadline);
 }
 
-// Returns the longest wait for a keyframe of a sender that ignores requests in the interval, or zero.
+// Returns true if the sender's node or uplink can lose its frames at some time of the interval.
+bool CanIngressLoseFrames(const CallRecord& call, ClientIndex sender_index, RunTime start, RunTime end) {
+  return call.links.IsImpaired(sender_index, LinkSide::kUplink, start, end) ||
+         std::ranges::any_of(
+             call.history.clients[sender_index].connections, [&](const ConnectionRecord& connection) {
+               return connection.attempt_time <= end && start <= connection.end_time.value_or(end) &&
+                      call.cluster.CanDelayPackets(connection.node_id, start, end);
+             });
+}
+
+// Returns the longest wait for a keyframe of a sender that ignores requests in the interval. It is zero if
+// the sender's node has every frame since the last keyframe.
 TimeDelta GetKeyframeInterval(const CallRecord& call, PlannedSource source, RunTime start, RunTime end) {
   TimeDelta interval{};
-  for (const PlannedEvent& planned_event : call.plan.events) {
-    const WorkloadEvent& event = planned_event.definition;
-    if (!source.IsComposite() && event.time <= end && start < event.time + event.duration.value_or(end) &&
-        std::ranges::binary_search(planned_event.client_indexes, source.client_index))
-      interval = std::max(interval, event.keyframe_interval);
-  }
-  return interval;
+  if (source.IsComposite()) return interval;
+  for (const WorkloadEvent* event : call.FindClientEvents(source.client_index, start, end))
+    interval = std::max(interval, event->keyframe_interval);
+  return interval > 0us && CanIngressLoseFrames(call, source.client_index, start - interval, end) ? interval
+                                                                                                  : 0us;
 }
 
 // A room hangs up when an outage outlasts its media timeout, before the cluster has to resume it. Returns how
@@ -204,14 +211,9 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
     // So does a viewer whose link needs another rung than the one that keeps running.
     const bool has_changed_rung = gap.next_frame && gap.next_frame->stream->rendition != stream.rendition &&
                                   !cluster.HasFault(stream.writer.id, gap.start - kResumeDeadline, gap.end);
-    const bool has_kept_running = gap.next_frame && *gap.next_frame->stream == stream;
-    const bool is_failover =
-        stream.rendition && !has_changed_rung && !has_kept_running && (gap.next_frame || gap.end > deadline);
-    // Only a slowdown of the nodes can leave them without the capacity for any video.
-    if (cluster.FindLatestTransition(fault_time)->action == EventAction::kSlowNode &&
-        std::ranges::any_of(viewer.FindSlots(subscription.source, fault_time, deadline), IsShedForLoad)) {
-      return true;
-    }
+    const bool is_failover = stream.rendition && !has_changed_rung && (gap.next_frame || gap.end > deadline);
+    // A rendition that has kept running needs no slot.
+    if (stream.rendition && gap.next_frame && *gap.next_frame->stream == stream) return false;
     return WasDeniedForBudget(viewer, subscription.source, gap, fault_time, deadline) &&
            cluster.IsBudgetExhausted(
                is_failover ? SlotRequestClass::kFailover : GetSlotRequestClass(subscription.source),

@@ -71,7 +71,7 @@ class SubscriptionInspector {
       const std::string_view cause = FindUnservedCause(period, time, time + 1s);
       findings_.timeline.at(time / 1s).served.AddCase(cause.empty());
       const bool is_denied = cause == "encoder_budget" || cause == "forwarded_fallback";
-      const bool is_admitted = !is_denied && cause != "shed_for_load";
+      const bool is_admitted = !is_denied;
       if (is_admitted) findings_.timeline.at(time / 1s).admitted_served.AddCase(cause.empty());
       CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;

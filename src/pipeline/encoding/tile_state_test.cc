@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "testing/known_issue.h"
+
 namespace ronde {
 namespace {
 
@@ -80,6 +82,11 @@ TEST_F(TileStateTest, ShowsSlowSlideAfterPauseAtOnce) {
   screen.AddFrame({.position = {1, CaptureTime(0s)}}, 0s, Timestamp(0s));
   screen.AddFrame({.position = {1, CaptureTime(10s)}, .is_delayed = true}, 10s, Timestamp(11s));
   EXPECT_FALSE(screen.SelectFrame(std::nullopt, Timestamp(11s))->is_late);
+}
+
+TEST_F(TileStateTest, FlagsATileWhoseDelayGrowsSlowly) {
+  for (TimeDelta time = 0s; time <= 5s; time += 40ms) AddFrame(time, time + time / 5);
+  ExpectKnownIssue("6.8", SelectFrame(6s)->is_late);
 }
 
 TEST_F(TileStateTest, ForgetsTransitTimesWhenSenderReconnects) {

@@ -1,0 +1,19 @@
+# Restored checks
+
+A model reviewer judged every loosening since 0.1.0, and marked 17 for restoration. Each restored rule of the checker has a test in
+`tools/checker/fault_excuses_test.cc` or `promise_checks_test.cc`.
+
+| ID | Now | What it showed |
+|---|---|---|
+| 6.3 | A sender's downlink excuses a late resume only while it is down. | Nothing |
+| 6.5 | The keyframe interval is granted only if the sender's node or uplink failed. | **Open, 6.5**: `viewer_waits_for_periodic_keyframe.toml`. A fix must decode every such source from its last keyframe, which is a new feature. |
+| 6.6 | Neither a refusal of a running rendition nor a shedding notice excuses a late resume. | TIME-12 |
+| 6.8 | A screen must be flagged once a frame is overdue on a dropped uplink. Only the workload's clock drift is allowed. | **Open, 2.11**: `late_flag_of_dead_screen.toml`. A live sender of a static screen may be silent for longer than 200 ms. **Open, 6.8**: `FlagsATileWhoseDelayGrowsSlowly`, and random seed 2719. In RTP timestamps a growing queue equals a slow clock. |
+| 6.9 | Only a node that is stopped or cut off excuses a failed start. | Nothing |
+| 6.11 | `HasJustFailedOver` is deleted. | **Open, 2.9**: `last_state_lost_during_failover.toml`, which had passed only through that excuse |
+| 6.12 | `admitted_served_share` counts shed seconds as unserved. | Nothing in simulation. The published table was not measured again, and says what it omits. |
+| N1 | A slowdown is a stop or an outage only where the load just before it, times the factor, exceeds the cores. | TIME-12 |
+| N2 | Nodes that have returned are not absent. | Nothing |
+| N3 | During a moderation request, a view has what is due both with and without its effect. | Nothing |
+
+With these rules, 1 of the random seeds 1 to 3,000 failed.
