@@ -212,19 +212,6 @@ TEST_F(KnownIssueTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {
   ExpectKnownIssue("LEAK-13", !first.IsInCall());
 }
 
-TEST_F(KnownIssueTest, RefusedJoinLeavesAWaitingRecordingAlone) {
-  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
-  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
-  world_.RunFor(15s);
-  ScriptedParticipant& guest =
-      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "guest");
-  guest.pipelined_message = R"({"type": "leave"})";
-  guest.Connect(1);
-  world_.RunFor(30s);
-  ExpectKnownIssue("FIX-2",
-                   RequestJson("GET", "/v1/recordings").at_pointer("/recordings/0/state") != "stopped");
-}
-
 TEST_F(KnownIssueTest, ReplacementKeepsItsReasonThroughADrain) {
   ScriptedParticipant& first = Join("alice", 0);
   const int controller_index = FindController();

@@ -304,5 +304,58 @@ TEST_F(RecordedMeetingTest, NoteDatesRecordingFromBeginningOfItsMeeting) {
   EXPECT_LT(std::chrono::abs(record.meeting_time.value() - join_time), 1s);
 }
 
+// A recording waits, and the identity "guest" is removed.
+class RefusedJoinTest : public RecordedMeetingTest {
+ protected:
+  RefusedJoinTest() {
+    RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+    StartRecording();
+    world_.RunFor(15s);
+  }
+
+  void JoinAndLeave(const std::string& identity) {
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", identity);
+    participant.pipelined_message = R"({"type": "leave"})";
+    participant.Connect(edge_index_);
+    ASSERT_TRUE(world_.RunUntil([&] { return !participant.FindLastMessage("joined").is_null(); }, 1s));
+  }
+  // The controller reads the settings for 0.8 s, and the edge crashes meanwhile.
+  void JoinAndCrashEdge(const std::vector<std::string>& identities) {
+    GetMetadata().SetAvailable(false);
+    for (const std::string& identity : identities) {
+      JoinAndLeave(identity);
+      world_.RunFor(150ms);
+    }
+    cluster_.KillNode(edge_index_);
+    world_.RunFor(2s);
+    GetMetadata().SetAvailable(true);
+    ASSERT_TRUE(cluster_.RestartNode(edge_index_, EventDisk::kKept));
+  }
+  bool IsNextMeetingRecorded() {
+    world_.RunFor(30s);
+    const ScriptedParticipant& host = Join("host", api_node_index_);
+    return world_.RunUntil([&] { return IsToldOfRecording(host); }, 2s);
+  }
+};
+
+TEST_F(RefusedJoinTest, LeaveBeforeRefusalIsNoMeeting) {
+  events_.clear();
+  JoinAndLeave("guest");
+  world_.RunFor(2s);
+  EXPECT_THAT(events_, testing::IsEmpty());
+  EXPECT_TRUE(IsNextMeetingRecorded());
+}
+
+TEST_F(RefusedJoinTest, NoteOfCrashedEdgeIsNoMeeting) {
+  JoinAndCrashEdge({"guest"});
+  EXPECT_TRUE(IsNextMeetingRecorded());
+}
+
+TEST_F(RefusedJoinTest, NoteOfCrashedEdgeCountsWithAnotherIdentity) {
+  JoinAndCrashEdge({"guest", "alice"});
+  EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
 }  // namespace
 }  // namespace ronde::tools

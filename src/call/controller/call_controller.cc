@@ -116,6 +116,12 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.has_pending_handover = report.has_pending_handover;
     confirmations_.CheckEdges();
     ApplyConnections(edge_node, report, response);
+    // A connection that ended before its refusal arrived counts as refused.
+    for (Departure& departure : report.departures) {
+      if (!departure.is_unadmitted) continue;
+      departure.reason = settings_.FindEviction(departure.participant, context_.scheduler.GetWallTime())
+                             .value_or(departure.reason);
+    }
     std::erase_if(report.participants, [this](const Participant& participant) {
       return ended_sessions_.HasEnded(participant.id);
     });

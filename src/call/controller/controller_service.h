@@ -53,7 +53,7 @@ class ControllerService {
   SettingsCache settings_cache_{context_};
   EndedSessions ended_sessions_{context_};
   Task<Status> settings_restore_ = RestoreSettings(context_, settings_store_);
-  MeetingNoteHolder meeting_note_holder_{context_, recording_service_};
+  MeetingNoteHolder meeting_note_holder_{context_, recording_service_, settings_store_};
   RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};

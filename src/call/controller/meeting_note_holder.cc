@@ -34,8 +34,8 @@ bool ApplyNote(const MeetingNote& note, RecordingRecord& record) {
 
 }  // namespace
 
-MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service)
-    : context_(context), recording_service_(recording_service), tasks_(context.scheduler) {
+MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service, SettingsStore& settings_store)
+    : context_(context), recording_service_(recording_service), settings_store_(settings_store), tasks_(context.scheduler) {
   if (context.meeting_notes == nullptr) return;
   note_handler_ =
       context.messenger.RegisterHandler<MeetingNote>([this](const MessageSender&, const MeetingNote& note) {
@@ -61,6 +61,14 @@ Task<bool> MeetingNoteHolder::WriteAbandonedNotes() {
 
 Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
   using Change = RecordingCatalog::Change;
+  if (!note.unadmitted_identities.empty()) {
+    Channel<Result<CallSettings>> reads;
+    settings_store_.ReadSettings(note.call_id, reads.CreateCallback());
+    const Result<CallSettings> settings = co_await reads.Receive();
+    // Unreadable settings must not block the notes of other calls.
+    if (!settings && settings.GetError().code != ErrorCode::kDataCorrupted) co_return settings.GetError();
+    if (settings && note.IsRefused(*settings, context_.scheduler.GetWallTime())) co_return kOk;
+  }
   const RecordingCatalog::Mutation apply_note = [&](RecordingRecord& record) -> Result<Change> {
     return ApplyNote(note, record) ? Change::kWrite : Change::kNone;
   };

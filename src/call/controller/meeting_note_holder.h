@@ -1,6 +1,7 @@
 #pragma once
 
 #include "call/controller/controller_context.h"
+#include "call/controller/settings_store.h"
 #include "call/protocol/meeting_note_store.h"
 #include "recording/service/recording_service.h"
 
@@ -11,7 +12,7 @@ namespace ronde {
 class MeetingNoteHolder {
  public:
   // The arguments must outlive this object. Without `context.meeting_notes`, it does nothing.
-  MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service);
+  MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service, SettingsStore& settings_store);
 
  private:
   Task<bool> WriteAbandonedNotes();
@@ -19,6 +20,7 @@ class MeetingNoteHolder {
 
   const ControllerContext& context_;
   RecordingService& recording_service_;
+  SettingsStore& settings_store_;
   Registration note_handler_;
   TaskSet tasks_;
 };

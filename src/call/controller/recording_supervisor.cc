@@ -70,7 +70,7 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report, EdgeReportRespo
   }
   if (meeting_.GetMeeting()) response.presence_time = meeting_.GetLastPresenceTime();
   // A room that dials again replaces its earlier session before that reaches the roster.
-  for (const auto& [participant, reason, time] : report.departures) {
+  for (const auto& [participant, reason, time, is_unadmitted] : report.departures) {
     if (reason == DepartureReason::kReplaced && video_start_time_ && !participant.sources.empty())
       UpdateVideoStart(participant.join_time, /*is_earlier_session=*/true);
   }
@@ -115,6 +115,7 @@ std::optional<Meeting> RecordingSupervisor::DescribeMeeting() const {
 }
 
 void RecordingSupervisor::ApplySettings(const CallSettings& settings) {
+  settings_ = settings;
   call_end_time_ = std::max(call_end_time_, settings.GetLastEndTime());
   UpdateMeeting();
 }
@@ -130,8 +131,10 @@ bool RecordingSupervisor::IsSuspended() const {
 }
 
 std::vector<MeetingNote> RecordingSupervisor::ListNotes() const {
-  return context_.meeting_notes != nullptr ? context_.meeting_notes->ListNotes(call_id_)
-                                           : std::vector<MeetingNote>();
+  if (context_.meeting_notes == nullptr) return {};
+  std::vector<MeetingNote> notes = context_.meeting_notes->ListNotes(call_id_);
+  std::erase_if(notes, [this](const MeetingNote& note) { return note.IsRefused(settings_, context_.scheduler.GetWallTime()); });
+  return notes;
 }
 
 MeetingStatus RecordingSupervisor::GetMeetingStatus(const RecordingChange& change) const {

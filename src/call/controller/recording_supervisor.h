@@ -63,6 +63,7 @@ class RecordingSupervisor {
   bool HasCallEnded() const;
   // The call has participants, and the recording waits for others.
   bool IsSuspended() const;
+  // Omits the notes of refused joins.
   std::vector<MeetingNote> ListNotes() const;
   void UpdateMeetingNote();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
@@ -97,6 +98,7 @@ class RecordingSupervisor {
   MeetingBinding binding_;
   MeetingNoteAuthor meeting_note_;
   int noted_meeting_number_ = 0;
+  CallSettings settings_;
   std::optional<WallTime> call_end_time_;
   std::optional<Timestamp> suspension_time_;
   // The meeting began under an earlier supervisor.

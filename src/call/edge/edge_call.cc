@@ -24,6 +24,8 @@ constexpr TimeDelta kResumeNoteDelay = 1s;
 // A resume waits this long for the controller, which alone knows whether the participant has left. The
 // client's ICE and DTLS run meanwhile.
 constexpr TimeDelta kResumeAcceptanceTimeout = 300ms;
+// Bounds the size of a meeting note. More identities count as a meeting, also if all are refused.
+constexpr size_t kMaxNotedIdentityCount = 8;
 constexpr size_t kMaxHeldMessageCount = 1000;
 
 }  // namespace
@@ -64,7 +66,10 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (participant.generation > 1)
     AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   if (!controller_link_.IsAttached()) {
-    if (!unreported_presence_time_) first_unreported_join_time_ = context_.scheduler.GetWallTime();
+    if (!unreported_presence_time_) {
+      first_unreported_join_time_ = context_.scheduler.GetWallTime();
+      unadmitted_identities_.emplace();
+    }
     unreported_presence_time_ = context_.scheduler.GetWallTime();
     has_unreported_join_ |= participant.generation == 1;
     meeting_note_time_ = std::min(
@@ -164,7 +169,9 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   }
   if (!has_left) return;
   controller_link_.AddDeparture(
-      {local->participant, local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft});
+      {.participant = local->participant,
+       .reason = local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft,
+       .is_unadmitted = !local->is_admitted});
 }
 
 std::optional<DepartureReason> EdgeCall::FindEviction(const Participant& participant) const {
@@ -251,9 +258,14 @@ void EdgeCall::UpdateMeetingNote() {
     if (local.member != nullptr) unreported_presence_time_ = context_.scheduler.GetWallTime();
     if (!local.participant.sources.empty())
       video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
+    if (!unadmitted_identities_) continue;
+    unadmitted_identities_->insert(local.participant.identity);
+    if (controller_link_.IsTracked() || unadmitted_identities_->size() > kMaxNotedIdentityCount)
+      unadmitted_identities_.reset();
   }
-  if (context_.scheduler.GetNow() >= meeting_note_time_)
-    meeting_note_.UpdateNote(first_unreported_join_time_, *unreported_presence_time_, video_start_time);
+  if (context_.scheduler.GetNow() < meeting_note_time_) return;
+  meeting_note_.UpdateNote(first_unreported_join_time_, *unreported_presence_time_, video_start_time,
+                           unadmitted_identities_.value_or(std::set<std::string>()));
 }
 
 void EdgeCall::SampleQuality() {

@@ -156,6 +156,8 @@ class EdgeCall {
   // due.
   std::optional<WallTime> unreported_presence_time_;
   WallTime first_unreported_join_time_;
+  // Of those participants. Absent if one may have been admitted, or if they are too many for a note.
+  std::optional<std::set<std::string>> unadmitted_identities_;
   Timestamp meeting_note_time_ = Timestamp::max();
   bool has_unreported_join_ = false;
   CallAudio audio_;

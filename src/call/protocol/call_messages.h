@@ -35,8 +35,10 @@ struct Departure {
   DepartureReason reason = DepartureReason::kLeft;
   // Absent in a report of release 0.2.0.
   std::optional<WallTime> time;
+  // The connection has sent and received nothing of the call.
+  bool is_unadmitted = false;
 
-  RONDE_SERIALIZE(participant, reason, time)
+  RONDE_SERIALIZE(participant, reason, time, is_unadmitted)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.

@@ -15,6 +15,13 @@ constexpr size_t kOtherHolderCount = 4;
 
 }  // namespace
 
+bool MeetingNote::IsRefused(const CallSettings& settings, WallTime now) const {
+  return !unadmitted_identities.empty() &&
+         std::ranges::all_of(unadmitted_identities, [&](const std::string& identity) {
+           return settings.FindEviction({.identity = identity, .join_time = last_occupied_time}, now).has_value();
+         });
+}
+
 MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messenger& messenger,
                                      const Membership& membership, MeetingNoteStore* store)
     : scheduler_(scheduler),
@@ -25,8 +32,17 @@ MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messe
       send_timer_(scheduler, [this] { SendNote(); }) {}
 
 void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
-                                   std::optional<WallTime> video_start_time) {
+                                   std::optional<WallTime> video_start_time,
+ const std::set<std::string>& unadmitted_identities) {
   if (store_ == nullptr) return;
+  // A note's file has its first version, so other identities need another note.
+  const bool replaces_sent_note = send_count_ > 0 && note_.unadmitted_identities != unadmitted_identities;
+  if (replaces_sent_note) {
+    MeetingNote successor = note_;
+    WithdrawNote();
+    note_ = std::move(successor);
+    note_.id = scheduler_.GenerateRandom() | 1;
+  }
   if (note_.id == 0) {
     note_ = {scheduler_.GenerateRandom() | 1, note_.call_id};
     send_timer_.StartAfter(kFirstSendDelay);
@@ -35,7 +51,9 @@ void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occup
   note_.last_occupied_time = last_occupied_time;
   if (video_start_time)
     note_.video_start_time = std::min(*video_start_time, note_.video_start_time.value_or(WallTime::max()));
+  note_.unadmitted_identities = unadmitted_identities;
   store_->StoreNote(note_, scheduler_.GetNow());
+  if (replaces_sent_note) SendNote();
 }
 
 void MeetingNoteAuthor::FlushNote() {

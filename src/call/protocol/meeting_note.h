@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "base/io/timer.h"
+#include "call/protocol/call_settings.h"
 #include "cluster/membership/messenger.h"
 
 namespace ronde {
@@ -22,11 +24,15 @@ struct MeetingNote {
   bool is_withdrawn = false;
   // Absent in a note of release 0.2.0.
   std::optional<WallTime> first_join_time;
+  // Everyone who has joined, if nobody was admitted. Otherwise empty.
+  std::set<std::string> unadmitted_identities;
 
+  // True if the note describes only joins that `settings` refuse, which are not a meeting.
+  bool IsRefused(const CallSettings& settings, WallTime now) const;
   WallTime GetFirstTime() const {
     return first_join_time.value_or(video_start_time.value_or(last_occupied_time));
   }
-  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time)
+  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time, unadmitted_identities)
 };
 
 // Keeps a note on this node and on four others while a meeting is not durable. Destruction abandons the note,
@@ -39,7 +45,8 @@ class MeetingNoteAuthor {
 
   // Call a few times per second. Nothing is sent or written for a note that is withdrawn within 100 ms.
   void UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
-                  std::optional<WallTime> video_start_time);
+                  std::optional<WallTime> video_start_time,
+                  const std::set<std::string>& unadmitted_identities = {});
   // Sends and writes a note that is still within those 100 ms.
   void FlushNote();
   void WithdrawNote();

@@ -42,7 +42,7 @@ void CallEventLog::RestartTimeouts() {
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
                                std::span<const Departure> departures) {
   for (const Participant& participant : participants) AddParticipant(participant);
-  for (const auto& [participant, reason, time] : departures) {
+  for (const auto& [participant, reason, time, is_unadmitted] : departures) {
     // A stay can be shorter than the time to the next report that a controller answers.
     if (reason == DepartureReason::kLeft) AddParticipant(participant);
     const auto member = state_.members.find(participant.id);
