@@ -357,5 +357,55 @@ TEST_F(RefusedJoinTest, NoteOfCrashedEdgeCountsWithAnotherIdentity) {
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
+// The only participant of a recorded call reloads while etcd is down, so its composite cannot start again.
+// The parameter is the rest of the outage in seconds, which varies the order of the retries after it.
+class ReloadWithoutEtcdTest : public RecordedMeetingTest, public testing::WithParamInterface<int> {
+ protected:
+  ReloadWithoutEtcdTest() {
+    ScriptedParticipant& alice = Join("alice", edge_index_);
+    path_ = StartRecording();
+    world_.RunFor(5s);
+    GetMetadata().SetAvailable(false);
+    Leave(alice, 2s);
+    Join("alice", edge_index_);
+    world_.RunFor(GetParam() * 1s);
+  }
+
+  void ExpectMissingEncoder() {
+    RequestJson("POST", path_ + "/stop");
+    world_.RunFor(5s);
+    const json::value recording = RequestJson("GET", path_);
+    EXPECT_EQ(recording.at("health"), "incomplete");
+    ASSERT_EQ(recording.at("gaps").as_array().size(), 1) << recording;
+    EXPECT_EQ(recording.at_pointer("/gaps/0/reason"), "no_encoder");
+  }
+
+  std::string path_;
+};
+
+TEST_P(ReloadWithoutEtcdTest, GapHasItsCauseAfterCompositeHasStartedAgain) {
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(10s);
+  ExpectMissingEncoder();
+}
+
+TEST_P(ReloadWithoutEtcdTest, GapHasItsCauseAfterImmediateStop) {
+  GetMetadata().SetAvailable(true);
+  ExpectMissingEncoder();
+}
+
+TEST_P(ReloadWithoutEtcdTest, GapHasItsCauseAfterCrashOfController) {
+  cluster_.KillNode(controller_index_);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(15s);
+  RequestJson("POST", path_ + "/stop");
+  EXPECT_THAT(GetField(path_, "gaps").as_array(), testing::Each(testing::Truly([](const json::value& gap) {
+    return gap.at("reason") != "no_video";
+  })));
+  EXPECT_NE(GetField(path_, "health"), "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, ReloadWithoutEtcdTest, testing::Values(4, 7, 12, 15));
+
 }  // namespace
 }  // namespace ronde::tools

@@ -43,7 +43,7 @@ RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
       meeting_note_(call_id_, context.scheduler, context.messenger, context.membership,
                     context.meeting_notes),
       backoff_(kRetryPolicy),
-      tasks_(context.scheduler) {}
+      tasks_(context.scheduler), late_writes_(context.scheduler) {}
 
 Registration RecordingSupervisor::AttachController(std::function<void()> on_changed) {
   on_changed_ = std::move(on_changed);
@@ -51,6 +51,7 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
   Reconcile();
   return Registration([this] {
     on_changed_ = nullptr;
+    if (is_composite_refused_) AddRefusal(context_.scheduler.GetWallTime());
     has_video_ = is_composite_refused_ = is_meeting_inherited_ = false;
     earliest_publisher_join_time_.reset();
     meeting_.SetOccupied(false, context_.scheduler.GetWallTime());
@@ -86,6 +87,9 @@ void RecordingSupervisor::AdoptState(const CallState& state, std::optional<WallT
   if (meeting_.AdoptState(state, std::min(presence_time.value_or(now), now)) && recording_id_ &&
       state.recording_id == recording_id_)
     binding_.AdoptMeeting(meeting_);
+  const auto composite = std::ranges::find(state.renditions, kMainComposite, &RenditionStatus::key);
+  if (recording_id_ && state.recording_id == recording_id_ && composite != state.renditions.end() && !composite->location)
+    AddRefusal(std::min(presence_time.value_or(now), now));
 }
 
 void RecordingSupervisor::FillState(bool has_confirmed_participant, CallState& state) {
@@ -156,9 +160,16 @@ MeetingStatus RecordingSupervisor::GetMeetingStatus(const RecordingChange& chang
 void RecordingSupervisor::SetCompositeRefused(bool is_refused) {
   is_refused &= is_recording_;
   if (std::exchange(is_composite_refused_, is_refused) == is_refused) return;
-  needs_encoder_gap_ = is_refused;
-  refusal_time_ = context_.scheduler.GetNow();
+  const Timestamp now = context_.scheduler.GetNow();
+  const TimeDelta duration = is_refused ? TimeDelta() : now - refusal_time_;
+  AddRefusal(context_.scheduler.GetWallTime() - duration);
+  refusal_time_ = now;
   Reconcile();
+}
+
+void RecordingSupervisor::AddRefusal(WallTime start_time) {
+  if (unwritten_refusal_) start_time = std::min(start_time, unwritten_refusal_->first);
+  unwritten_refusal_ = {start_time, context_.scheduler.GetWallTime()};
 }
 
 void RecordingSupervisor::HandleChange(const RecordingChange& change) {
@@ -205,13 +216,15 @@ void RecordingSupervisor::RunMaintenance() {
 
 bool RecordingSupervisor::IsFinished() const {
   // A start request that was made during the call can arrive after it, and must not arm for the next meeting.
-  return !HasController() && !recording_id_ && announced_revision_ <= known_revision_ &&
+  return !HasController() && !recording_id_ && late_writes_.GetTaskCount() == 0 && announced_revision_ <= known_revision_ &&
          context_.scheduler.GetNow() - creation_time_ >= kRejoinTimeout &&
          meeting_.GetLastOccupiedTime() <= context_.scheduler.GetWallTime() - kRejoinTimeout;
 }
 
 void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recording_id) {
   if (recording_id == recording_id_) return;
+  if (const std::optional<TimeRange> refusal = std::exchange(unwritten_refusal_, std::nullopt))
+    late_writes_.AddTask(WriteLateRefusal(*recording_id_, *refusal));
   recording_id_ = recording_id;
   record_.reset();
   binding_ = {};
@@ -220,7 +233,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   video_start_time_.reset();
   corrected_video_start_time_.reset();
   save_fault_.reset();
-  is_recording_ = has_video_ = is_composite_refused_ = needs_encoder_gap_ = false;
+  is_recording_ = has_video_ = is_composite_refused_ = false;
   writer_epoch_ = {};
   is_fault_reported_ = false;
   if (observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
@@ -344,7 +357,6 @@ bool RecordingSupervisor::EditRecord(RecordingRecord& record) const {
       (!record.video_start_time || record.video_start_time == corrected_video_start_time_))
     assign(record.video_start_time, std::max(*video_start_time_, record.start_time));
   assign(record.save_fault, save_fault_);
-  if (needs_encoder_gap_) has_changed |= record.MarkMissingEncoder(wall_time);
   return has_changed;
 }
 
@@ -363,7 +375,7 @@ void RecordingSupervisor::Reconcile() {
     return tasks_.AddTask(ReadRecord(), handle_outcome);
   if (!record_ || !context_.membership.HasAuthority()) return;
   // `record_` lacks the writers' changes of the ledgers.
-  if (RecordingRecord record = *record_; needs_encoder_gap_ || EditRecord(record))
+  if (RecordingRecord record = *record_; unwritten_refusal_ || EditRecord(record))
     return tasks_.AddTask(WriteRecord(), handle_outcome);
   // After a failover the participants resume, which saves reading the timeline.
   if (binding_.NeedsLastActivityTime() &&
@@ -414,14 +426,16 @@ Task<Status> RecordingSupervisor::ReadLastActivityTime() {
 
 Task<Status> RecordingSupervisor::WriteRecord() {
   const RecordingId recording_id = *recording_id_;
-  bool has_checked_encoder_gap = false;
+  std::optional<TimeRange> refusal;
   const RecordingCatalog::Mutation edit_record = [&](RecordingRecord& record) -> Result<Change> {
+    refusal.reset();
     if (record.stop_time || recording_id != recording_id_) return Change::kNone;
     if (!context_.membership.HasAuthority())
       return Error{ErrorCode::kUnavailable, "the node has no authority"};
     ObserveRecord(record);
-    has_checked_encoder_gap = needs_encoder_gap_;
-    return EditRecord(record) ? Change::kWrite : Change::kNone;
+    refusal = unwritten_refusal_;
+    const bool has_marked_refusal = refusal && record.MarkMissingEncoder(refusal->first, refusal->second);
+    return EditRecord(record) || has_marked_refusal ? Change::kWrite : Change::kNone;
   };
   const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(recording_id, edit_record);
   if (!stored) {
@@ -429,7 +443,7 @@ Task<Status> RecordingSupervisor::WriteRecord() {
     co_return stored.GetError();
   }
   if (recording_id != recording_id_) co_return kOk;
-  if (has_checked_encoder_gap) needs_encoder_gap_ = false;
+  if (refusal == unwritten_refusal_) unwritten_refusal_.reset();
   if (!stored->record.stop_time) {
     known_revision_ = std::max(known_revision_, stored->revision);
     ObserveRecord(stored->record);
@@ -440,6 +454,19 @@ Task<Status> RecordingSupervisor::WriteRecord() {
   SetRecordingId(std::nullopt);
   if (on_changed_) on_changed_();
   co_return kOk;
+}
+
+Task<Status> RecordingSupervisor::WriteLateRefusal(RecordingId recording_id, TimeRange refusal) {
+  const RecordingCatalog::Mutation mark_refusal = [&](RecordingRecord& record) -> Result<Change> {
+    return record.MarkMissingEncoder(refusal.first, refusal.second) ? Change::kWrite : Change::kNone;
+  };
+  Backoff backoff(kRetryPolicy);
+  while (true) {
+    const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(recording_id, mark_refusal);
+    if (stored) co_return kOk;
+    if (stored.GetError().code != ErrorCode::kUnavailable) co_return stored.GetError();
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+  }
 }
 
 }  // namespace ronde

@@ -55,6 +55,7 @@ class RecordingSupervisor {
 
  private:
   enum class LookupState { kUnknown, kCached, kRead };
+  using TimeRange = std::pair<WallTime, WallTime>;
 
   void SetRecordingId(const std::optional<RecordingId>& recording_id);
   void ObserveRecord(const RecordingRecord& record);
@@ -68,6 +69,8 @@ class RecordingSupervisor {
   void UpdateMeetingNote();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
   void UpdateVideoStart(WallTime time, bool is_earlier_session);
+  // The composite has been refused from `start_time` until now.
+  void AddRefusal(WallTime start_time);
   void SetSaveFault(std::optional<SaveFault> fault, std::string_view detail = {});
   // Returns true if it has changed `record`.
   bool EditRecord(RecordingRecord& record) const;
@@ -77,6 +80,8 @@ class RecordingSupervisor {
   Task<Status> ReadRecord();
   Task<Status> ReadLastActivityTime();
   Task<Status> WriteRecord();
+  // For a recording that was stopped before `refusal` could be written.
+  Task<Status> WriteLateRefusal(RecordingId recording_id, TimeRange refusal);
 
   const ControllerContext& context_;
   RecordingService& recording_service_;
@@ -116,7 +121,8 @@ class RecordingSupervisor {
   Timestamp refusal_time_;
   // The observer's last event was a fault, also if the meeting has paused since.
   bool is_fault_reported_ = false;
-  bool needs_encoder_gap_ = false;
+  // From the first to the last time at which the composite was refused, of those that the record lacks.
+  std::optional<TimeRange> unwritten_refusal_;
   std::optional<SaveFault> save_fault_;
   Epoch writer_epoch_{};
   Timestamp writer_deadline_;
@@ -124,6 +130,7 @@ class RecordingSupervisor {
   Backoff backoff_;
   Timestamp next_attempt_time_;
   TaskSet tasks_;
+  TaskSet late_writes_;
 };
 
 }  // namespace ronde

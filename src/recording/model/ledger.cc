@@ -1,6 +1,7 @@
 #include "recording/model/ledger.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace ronde {
 namespace {
@@ -112,10 +113,22 @@ void RecordingRecord::MarkDeleted(WallTime time) {
   upload->is_announced = false;
 }
 
-bool RecordingRecord::MarkMissingEncoder(WallTime time) {
-  // After a ledger in any other state, the timeline has a gap already or a writer is running.
-  if (stop_time || (!ledgers.empty() && ledgers.back().state != LedgerState::kFinished)) return false;
-  ledgers.push_back({.state = LedgerState::kNoEncoder, .open_time = time});
+bool RecordingRecord::MarkMissingEncoder(WallTime refusal_start_time, WallTime refusal_end_time) {
+  if (deletion_time || (stop_time && *stop_time <= refusal_start_time)) return false;
+  bool has_changed = false;
+  for (Ledger& ledger : std::views::reverse(ledgers)) {
+    // After a ledger in any other state, the timeline has a gap already.
+    const bool is_markable = ledger.state == LedgerState::kOpen ||
+                             (ledger.state == LedgerState::kFinished && !ledger.PrecedesRefusal());
+    if (is_markable && ledger.open_time <= refusal_end_time && ledger.refusal_time < refusal_end_time) {
+      ledger.refusal_time = refusal_end_time;
+      has_changed = true;
+    }
+    if (ledger.open_time <= refusal_start_time) break;
+  }
+  // Release 0.2.0 knows only this mark.
+  if (stop_time || (!ledgers.empty() && !ledgers.back().PrecedesRefusal())) return has_changed;
+  ledgers.push_back({.state = LedgerState::kNoEncoder, .open_time = refusal_start_time});
   return true;
 }
 

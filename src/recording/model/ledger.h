@@ -63,6 +63,8 @@ struct Ledger {
   // Whether a member of `write_set` that has not lost its segments has answered a recovery. Absent before the
   // first attempt, and after attempts of release 0.2.0.
   std::optional<bool> has_end_answer;
+  // A time before the next ledger at which the call's composite could not start.
+  std::optional<WallTime> refusal_time;
   Bytes unknown_fields;
 
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
@@ -73,6 +75,11 @@ struct Ledger {
   bool IsEndUnknown() const {
     return state != LedgerState::kOpen && !write_set.empty() &&
            !has_end_answer.value_or(!fenced_nodes.empty());
+  }
+  // True if the writer has finished, and a successor was refused afterwards.
+  bool PrecedesRefusal() const {
+    return state == LedgerState::kFinished && refusal_time &&
+           (!end_time || end_time->time_since_epoch() < refusal_time->time_since_epoch());
   }
   // Returns the number of segments in `fragments`.
   uint32_t GetSealedCount() const { return fragments.empty() ? 0 : fragments.back().end_index; }
@@ -86,7 +93,7 @@ struct Ledger {
   void CloseLedger(LedgerState closed_state);
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
-                  has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer)
+                  has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.
@@ -161,8 +168,9 @@ struct RecordingRecord {
   // Does nothing if the recording is stopped already. Returns true if it was active.
   bool SetStopTime(WallTime time, StopReason reason);
   void MarkDeleted(WallTime time);
-  // Starts a gap that lasts until the next writer or the stop. Returns false if none is needed.
-  bool MarkMissingEncoder(WallTime time);
+  // The composite was refused from `refusal_start_time` until at least `refusal_end_time`. Gives that cause
+  // to the holes between the writers of that time, also to those that have ended. Returns true after a change.
+  bool MarkMissingEncoder(WallTime refusal_start_time, WallTime refusal_end_time);
   bool AreReplicasDropped() const;
   void DropReplicas();
 

@@ -86,7 +86,10 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
       if (record.armed_time <= copy.ledgers[number].open_time) record.armed_time.reset();
       has_changed = true;
     }
-    has_changed |= MergeLedger(copy.ledgers[number], record.ledgers[number]);
+    Ledger& ledger = record.ledgers[number];
+    const std::optional<WallTime> refusal_time = std::max(ledger.refusal_time, copy.ledgers[number].refusal_time);
+    has_changed |= MergeLedger(copy.ledgers[number], ledger);
+    has_changed |= std::exchange(ledger.refusal_time, refusal_time) != refusal_time;
   }
   for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
   has_changed |= MergeMeetingState(copy, record);

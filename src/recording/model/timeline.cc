@@ -78,6 +78,7 @@ class TimelineBuilder {
         }
         break;
     }
+    if (ledger.PrecedesRefusal()) BeginGap(GapReason::kNoEncoder, open_time);
   }
 
   // The gap starts where the last entry ends, or at `first_time` if it is the first entry.
@@ -160,7 +161,7 @@ bool HasFaultGap(const RecordingRecord& record) {
       record.ledgers.front().open_time - *record.video_start_time > kMaxStartDelay)
     return true;
   return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
-    return ledger.has_dropped_frames ||
+    return ledger.has_dropped_frames || ledger.PrecedesRefusal() ||
            (ledger.state != LedgerState::kOpen && ledger.state != LedgerState::kFinished);
   });
 }
