@@ -212,17 +212,5 @@ TEST_F(KnownIssueTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {
   ExpectKnownIssue("LEAK-13", !first.IsInCall());
 }
 
-TEST_F(KnownIssueTest, ReplacementKeepsItsReasonThroughADrain) {
-  ScriptedParticipant& first = Join("alice", 0);
-  const int controller_index = FindController();
-  first.Connect((controller_index + 1) % kNodeCount);
-  world_.RunFor(1s);
-  Join("alice", (controller_index + 2) % kNodeCount);
-  world_.RunFor(1s);
-  cluster_.DrainNode(controller_index);
-  world_.RunFor(10s);
-  ExpectKnownIssue("C7", HasEvent("participant.left", "alice"));
-}
-
 }  // namespace
 }  // namespace ronde::tools

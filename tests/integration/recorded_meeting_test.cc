@@ -399,9 +399,9 @@ TEST_P(ReloadWithoutEtcdTest, GapHasItsCauseAfterCrashOfController) {
   GetMetadata().SetAvailable(true);
   world_.RunFor(15s);
   RequestJson("POST", path_ + "/stop");
-  EXPECT_THAT(GetField(path_, "gaps").as_array(), testing::Each(testing::Truly([](const json::value& gap) {
-    return gap.at("reason") != "no_video";
-  })));
+  EXPECT_THAT(
+      GetField(path_, "gaps").as_array(),
+      testing::Each(testing::Truly([](const json::value& gap) { return gap.at("reason") != "no_video"; })));
   EXPECT_NE(GetField(path_, "health"), "ok");
 }
 

@@ -60,6 +60,20 @@ TEST_F(WebhookTest, ReportsEachChangeOnceAndInOrder) {
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
+TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
+  ScriptedParticipant& first = Join("alice", 0);
+  const int controller_index = FindController();
+  first.Connect((controller_index + 1) % kNodeCount);
+  world_.RunFor(1s);
+  Join("alice", (controller_index + 2) % kNodeCount);
+  world_.RunFor(1s);
+  cluster_.DrainNode(controller_index);
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice replaced",
+                          "participant.joined alice"));
+}
+
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
   get_receiver_status_ = [] { return 503; };
   ScriptedParticipant& alice = Join("alice", 0);

@@ -34,8 +34,12 @@ bool ApplyNote(const MeetingNote& note, RecordingRecord& record) {
 
 }  // namespace
 
-MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service, SettingsStore& settings_store)
-    : context_(context), recording_service_(recording_service), settings_store_(settings_store), tasks_(context.scheduler) {
+MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service,
+                                     SettingsStore& settings_store)
+    : context_(context),
+      recording_service_(recording_service),
+      settings_store_(settings_store),
+      tasks_(context.scheduler) {
   if (context.meeting_notes == nullptr) return;
   note_handler_ =
       context.messenger.RegisterHandler<MeetingNote>([this](const MessageSender&, const MeetingNote& note) {

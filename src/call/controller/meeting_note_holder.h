@@ -12,7 +12,8 @@ namespace ronde {
 class MeetingNoteHolder {
  public:
   // The arguments must outlive this object. Without `context.meeting_notes`, it does nothing.
-  MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service, SettingsStore& settings_store);
+  MeetingNoteHolder(const ControllerContext& context, RecordingService& recording_service,
+                    SettingsStore& settings_store);
 
  private:
   Task<bool> WriteAbandonedNotes();

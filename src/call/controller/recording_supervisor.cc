@@ -43,7 +43,8 @@ RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
       meeting_note_(call_id_, context.scheduler, context.messenger, context.membership,
                     context.meeting_notes),
       backoff_(kRetryPolicy),
-      tasks_(context.scheduler), late_writes_(context.scheduler) {}
+      tasks_(context.scheduler),
+      late_writes_(context.scheduler) {}
 
 Registration RecordingSupervisor::AttachController(std::function<void()> on_changed) {
   on_changed_ = std::move(on_changed);
@@ -88,7 +89,8 @@ void RecordingSupervisor::AdoptState(const CallState& state, std::optional<WallT
       state.recording_id == recording_id_)
     binding_.AdoptMeeting(meeting_);
   const auto composite = std::ranges::find(state.renditions, kMainComposite, &RenditionStatus::key);
-  if (recording_id_ && state.recording_id == recording_id_ && composite != state.renditions.end() && !composite->location)
+  if (recording_id_ && state.recording_id == recording_id_ && composite != state.renditions.end() &&
+      !composite->location)
     AddRefusal(std::min(presence_time.value_or(now), now));
 }
 
@@ -137,7 +139,9 @@ bool RecordingSupervisor::IsSuspended() const {
 std::vector<MeetingNote> RecordingSupervisor::ListNotes() const {
   if (context_.meeting_notes == nullptr) return {};
   std::vector<MeetingNote> notes = context_.meeting_notes->ListNotes(call_id_);
-  std::erase_if(notes, [this](const MeetingNote& note) { return note.IsRefused(settings_, context_.scheduler.GetWallTime()); });
+  std::erase_if(notes, [this](const MeetingNote& note) {
+    return note.IsRefused(settings_, context_.scheduler.GetWallTime());
+  });
   return notes;
 }
 
@@ -216,7 +220,8 @@ void RecordingSupervisor::RunMaintenance() {
 
 bool RecordingSupervisor::IsFinished() const {
   // A start request that was made during the call can arrive after it, and must not arm for the next meeting.
-  return !HasController() && !recording_id_ && late_writes_.GetTaskCount() == 0 && announced_revision_ <= known_revision_ &&
+  return !HasController() && !recording_id_ && late_writes_.GetTaskCount() == 0 &&
+         announced_revision_ <= known_revision_ &&
          context_.scheduler.GetNow() - creation_time_ >= kRejoinTimeout &&
          meeting_.GetLastOccupiedTime() <= context_.scheduler.GetWallTime() - kRejoinTimeout;
 }
@@ -462,7 +467,8 @@ Task<Status> RecordingSupervisor::WriteLateRefusal(RecordingId recording_id, Tim
   };
   Backoff backoff(kRetryPolicy);
   while (true) {
-    const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(recording_id, mark_refusal);
+    const Result<StoredRecording> stored =
+        co_await recording_service_.UpdateRecord(recording_id, mark_refusal);
     if (stored) co_return kOk;
     if (stored.GetError().code != ErrorCode::kUnavailable) co_return stored.GetError();
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));

@@ -18,7 +18,8 @@ constexpr size_t kOtherHolderCount = 4;
 bool MeetingNote::IsRefused(const CallSettings& settings, WallTime now) const {
   return !unadmitted_identities.empty() &&
          std::ranges::all_of(unadmitted_identities, [&](const std::string& identity) {
-           return settings.FindEviction({.identity = identity, .join_time = last_occupied_time}, now).has_value();
+           return settings.FindEviction({.identity = identity, .join_time = last_occupied_time}, now)
+               .has_value();
          });
 }
 
@@ -33,7 +34,7 @@ MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messe
 
 void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
                                    std::optional<WallTime> video_start_time,
- const std::set<std::string>& unadmitted_identities) {
+                                   const std::set<std::string>& unadmitted_identities) {
   if (store_ == nullptr) return;
   // A note's file has its first version, so other identities need another note.
   const bool replaces_sent_note = send_count_ > 0 && note_.unadmitted_identities != unadmitted_identities;

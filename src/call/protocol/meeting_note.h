@@ -32,7 +32,8 @@ struct MeetingNote {
   WallTime GetFirstTime() const {
     return first_join_time.value_or(video_start_time.value_or(last_occupied_time));
   }
-  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time, unadmitted_identities)
+  RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time,
+                  unadmitted_identities)
 };
 
 // Keeps a note on this node and on four others while a meeting is not durable. Destruction abandons the note,

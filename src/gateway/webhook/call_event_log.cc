@@ -35,13 +35,21 @@ CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& sche
 
 void CallEventLog::RestartTimeouts() {
   empty_time_ = scheduler_.GetNow();
-  for (const auto& [participant_id, member] : state_.members)
-    expiries_[participant_id] = {scheduler_.GetNow() + kParticipantTimeout};
+  for (const auto& [participant_id, member] : state_.members) RestartTimeout(participant_id, member);
+}
+
+void CallEventLog::RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member) {
+  const Timestamp now = scheduler_.GetNow();
+  expiries_[participant_id] = member.is_replaced ? Expiry{now + kReplacementDelay, DepartureReason::kReplaced}
+                                                 : Expiry{now + kParticipantTimeout};
 }
 
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
                                std::span<const Departure> departures) {
-  for (const Participant& participant : participants) AddParticipant(participant);
+  for (const Participant& participant : participants) {
+    RemovePredecessor(participant, departures);
+    AddParticipant(participant);
+  }
   for (const auto& [participant, reason, time, is_unadmitted] : departures) {
     // A stay can be shorter than the time to the next report that a controller answers.
     if (reason == DepartureReason::kLeft) AddParticipant(participant);
@@ -51,20 +59,36 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
         (member->second.generation > participant.generation && !is_eviction))
       continue;
     if (reason == DepartureReason::kReplaced) {
-      expiries_[participant.id] = {scheduler_.GetNow() + kReplacementDelay, reason};
+      if (!std::exchange(member->second.is_replaced, true)) ++state_.version.second;
+      RestartTimeout(participant.id, member->second);
     } else {
       RemoveParticipant(participant.id, reason);
     }
   }
 }
 
+bool CallEventLog::HasDeparted(const Participant& participant) const {
+  return std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
+    return entry.first == participant.id && entry.second >= participant.generation;
+  });
+}
+
+void CallEventLog::RemovePredecessor(const Participant& participant, std::span<const Departure> departures) {
+  if (state_.members.contains(participant.id) || HasDeparted(participant)) return;
+  const auto predecessor = std::ranges::find_if(state_.members, [&](const auto& entry) {
+    return entry.second.identity == participant.identity && entry.second.join_time <= participant.join_time;
+  });
+  if (predecessor == state_.members.end()) return;
+  const auto departure = std::ranges::find(departures, predecessor->first,
+                                           [](const Departure& entry) { return entry.participant.id; });
+  RemoveParticipant(predecessor->first,
+                    departure != departures.end() ? departure->reason : DepartureReason::kReplaced);
+}
+
 void CallEventLog::AddParticipant(const Participant& participant) {
   auto member = state_.members.find(participant.id);
   if (member == state_.members.end()) {
-    const bool is_stale = std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
-      return entry.first == participant.id && entry.second >= participant.generation;
-    });
-    if (is_stale) return;
+    if (HasDeparted(participant)) return;
     const json::object fields = {{"is_resumed", participant.generation > 1}};
     if (state_.session_id == 0) {
       state_.session_id = scheduler_.GenerateRandom() | 1;
@@ -80,7 +104,8 @@ void CallEventLog::AddParticipant(const Participant& participant) {
   if (participant.generation < member->second.generation) return;
   if (std::exchange(member->second.generation, participant.generation) != participant.generation)
     ++state_.version.second;
-  expiries_[participant.id] = {scheduler_.GetNow() + kParticipantTimeout};
+  if (std::exchange(member->second.is_replaced, false)) ++state_.version.second;
+  RestartTimeout(participant.id, member->second);
 }
 
 void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReason reason) {

@@ -32,8 +32,10 @@ struct CallEventState {
     std::string identity;
     std::string name;
     WallTime join_time;
+    // Its last connection was superseded, and no report has named a later one.
+    bool is_replaced = false;
 
-    RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time)
+    RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time, is_replaced)
   };
 
   // The number of takeovers, and of changes. The higher pair is the newer state.
@@ -96,6 +98,10 @@ class CallEventLog {
   };
 
   bool IsOverdue(const Expiry& expiry) const;
+  void RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member);
+  bool HasDeparted(const Participant& participant) const;
+  // Removes the earlier session of a new participant's identity, so that its "left" precedes the "joined".
+  void RemovePredecessor(const Participant& participant, std::span<const Departure> departures);
   void AddParticipant(const Participant& participant);
   void RemoveParticipant(ParticipantId participant_id, DepartureReason reason);
   void EndSession(std::string_view reason);

@@ -4,6 +4,7 @@
 
 #include <boost/json/parse.hpp>
 
+#include "base/serialization.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde {
@@ -52,6 +53,30 @@ TEST_F(CallEventLogTest, StaleReportDoesNotJoinParticipantWhoHasLeft) {
   log_.AcknowledgeEvents(3);
   log_.ApplyReport({{CreateParticipant(1)}}, {{{CreateParticipant(1, 2), DepartureReason::kLeft}}});
   EXPECT_THAT(ListPendingTypes(), testing::IsEmpty());
+}
+
+TEST_F(CallEventLogTest, SuccessorReportsPendingReplacement) {
+  log_.ApplyReport({{CreateParticipant(1)}}, {});
+  log_.AcknowledgeEvents(2);
+  const auto version = log_.GetState().version;
+  log_.ApplyReport({}, {{{CreateParticipant(1), DepartureReason::kReplaced}}});
+  EXPECT_GT(log_.GetState().version, version);
+  CallEventLog successor("call", *Deserialize<CallEventState>(Serialize(log_.GetState())), world_.AddHost(),
+                         counters_, [] { return 3; });
+  world_.RunFor(4s);
+  successor.ExpireParticipants();
+  ASSERT_EQ(successor.GetState().pending_events.size(), 1);
+  EXPECT_EQ(boost::json::parse(successor.GetState().pending_events[0].text).at("reason"), "replaced");
+}
+
+TEST_F(CallEventLogTest, LeaveKeepsItsReasonIfSameReportHasRejoin) {
+  log_.ApplyReport({{CreateParticipant(1)}}, {});
+  log_.AcknowledgeEvents(2);
+  Participant successor = CreateParticipant(1);
+  successor.id = ParticipantId{2};
+  log_.ApplyReport({{successor}}, {{{CreateParticipant(1), DepartureReason::kLeft}}});
+  ASSERT_THAT(ListPendingTypes(), ElementsAre("participant.left", "participant.joined"));
+  EXPECT_EQ(boost::json::parse(log_.GetState().pending_events[0].text).at("reason"), "left");
 }
 
 }  // namespace

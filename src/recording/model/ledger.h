@@ -169,7 +169,8 @@ struct RecordingRecord {
   bool SetStopTime(WallTime time, StopReason reason);
   void MarkDeleted(WallTime time);
   // The composite was refused from `refusal_start_time` until at least `refusal_end_time`. Gives that cause
-  // to the holes between the writers of that time, also to those that have ended. Returns true after a change.
+  // to the holes between the writers of that time, also to those that have ended. Returns true after a
+  // change.
   bool MarkMissingEncoder(WallTime refusal_start_time, WallTime refusal_end_time);
   bool AreReplicasDropped() const;
   void DropReplicas();

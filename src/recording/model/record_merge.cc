@@ -87,7 +87,8 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
       has_changed = true;
     }
     Ledger& ledger = record.ledgers[number];
-    const std::optional<WallTime> refusal_time = std::max(ledger.refusal_time, copy.ledgers[number].refusal_time);
+    const std::optional<WallTime> refusal_time =
+        std::max(ledger.refusal_time, copy.ledgers[number].refusal_time);
     has_changed |= MergeLedger(copy.ledgers[number], ledger);
     has_changed |= std::exchange(ledger.refusal_time, refusal_time) != refusal_time;
   }

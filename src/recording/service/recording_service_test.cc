@@ -61,7 +61,8 @@ TEST_F(RecordingServiceTest, PlannedHandoverLosesNoFrame) {
 }
 
 TEST_F(RecordingServiceTest, MarksGapsForMissingEncoderAtStartAndMissingVideoAtEnd) {
-  cluster.EditRecord(id, [&](RecordingRecord& record) { record.MarkMissingEncoder(record.start_time, record.start_time); });
+  cluster.EditRecord(
+      id, [&](RecordingRecord& record) { record.MarkMissingEncoder(record.start_time, record.start_time); });
   world.RunFor(3s);
   cluster.StartEncoder(1, id);
   world.RunFor(3s);
