@@ -175,3 +175,35 @@ test("the dashboard bounds its requests, detects a paused node, and drops its da
   await dashboard.waitForText("#sign-in", /api_key/);
   assert.doesNotMatch(await dashboard.page.content(), /call-0|zone-a/);
 });
+
+test("the dashboard omits nothing silently, and forgets the node that was clicked", async (context) => {
+  const { mock, dashboard } = await openMockDashboard(context);
+  const { page } = dashboard;
+
+  await context.test("a call with 250 recordings", async () => {
+    mock.addRecordings(1, 250);
+    await dashboard.submitText("#lookup", "call-00001");
+    await dashboard.waitForText("#call-recording", /^Recording /);
+    assert.match(await dashboard.getText("#call-recording h3"), /^Recording call-00001\.250:/);
+    assert.equal(await dashboard.countElements("#call-recording tbody tr"), 250);
+  });
+
+  await context.test("the pointer and the focus cross another failed node", async () => {
+    mock.failedIds = [3, 6];
+    await page.click('.node[data-id="3"][data-state="failed"]');
+    await page.hover('.node[data-id="6"]');
+    await page.focus('.node[data-id="6"]');
+    await page.click("#forget-node");
+    const path = await waitUntilPasses(
+      () => mock.requestUrls.find((url) => url.startsWith("/v1/nodes/")) ?? assert.fail("no request"),
+    );
+    assert.match(path, /^\/v1\/nodes\/3\b/);
+  });
+
+  await context.test("etcd does not list the failed nodes", async () => {
+    mock.isMetadataStoreReachable = false;
+    await dashboard.waitForText("#nodes", /zone-a: 198 of 198/);
+    assert.match(await dashboard.getText("#nodes-panel"), /nodes may be missing.* 198 of 198 or more ready/);
+    await dashboard.waitForText("#figures .warning", /^Nodes 600 of 600 or more/);
+  });
+});

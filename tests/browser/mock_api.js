@@ -77,6 +77,9 @@ export class MockApi {
   apiKey = "mock-key";
   requestUrls = [];
   unreachableIds = [];
+  /** Listed only while `isMetadataStoreReachable`. */
+  failedIds = [];
+  isMetadataStoreReachable = true;
   /** While true, API requests get no response. */
   isPaused = false;
   #calls = createRange(40_000).map(createCall);
@@ -96,6 +99,15 @@ export class MockApi {
     return mock;
   }
 
+  /** Adds `count` recordings to the call at `callIndex`, each later than the previous one. */
+  addRecordings(callIndex, count) {
+    const recording = createRecording(this.#calls[callIndex]);
+    for (let index = 1; index <= count; ++index) {
+      const started_at_us = recording.started_at_us + index * 1e6;
+      this.#recordings.push({ ...recording, recording_id: `${recording.call_id}.${index}`, started_at_us });
+    }
+  }
+
   #handleRequest(request, response) {
     const { pathname, searchParams } = new URL(request.url, this.url);
     const file = this.#files[pathname];
@@ -105,7 +117,8 @@ export class MockApi {
     if (request.headers.authorization !== `Bearer ${this.apiKey}`) return response.writeHead(401).end("{}");
     const body = this.#createBody(pathname, searchParams);
     const completeness = {
-      is_complete: this.unreachableIds.length === 0,
+      is_complete: this.unreachableIds.length === 0 && this.isMetadataStoreReachable,
+      is_metadata_store_reachable: this.isMetadataStoreReachable,
       unreachable_nodes: this.unreachableIds,
     };
     response
@@ -114,23 +127,27 @@ export class MockApi {
   }
 
   #listNodes() {
-    return createRange(600).map((nodeId) => {
-      const isReady = !this.unreachableIds.includes(nodeId);
-      const load = {
-        slots_used: (nodeId * nodeId + 3 * nodeId) % 37,
-        participant_count: 330,
-        call_count: 67,
-        recording_writer_count: 17,
-      };
-      return {
-        node_id: nodeId,
-        zone: ["zone-a", "zone-b", MARKUP][nodeId % 3],
-        public_url: nodeId % 3 === 2 ? "javascript:void(0)" : `http://127.0.0.1:${10_000 + nodeId}`,
-        state: isReady ? "ready" : "unreachable",
-        slots_total: 40,
-        load: isReady ? load : null,
-      };
-    });
+    const isListed = (nodeId) => this.isMetadataStoreReachable || !this.failedIds.includes(nodeId);
+    return createRange(600)
+      .filter(isListed)
+      .map((nodeId) => {
+        const isFailed = this.failedIds.includes(nodeId);
+        const isReady = !isFailed && !this.unreachableIds.includes(nodeId);
+        const load = {
+          slots_used: (nodeId * nodeId + 3 * nodeId) % 37,
+          participant_count: 330,
+          call_count: 67,
+          recording_writer_count: 17,
+        };
+        return {
+          node_id: nodeId,
+          zone: ["zone-a", "zone-b", MARKUP][nodeId % 3],
+          public_url: nodeId % 3 === 2 ? "javascript:void(0)" : `http://127.0.0.1:${10_000 + nodeId}`,
+          state: isReady ? "ready" : isFailed ? "failed" : "unreachable",
+          slots_total: 40,
+          load: isReady ? load : null,
+        };
+      });
   }
 
   #createBody(path, parameters) {
@@ -163,7 +180,6 @@ export class MockApi {
         slots_total: 24_000,
         load,
         are_monitors_reachable: true,
-        is_metadata_store_reachable: true,
       };
     }
     if (collection === "recordings") {

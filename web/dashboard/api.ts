@@ -4,6 +4,11 @@ export interface Page {
   next_start_after: string | null;
 }
 
+export interface RecordingPage extends Page {
+  recordings: Recording[];
+  is_complete: boolean;
+}
+
 export interface Load {
   slots_used: number;
   participant_count: number;
@@ -168,5 +173,13 @@ export class ApiClient {
     if (!response.ok)
       throw new ApiError(body.error?.message ?? `HTTP status ${response.status}`, response.status);
     return body;
+  }
+
+  /** Returns every page of the listing at `path`. */
+  async fetchAllPages<T extends Page>(path: string, parameters: Record<string, string>): Promise<T[]> {
+    const pages = [await this.fetchJson<T>(path, parameters)];
+    for (let cursor; (cursor = pages.at(-1)!.next_start_after) !== null;)
+      pages.push(await this.fetchJson<T>(path, { ...parameters, start_after: cursor }));
+    return pages;
   }
 }

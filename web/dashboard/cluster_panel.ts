@@ -1,12 +1,12 @@
 import { createAlert, createElement, createFigure, formatNumber, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import { type ApiClient, ApiError, type Cluster } from "./api";
-import { formatNodeIds, formatTime } from "./format";
+import { formatNodeCount, formatNodeIds, formatTime } from "./format";
 import { NodePanel, RETIRED_STATES } from "./node_panel";
 import { Poller } from "./poller";
 
 function createFigures(cluster: Cluster): HTMLElement[] {
-  const { load, node_counts_by_state: counts } = cluster;
+  const { load, node_counts_by_state: counts, is_metadata_store_reachable: isComplete } = cluster;
   const readyCount = counts.ready ?? 0;
   const expectedCount = cluster.node_count + cluster.failed_nodes.length;
   const otherStates = Object.entries(counts).filter(([state]) => state !== "ready");
@@ -14,9 +14,9 @@ function createFigures(cluster: Cluster): HTMLElement[] {
   return [
     createFigure(
       "Nodes",
-      `${formatNumber(readyCount)} of ${formatNumber(expectedCount)}`,
+      `${formatNumber(readyCount)} of ${formatNodeCount(expectedCount, isComplete)}`,
       ["ready", ...otherStates.map(([state, count]) => `${count} ${state.replace("_", " ")}`)].join("; "),
-      !isHealthy ? "error" : readyCount === expectedCount ? "ok" : "warning",
+      !isHealthy ? "error" : isComplete && readyCount === expectedCount ? "ok" : "warning",
     ),
     createFigure(
       "Encoder slots",

@@ -1,4 +1,4 @@
-import { createElement } from "../common/elements";
+import { createElement, formatNumber } from "../common/elements";
 
 const MAX_LISTED_NODE_COUNT = 12;
 
@@ -20,4 +20,9 @@ export function formatTime(timeUs: number): string {
 
 export function createCallLink(callId: string): HTMLElement {
   return createElement("a", { href: `#${new URLSearchParams({ call: callId })}` }, callId);
+}
+
+/** Without `isComplete`, `nodeCount` may lack the nodes that have left. */
+export function formatNodeCount(nodeCount: number, isComplete: boolean): string {
+  return `${formatNumber(nodeCount)}${isComplete ? "" : " or more"}`;
 }

@@ -1,10 +1,10 @@
 import { createAlert, createBadge, createTable, formatNumber, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
-import type { ApiClient, Call, Page, Recording } from "./api";
+import type { ApiClient, Call, Page, RecordingPage } from "./api";
 import { createCallLink } from "./format";
 import { Pager } from "./pager";
 import { startPanel } from "./poller";
-import { createRecordingTable } from "./recording_table";
+import { createListingAlerts, createRecordingTable } from "./recording_table";
 
 const PAGE_SIZE = 50;
 
@@ -59,13 +59,14 @@ export function startRecordingListing(api: ApiClient): void {
   const poller = startPanel("recordings", {
     intervalMs: 4000,
     load: () =>
-      api.fetchJson<Page & { recordings: Recording[] }>("/v1/recordings", {
+      api.fetchJson<RecordingPage>("/v1/recordings", {
         ...pager.getParameters(),
         ...(filter.value !== "" && { health: filter.value }),
       }),
     onResult(page) {
       pager.setNextCursor(page.next_start_after);
       showContent("recordings", createRecordingTable(page.recordings, describeEmptyPage("recordings", page)));
+      showContent("recordings-error", ...createListingAlerts([page]));
     },
   });
   filter.onchange = () => pager.resetPage();

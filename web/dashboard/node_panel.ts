@@ -1,6 +1,7 @@
 import { createAlert, createElement, formatNumber, type Severity, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import type { ApiClient, ClusterNode, Page } from "./api";
+import { formatNodeCount } from "./format";
 import { startPanel } from "./poller";
 
 /** Above this count, the cells are too small for the node IDs. */
@@ -9,23 +10,16 @@ const MAX_LABELLED_NODE_COUNT = 60;
 /** Nodes that have left the cluster on request. */
 export const RETIRED_STATES = ["drained", "stopped", "decommissioned"];
 
+interface NodePage extends Page {
+  nodes: ClusterNode[];
+  /** Only etcd lists the nodes that have left. The other cause of `is_complete: false` shows as a state. */
+  is_metadata_store_reachable: boolean;
+}
+
 function getSeverity({ state, load }: ClusterNode): Severity {
   if (state === "ready") return "ok";
   if (RETIRED_STATES.includes(state)) return "neutral";
   return load ? "warning" : "error";
-}
-
-async function loadNodes(api: ApiClient): Promise<ClusterNode[]> {
-  const nodes: ClusterNode[] = [];
-  for (let cursor: string | null = ""; cursor !== null;) {
-    const page: Page & { nodes: ClusterNode[] } = await api.fetchJson("/v1/nodes", {
-      limit: "1000",
-      ...(cursor !== "" && { start_after: cursor }),
-    });
-    nodes.push(...page.nodes);
-    cursor = page.next_start_after;
-  }
-  return nodes;
 }
 
 function describeNode({ node_id, zone, state, slots_total, load }: ClusterNode): string {
@@ -48,11 +42,11 @@ function createNodeCell(node: ClusterNode): HTMLElement {
   return createElement("button", attributes, `${node.node_id}`);
 }
 
-function createZone(zone: string, nodes: ClusterNode[]): HTMLElement {
+function createZone(zone: string, nodes: ClusterNode[], isComplete: boolean): HTMLElement {
   const formatSum = (getValue: (node: ClusterNode) => number) =>
     formatNumber(nodes.reduce((sum, node) => sum + (node.load ? getValue(node) : 0), 0));
   const heading =
-    `${zone}: ${formatSum((node) => Number(node.state === "ready"))} of ${nodes.length} ready, ` +
+    `${zone}: ${formatSum((node) => Number(node.state === "ready"))} of ${formatNodeCount(nodes.length, isComplete)} ready, ` +
     `${formatSum((node) => node.load!.slots_used)} of ${formatSum((node) => node.slots_total)} slots`;
   return createElement(
     "div",
@@ -65,7 +59,10 @@ function createZone(zone: string, nodes: ClusterNode[]): HTMLElement {
 /** One cell per node, those that have left included. */
 export class NodePanel {
   readonly #nodes = new Map<number, ClusterNode>();
+  /** The target of the Forget button. Only a click changes it, since the way to the button crosses other cells. */
   #selectedId: number | undefined;
+  /** The node under the pointer or with the focus. */
+  #inspectedId: number | undefined;
 
   constructor(
     api: ApiClient,
@@ -73,11 +70,17 @@ export class NodePanel {
   ) {
     const poller = startPanel("nodes", {
       intervalMs: 2000,
-      load: () => loadNodes(api),
-      onResult: (nodes) => {
+      load: () => api.fetchAllPages<NodePage>("/v1/nodes", { limit: "1000" }),
+      onResult: (pages) => {
         this.#nodes.clear();
-        for (const node of nodes) this.#nodes.set(node.node_id, node);
-        this.#showNodes();
+        for (const node of pages.flatMap((page) => page.nodes)) this.#nodes.set(node.node_id, node);
+        const isComplete = pages.every((page) => page.is_metadata_store_reachable);
+        this.#showNodes(isComplete);
+        if (!isComplete)
+          showContent(
+            "nodes-error",
+            createAlert("warning", "Failed, drained and stopped nodes may be missing: etcd did not answer."),
+          );
       },
     });
     getElement("forget-node").onclick = () =>
@@ -85,10 +88,12 @@ export class NodePanel {
         () => poller.requestReload(),
         (error: Error) => showContent("nodes-error", createAlert("error", error.message)),
       );
-    for (const type of ["mouseover", "focusin"]) {
+    for (const type of ["click", "mouseover", "focusin", "mouseleave", "focusout"]) {
       getElement("nodes").addEventListener(type, ({ target }) => {
         const id = (target as HTMLElement).dataset.id;
-        if (id !== undefined) this.#selectedId = Number(id);
+        if (type === "mouseleave" || type === "focusout") this.#inspectedId = this.#selectedId;
+        else if (id !== undefined) this.#inspectedId = Number(id);
+        if (id !== undefined && type === "click") this.#selectedId = Number(id);
         this.#showDetail();
       });
     }
@@ -101,20 +106,22 @@ export class NodePanel {
   }
 
   #showDetail(): void {
-    const node = this.#nodes.get(this.#selectedId ?? -1);
-    showContent("node-detail", node ? describeNode(node) : "Point at a node to see its state and load.");
-    getElement("forget-node").hidden = !node || ![...RETIRED_STATES, "failed"].includes(node.state);
+    const node = this.#nodes.get(this.#inspectedId ?? -1);
+    const hint = "Point at a node to see its state and load. Click one that has left to forget it.";
+    showContent("node-detail", node ? describeNode(node) : hint);
+    const selectedState = this.#nodes.get(this.#selectedId ?? -1)?.state ?? "";
+    getElement("forget-node").hidden = ![...RETIRED_STATES, "failed"].includes(selectedState);
     showContent("forget-node", `Forget node ${this.#selectedId}`);
   }
 
-  #showNodes(): void {
+  #showNodes(isComplete: boolean): void {
     const nodesByZone = new Map<string, ClusterNode[]>();
     for (const node of this.listNodes()) {
       if (!nodesByZone.has(node.zone)) nodesByZone.set(node.zone, []);
       nodesByZone.get(node.zone)!.push(node);
     }
     const zones = [...nodesByZone.keys()].sort();
-    showContent("nodes", ...zones.map((zone) => createZone(zone, nodesByZone.get(zone)!)));
+    showContent("nodes", ...zones.map((zone) => createZone(zone, nodesByZone.get(zone)!, isComplete)));
     getElement("nodes").classList.toggle("dense", this.#nodes.size > MAX_LABELLED_NODE_COUNT);
     this.#showDetail();
     this.onChange();

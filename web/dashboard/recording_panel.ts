@@ -1,8 +1,8 @@
 import { createBadge, createElement, createTable, formatNumber, showContent } from "../common/elements";
-import type { ApiClient, Recording, RecordingTimeline } from "./api";
+import type { ApiClient, RecordingPage, RecordingTimeline } from "./api";
 import { formatDateTime } from "./format";
 import { startPanel } from "./poller";
-import { createHealthBadge, createRecordingTable } from "./recording_table";
+import { createHealthBadge, createListingAlerts, createRecordingTable } from "./recording_table";
 
 const MAX_GAP_COUNT = 100;
 
@@ -41,16 +41,17 @@ export function startRecordingPanel(
     async load() {
       if (selection === null) return [];
       const { callId, recordingId } = selection;
-      const { recordings } = await api.fetchJson<{ recordings: Recording[] }>("/v1/recordings", {
-        call_id: callId,
-      });
+      const pages = await api.fetchAllPages<RecordingPage>("/v1/recordings", { call_id: callId });
+      const alerts = createListingAlerts(pages);
+      const recordings = pages.flatMap((page) => page.recordings);
       recordings.sort((first, second) => second.started_at_us - first.started_at_us);
       const id = recordingId ?? recordings[0]?.recording_id;
-      if (id === undefined) return [];
+      if (id === undefined) return alerts;
       const timeline = await api.fetchJson<RecordingTimeline>(`/v1/recordings/${encodeURIComponent(id)}`, {
         allow_partial: "true",
       });
       return [
+        ...alerts,
         ...createTimeline(timeline),
         ...(recordings.length > 1 ? [createRecordingTable(recordings, "")] : []),
       ];

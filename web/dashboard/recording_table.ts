@@ -1,5 +1,5 @@
-import { createBadge, createElement, createTable, type Severity } from "../common/elements";
-import type { Recording } from "./api";
+import { createAlert, createBadge, createElement, createTable, type Severity } from "../common/elements";
+import type { Recording, RecordingPage } from "./api";
 import { formatDateTime } from "./format";
 
 /** Any other health is a warning. */
@@ -12,6 +12,12 @@ const HEALTH_SEVERITIES: Record<string, Severity> = {
 
 export function createHealthBadge({ health, not_saving_reason: reason }: Recording): HTMLElement {
   return createBadge(reason ? `${health}: ${reason}` : health, HEALTH_SEVERITIES[health] ?? "warning");
+}
+
+export function createListingAlerts(pages: RecordingPage[]): HTMLElement[] {
+  return pages.every((page) => page.is_complete)
+    ? []
+    : [createAlert("warning", "Recordings may be missing: a record in etcd cannot be read.")];
 }
 
 /** Each row links to the gaps of its recording. */
