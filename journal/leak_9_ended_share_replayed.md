@@ -11,6 +11,9 @@ A node without its lease replays nothing, because it may have missed a mute.
 
 **Cost.** After an unmute, a screen that ignores keyframe requests has no picture until its next keyframe.
 
-**Still open**, as a model tester found. If `publishTrack` replaces a screen share without turning it off, a later guest can get the earlier slides.
+## A share that `publishTrack` replaces
 
-It has no test yet.
+A model tester found that a later guest could still get the earlier slides, because the node was not told of the replacement. The SDK now turns the screen off and on.
+Viewers may therefore get `trackUnpublished` and `trackPublished`.
+
+**Test.** `tests/browser/sdk_media_state.test.js`: "a later guest gets nothing of a screen that publishTrack has replaced". It was run without the fix, and failed.

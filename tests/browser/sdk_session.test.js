@@ -36,7 +36,10 @@ function installMockNode() {
       this.onmessage?.({ data: JSON.stringify(message) });
     }
 
-    admit(nextMessage = { type: "call", participant_count: 1, sources: [], recording: false }) {
+    admit(
+      nextMessage = { type: "call", participant_count: 1, sources: [], recording: false },
+      joinedFields = {},
+    ) {
       this.deliver({
         type: "joined",
         identity: "alice",
@@ -44,6 +47,7 @@ function installMockNode() {
         ice_servers: [],
         resume_token: "resume",
         standbys: [],
+        ...joinedFields,
       });
       setTimeout(() => this.deliver(nextMessage));
     }
@@ -90,6 +94,29 @@ test("the SDK's session", async (context) => {
       return [await node.join().catch((error) => error.reason), app.room.state];
     });
     assert.deepEqual(outcome, ["removed", "new"]);
+  });
+
+  await runCase("releases a device that opens during a join without can_publish", async () => {
+    for (const opensBeforeAnswer of [false, true]) {
+      const trackState = await client.evaluate(async (opensBeforeAnswer) => {
+        const stream = new AudioContext().createMediaStreamDestination().stream;
+        let grantPermission;
+        navigator.mediaDevices.getUserMedia = () => new Promise((resolve) => (grantPermission = resolve));
+        const joining = node.join();
+        const enabling = app.room.localParticipant.setMicrophoneEnabled(true).catch(() => {});
+        const openDevice = () => (grantPermission(stream), enabling);
+        node.onJoin = async (socket) => {
+          if (opensBeforeAnswer) await openDevice();
+          socket.admit(undefined, { can_publish: false });
+        };
+        await joining;
+        await openDevice();
+        const { readyState } = stream.getTracks()[0];
+        app.room.disconnect();
+        return readyState;
+      }, opensBeforeAnswer);
+      assert.equal(trackState, "ended", `opensBeforeAnswer=${opensBeforeAnswer}`);
+    }
   });
 
   await runCase("emits no data message twice", async () => {

@@ -42,8 +42,10 @@ class LobbyTest : public ApiTest {
 };
 
 TEST_F(LobbyTest, PreviewDescribesTokenAndCallWithoutJoining) {
-  EXPECT_EQ(FetchPreview(CreateToken("bob", false)),
-            json::parse(R"({"type": "preview", "identity": "bob", "name": "Name",
+  json::object empty_preview = FetchPreview(CreateToken("bob", false)).as_object();
+  EXPECT_FALSE(empty_preview.at("standbys").as_array().empty());
+  empty_preview.erase("standbys");
+  EXPECT_EQ(json::value(empty_preview), json::parse(R"({"type": "preview", "identity": "bob", "name": "Name",
       "can_publish": false, "can_record": false, "participant_count": 0, "recording": false})"));
   Join("alice", 0);
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");

@@ -95,6 +95,8 @@ std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, s
   return MoveOtherZonesFirst(membership, nodes);
 }
 
+}  // namespace
+
 std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantId participant_id,
                                         std::string_view group) {
   std::vector<std::string> standbys;
@@ -105,8 +107,6 @@ std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantI
   }
   return standbys;
 }
-
-}  // namespace
 
 Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
   return Admission{

@@ -85,13 +85,14 @@ std::string FormatJoined(const JoinResponse& response) {
   return FormatMessage("joined", std::move(fields));
 }
 
-std::string FormatPreview(const CallPreview& preview) {
+std::string FormatPreview(const CallPreview& preview, const std::vector<std::string>& standbys) {
   return FormatMessage("preview", {{"identity", preview.claims.identity},
                                    {"name", preview.claims.name},
                                    {"can_publish", preview.claims.can_publish},
                                    {"can_record", preview.claims.can_record},
                                    {"participant_count", preview.participant_count},
-                                   {"recording", preview.is_recording}});
+                                   {"recording", preview.is_recording},
+                                   {"standbys", json::array(standbys.begin(), standbys.end())}});
 }
 
 std::string FormatResumeToken(const ResumeInfo& resume) {

@@ -12,7 +12,7 @@
 namespace ronde {
 
 std::string FormatJoined(const JoinResponse& response);
-std::string FormatPreview(const CallPreview& preview);
+std::string FormatPreview(const CallPreview& preview, const std::vector<std::string>& standbys);
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallOverview& overview);
 std::string FormatParticipants(const ParticipantList& list);

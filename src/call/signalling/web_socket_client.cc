@@ -91,7 +91,9 @@ Status WebSocketClient::SendPreview(const std::string& token) {
   is_preview_ = true;
   connection_.FetchPreview(token, [this](const Result<CallPreview>& preview) {
     if (!preview) return connection_.CloseWithError(preview.GetError());
-    SendMessage(preview->eviction ? FormatEviction(*preview->eviction) : FormatPreview(*preview));
+    SendMessage(preview->eviction ? FormatEviction(*preview->eviction)
+                                  : FormatPreview(*preview, SelectStandbys(context_, ParticipantId{},
+                                                                           preview->claims.call_id)));
     connection_.Close();
   });
   return kOk;

@@ -74,6 +74,11 @@ export function convertToSignallingUrl(text: string): string {
   return url.href;
 }
 
+/** A client that uses TLS does not fall back to an unencrypted WebSocket. */
+export function isStandbyAllowed(standbyUrl: string, originalUrl: string): boolean {
+  return standbyUrl.startsWith("wss:") || !originalUrl.startsWith("wss:");
+}
+
 function createCancellationError(): RondeError {
   return new RondeError("cancelled", "disconnect was called before the join completed");
 }
@@ -148,8 +153,12 @@ export class CallClient {
     if (!session || !declared) return;
     // Layers are declared once per connection, so a camera with another format needs a new one.
     if (track && !canSendAs(layers, declared.layers)) return this.reconnect(session.signalling.url);
-    if ((track === null) !== (declared.track === null))
-      session.signalling.send({ type: "source", kind, enabled: track !== null });
+    // The node replays a screen's last picture to new viewers until the source is turned off.
+    const isRestarted = kind === "screen" && track !== declared.track;
+    if (declared.track && (!track || isRestarted))
+      session.signalling.send({ type: "source", kind, enabled: false });
+    if (track && (!declared.track || isRestarted))
+      session.signalling.send({ type: "source", kind, enabled: true });
     if (track !== declared.track) this.runOrFail(session, session.media.replaceTrack(kind, track));
     declared.track = track;
   }
@@ -174,9 +183,8 @@ export class CallClient {
     }
   }
 
-  /** A client that uses TLS does not fall back to an unencrypted WebSocket. */
   private isUrlAllowed(url: string): boolean {
-    return url.startsWith("wss:") || !this.url.startsWith("wss:");
+    return isStandbyAllowed(url, this.url);
   }
 
   private async connect(

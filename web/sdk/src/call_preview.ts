@@ -1,4 +1,4 @@
-import { convertToSignallingUrl } from "./call_client.js";
+import { convertToSignallingUrl, isStandbyAllowed } from "./call_client.js";
 import { SignallingConnection } from "./signalling_connection.js";
 
 const TIMEOUT_MS = 5000;
@@ -11,6 +11,8 @@ export interface CallPreview {
   canRecord: boolean;
   participantCount: number;
   isRecording: boolean;
+  /** Other nodes of the cluster. `connect` accepts each of them. */
+  standbyUrls: string[];
 }
 
 /** Checks a join token without joining or opening a device. It rejects with the error that `connect` would. */
@@ -25,5 +27,6 @@ export async function fetchCallPreview(url: string, token: string): Promise<Call
     canRecord: preview.can_record,
     participantCount: preview.participant_count,
     isRecording: preview.recording,
+    standbyUrls: (preview.standbys ?? []).filter((standby) => isStandbyAllowed(standby, signalling.url)),
   };
 }

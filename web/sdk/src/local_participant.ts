@@ -121,8 +121,12 @@ export class LocalParticipant implements ParticipantInfo {
     if (this.sources[kind].track && !constraints) return;
     const changeCount = ++this.changeCounts[kind];
     const track = await openDevice(kind, constraints);
-    if (changeCount !== this.changeCounts[kind]) return track.stop();
     this.openedTracks.add(track);
-    this.publishTrack(kind, track);
+    try {
+      // The permission can end while the device opens, and `publishTrack` then throws.
+      if (changeCount === this.changeCounts[kind]) this.publishTrack(kind, track);
+    } finally {
+      if (this.sources[kind].track !== track) track.stop();
+    }
   }
 }

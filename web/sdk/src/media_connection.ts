@@ -9,6 +9,7 @@ import {
   selectScreenScale,
 } from "./local_source.js";
 import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol.js";
+import { StallDetector } from "./stall_detector.js";
 import { watchTransport } from "./transport_fallback.js";
 
 const AUDIO_SLOT_COUNT = 3;
@@ -22,6 +23,8 @@ export class MediaConnection {
   private readonly transceivers = new Map<SourceKind, RTCRtpTransceiver>();
   private readonly slots: RTCRtpTransceiver[] = [];
   private readonly timingsByMid = new Map<string, SlotTiming[]>();
+  private readonly stallDetector = new StallDetector();
+  private onConnectionChanged: (() => void) | undefined;
   private offerSdp = "";
   /** Of the sources, and then of the slots. */
   private mids: string[] = [];
@@ -84,7 +87,11 @@ export class MediaConnection {
       const audioBuffers = new AudioBufferControl(
         this.slots.slice(0, AUDIO_SLOT_COUNT).map((slot) => slot.receiver),
       );
-      watchTransport(this.peerConnection, this.onUnusable, (report) => audioBuffers.handleStats(report));
+      watchTransport(this.peerConnection, this.onUnusable, (report) => {
+        audioBuffers.handleStats(report);
+        this.stallDetector.handleStats(report);
+        if (this.peerConnection.signalingState !== "closed") this.onConnectionChanged?.();
+      });
     });
     await this.scaleScreenLayer();
   }
@@ -130,12 +137,12 @@ export class MediaConnection {
   }
 
   isConnected(): boolean {
-    return this.peerConnection.connectionState === "connected";
+    return this.peerConnection.connectionState === "connected" && !this.stallDetector.isStalled;
   }
 
   /** Calls `listener` whenever `isConnected` may have changed. */
   observeConnection(listener: () => void): void {
-    this.peerConnection.onconnectionstatechange = listener;
+    this.peerConnection.onconnectionstatechange = this.onConnectionChanged = listener;
   }
 
   getStats(): Promise<RTCStatsReport> {

@@ -108,6 +108,8 @@ export interface Preview {
   can_record: boolean;
   participant_count: number;
   recording: boolean;
+  /** Absent from a node of release 0.2.0. */
+  standbys?: string[];
 }
 
 export type Credentials =

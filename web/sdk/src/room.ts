@@ -192,6 +192,9 @@ export class Room extends EventEmitter<RoomEvents> {
       canRecord: joined.can_record,
       canPublish: joined.can_publish ?? true,
     });
+    // A device can open between the join and its answer.
+    for (const { kind, track } of Object.values(this.localParticipant.sources))
+      if (track && !this.localParticipant.canPublish) this.localParticipant.publishTrack(kind, null);
     media.observeConnection(() => this.setMediaConnected(media.isConnected()));
     this.setMediaConnected(media.isConnected());
     this.playAudio(media.getAudioTracks());
