@@ -2,7 +2,25 @@ import { MAX_DATA_SIZE, type RondeError, type Room } from "../sdk/src/index.js";
 import { createTextElement, getElement, showText } from "./dom.js";
 
 const CHAT_TOPIC = "chat";
+const RECEIPT_TOPIC = "chat-receipt";
 const MAX_MESSAGE_COUNT = 500;
+// In a larger call, the receipts of one message would use much of the call's budget for data messages.
+const MAX_PARTICIPANT_COUNT_WITH_RECEIPTS = 32;
+const RECEIPT_TIMEOUT_MS = 3000;
+
+/** One transmission of a message. A node confirms only that it has sent it on, and a failover can lose it. */
+interface Transmission {
+  digest: string;
+  /** By identity, the recipients without a receipt. */
+  pendingNames: Map<string, string>;
+  onReceipt?: () => void;
+}
+
+/** Identifies a message in its receipt, with the 32-bit FNV-1a hash of `text`. */
+function computeDigest(text: string): string {
+  const bytes = new TextEncoder().encode(text);
+  return `${bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193), 0x811c9dc5)}`;
+}
 
 function explainFailure({ code, message }: RondeError): string {
   return code === "unavailable" || code === "timeout"
@@ -14,6 +32,8 @@ function explainFailure({ code, message }: RondeError): string {
 export class Chat {
   private readonly list = getElement("messages");
   private readonly input = getElement<HTMLInputElement>("chat-text");
+  /** The newest first, so that a receipt is not attributed to a lost message with the same text. */
+  private transmissions: Transmission[] = [];
 
   constructor(
     private readonly room: Room,
@@ -28,9 +48,14 @@ export class Chat {
       void this.sendMessage(text, this.addMessage("You", text));
     };
     room.on("dataReceived", (text, sender, topic) => {
+      if (topic === RECEIPT_TOPIC) return this.handleReceipt(text, sender.identity);
       if (topic !== CHAT_TOPIC) return;
       this.addMessage(sender.name, text);
       onMessageReceived();
+      if (!this.usesReceipts) return;
+      room
+        .publishData(computeDigest(text), { topic: RECEIPT_TOPIC, destinationIdentities: [sender.identity] })
+        .catch((error: Error) => console.warn(`cannot send a chat receipt: ${error.message}`));
     });
   }
 
@@ -49,22 +74,63 @@ export class Chat {
     return size <= MAX_DATA_SIZE;
   }
 
-  private async sendMessage(text: string, item: HTMLElement): Promise<void> {
+  private get usesReceipts(): boolean {
+    return this.room.participantCount <= MAX_PARTICIPANT_COUNT_WITH_RECEIPTS;
+  }
+
+  private handleReceipt(digest: string, identity: string): void {
+    const transmission = this.transmissions.find(
+      (candidate) => candidate.digest === digest && candidate.pendingNames.has(identity),
+    );
+    transmission?.pendingNames.delete(identity);
+    transmission?.onReceipt?.();
+  }
+
+  /** Without `recipientNames`, which is by identity, everybody gets the message. */
+  private async sendMessage(text: string, item: HTMLElement, recipientNames?: Map<string, string>) {
     const status = item.appendChild(createTextElement("small", "Sending"));
     this.showNewestMessage();
-    try {
-      await this.room.publishData(text, { topic: CHAT_TOPIC });
-      status.remove();
-    } catch (error) {
+    const { usesReceipts } = this;
+    const participants = usesReceipts ? [...this.room.remoteParticipants.values()] : [];
+    const pendingNames = new Map(
+      recipientNames ?? participants.map(({ identity, name }) => [identity, name]),
+    );
+    const transmission: Transmission = { digest: computeDigest(text), pendingNames };
+    this.transmissions = [transmission, ...this.transmissions].slice(0, MAX_MESSAGE_COUNT);
+    const showProblem = (problem: string, retryNames: Map<string, string> | undefined) => {
       const button = createTextElement("button", "Send again");
       button.onclick = () => {
         status.remove();
-        void this.sendMessage(text, item);
+        void this.sendMessage(text, item, retryNames);
       };
       status.className = "problem";
-      status.replaceChildren(explainFailure(error as RondeError), " ", button);
-      this.showNewestMessage();
+      status.replaceChildren(problem, " ", button);
+    };
+    try {
+      await this.publishText(text, recipientNames);
+    } catch (error) {
+      showProblem(explainFailure(error as RondeError), recipientNames);
+      return this.showNewestMessage();
     }
+    if (!usesReceipts) return void (status.textContent = "Delivery is not confirmed in a call of this size.");
+    let isOverdue = false;
+    const updateStatus = (transmission.onReceipt = () => {
+      if (pendingNames.size === 0) status.remove();
+      else if (isOverdue)
+        showProblem(`No receipt from ${[...pendingNames.values()].join(", ")}.`, pendingNames);
+    });
+    updateStatus();
+    setTimeout(() => {
+      isOverdue = true;
+      updateStatus();
+      if (pendingNames.size > 0 && item === this.list.lastElementChild) this.showNewestMessage();
+    }, RECEIPT_TIMEOUT_MS);
+  }
+
+  private async publishText(text: string, recipientNames: Map<string, string> | undefined): Promise<void> {
+    if (!recipientNames) return this.room.publishData(text, { topic: CHAT_TOPIC });
+    for (const identity of [...recipientNames.keys()])
+      await this.room.publishData(text, { topic: CHAT_TOPIC, destinationIdentities: [identity] });
   }
 
   private addMessage(name: string, text: string): HTMLElement {

@@ -1,11 +1,17 @@
-import type { LocalParticipant, SourceKind } from "../sdk/src/index.js";
-import { getElement, reportFailure } from "./dom.js";
+import type { LocalParticipant, Room, SourceKind } from "../sdk/src/index.js";
+import { getElement, reportFailure, setPressed, showText } from "./dom.js";
 
+const SOURCE_KINDS = ["microphone", "camera", "screen"] as const;
 const DEVICE_KINDS = { microphone: "audioinput", camera: "videoinput" } as const;
 const METHOD_NAMES = {
   microphone: "setMicrophoneEnabled",
   camera: "setCameraEnabled",
   screen: "setScreenShareEnabled",
+} as const;
+const PROPERTY_NAMES = {
+  microphone: "isMicrophoneEnabled",
+  camera: "isCameraEnabled",
+  screen: "isScreenShareEnabled",
 } as const;
 
 type DeviceKind = keyof typeof DEVICE_KINDS;
@@ -17,42 +23,65 @@ interface DeviceChoice {
   deviceId: string;
 }
 
-// Storage throws if the user has blocked it, and the page then works with the defaults.
-function loadChoice(kind: DeviceKind): DeviceChoice {
-  const defaults = { isEnabled: true, deviceId: "" };
+// Storage throws if the user has blocked it, and the choices then last until a reload.
+function saveChoice(storageName: "sessionStorage" | "localStorage", kind: DeviceKind, choice: DeviceChoice) {
   try {
-    return { ...defaults, ...(JSON.parse(localStorage.getItem(kind) ?? "{}") as Partial<DeviceChoice>) };
-  } catch {
-    return defaults;
-  }
-}
-
-function saveChoice(kind: DeviceKind, choice: DeviceChoice): void {
-  try {
-    localStorage.setItem(kind, JSON.stringify(choice));
+    window[storageName].setItem(kind, JSON.stringify(choice));
   } catch (error) {
     console.warn(`cannot save the choice of the ${kind}: ${(error as Error).message}`);
   }
 }
 
+/** A new tab starts with the last choice of any tab. From then on, other tabs do not affect it. */
+function loadChoice(kind: DeviceKind): DeviceChoice {
+  const choice = { isEnabled: true, deviceId: "" };
+  try {
+    Object.assign(choice, JSON.parse(sessionStorage.getItem(kind) ?? localStorage.getItem(kind) ?? "{}"));
+  } catch (error) {
+    console.warn(`cannot load the choice of the ${kind}: ${(error as Error).message}`);
+  }
+  saveChoice("sessionStorage", kind, choice);
+  return choice;
+}
+
+const choices = { microphone: loadChoice("microphone"), camera: loadChoice("camera") };
+
+function updateChoice(kind: DeviceKind, change: Partial<DeviceChoice>): void {
+  Object.assign(choices[kind], change);
+  saveChoice("sessionStorage", kind, choices[kind]);
+  saveChoice("localStorage", kind, choices[kind]);
+}
+
 /** The buttons and menus of the microphone, the camera and the screen share. A reload keeps the choices. */
 export class DeviceControls {
-  private readonly choices = { microphone: loadChoice("microphone"), camera: loadChoice("camera") };
+  private readonly local: LocalParticipant;
+  /** The latest request of each source, while its device opens. */
+  private readonly pendingRequests = new Map<SourceKind, symbol>();
+  /** The sources whose mute has ended since the last change of a source. */
+  private readonly unmutedKinds = new Set<SourceKind>();
 
+  /** `scheduleUpdate` leads to a call of `update`. */
   constructor(
-    private readonly local: LocalParticipant,
-    signal: AbortSignal,
+    room: Room,
+    private readonly signal: AbortSignal,
+    private readonly scheduleUpdate: () => void,
   ) {
+    this.local = room.localParticipant;
     for (const kind of ["microphone", "camera"] as const) {
-      const button = getElement(kind);
       const select = getElement<HTMLSelectElement>(`${kind}-device`);
-      const isPressed = () => button.getAttribute("aria-pressed") === "true";
-      button.onclick = () => this.changeChoice(kind, { isEnabled: !isPressed() });
-      select.onchange = () => this.changeChoice(kind, { isEnabled: isPressed(), deviceId: select.value });
+      getElement(kind).onclick = () => this.changeChoice(kind, { isEnabled: !this.isEnabledOrOpening(kind) });
+      select.onchange = () =>
+        this.changeChoice(kind, { isEnabled: this.isEnabledOrOpening(kind), deviceId: select.value });
     }
-    getElement("screen").onclick = () => this.setEnabled("screen", !local.isScreenShareEnabled);
+    getElement("screen").onclick = () => this.setEnabled("screen", !this.isEnabledOrOpening("screen"));
     getElement("screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
     navigator.mediaDevices?.addEventListener("devicechange", () => void this.listDevices(), { signal });
+    room.on("serverMuteChanged", (kind, isMuted) => {
+      if (!isMuted) return void this.unmutedKinds.add(kind);
+      this.unmutedKinds.delete(kind);
+      this.pendingRequests.delete(kind);
+      if (kind !== "screen") updateChoice(kind, { isEnabled: false });
+    });
   }
 
   async startPreview(): Promise<void> {
@@ -60,29 +89,53 @@ export class DeviceControls {
     await this.listDevices();
   }
 
+  update(): void {
+    for (const kind of SOURCE_KINDS) {
+      setPressed(kind, this.isEnabledOrOpening(kind));
+      getElement<HTMLButtonElement>(kind).disabled = this.local.mutedKinds.has(kind);
+    }
+    const [muted, unmuted] = [this.local.mutedKinds, this.unmutedKinds].map((kinds) =>
+      SOURCE_KINDS.filter((kind) => kinds.has(kind)).join(" and "),
+    );
+    const sentences = [
+      muted && `The host has muted your ${muted}.`,
+      unmuted && `You can turn on your ${unmuted} again.`,
+    ];
+    showText("mutes", sentences.join(" ").trim());
+  }
+
+  private isEnabledOrOpening(kind: SourceKind): boolean {
+    return this.pendingRequests.has(kind) || this.local[PROPERTY_NAMES[kind]];
+  }
+
   private async changeChoice(kind: DeviceKind, change: Partial<DeviceChoice>): Promise<void> {
-    saveChoice(kind, Object.assign(this.choices[kind], change));
+    updateChoice(kind, change);
     await this.applyChoice(kind);
     // A browser names the devices only after the first one was opened.
     await this.listDevices();
   }
 
-  private applyChoice(kind: DeviceKind): Promise<unknown> {
-    const { isEnabled, deviceId } = this.choices[kind];
+  private applyChoice(kind: DeviceKind): Promise<void> {
+    const { isEnabled, deviceId } = choices[kind];
     return this.setEnabled(kind, isEnabled, deviceId ? { deviceId: { exact: deviceId } } : {});
   }
 
-  private setEnabled(
-    kind: SourceKind,
-    isEnabled: boolean,
-    constraints?: MediaTrackConstraints,
-  ): Promise<unknown> {
+  private async setEnabled(kind: SourceKind, isEnabled: boolean, constraints?: MediaTrackConstraints) {
+    const request = Symbol();
+    const isLatestRequest = () => this.pendingRequests.get(kind) === request && !this.signal.aborted;
+    if (isEnabled) this.pendingRequests.set(kind, request);
+    else this.pendingRequests.delete(kind);
+    this.unmutedKinds.clear();
+    this.scheduleUpdate();
     const operation = this.local[METHOD_NAMES[kind]](isEnabled, constraints).catch((error: Error) => {
+      if (!isLatestRequest()) return;
       // The chosen device is unplugged.
       if (error.name !== "OverconstrainedError") throw error;
       return this.local[METHOD_NAMES[kind]](isEnabled, {});
     });
-    return reportFailure(`Cannot use the ${kind}`, operation);
+    await reportFailure(`Cannot use the ${kind}`, operation);
+    if (isLatestRequest()) this.pendingRequests.delete(kind);
+    this.scheduleUpdate();
   }
 
   private async listDevices(): Promise<void> {
@@ -93,8 +146,7 @@ export class DeviceControls {
           (device) => device.kind === DEVICE_KINDS[kind] && device.label && device.deviceId !== "default",
         )
         .map(
-          ({ label, deviceId }) =>
-            new Option(label, deviceId, false, deviceId === this.choices[kind].deviceId),
+          ({ label, deviceId }) => new Option(label, deviceId, false, deviceId === choices[kind].deviceId),
         );
       getElement(`${kind}-device`).replaceChildren(new Option("Default", ""), ...options);
     }

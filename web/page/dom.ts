@@ -17,7 +17,10 @@ export function setPressed(id: string, isPressed: boolean): void {
   getElement(id).setAttribute("aria-pressed", `${isPressed}`);
 }
 
-/** Shows the error of `operation`, after `description`, until the user's next action. */
+/** Shows the error of `operation`, after `description` and earlier errors, until the user's next action. */
 export function reportFailure(description: string, operation: Promise<unknown>): Promise<unknown> {
-  return operation.catch((error: Error) => showText("error", `${description}: ${error.message}`));
+  return operation.catch((error: Error) => {
+    const lines = new Set(getElement("error").textContent?.split("\n").filter(Boolean));
+    showText("error", [...lines.add(`${description}: ${error.message}`)].join("\n"));
+  });
 }

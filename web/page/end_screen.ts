@@ -43,6 +43,7 @@ export function showEndScreen(error: RondeError | undefined): void {
   document.body.dataset.state = "disconnected";
   showText("status", "");
   showText("error", "");
+  showText("mutes", "");
   showText("warning", "");
   showText("ended-title", title);
   showText("ended-advice", advice);

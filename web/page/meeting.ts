@@ -44,26 +44,27 @@ export class Meeting {
   private readonly microphoneMeter = new MicrophoneMeter();
   private readonly tileView: TileView;
   private readonly sidePanel: SidePanel;
+  private readonly deviceControls: DeviceControls;
+  /** Undefined while no node answers. */
+  private preview: CallPreview | undefined;
   private isUpdateScheduled = false;
   private mediaWarningTimer: number | undefined;
 
   constructor(
     private readonly token: string,
     private readonly nodes: NodeList,
-    private preview: CallPreview,
+    preview: CallPreview,
   ) {
     const { room } = this;
     const { signal } = this.lifetime;
     this.tileView = new TileView(room, preview.name, signal);
     this.sidePanel = new SidePanel(room);
     document.body.classList.toggle("watch-only", !preview.canPublish);
-    if (preview.canPublish) void new DeviceControls(room.localParticipant, signal).startPreview();
+    this.deviceControls = new DeviceControls(room, signal, this.scheduleUpdate);
+    if (preview.canPublish) void this.deviceControls.startPreview();
 
     for (const name of DISPLAYED_EVENTS) room.on(name, this.scheduleUpdate);
     room.on("disconnected", (error) => this.close(error));
-    room.on("serverMuteChanged", (kind, isMuted) =>
-      showText("error", isMuted ? `The host has muted your ${kind}.` : `You can turn on your ${kind} again.`),
-    );
     room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
 
     getElement("join").onclick = () => this.join();
@@ -79,7 +80,7 @@ export class Meeting {
     return this.room.state === "new" || this.room.state === "connecting";
   }
 
-  showPreview(preview: CallPreview): void {
+  showPreview(preview: CallPreview | undefined): void {
     this.preview = preview;
     this.update();
   }
@@ -87,7 +88,7 @@ export class Meeting {
   close(error: RondeError | undefined): void {
     if (this.lifetime.signal.aborted) return;
     this.lifetime.abort();
-    this.nodes.addUrls(this.room.standbyUrls);
+    this.nodes.setStandbyUrls(this.room.standbyUrls);
     this.room.disconnect();
     this.microphoneMeter.setTrack(null);
     clearTimeout(this.mediaWarningTimer);
@@ -124,11 +125,12 @@ export class Meeting {
     this.isUpdateScheduled = false;
     if (this.lifetime.signal.aborted) return;
     const { room, isInLobby } = this;
-    const { participantCount, isRecording } = isInLobby ? this.preview : room;
+    const { participantCount = 0, isRecording } = (isInLobby ? this.preview : room) ?? {};
     document.body.dataset.state = room.state;
     this.updateConnectionStatus();
     showText("call", participantCount > 0 ? `${participantCount} in the call` : "");
     getElement("recording").hidden = getElement("lobby-recording").hidden = !isRecording;
+    getElement("lobby-unknown").hidden = isRecording !== undefined;
     getElement("recording-fault").hidden = !room.recordingFault;
     getElement<HTMLButtonElement>("join").disabled = this.isJoining;
     this.updateButtons();
@@ -165,13 +167,8 @@ export class Meeting {
   }
 
   private updateButtons(): void {
-    const local = this.room.localParticipant;
-    setPressed("microphone", local.isMicrophoneEnabled);
-    setPressed("camera", local.isCameraEnabled);
-    setPressed("screen", local.isScreenShareEnabled);
-    for (const kind of ["microphone", "camera", "screen"] as const)
-      getElement<HTMLButtonElement>(kind).disabled = local.mutedKinds.has(kind);
-    getElement("record").hidden = !local.canRecord;
+    this.deviceControls.update();
+    getElement("record").hidden = !this.room.localParticipant.canRecord;
     setPressed("record", this.room.isRecording);
   }
 }

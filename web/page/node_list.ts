@@ -1,24 +1,27 @@
 import { RondeError } from "../sdk/src/index.js";
 
-/** The nodes that the page knows: the one that served it, and the standbys of its last connection. */
+/** The nodes that the page knows: the one that served it, and the standbys of its last preview or connection. */
 export class NodeList {
-  private urls = [location.origin];
+  private preferredUrl = location.origin;
+  private standbyUrls: readonly string[] = [];
 
-  addUrls(urls: readonly string[]): void {
-    this.urls = [...new Set([...urls, location.origin])];
+  setStandbyUrls(urls: readonly string[]): void {
+    if (urls.length > 0) this.standbyUrls = urls;
   }
 
   /** Runs `operation` on one node after another while they are unavailable, and prefers the one that works. */
   async runOnAnyNode<Result>(operation: (url: string) => Promise<Result>): Promise<Result> {
-    for (let remainingCount = this.urls.length; ; --remainingCount) {
+    const urls = [...new Set([this.preferredUrl, ...this.standbyUrls, location.origin])];
+    for (;;) {
+      const url = urls.shift()!;
       try {
-        return await operation(this.urls[0]!);
+        const result = await operation(url);
+        this.preferredUrl = url;
+        return result;
       } catch (error) {
-        if (!(error instanceof RondeError && error.code === "unavailable") || remainingCount === 1)
-          throw error;
+        if (!(error instanceof RondeError && error.code === "unavailable") || urls.length === 0) throw error;
         // Placement has already chosen a node with room, if there is one.
         if (error.retryAfterMs !== undefined) throw error;
-        this.urls.push(this.urls.shift()!);
       }
     }
   }

@@ -22,10 +22,13 @@ async function runLobby(): Promise<void> {
       .catch((error: RondeError) => error);
     if (meeting && !meeting.isInLobby) return;
     if (!(result instanceof RondeError)) {
+      nodes.setStandbyUrls(result.standbyUrls);
       meeting ??= new Meeting(token, nodes, result);
       meeting.showPreview(result);
     } else if (isFinalError(result)) {
       return meeting ? meeting.close(result) : showEndScreen(result);
+    } else {
+      meeting?.showPreview(undefined);
     }
     if (!meeting?.isJoining)
       showText("warning", result instanceof RondeError ? "The service cannot be reached. Trying again." : "");
