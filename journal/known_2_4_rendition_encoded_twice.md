@@ -1,11 +1,12 @@
-# Known issue 2.4: rendition encoded twice
+# 2.4: rendition encoded twice
 
-**Open.** During two overlapping zone partitions, two nodes can encode the same rendition.
+**Fixed.** Random seed 540011438 found it ([random_faults.md](random_faults.md)): during two overlapping zone partitions, two nodes encoded one composite.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** After a drain of all five nodes, only 1, 2 and 4 could register. Nodes 1 and 4 were then cut off, and kept their leases as two of three.
+Nodes 0 and 3 registered, which made three of five attest, so 1 and 4 were revoked and replaced while they still encoded.
 
-**Cause.** Not traced.
+**Fix.** Heartbeats declare each node's view, and a vote must rule out a majority of it. See [LEAK-15](leak_15_revoked_node_keeps_lease.md), also for the cost
+and for the case that remains.
 
-**Expected failure.** `tests/faults/known_issues/rendition_encoded_twice.toml`, the workload of random seed 540011438, violates
-`shared_encode`: two nodes encode one composite at once, while `single_writer` holds. It depends on one simulated history, so a pass after
-an unrelated change shows no fix.
+**Tests.** `tests/faults/regressions/rendition_encoded_twice.toml`, the unchanged workload, and
+`OutageLeaseTest.NodesThatRegisterDuringPartitionDoNotOutvoteTheLeaseHolders`. Both failed without the fix. The workload also passes with 200 other seeds.

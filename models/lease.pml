@@ -1,7 +1,7 @@
 // The lease of one node, with the control-plane exception (docs/develop/membership.md).
 // Property: the node never holds a lease once its revocation is in the metadata store.
 //
-// There are three monitors, the node and two peers, so the peer sample is the whole cluster. Every step is
+// There are three monitors, the node and two peers, which it probes directly. Every step is
 // optional, which covers all losses, pauses and partitions. A delayed grant or report only shortens a lease,
 // since a lease counts from the request, so these messages arrive at once, whichever monitor forwards them.
 // The grace period only delays votes, so it is left out. Transactions can be applied at any later time.
@@ -138,7 +138,7 @@ inline RenewPeer(p) {
   index = 0
 }
 
-// One report and the node itself are a majority of the sample.
+// One report and the node itself are a majority of the nodes.
 inline ReportOutage(p) {
   ACCEPTS_REPORT(p) ->
 #ifndef NO_ATTESTATION_PAUSE

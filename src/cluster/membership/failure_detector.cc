@@ -20,6 +20,7 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   state.silence_start_time = now;
   state.heartbeat_time = now;
   state.is_suspect = false;
+  state.outage_quorum = UnpackOutageQuorum(heartbeat.outage_quorum);
   // A time in the future refers to the clock of an earlier boot.
   if (heartbeat.is_attesting && heartbeat.renewal_time && *heartbeat.renewal_time <= now) {
     state.attested_renewal_time = std::max(state.attested_renewal_time, *heartbeat.renewal_time);
@@ -35,11 +36,20 @@ std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Time
   std::vector<NodeIdentity> suspects;
   if (IsInGracePeriod(now)) return suspects;
   const Timestamp cluster_renewal_time = ComputeMedianTime(&NodeState::attested_renewal_time);
+  std::optional<std::map<OutageQuorum, Timestamp>> quorum_renewal_times;
   for (auto& [node, state] : nodes_) {
     if (now < state.silence_start_time + kSilenceTimeout ||
         cluster_renewal_time < state.silence_start_time + kRenewalLead) {
       continue;
     }
+    // A node that has missed registrations keeps its lease with fewer peers than half of the cluster. None of
+    // those peers may be revoked either, since the remaining ones would then be too few to prevent a vote.
+    if (!quorum_renewal_times) quorum_renewal_times = ComputeQuorumRenewalTimes();
+    const auto may_support_lease = [&](const auto& entry) {
+      return node.incarnation <= entry.first.max_incarnation &&
+             entry.second < state.silence_start_time + kRenewalLead;
+    };
+    if (std::ranges::any_of(*quorum_renewal_times, may_support_lease)) continue;
     state.is_suspect = true;
     state.vote_revision = key_revision;
     suspects.push_back(node);
@@ -65,6 +75,28 @@ Timestamp FailureDetector::ComputeMedianTime(Timestamp NodeState::* field) const
   const auto median = times.begin() + std::ssize(times) / 2;
   std::ranges::nth_element(times, median);
   return *median;
+}
+
+std::map<OutageQuorum, Timestamp> FailureDetector::ComputeQuorumRenewalTimes() const {
+  std::map<OutageQuorum, Timestamp> renewal_times;
+  for (const auto& [declaring_node, declaring_state] : nodes_) {
+    const OutageQuorum& quorum = declaring_state.outage_quorum;
+    const bool is_view_behind = ToInteger(view_version_) < ToInteger(quorum.max_incarnation);
+    if (quorum.cluster_size < 2 || (!is_view_behind && quorum.cluster_size >= nodes_.size()) ||
+        renewal_times.contains(quorum))
+      continue;
+    std::vector<Timestamp> times;
+    for (const auto& [node, state] : nodes_) {
+      if (node.incarnation <= quorum.max_incarnation) times.push_back(state.attested_renewal_time);
+    }
+    // The nodes that this monitor has not seen yet attest nothing.
+    if (is_view_behind && times.size() < quorum.cluster_size)
+      times.resize(quorum.cluster_size, Timestamp::min());
+    std::ranges::sort(times);
+    const size_t index = quorum.cluster_size / 2;
+    renewal_times[quorum] = index < times.size() ? times[index] : Timestamp::max();
+  }
+  return renewal_times;
 }
 
 }  // namespace ronde

@@ -14,6 +14,8 @@ class FailureDetector {
   // The node counts as heard until `silence_start_time`.
   void AddNode(const NodeIdentity& node, Timestamp silence_start_time);
   void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
+  // Of the view that the added nodes form.
+  void SetViewVersion(ViewVersion version) { view_version_ = version; }
 
   // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
   bool HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat, Revision key_revision,
@@ -34,14 +36,19 @@ class FailureDetector {
     Timestamp silence_start_time;
     Timestamp heartbeat_time = Timestamp::min();
     Timestamp attested_renewal_time = Timestamp::min();
+    OutageQuorum outage_quorum;
     Revision vote_revision = 0;
     bool is_suspect = false;
   };
 
   // The latest time such that `field` is at or after it for half the nodes.
   Timestamp ComputeMedianTime(Timestamp NodeState::* field) const;
+  // For each declared quorum that half of the nodes do not rule out, the latest time such that the nodes
+  // which have not attested a renewal at or after it are too few for that quorum.
+  std::map<OutageQuorum, Timestamp> ComputeQuorumRenewalTimes() const;
 
   std::map<NodeIdentity, NodeState> nodes_;
+  ViewVersion view_version_{};
   Timestamp median_heartbeat_time_ = Timestamp::min();
   Timestamp grace_end_time_;
 };

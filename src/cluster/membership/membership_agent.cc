@@ -67,24 +67,27 @@ void MembershipAgent::StartLease() {
                 UpdateLeaseState();
               },
           .on_revoked = [this] { HandleRevocation(); },
-          .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_)});
+          .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_),
+          .get_outage_quorum =
+              [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; }});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
   registered_timer_.StartAfter(0us);
-  if (GetLiveNodes().size() < kPeerSampleSize) CountFailedNodes();
+  if (GetLiveNodes().size() < kMaxRetainedClusterSize) CountFailedNodes();
 }
 
 // A new incarnation has not seen the revocations that made its view small.
 void MembershipAgent::CountFailedNodes() {
-  metadata_store_.ExecuteTransaction(
-      {.reads = {{.key = std::string(kKnownNodePrefix), .is_prefix = true, .limit = 10 * kPeerSampleSize}}},
-      guard_.Bind([this](const Result<MetadataResponse>& response) {
-        if (!response || !outage_lease_) return;
-        outage_lease_->RecordEarlierViewSize(
-            std::ranges::count_if(response->reads.at(0), [](const MetadataEntry& entry) {
-              const Result<KnownNode> node = DecodeKnownNode(entry);
-              return node && node->exit == NodeExit::kNone;
-            }));
-      }));
+  metadata_store_.ExecuteTransaction({.reads = {{.key = std::string(kKnownNodePrefix),
+                                                 .is_prefix = true,
+                                                 .limit = 10 * kMaxRetainedClusterSize}}},
+                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                       if (!response || !outage_lease_) return;
+                                       outage_lease_->RecordEarlierViewSize(std::ranges::count_if(
+                                           response->reads.at(0), [](const MetadataEntry& entry) {
+                                             const Result<KnownNode> node = DecodeKnownNode(entry);
+                                             return node && node->exit == NodeExit::kNone;
+                                           }));
+                                     }));
 }
 
 void MembershipAgent::Deregister(NodeExit exit) {

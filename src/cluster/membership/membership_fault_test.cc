@@ -108,13 +108,12 @@ TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseWhileViewsAreStale) {
   EXPECT_GT(revocation_count, 0);
 }
 
-TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseAndClusterRecovers) {
-  const uint64_t seed_count = simulation::GetSeedCount(60);
+void CheckRandomFaults(uint64_t seed_count, size_t min_node_count, size_t max_node_count) {
   uint64_t revocation_count = 0;
   uint64_t outage_lease_count = 0;
-  for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
-    MembershipTestCluster cluster(2 + seed % 9, seed);
+    MembershipTestCluster cluster(min_node_count + seed % (max_node_count - min_node_count + 1), seed);
     RandomFaults faults(cluster);
     for (int step = 0; step < 25; ++step) {
       faults.InjectFault();
@@ -127,8 +126,16 @@ TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseAndClusterRecovers) {
   }
   EXPECT_GT(revocation_count, seed_count);
   EXPECT_GT(outage_lease_count, 0);
-  RecordProperty("revocation_count", std::to_string(revocation_count));
-  RecordProperty("outage_lease_count", std::to_string(outage_lease_count));
+  testing::Test::RecordProperty("revocation_count", std::to_string(revocation_count));
+  testing::Test::RecordProperty("outage_lease_count", std::to_string(outage_lease_count));
+}
+
+TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseAndClusterRecovers) {
+  CheckRandomFaults(simulation::GetSeedCount(60), 2, 10);
+}
+
+TEST(MembershipFaultTest, RevokedNodeNeverHoldsLeaseInClusterWithRelays) {
+  CheckRandomFaults(simulation::GetSeedCount(20), 17, 40);
 }
 
 }  // namespace

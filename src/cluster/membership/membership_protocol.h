@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/failover_budget.h"
 #include "base/io/metadata_store.h"
 #include "base/units.h"
@@ -21,6 +23,27 @@ inline constexpr TimeDelta kRenewalLead = 400ms;
 // heartbeat. It delays the failovers that follow an outage.
 inline constexpr TimeDelta kGracePeriod = 750ms;
 
+// The nodes of which a majority lets the sender keep its lease without the monitors.
+struct OutageQuorum {
+  Incarnation max_incarnation{};  // That the sender has seen.
+  uint32_t cluster_size = 0;      // Below 2, the sender can have no such lease, or does not declare it.
+  auto operator<=>(const OutageQuorum&) const = default;
+};
+
+// max_incarnation:64 cluster_size:32. Unlike varints, this gives a heartbeat the same size in any cluster.
+using PackedOutageQuorum = std::array<uint8_t, 12>;
+
+inline PackedOutageQuorum PackOutageQuorum(const OutageQuorum& quorum) {
+  PackedOutageQuorum packed{};
+  StoreBigEndian(packed.data(), ToInteger(quorum.max_incarnation));
+  StoreBigEndian(&packed[8], quorum.cluster_size);
+  return packed;
+}
+
+inline OutageQuorum UnpackOutageQuorum(const PackedOutageQuorum& packed) {
+  return {Incarnation{LoadBigEndian<uint64_t>(packed.data())}, LoadBigEndian<uint32_t>(&packed[8])};
+}
+
 struct Heartbeat {
   static constexpr MessageType kType{"membership.heartbeat", Lane::kUnreliable};
 
@@ -34,7 +57,9 @@ struct Heartbeat {
   NodeLoad load;
   // Present for the one monitor that supplies the other nodes' loads.
   std::optional<LoadCursor> load_cursor;
-  RONDE_SERIALIZE(send_time, is_receiving_replies, renewal_time, is_attesting, load, load_cursor)
+  PackedOutageQuorum outage_quorum{};
+  RONDE_SERIALIZE(send_time, is_receiving_replies, renewal_time, is_attesting, load, load_cursor,
+                  outage_quorum)
 };
 
 enum class HeartbeatOutcome : uint8_t {
@@ -79,12 +104,24 @@ struct ForwardedHeartbeatReply {
   RONDE_SERIALIZE(monitor_address, node_address, reply)
 };
 
-// From a node that has lost the monitors to its peer sample.
+// From a node that has lost the monitors to its peers.
 struct OutageProbe {
   static constexpr MessageType kType{"membership.outage_probe", Lane::kUnreliable};
 
   Timestamp send_time;
-  RONDE_SERIALIZE(send_time)
+  // Asks for the reports that the receiver has from its own group too.
+  bool should_relay = false;
+  RONDE_SERIALIZE(send_time, should_relay)
+};
+
+// An OutageReport that `peer` gave to the relay. The ages are those at the relay's own report.
+struct RelayedOutageReport {
+  NodeIdentity peer;
+  Timestamp renewal_time;
+  TimeDelta min_renewal_age{};
+  TimeDelta max_renewal_age{};
+  TimeDelta probe_age{};
+  RONDE_SERIALIZE(peer, renewal_time, min_renewal_age, max_renewal_age, probe_age)
 };
 
 // The answer of a peer that has lost the monitors too. Other peers do not answer.
@@ -95,7 +132,8 @@ struct OutageReport {
   Timestamp probe_send_time;
   Timestamp renewal_time;  // On the peer's clock. It identifies the outage.
   TimeDelta renewal_age{};
-  RONDE_SERIALIZE(node, probe_send_time, renewal_time, renewal_age)
+  std::vector<RelayedOutageReport> relayed_reports;
+  RONDE_SERIALIZE(node, probe_send_time, renewal_time, renewal_age, relayed_reports)
 };
 
 // Between monitors. The sender grants the suspects nothing while its key has `key_revision`.

@@ -91,6 +91,7 @@ void Monitor::AddNode(const NodeIdentity& node) {
 }
 
 void Monitor::HandleDirectoryUpdate() {
+  detector_.SetViewVersion(directory_.GetVersion());
   activity_time_ = scheduler_.GetNow();
   // Revisions of different generations are not comparable.
   if (std::exchange(cluster_generation_, directory_.GetClusterGeneration()) ==

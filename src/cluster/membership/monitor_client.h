@@ -17,6 +17,7 @@ class MonitorClient {
     std::function<void()> on_renewed;
     std::function<void()> on_revoked;
     std::function<void(const SocketAddress& monitor_address, ViewVersion)> on_direct_reply;
+    std::function<OutageQuorum()> get_outage_quorum;
   };
 
   MonitorClient(NodeIdentity self, const std::vector<SocketAddress>& monitor_addresses,

@@ -6,14 +6,17 @@
 
 namespace ronde {
 
-inline constexpr size_t kPeerSampleSize = 10;
+// Recently revoked nodes count as silent peers only up to this cluster size.
+inline constexpr size_t kMaxRetainedClusterSize = 10;
 
-// Returns up to kPeerSampleSize of `nodes`, starting with `self`, which must be one of them. Each zone is
-// represented in proportion to its size, and each node is in equally many samples.
-std::vector<NodeIdentity> SelectPeerSample(std::span<const NodeRecord> nodes, NodeId self);
+// Partitions `nodes`, without `self`, into about as many groups as each has members. The first is the group
+// of `self`, which must be one of `nodes`. A node's group depends only on its ID and on the number of groups,
+// a power of two, so slightly different views agree.
+std::vector<std::vector<NodeIdentity>> GroupPeers(std::span<const NodeRecord> nodes, NodeId self);
 
-// The control-plane exception: a node keeps its lease without the monitors while a majority of its peer
-// sample reports that it has lost them at about the same time. See docs/develop/membership.md.
+// The control-plane exception: a node keeps its lease without the monitors while a majority of all nodes
+// reports that it has lost them at about the same time. It probes its own group, and one relay in each other
+// group. See docs/develop/membership.md.
 class OutageLease {
  public:
   // `on_extended` must not destroy this object.
@@ -21,6 +24,8 @@ class OutageLease {
               Messenger& messenger, std::function<void()> on_extended);
 
   Timestamp GetExpiryTime() const { return expiry_time_; }
+  // At most the quorum that applies if a heartbeat that is sent now is the last renewal.
+  OutageQuorum GetQuorum() const;
   void HandleRenewal();
   void HandleViewChange();
   // For the nodes that were revoked before this incarnation: the view had `view_size` nodes until now.
@@ -36,14 +41,18 @@ class OutageLease {
   };
 
   void SendProbes();
+  void ProbeRelay(std::vector<NodeIdentity>& group);
+  // Whether most of `group` has answered a probe that was sent within `max_age`.
+  bool HasRecentReports(std::span<const NodeIdentity> group, TimeDelta max_age) const;
   void HandleProbe(const MessageSender& sender, const OutageProbe& probe);
   void HandleReport(const MessageSender& sender, const OutageReport& report);
+  void RecordOutage(const NodeIdentity& peer, const PeerOutage& outage);
   // The expiry time by the peers whose last renewal is in the outage window that starts at
   // `window_start_time`.
   Timestamp ComputeExpiryTime(Timestamp window_start_time) const;
   Timestamp ComputeUnanimousExpiryTime() const;
   // With the recently revoked nodes, which count as silent.
-  size_t GetSampleSize() const;
+  size_t GetClusterSize(Timestamp renewal_time) const;
   void UpdateExpiryTime();
 
   const Membership& membership_;
@@ -52,17 +61,21 @@ class OutageLease {
   Messenger& messenger_;
   const std::function<void()> on_extended_;
   const Timestamp start_time_;
-  // Empty until the first probe after a change of the view.
-  std::vector<NodeIdentity> sample_;
+  // Empty until the first probe after a change of the view. Another group's first member is its relay.
+  std::vector<std::vector<NodeIdentity>> groups_;
   size_t view_size_;
+  Incarnation max_incarnation_;
   // The largest recent size of the view, and when the view last shrank.
   size_t peak_view_size_ = 0;
   Timestamp shrink_time_ = Timestamp::min();
+  // The view before each of its changes since the last renewal. A monitor may have any of them as declared.
+  std::vector<std::pair<Timestamp, OutageQuorum>> earlier_views_;
   std::map<NodeIdentity, PeerOutage> reports_;
   Timestamp expiry_time_ = Timestamp::min();
   Registration probe_handler_;
   Registration report_handler_;
   Timer probe_timer_;
+  Timer update_timer_;
 };
 
 }  // namespace ronde

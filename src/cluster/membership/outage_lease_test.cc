@@ -3,34 +3,31 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <cmath>
+
 #include "cluster/membership/membership_test_support.h"
 #include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
 
-TEST(PeerSampleTest, IsBalancedAndGivesNoMajorityToZoneOfAtMostHalfTheNodes) {
+TEST(PeerGroupTest, HasEachPeerOnceAndNeedsFewProbes) {
   EXPECT_TRUE(rc::check([] {
-    const auto zone_count = *rc::gen::inRange(1, 5);
-    std::vector<NodeRecord> nodes(*rc::gen::inRange(1, 80));
-    for (uint32_t index = 0; index < nodes.size(); ++index) {
-      nodes[index] = {{NodeId{index}}, std::to_string(*rc::gen::inRange(0, zone_count))};
-    }
-    std::map<NodeId, size_t> sample_counts;
-    for (const NodeRecord& node : nodes) {
-      const std::vector<NodeIdentity> sample = SelectPeerSample(nodes, node.identity.id);
-      RC_ASSERT(sample.front() == node.identity);
-      RC_ASSERT(std::set(sample.begin(), sample.end()).size() == std::min(kPeerSampleSize, nodes.size()));
-      size_t same_zone_count = 0;
-      for (const NodeIdentity& peer : sample) {
-        ++sample_counts[peer.id];
-        same_zone_count += nodes[ToInteger(peer.id)].zone == node.zone;
-      }
-      const size_t zone_size = std::ranges::count(nodes, node.zone, &NodeRecord::zone);
-      RC_ASSERT(2 * zone_size > nodes.size() || 2 * same_zone_count <= sample.size());
-    }
-    for (const auto& [node_id, count] : sample_counts)
-      RC_ASSERT(count == std::min(kPeerSampleSize, nodes.size()));
+    std::vector<NodeRecord> nodes(*rc::gen::inRange(1, 1300));
+    for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index] = {{NodeId{index}}};
+    const NodeIdentity self = nodes[*rc::gen::inRange<size_t>(0, nodes.size())].identity;
+    const auto groups = GroupPeers(nodes, self.id);
+    std::vector<NodeIdentity> identities{self};
+    for (const auto& group : groups) identities.insert(identities.end(), group.begin(), group.end());
+    std::ranges::sort(identities);
+    RC_ASSERT(std::ranges::equal(identities, nodes, {}, {}, &NodeRecord::identity));
+    RC_ASSERT(groups.front().size() + groups.size() <= 16 + 2 * std::sqrt(nodes.size()));
+    // A relay's own group is the one that it is probed for.
+    if (groups.size() == 1) return;
+    const NodeIdentity relay = groups.back().front();
+    std::vector<NodeIdentity> relayed = GroupPeers(nodes, relay.id).front();
+    relayed.push_back(relay);
+    RC_ASSERT(std::ranges::is_permutation(relayed, groups.back()));
   }));
 }
 
@@ -113,16 +110,79 @@ TEST(OutageLeaseTest, DoesNotApplyToIsolatedHalfOrZone) {
   }
 }
 
-TEST(OutageLeaseTest, KnownIssueMinorityWithMostOfSampleKeepsLeaseAfterRevocation) {
-  MembershipTestCluster cluster(14);
-  cluster.should_check_leases = false;
-  const NodeIdentity identity = cluster.GetIdentity(0);
-  const auto sample = SelectPeerSample(cluster.nodes[0].agent->GetLiveNodes(), identity.id);
-  std::set<size_t> isolated;
-  for (size_t index = 0; index <= kPeerSampleSize / 2; ++index) isolated.insert(ToInteger(sample[index].id));
-  cluster.SetNodesIsolated(isolated, true);
+TEST(OutageLeaseTest, DoesNotApplyToAnyMinorityOfLargeCluster) {
+  uint64_t seed = 0;
+  for (const size_t node_count : {14, 14, 17, 40, 70}) {
+    SCOPED_TRACE(testing::Message() << "seed=" << ++seed);
+    MembershipTestCluster cluster(node_count, seed);
+    std::set<size_t> isolated;
+    while (isolated.size() < node_count / 2)
+      isolated.insert(cluster.world.GetRandomSource().GenerateBelow(node_count));
+    cluster.SetNodesIsolated(isolated, true);
+    cluster.RunFor(1s);
+    EXPECT_EQ(cluster.SumCounter("monitor_revocations"), isolated.size());
+    for (const size_t index : isolated) EXPECT_FALSE(cluster.HasLease(index));
+  }
+}
+
+TEST(OutageLeaseTest, KeepsLeasesOfLargeClusterWhenRelaysFailWithControlPlaneAndLater) {
+  MembershipTestCluster cluster(70);
+  cluster.SetControlPlaneRunning(false);
+  for (size_t index = 0; index < 70; index += 3) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.world.RunFor(1s);
+  for (size_t index = 1; index < 70; index += 15) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.world.RunFor(1s);
+  EXPECT_TRUE(cluster.HasLease(2));
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
+TEST(OutageLeaseTest, RelayedReportDoesNotOutlastItsPeersAttestationPause) {
+  MembershipTestCluster cluster(40);
+  cluster.SetControlPlaneRunning(false);
+  cluster.world.RunFor(1s);
+  for (size_t index = 20; index < 40; ++index) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.world.RunFor(kLeaseDuration);
+  for (size_t index = 0; index < 20; ++index) EXPECT_FALSE(cluster.HasLease(index));
+}
+
+// Cuts off two of three nodes, which keep their leases.
+void CutOffMajority(MembershipTestCluster& cluster) {
+  cluster.SetNodesIsolated({0, 1}, true);
+  cluster.RunFor(1s);
+  ASSERT_TRUE(cluster.HasLease(0));
+}
+
+void AddTwoNodes(MembershipTestCluster& cluster) {
+  for (int count = 0; count < 2; ++count) {
+    cluster.nodes.push_back({cluster.world.AddHost()});
+    cluster.SetNodesIsolated({0, 1}, true);
+    cluster.StartNode(cluster.nodes.size() - 1);
+  }
   cluster.RunFor(3s);
-  ExpectKnownIssue("LEAK-15", cluster.IsInStore(identity) || !cluster.HasLease(0));
+}
+
+TEST(OutageLeaseTest, NodesThatRegisterDuringPartitionDoNotOutvoteTheLeaseHolders) {
+  MembershipTestCluster cluster(3);
+  CutOffMajority(cluster);
+  AddTwoNodes(cluster);
+  EXPECT_TRUE(cluster.HasLease(4));
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+
+  // One of three nodes can keep no lease, so it is revoked.
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.SetNodesIsolated({0, 1}, false);
+  cluster.SetNodesIsolated({0}, true);
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 2s));
+}
+
+TEST(OutageLeaseTest, KnownIssueRestartedMonitorsCountNodesThatRegisterDuringPartition) {
+  MembershipTestCluster cluster(3);
+  cluster.should_check_leases = false;
+  CutOffMajority(cluster);
+  cluster.SetControlPlaneRunning(false);
+  cluster.SetControlPlaneRunning(true);
+  AddTwoNodes(cluster);
+  ExpectKnownIssue("LEAK-15", cluster.IsInStore(cluster.GetIdentity(0)) || !cluster.HasLease(0));
 }
 
 TEST(OutageLeaseTest, KeepsBothSidesRunningWhenMostNodesAreCutFromMonitors) {
