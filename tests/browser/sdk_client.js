@@ -119,6 +119,20 @@ export class SdkClient {
     return Math.max(...pictures.slice(1).map((picture, index) => picture.time - pictures[index].time));
   }
 
+  /** Waits until the selected ICE candidate pair uses `expectedProtocol`. */
+  waitForProtocol(expectedProtocol) {
+    return waitUntilPasses(async () => {
+      const protocol = await this.evaluate(async () => {
+        const stats = await app.room.getStats();
+        const entries = [...stats.values()];
+        const pairId = entries.find(({ type }) => type === "transport")?.selectedCandidatePairId;
+        const pair = entries.find(({ id, selected }) => id === pairId || selected);
+        return stats.get(pair.remoteCandidateId).protocol;
+      });
+      assert.equal(protocol, expectedProtocol);
+    });
+  }
+
   /** Returns the sum of `field` over the receive slots of `kind`. */
   async sumStats(kind, field) {
     const entries = await this.evaluate((kind) => app.getStats("inbound-rtp", kind), kind);

@@ -28,6 +28,7 @@ for (const browserName of ["chromium", "firefox"]) {
     );
     await SdkClient.join(cluster, standbyIds[1], "sender", { cameraHeight: 360 });
     await viewer.waitForPictures("sender", 180, 30);
+    await viewer.waitForProtocol("udp");
     const startIndex = (await viewer.listPictures("sender")).length - 1;
 
     cluster.signalNode(standbyIds[0], "SIGSTOP");
@@ -36,6 +37,7 @@ for (const browserName of ["chromium", "firefox"]) {
     await viewer.waitForPictures("sender", 180);
     assert.equal(await viewer.evaluate(() => app.room.nodeId), standbyIds[1]);
     verifyResumeTime(context, browserName, await viewer.verifyPictures("sender", startIndex));
+    await viewer.waitForProtocol("udp");
   });
 }
 
@@ -56,4 +58,32 @@ test("retries back off, and each delay is drawn from half its value to the whole
   const shares = delays.map((delayMs, index) => delayMs / Math.min(100 * 2 ** index, 400));
   assert.ok(Math.min(...shares) >= 0.5 && Math.max(...shares) <= 1, `shares=${shares}`);
   assert.ok(Math.max(...shares) - Math.min(...shares) > 0.1, `shares=${shares}`);
+});
+
+test("sessions that are lost in quick succession are each retried within 1 s", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+  await client.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (text) {
+      if (text.includes('"type":"join"')) window.socket = this;
+      send.call(this, text);
+    };
+  });
+  await client.join([cluster.createToken("alice")], { cameraHeight: 0, hasMicrophone: false });
+  const delays = await client.evaluate(async () => {
+    const { timeout } = AbortSignal;
+    const delays = [];
+    for (let count = 0; count < 8; ++count) {
+      const reconnected = new Promise((resolve) => app.room.on("reconnected", resolve));
+      // `waitForRetry` starts in the handler of the close. The event "online" ends the wait.
+      AbortSignal.timeout = (delayMs) => (delays.push(delayMs), timeout.call(AbortSignal, delayMs));
+      window.socket.onclose();
+      AbortSignal.timeout = timeout;
+      dispatchEvent(new Event("online"));
+      await reconnected;
+    }
+    return delays;
+  });
+  assert.ok(delays.length > 0 && Math.max(...delays) <= 1000, `delays=${delays}`);
 });

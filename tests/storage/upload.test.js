@@ -8,8 +8,10 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import { chromium } from "playwright-core";
 
 import { Cluster, RONDE } from "../browser/cluster.js";
+import { CHROMIUM } from "../browser/launch.js";
 import { waitUntilPasses } from "../browser/wait.js";
 import { ObjectStore } from "./object_store.js";
 
@@ -142,6 +144,31 @@ test("recordings reach a store that refuses, fails and is slow, and play from it
     await cluster.interrupt();
     await cluster.runUp([...site.upArguments, ...store.createOptions()]);
     await site.expectUpload(id, expectedExport);
+  });
+
+  await context.test("Chromium plays a link to a recording that only the store has", async (subtest) => {
+    const [{ recording_id: id }] = JSON.parse(await site.runCommand("list", "--json"));
+    assert.equal(site.countReplicas(id), 0);
+    const { segments } = await site.getRecording(id);
+    const url = `${await site.runCommand("link", id)}`.trim();
+    const browser = await chromium.launch({ executablePath: CHROMIUM });
+    subtest.after(() => browser.close());
+    const page = await browser.newPage();
+    await page.goto(new URL("/healthz", url).href);
+    await page.setContent(`<video src="${url}" muted autoplay onplaying="this.playbackRate = 4"></video>`);
+    const { time, height } = await waitUntilPasses(async () => {
+      const player = await page.$eval("video", (video) => ({
+        time: video.currentTime,
+        height: video.videoHeight,
+        hasEnded: video.ended,
+        error: video.error?.message,
+      }));
+      assert.ok(player.hasEnded, JSON.stringify(player));
+      return player;
+    });
+    const expectedSeconds = segments.reduce((sum, { start_us, end_us }) => sum + end_us - start_us, 0) / 1e6;
+    assert.equal(height, 720);
+    assert.ok(time > expectedSeconds - 0.5, `ended at ${time} s of ${expectedSeconds} s`);
   });
 
   await context.test("deletion", async () => {

@@ -19,7 +19,7 @@ void ReconnectBackoff::RecordJoin() {
 TimeDelta ReconnectBackoff::RecordFailedJoin(const SessionFailure& failure) {
   if (failure.error_code.empty()) {
     ++unanswered_join_count_;
-    return failure_backoff_.TakeDelay(scheduler_);
+    return TakeFailureDelay();
   }
   if (failure.error_code == "redirect") return 0us;
   if (failure.error_code != "unavailable") return kRejectedJoinDelay;
@@ -32,8 +32,13 @@ TimeDelta ReconnectBackoff::RecordFailedConnection(bool has_timed_out) {
 }
 
 TimeDelta ReconnectBackoff::RecordLostSession() {
-  if (scheduler_.GetNow() - join_time_ >= kStableSessionDuration) failure_backoff_.Reset();
-  return failure_backoff_.TakeDelay(scheduler_);
+  if (scheduler_.GetNow() - join_time_ >= kStableSessionDuration) failure_count_ = 0;
+  failure_count_ = std::min(failure_count_, kMaxLostSessionRetryIndex);
+  return TakeFailureDelay();
+}
+
+TimeDelta ReconnectBackoff::TakeFailureDelay() {
+  return AddJitter(kFailureBackoff.GetMaxDelay(failure_count_++), scheduler_);
 }
 
 }  // namespace ronde::tools

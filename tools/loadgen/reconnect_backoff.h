@@ -15,6 +15,9 @@ inline constexpr BackoffPolicy kRefusalBackoff{100ms, 400ms, 4};
 inline constexpr BackoffPolicy kFailureBackoff{250ms, 8s, 2};
 // A longer one would delay the resumes of a call whose nodes fail one after another.
 inline constexpr TimeDelta kStableSessionDuration = 3s;
+// Limits the delay after a lost session to 1 s, so that video resumes within 3 s after each of several
+// failures.
+inline constexpr int kMaxLostSessionRetryIndex = 4;
 // By the number of unanswered joins, so that a slow link succeeds too.
 inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
 
@@ -41,11 +44,13 @@ class ReconnectBackoff {
   TimeDelta GetJoinTimeout() const { return kJoinTimeouts.GetMaxDelay(unanswered_join_count_); }
 
  private:
+  TimeDelta TakeFailureDelay();
+
   Scheduler& scheduler_;
   Timestamp join_time_;
   int unanswered_join_count_ = 0;
   Backoff refusal_backoff_{kRefusalBackoff};
-  Backoff failure_backoff_{kFailureBackoff};
+  int failure_count_ = 0;
 };
 
 }  // namespace ronde::tools

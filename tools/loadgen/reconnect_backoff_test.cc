@@ -24,6 +24,8 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"STABLE_SESSION_MS", kStableSessionDuration}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const {} = {};", name, value / 1ms)));
   }
+  EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const MAX_LOST_SESSION_RETRY_INDEX = {};",
+                                                           kMaxLostSessionRetryIndex)));
   for (const auto& [name, policy] : {std::pair{"REFUSAL_BACKOFF", kRefusalBackoff},
                                      {"FAILURE_BACKOFF", kFailureBackoff},
                                      {"JOIN_TIMEOUTS", kJoinTimeouts}}) {
@@ -46,6 +48,18 @@ TEST(ReconnectBackoffTest, WaitsForRetryTimeAndKeepsBackoffUntilSessionIsStable)
   backoff.RecordJoin();
   world.RunFor(kStableSessionDuration);
   EXPECT_EQ(backoff.RecordLostSession(), 0us);
+}
+
+TEST(ReconnectBackoffTest, RetriesEachLostSessionWithinOneSecond) {
+  simulation::SimulatedWorld world;
+  ReconnectBackoff backoff(world.AddHost());
+  for (int index = 0; index < 10; ++index) {
+    backoff.RecordJoin();
+    world.RunFor(2s);
+    EXPECT_LE(backoff.RecordLostSession(), 1s);
+  }
+  for (int index = 0; index < 2; ++index) backoff.RecordFailedJoin({});
+  EXPECT_GE(backoff.RecordFailedJoin({}), 4s);
 }
 
 }  // namespace

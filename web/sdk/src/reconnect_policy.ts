@@ -17,6 +17,8 @@ const REFUSAL_BACKOFF: BackoffPolicy = [100, 400, 4];
 // For lost sessions and unanswered joins, until a session has lasted for STABLE_SESSION_MS.
 const FAILURE_BACKOFF: BackoffPolicy = [250, 8000, 2];
 const STABLE_SESSION_MS = 3000;
+// Limits the delay after a lost session to 1 s, so that video resumes within 3 s after each of several failures.
+const MAX_LOST_SESSION_RETRY_INDEX = 4;
 // By the number of timeouts, so that a slow link succeeds too.
 const JOIN_TIMEOUTS: BackoffPolicy = [1000, 4000, 0];
 
@@ -43,6 +45,7 @@ export class ReconnectBackoff {
 
   recordLostSession(): number {
     if (performance.now() - this.joinTime >= STABLE_SESSION_MS) this.failureCount = 0;
+    this.failureCount = Math.min(this.failureCount, MAX_LOST_SESSION_RETRY_INDEX);
     return drawDelay(FAILURE_BACKOFF, this.failureCount++);
   }
 
