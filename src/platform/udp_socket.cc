@@ -113,6 +113,10 @@ class UdpSocket final : public DatagramSocket {
 
   void SetPrefetcher(const Prefetcher& prefetcher) override { prefetcher_ = prefetcher; }
 
+  void SetSendDeadline(const std::shared_ptr<const std::atomic<Timestamp>>& deadline) override {
+    send_deadline_ = deadline;
+  }
+
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
     if (queue_.size() == kBatchSize || queued_size_ + size > kMaxSendBufferSize) SendQueuedMessages();
@@ -138,6 +142,14 @@ class UdpSocket final : public DatagramSocket {
     size_t size;
     size_t segment_size;
   };
+
+  // Reads the clock, because the loop's cached time may be from before a pause.
+  bool IsOutputStale() const {
+    if (!drops_stale_output_ && !send_deadline_) return false;
+    const Timestamp now = ReadMonotonicClock();
+    return (drops_stale_output_ && now - first_queue_time_ > kMaxOutputAge) ||
+           (send_deadline_ && now >= send_deadline_->load(std::memory_order_relaxed));
+  }
 
   void SendQueuedMessages() {
     std::array<mmsghdr, kBatchSize> headers;
@@ -168,7 +180,7 @@ class UdpSocket final : public DatagramSocket {
         link_probe_->AttachSampleRequest(headers[queue_.size() - 1].msg_hdr, loop_.GetNow());
     int sent_count = 0;
     for (size_t index = 0; index < queue_.size(); index += std::max(sent_count, 1)) {
-      if (drops_stale_output_ && ReadMonotonicClock() - first_queue_time_ > kMaxOutputAge) {
+      if (IsOutputStale()) {
         counters_.GetCounter("udp_stale_output_messages") += static_cast<int64_t>(queue_.size() - index);
         break;
       }
@@ -187,7 +199,7 @@ class UdpSocket final : public DatagramSocket {
     if (message.size <= message.segment_size || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) {
       return counters_.Increment("udp_send_errors");
     }
-    for (size_t offset = 0; offset < message.size; offset += message.segment_size) {
+    for (size_t offset = 0; offset < message.size && !IsOutputStale(); offset += message.segment_size) {
       if (sendto(socket_.GetValue(), &send_buffer_[message.offset + offset],
                  std::min(message.segment_size, message.size - offset), 0, &message.destination.generic,
                  sizeof(NativeAddress)) < 0) {
@@ -277,6 +289,7 @@ class UdpSocket final : public DatagramSocket {
 
   std::shared_ptr<Receiver> receiver_;
   Prefetcher prefetcher_;
+  std::shared_ptr<const std::atomic<Timestamp>> send_deadline_;
   Timestamp last_arrival_time_ = loop_.GetNow();
   uint32_t drop_count_ = 0;
 

@@ -72,6 +72,18 @@ TEST_P(UdpSocketTest, DropsOutputThatWasQueuedBeforeAPause) {
   EXPECT_THAT(datagrams, ::testing::ElementsAre(Bytes{2}));
 }
 
+TEST_P(UdpSocketTest, DropsOutputWhoseDeadlinePassesInTheQueue) {
+  const auto deadline = std::make_shared<std::atomic<Timestamp>>(loop.GetNow() + 1ms);
+  sender->SetSendDeadline(deadline);
+  sender->SendDatagram(receiver->GetLocalAddress(), Bytes{1});
+  std::this_thread::sleep_for(2ms);
+  ASSERT_TRUE(loop.RunUntil([&] { return counters.GetCounter("udp_stale_output_messages") == 1; }, kTimeout));
+  *deadline = Timestamp::max();
+  sender->SendDatagram(receiver->GetLocalAddress(), Bytes{2});
+  ASSERT_TRUE(WaitForDatagrams(1));
+  EXPECT_THAT(datagrams, ::testing::ElementsAre(Bytes{2}));
+}
+
 TEST_P(UdpSocketTest, CountsFailedSendAndSendsTheRest) {
   sender->SendDatagram(loopback, Bytes{1});  // Port zero is invalid.
   sender->SendDatagram(receiver->GetLocalAddress(), Bytes{2});

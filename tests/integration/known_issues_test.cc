@@ -170,7 +170,7 @@ TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {
   EXPECT_TRUE(world_.RunUntil(is_reinvited, 5s));
 }
 
-TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrain) {
+TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown) {
   ScriptedRoom& room = AddRoom();
   ASSERT_EQ(room.Dial(0, "call").status, 200);
   room.admitted_node = room.dialog.next_hop.address;
@@ -182,22 +182,6 @@ TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrain) {
       std::ranges::find(room.requests, "INVITE", &SipMessage::method)->FindHeader(kNodeIdHeader))));
   world_.RunFor(20s);
   ExpectKnownIssue("ROOM-1", room.CountRequests("INVITE") + room.CountRequests("BYE") > 1);
-}
-
-TEST_F(KnownIssueTest, TakeoverRaisesTheSdpVersionAboveTheLastAnswer) {
-  ScriptedRoom& room = AddRoom();
-  ASSERT_EQ(room.Dial(0, "call").status, 200);
-  world_.RunFor(1s);
-  for (int index = 1; index < kNodeCount; ++index)
-    world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(0), cluster_.GetNodeHost(index), true);
-  const SipMessage answer = room.SendOffer(CreateSdp() + "a=sendonly\n");
-  ASSERT_EQ(answer.status, 200);
-  cluster_.KillNode(0);
-  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") == 1; }, 3s));
-  const auto read_version = [](const std::string& sdp) {
-    return std::stoull(sdp.substr(sdp.find(' ', sdp.find(' ', sdp.find("o=")) + 1)));
-  };
-  ExpectKnownIssue("ROOM-3", read_version(room.requests.back().body) > read_version(answer.body));
 }
 
 TEST_F(KnownIssueTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {

@@ -157,6 +157,7 @@ void ScriptedRoom::HandleRequest(const SipMessage& request, const SipPeer& peer)
   requests.push_back(request);
   is_keyframe_requested_ |= request.body == kFastUpdateBody;
   SipMessage response = CreateSipResponse(request, request.method == "INVITE" ? reinvite_status : 200);
+  if (select_status) response = CreateSipResponse(request, select_status(request));
   if (request.method == "INVITE" && response.IsSuccess()) {
     dialog.RefreshTarget(request, peer);
     ApplyDescription(request);

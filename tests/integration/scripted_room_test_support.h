@@ -50,6 +50,8 @@ class ScriptedRoom {
   std::vector<SipMessage> requests;  // From the nodes, without ACKs.
   std::vector<ReceivedFrame> frames;
   int reinvite_status = 200;
+  // If set, it returns the status for each request.
+  std::function<int(const SipMessage&)> select_status;
   // If set, requests from other IP addresses are dropped, as by a stateful firewall.
   std::optional<SocketAddress> admitted_node;
   bool ignores_keyframe_requests = false;

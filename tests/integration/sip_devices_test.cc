@@ -212,6 +212,10 @@ TEST_F(SipDevicesTest, KeepsARoomWithEightSrtpContextsThroughManyTakeovers) {
     return true;
   });
   uint64_t sdp_version = ReadSdpVersion(room.Dial(0, "call"));
+  // It also insists on consecutive SDP versions.
+  room.select_status = [&](const SipMessage& request) {
+    return request.HasSdp() && ReadSdpVersion(request) != sdp_version + 1 ? 488 : 200;
+  };
   room.StartCamera();
   for (int takeover_count = 1, owner = 0; takeover_count <= 24; ++takeover_count, owner = GetOwner(room)) {
     world_.RunFor(1200ms);
@@ -289,6 +293,133 @@ TEST_F(SipDevicesTest, DropsASilentRoomWhoseProxyCannotReachIt) {
   });
   world_.RunFor(62s);
   for (const ScriptedRoom& room : rooms_) EXPECT_EQ(room.CountRequests("BYE"), 1) << room.reinvite_status;
+}
+
+TEST_F(SipDevicesTest, TakeoverRaisesTheSdpVersionAboveAnAnswerThatWasNotReplicated) {
+  ScriptedRoom& room = DialRoom();
+  for (int index = 1; index < 5; ++index)
+    world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(0), cluster_.GetNodeHost(index), true);
+  const SipMessage answer = room.SendOffer(CreateSdp() + "a=sendonly\n");
+  ASSERT_EQ(answer.status, 200);
+  cluster_.KillNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") == 1; }, 3s));
+  EXPECT_GT(ReadSdpVersion(room.requests.back()), ReadSdpVersion(answer));
+}
+
+TEST_F(SipDevicesTest, DrainRaisesTheSdpVersionByOne) {
+  ScriptedRoom& phone = AddRoom(CreatePhoneSdp());
+  const SipMessage answer = phone.Dial(0, "call");
+  world_.RunFor(1s);
+  cluster_.DrainNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return phone.CountRequests("INVITE") == 1; }, 3s));
+  EXPECT_EQ(ReadSdpVersion(phone.requests.back()), ReadSdpVersion(answer) + 1);
+}
+
+TEST_F(SipDevicesTest, RoomBehindAFirewallSurvivesRollingRestartsAndACrash) {
+  ScriptedRoom& room = DialRoom();
+  room.admitted_node = room.dialog.next_hop.address;
+  int owner = 0;
+  for (size_t move_count = 1; move_count <= 8; ++move_count, owner = GetOwner(room)) {
+    // A crash of node 0 would leave no node that the firewall admits.
+    move_count == 3 && owner != 0 ? cluster_.KillNode(owner) : cluster_.DrainNode(owner);
+    ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") == move_count; }, 3s))
+        << move_count;
+    ASSERT_TRUE(WaitForOwnTile(room));
+    world_.RunFor(8s);
+    ASSERT_TRUE(cluster_.RestartNode(owner, EventDisk::kKept));
+    world_.RunFor(2s);
+  }
+  EXPECT_EQ(room.CountRequests("BYE"), 0);
+}
+
+TEST_F(SipDevicesTest, KeepsTheFlowThroughAFirewallOpenAndUsesItForABye) {
+  ScriptedRoom& room = DialRoom();
+  room.admitted_node = room.dialog.next_hop.address;
+  const auto expect_keep_alives = [&] {
+    for (int index = 0; index < 2; ++index) {
+      const size_t initial_count = room.requests.size();
+      EXPECT_TRUE(world_.RunUntil([&] { return room.requests.size() > initial_count; }, 29s));
+    }
+  };
+  expect_keep_alives();
+  cluster_.DrainNode(0);
+  world_.RunFor(8s);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kKept));
+  expect_keep_alives();
+  // The owner hangs up a silent room that a proxy reports as unreachable.
+  room.reinvite_status = 480;
+  world_.GetNetwork().SetDatagramFilter([](const SocketAddress& source, const SocketAddress&, ByteView) {
+    return source.port < ScriptedRoom::kAudioPort || source.port > ScriptedRoom::kVideoPort + 1;
+  });
+  EXPECT_TRUE(world_.RunUntil([&] { return room.CountRequests("BYE") == 1; }, 65s));
+}
+
+TEST_F(SipDevicesTest, DropsARoomWhoseByeWasLostOnceItDeniesTheDialog) {
+  ScriptedRoom& departed_phone = DialPhone();
+  departed_phone.select_status = [](const SipMessage&) { return 481; };
+  DialPhone().select_status = [](const SipMessage& request) {
+    return request.method == "OPTIONS" ? 481 : 200;
+  };
+  world_.GetNetwork().SetDatagramFilter([](const SocketAddress& source, const SocketAddress&, ByteView) {
+    return source.port < ScriptedRoom::kAudioPort || source.port > ScriptedRoom::kVideoPort + 1;
+  });
+  world_.RunFor(7s);
+  EXPECT_EQ(departed_phone.SendRequest(departed_phone.CreateRequest("OPTIONS")).status, 481);
+  EXPECT_EQ(rooms_.back().SendRequest(rooms_.back().CreateRequest("OPTIONS")).status, 200);
+}
+
+class SipPortShortageTest : public SipDevicesTest {
+ protected:
+  static constexpr int kRoomCount = 24;
+
+  // Binds the free RTP ports of the nodes from 1 to `last_node_index`.
+  void DialPhonesAndExhaustPorts(int last_node_index) {
+    for (int index = 0; index < kRoomCount; ++index) DialPhone();
+    const RtpPortRange range;
+    for (int node_index = 1; node_index <= last_node_index; ++node_index) {
+      simulation::SimulatedHost& host = cluster_.GetNodeHost(node_index);
+      for (int port = range.first; port < range.last; port += 2) {
+        if (!world_.GetNetwork().IsDatagramPortBound(host, port))
+          sockets_.push_back(host.BindDatagramSocket(port));
+      }
+      // They take the ports that the node has bound in advance.
+      for (int index = 0; index < 16; ++index) AddRoom(CreatePhoneSdp()).Dial(node_index, "other");
+    }
+    world_.RunFor(1s);
+  }
+
+  int CountRoomsWithRequest(std::string_view method) const {
+    return static_cast<int>(
+        std::count_if(rooms_.begin(), rooms_.begin() + kRoomCount,
+                      [&](const ScriptedRoom& room) { return room.CountRequests(method) > 0; }));
+  }
+
+  std::vector<std::unique_ptr<DatagramSocket>> sockets_;
+};
+
+TEST_F(SipPortShortageTest, CrashMovesRoomsToTheNodeWithPorts) {
+  DialPhonesAndExhaustPorts(3);
+  cluster_.KillNode(0);
+  world_.RunFor(3s);
+  EXPECT_EQ(CountRoomsWithRequest("INVITE"), kRoomCount);
+  world_.RunFor(12s);
+  EXPECT_EQ(CountRoomsWithRequest("BYE"), 0);
+}
+
+TEST_F(SipPortShortageTest, DrainMovesRoomsToTheNodeWithPorts) {
+  DialPhonesAndExhaustPorts(3);
+  cluster_.DrainNode(0);
+  world_.RunFor(3s);
+  EXPECT_EQ(CountRoomsWithRequest("INVITE"), kRoomCount);
+  world_.RunFor(12s);
+  EXPECT_EQ(CountRoomsWithRequest("BYE"), 0);
+}
+
+TEST_F(SipPortShortageTest, RoomsGetAByeIfNoNodeHasPorts) {
+  DialPhonesAndExhaustPorts(4);
+  cluster_.KillNode(0);
+  world_.RunFor(13s);
+  EXPECT_EQ(CountRoomsWithRequest("BYE"), kRoomCount);
 }
 
 }  // namespace

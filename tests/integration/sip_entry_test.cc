@@ -58,6 +58,13 @@ class SipEntryTest : public ApiTest {
     }
     world_.RunFor(100ms);
   }
+  static void SendKeyRequests(ScriptedRoom& room, std::string_view keys) {
+    for (const char key : keys) {
+      SipMessage info = room.CreateRequest("INFO");
+      info.SetBody("application/dtmf-relay", fmt::format("Signal= {}\r\nDuration=160\r\n", key));
+      ASSERT_EQ(room.SendRequest(info).status, 200);
+    }
+  }
   // 80 ms of each key's two frequencies (ITU-T Q.23), and 80 ms of silence.
   void SendKeyTones(ScriptedRoom& room, std::string_view keys) {
     for (const char key : keys) {
@@ -119,13 +126,26 @@ TEST_F(SipEntryTest, ReadsThePinFromTonesInfoRequestsOrTheAddress) {
   ASSERT_EQ(DialEntry(AddRoom(), "sip:+15551234567@node;user=phone").status, 200);
   SendKeyTones(rooms_.back(), pin + "#");
   ASSERT_EQ(DialEntry(AddRoom()).status, 200);
-  for (const char key : pin + "#") {
-    SipMessage info = rooms_.back().CreateRequest("INFO");
-    info.SetBody("application/dtmf-relay", fmt::format("Signal= {}\r\nDuration=160\r\n", key));
-    ASSERT_EQ(rooms_.back().SendRequest(info).status, 200);
-  }
+  SendKeyRequests(rooms_.back(), pin + "#");
   ASSERT_EQ(DialEntry(AddRoom(), fmt::format("sip:*{}@node", pin)).status, 200);
   for (const ScriptedRoom& room : rooms_) EXPECT_TRUE(WaitForHeight(room, 720));
+}
+
+TEST_F(SipEntryTest, CountsAKeyOnceIfItArrivesOnSeveralPaths) {
+  const std::string pin = IssuePin();
+  // In each order: events, INFO requests and tones.
+  for (const std::string_view paths : {"ei", "ie", "te", "ti", "et", "tie"}) {
+    ScriptedRoom& room = AddRoom();
+    ASSERT_EQ(DialEntry(room).status, 200);
+    for (const char key : pin + "#") {
+      for (const char path : paths) {
+        if (path == 'e') SendKeyEvents(room, {&key, 1});
+        if (path == 'i') SendKeyRequests(room, {&key, 1});
+        if (path == 't') SendKeyTones(room, {&key, 1});
+      }
+    }
+    EXPECT_TRUE(WaitForHeight(room, 720)) << paths;
+  }
 }
 
 TEST_F(SipEntryTest, HangsUpAfterThreePinsThatAreWrongRevokedOrExpired) {

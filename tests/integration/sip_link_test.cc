@@ -115,6 +115,7 @@ TEST_P(SipLinkRateTest, HasTheBestRungWithin10SecondsAndKeepsIt) {
   EXPECT_LT(loss_share_, 0.01);
   if (GetParam().expected_height < 720) {
     ASSERT_FALSE(room_->requests.empty());
+    std::erase_if(room_->requests, [](const SipMessage& request) { return request.method == "OPTIONS"; });
     EXPECT_EQ(room_->requests.back().FindHeader(kVideoStatusHeader), "transcode bandwidth_limited");
     EXPECT_EQ(room_->requests.back().FindHeader(kVideoHeightHeader),
               std::to_string(GetParam().expected_height));
@@ -158,9 +159,11 @@ TEST_F(SipLinkTest, FollowsEachDropOfTheLink) {
 TEST_F(SipLinkTest, DoesNotTakeRandomLossForALimit) {
   DialRooms({4000}, 0.03);
   world_.RunFor(16s);
-  const size_t request_count = room_->requests.size();
+  // OPTIONS requests are keep-alives.
+  const auto count_requests = [&] { return room_->requests.size() - room_->CountRequests("OPTIONS"); };
+  const size_t request_count = count_requests();
   world_.RunFor(40s);
-  EXPECT_EQ(room_->requests.size(), request_count);
+  EXPECT_EQ(count_requests(), request_count);
   SetDownlink({4000});
   EXPECT_THAT(WatchVideo(3s), testing::ElementsAre(720));
 }

@@ -27,6 +27,7 @@ export class BaresipRoom {
    * `audioCodec` is as in baresip's accounts file. Without `usesPin`, the room authenticates by digest.
    * `user` replaces the user part of the dialled URI. `downlinkKbps` is applied before the call starts.
    * `videoFilter` is an FFmpeg filter graph that replaces the camera.
+   * With `natIp`, the room's UDP packets get that source address. It dials `proxyAddress` instead of the node.
    * Without `offersAllVideoCodecs`, it offers only H.264 packetization mode 0.
    */
   static async dial(
@@ -44,6 +45,8 @@ export class BaresipRoom {
       downlinkKbps,
       videoFilter,
       hasFirewall,
+      natIp,
+      proxyAddress,
     },
   ) {
     const room = new BaresipRoom();
@@ -69,11 +72,12 @@ export class BaresipRoom {
     site.cluster.browsers.push(room);
     await room.#connectControlSocket();
     if (hasFirewall) room.#enableFirewall();
+    if (natIp) room.#enableNat(natIp);
     if (downlinkKbps) room.limitDownlink(downlinkKbps);
     user ??= usesPin ? `demo*${runSipCommand("pin")}` : "demo";
     await room.runCommand(
       "dial",
-      `sip:${user}@${site.getSipAddress(nodeId, transport)};transport=${transport}`,
+      `sip:${user}@${proxyAddress ?? site.getSipAddress(nodeId, transport)};transport=${transport}`,
     );
     return room;
   }
@@ -165,11 +169,22 @@ export class BaresipRoom {
 
   /** The room receives only from addresses to which it has sent. */
   #enableFirewall() {
-    const ports = `${this.#port}, ${this.#firstRtpPort}-${this.#firstRtpPort + RTP_PORT_COUNT - 1}`;
     runShell(`nft '
       add table ip room${this.#port}
       add chain ip room${this.#port} input { type filter hook input priority 0; }
-      add rule ip room${this.#port} input udp dport { ${ports} } ct state new drop'`);
+      add rule ip room${this.#port} input udp dport { ${this.#formatPorts()} } ct state new drop'`);
+  }
+
+  #enableNat(publicIp) {
+    runShell(`nft '
+      add table ip nat${this.#port}
+      add chain ip nat${this.#port} incoming { type nat hook prerouting priority -100; }
+      add chain ip nat${this.#port} outgoing { type nat hook postrouting priority 100; }
+      add rule ip nat${this.#port} outgoing udp sport { ${this.#formatPorts()} } snat to ${publicIp}'`);
+  }
+
+  #formatPorts() {
+    return `${this.#port}, ${this.#firstRtpPort}-${this.#firstRtpPort + RTP_PORT_COUNT - 1}`;
   }
 
   /** Returns the totals `{ bytes, packets, drops }` of the queue of `limitDownlink`. */

@@ -6,7 +6,8 @@ import { setTimeout } from "node:timers/promises";
 
 import { waitUntilPasses } from "../browser/wait.js";
 import { BaresipRoom } from "./baresip_room.js";
-import { Site } from "./test_site.js";
+import { startProxy } from "./kamailio_proxy.js";
+import { runShell, Site } from "./test_site.js";
 
 // baresip accepts eight SSRCs for each SRTP key.
 const TAKEOVER_COUNT = 12;
@@ -91,5 +92,31 @@ test("a room behind a stateful firewall keeps its media when its node drains", a
   );
   await setTimeout(1000);
   await waitForVideo(room);
+  await waitForEachOther(room, listener);
+});
+
+test("a room behind NAT survives a crash and a drain through the manual's proxy", async (context) => {
+  const site = await Site.start(context);
+  const natIp = "10.99.0.9";
+  runShell(`ip address add ${natIp}/32 dev site`);
+  const proxyAddress = await startProxy(site, [0, 1, 2, 3, 4]);
+  const room = await BaresipRoom.dial(site, 0, "red", {
+    audioCodec: "PCMU",
+    hasFirewall: true,
+    natIp,
+    proxyAddress,
+  });
+  await waitForVideo(room);
+  // The second takeover uses the Contact of the room's response to the first.
+  for (const signal of ["SIGKILL", "SIGTERM"]) {
+    await waitUntilPasses(async () =>
+      assert.equal(await site.sumNodeField((node) => node.sip_standby_count), 2),
+    );
+    site.failNode(await site.findRoomNodeId(), signal);
+    await waitUntilPasses(() => site.findRoomNodeId());
+    await setTimeout(1000);
+    await waitForVideo(room);
+  }
+  const listener = await BaresipRoom.dial(site, await site.findRoomNodeId(), "lime", { audioCodec: "PCMU" });
   await waitForEachOther(room, listener);
 });

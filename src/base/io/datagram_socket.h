@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 
 #include "base/bytes.h"
 #include "base/io/socket_address.h"
@@ -36,6 +38,10 @@ class DatagramSocket {
   // A socket that receives in batches announces the next few datagrams, so that the cache misses of their
   // handling can overlap. `prefetcher` has no other effect.
   virtual void SetPrefetcher(const Prefetcher& /*prefetcher*/) {}
+
+  // Queued messages are dropped if `deadline` has passed when they would leave, as after a pause of the
+  // process. Another thread may move it.
+  virtual void SetSendDeadline(const std::shared_ptr<const std::atomic<Timestamp>>& /*deadline*/) {}
 
   // Queues a message and returns its buffer, which the caller fills before its next call on this socket
   // and before it returns to the scheduler. The message leaves as datagrams of `segment_size` bytes, of

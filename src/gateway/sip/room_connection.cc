@@ -135,8 +135,11 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
       return Error{ErrorCode::kUnavailable, rtcp.GetError().message};
     }
     loop_.PostTask([link = link_.get(), kind, open_rtp = *std::move(rtp), open_rtcp = *std::move(rtcp),
-                    foreign_ssrcs = std::move(pair->foreign_ssrcs)] {
-      link->sockets[kind] = {open_rtp(), open_rtcp(), foreign_ssrcs};
+                    foreign_ssrcs = std::move(pair->foreign_ssrcs),
+                    lease_expiry_time = context_.lease.ShareExpiryTime()] {
+      RtpSockets& sockets = link->sockets[kind] = {open_rtp(), open_rtcp(), foreign_ssrcs};
+      sockets.rtp->SetSendDeadline(lease_expiry_time);
+      sockets.rtcp->SetSendDeadline(lease_expiry_time);
     });
     return rtp_ports_[kind] = pair->rtp_port;
   }

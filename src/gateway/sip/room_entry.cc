@@ -14,6 +14,8 @@ constexpr TimeDelta kPictureInterval = 250ms;
 // A jitter buffer or a decoder holds several pictures back, so those after a change follow each other faster.
 constexpr TimeDelta kFastPictureInterval = 50ms;
 constexpr int kFastPictureCount = 8;
+// Between the two paths of one key. It covers two retransmissions of an INFO request.
+constexpr TimeDelta kMaxKeyPathDelay = 2s;
 // In packets.
 constexpr int kBeepLength = 10;
 constexpr int kBeepLevel = 20;  // In -dBov.
@@ -41,9 +43,15 @@ void RoomEntry::Start() {
   digits_.empty() ? ShowMessage(EntryMessage::kEnterPin) : CheckPin();
 }
 
-void RoomEntry::HandleKey(char key) {
-  has_key_events_ = true;
-  ApplyKey(key);
+void RoomEntry::HandleKey(KeyPath path, char key) {
+  if (!key_path_) key_path_ = path;
+  if (path != key_path_) return;
+  const auto tone = std::ranges::find_if(recent_tone_keys_, [&](const auto& entry) {
+    return entry.first == key && context_.scheduler.GetNow() - entry.second <= kMaxKeyPathDelay;
+  });
+  const bool is_repetition = tone != recent_tone_keys_.end();
+  recent_tone_keys_.erase(recent_tone_keys_.begin(), is_repetition ? std::next(tone) : tone);
+  if (!is_repetition) ApplyKey(key);
 }
 
 void RoomEntry::ApplyKey(char key) {
@@ -55,8 +63,12 @@ void RoomEntry::ApplyKey(char key) {
 }
 
 void RoomEntry::HandleAudio(const Frame& packet) {
-  if (has_key_events_) return;
-  for (const char key : dtmf_detector_.AddPacket(packet)) ApplyKey(key);
+  if (key_path_) return;
+  for (const char key : dtmf_detector_.AddPacket(packet)) {
+    if (recent_tone_keys_.size() > kMaxShortPinSize) recent_tone_keys_.pop_front();
+    recent_tone_keys_.emplace_back(key, context_.scheduler.GetNow());
+    ApplyKey(key);
+  }
 }
 
 void RoomEntry::CheckPin() {

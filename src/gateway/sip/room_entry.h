@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/sip/entry_screens.h"
 #include "gateway/sip/room_connection.h"
 #include "pipeline/audio/dtmf_detector.h"
@@ -10,6 +12,8 @@ namespace ronde {
 class RoomEntry {
  public:
   static constexpr int kMaxAttemptCount = 3;
+
+  enum class KeyPath : uint8_t { kTelephoneEvent, kInfoRequest };
 
   struct Options {
     SocketAddress source;
@@ -23,7 +27,7 @@ class RoomEntry {
 
   // Call once the caller has this node's addresses.
   void Start();
-  void HandleKey(char key);
+  void HandleKey(KeyPath path, char key);
   void HandleAudio(const Frame& packet);
 
  private:
@@ -45,8 +49,10 @@ class RoomEntry {
   std::string digits_;
   int attempt_count_ = 0;
   bool is_accepting_keys_ = false;
-  // Some gateways send each key both as an event and as a tone.
-  bool has_key_events_ = false;
+  // Some gateways send each key on several paths. Tones count until a key arrives on a KeyPath, and from then
+  // on only that path does.
+  std::optional<KeyPath> key_path_;
+  std::deque<std::pair<char, Timestamp>> recent_tone_keys_;  // Applied, and not yet seen on `key_path_`.
   DtmfDetector dtmf_detector_;
   uint32_t picture_count_ = 0;
   int fast_picture_count_ = 0;

@@ -11,10 +11,11 @@ constexpr TimeDelta kHandoverTimeout = 14s;
 }  // namespace
 
 RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media,
-                           std::function<void(bool)> on_finished)
+                           RequestSender send_request, std::function<void(bool)> on_finished)
     : context_(context),
       record_(record),
       media_(media),
+      send_request_(std::move(send_request)),
       on_finished_(std::move(on_finished)),
       release_timer_(context.scheduler, [this] { ReleaseRecord(); }),
       timeout_timer_(context.scheduler, [this] { Finish(false); }) {
@@ -44,13 +45,12 @@ void RoomHandover::RelayRequest(SipMessage request, std::function<void(const Sip
   // The room encodes the keyframe after it has read the re-INVITE, so the successor gets it a round trip
   // sooner.
   if (request.method == "INVITE") media_.GetConnection().RequestKeyframe();
-  context_.endpoint.SendRequest(
-      std::move(request), record_.dialog.next_hop,
-      [on_response = std::move(on_response),
-       finish = guard_.Bind([this] { Finish(true); })](const SipMessage& response) mutable {
-        on_response(response);
-        if (response.IsSuccess() || response.method == "BYE" || response.status == 481) finish();
-      });
+  send_request_(std::move(request), [on_response = std::move(on_response), finish = guard_.Bind([this] {
+                  Finish(true);
+                })](const SipMessage& response) mutable {
+    on_response(response);
+    if (response.IsSuccess() || response.method == "BYE" || response.status == 481) finish();
+  });
 }
 
 void RoomHandover::Finish(bool is_successful) {

@@ -14,8 +14,10 @@ namespace ronde {
 //   4. It ends once the room has accepted the re-INVITE or the call is over.
 class RoomHandover {
  public:
+  using RequestSender = std::function<void(SipMessage, std::function<void(const SipMessage&)>)>;
+
   // `on_finished` runs once. Its argument is false if no standby has finished in time.
-  RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media,
+  RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, RequestSender send_request,
                std::function<void(bool)> on_finished);
 
   void RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
@@ -27,6 +29,7 @@ class RoomHandover {
   const RoomContext& context_;
   RoomRecord& record_;
   RoomMedia& media_;
+  const RequestSender send_request_;
   std::function<void(bool)> on_finished_;
   size_t release_count_ = 0;
   Timer release_timer_;

@@ -9,8 +9,6 @@ constexpr uint32_t kGenerationsPerTerm = 1000;
 // A new SSRC suits every room that has a free SRTP context, and baresip has eight per key. So later owners
 // continue their predecessor's streams. The remaining contexts are for the owners that cannot.
 constexpr uint32_t kTermsWithNewSsrcs = 4;
-// Exceeds the offers and answers that a room has seen in any term.
-constexpr uint64_t kSdpVersionStep = 1'000'000;
 // The addresses of several requests, the newest first.
 constexpr size_t kMaxPeerAddressCount = 16;
 
@@ -42,11 +40,10 @@ RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomPartici
                    .on_keyframe_requested = BindParticipant(&RoomParticipant::HandleKeyframeRequest),
                    .on_estimate_changed = BindParticipant(&RoomParticipant::HandleEstimateChange),
                    .on_frame_dropped = BindParticipant(&RoomParticipant::HandleFrameDropped),
-                   .on_telephone_event = std::bind_front(&RoomMedia::HandleKey, this)}) {
+                   .on_telephone_event =
+                       std::bind_front(&RoomMedia::HandleKey, this, RoomEntry::KeyPath::kTelephoneEvent)}) {
   record.admission.participant.generation = record.term * kGenerationsPerTerm;
   record.admission.participant.edge_node = context.membership.GetSelf().identity;
-  if (!std::exchange(record.is_sdp_version_current, true))
-    record.origin.version += record.term * kSdpVersionStep;
 }
 
 Status RoomMedia::Initialize() {
@@ -154,8 +151,8 @@ void RoomMedia::HandleKeyframeRequest() {
   if (participant_) participant_->HandleKeyframeRequest();
 }
 
-void RoomMedia::HandleKey(char key) {
-  if (entry_) entry_->HandleKey(key);
+void RoomMedia::HandleKey(RoomEntry::KeyPath path, char key) {
+  if (entry_) entry_->HandleKey(path, key);
 }
 
 Result<SipDescription> RoomMedia::CreateLocalDescription(const SipDescription& remote, SdpRole role) {
@@ -231,6 +228,11 @@ std::string RoomMedia::CreateFullOffer() {
     if (!CompleteLocalStream(kind, *stream)) stream.reset();
   }
   return WriteDescription();
+}
+
+void RoomMedia::SetSdpVersion(uint64_t version) {
+  record_.origin.version = version;
+  last_local_sdp_.clear();
 }
 
 // The version rises by one with each change (RFC 3264, section 8). A takeover has raised it for the first

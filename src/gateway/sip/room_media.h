@@ -32,13 +32,15 @@ class RoomMedia {
   std::string CreateOffer();
   // For an INVITE without an offer, after which another device may answer (RFC 3261, section 14.2).
   std::string CreateFullOffer();
+  // For the next offer.
+  void SetSdpVersion(uint64_t version);
   // Call once the room has this node's addresses.
   void Start();
   // The room's next frame makes it kSending.
   void SetPresence(RoomPresence presence);
 
   void HandleKeyframeRequest();
-  void HandleKey(char key);
+  void HandleKey(RoomEntry::KeyPath path, char key);
   bool IsReceivingVideo() const;
   RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.

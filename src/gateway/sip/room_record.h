@@ -41,18 +41,27 @@ struct RoomRecord {
   // As far as they can have got when the record was sent. Empty in a copy that is too old to tell.
   std::map<MediaKind, SentSrtpStream> sent_streams;
   uint16_t reported_video_height = 0;
-  // False if the room may have seen a higher `origin.version`.
-  bool is_sdp_version_current = false;
+  // Only release 0.2.0 reads it, and skips SDP versions in a takeover if it is false.
+  bool is_sdp_version_current = true;
+  // A former owner whose SIP address the room's firewall or NAT admits. Set from a drain until the room has
+  // answered a direct request of the owner, or has sent it one.
+  std::optional<NodeId> relay_node_id;
   Bytes unknown_fields;
   // Not serialized. When this node sent its claim, by which time the previous owner had stopped sending.
   std::optional<Timestamp> claim_time;
+  // Not serialized. If `AdvanceTerm` has skipped versions: the one that follows this copy's.
+  std::optional<uint64_t> consecutive_sdp_version;
 
   ParticipantId GetId() const { return admission.participant.id; }
-  // Each owner's first offer has the next version, so a successor can tell it even from a copy of an earlier
-  // term.
-  void AdvanceTerm(uint32_t new_term) {
-    origin.version += new_term - term;
-    term = new_term;
+  // Sets the SDP version of the next owner's first offer. Unless this is the previous owner's final record,
+  // the room may have seen later versions, and ignores an offer that repeats one (RFC 3264, section 8).
+  void AdvanceTerm(uint32_t new_term, bool is_final_record) {
+    // Exceeds the offers and answers of any term.
+    constexpr uint64_t kSdpVersionsPerTerm = 1'000'000;
+    const uint32_t term_count = new_term - std::exchange(term, new_term);
+    if (!is_final_record)
+      consecutive_sdp_version = consecutive_sdp_version.value_or(origin.version) + term_count;
+    origin.version += term_count * (is_final_record ? 1 : kSdpVersionsPerTerm);
   }
   void SkipSentStreamsAhead(TimeDelta duration) {
     for (auto entry = sent_streams.begin(); entry != sent_streams.end();)
@@ -60,7 +69,7 @@ struct RoomRecord {
   }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
                   peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time,
-                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current)
+                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current, relay_node_id)
 };
 
 struct StoreRoomRequest {
@@ -88,13 +97,15 @@ struct ReleaseRoomMessage {
   RONDE_SERIALIZE(record)
 };
 
-// Asks the owner that has released a room to send it a request. A firewall or NAT may admit only that node.
+// Asks a former owner of a room to send it a request. A firewall or NAT may admit only that node.
 struct RelaySipRequest {
   static constexpr MessageType kType{"room.relay", Lane::kControl};
   using Response = SipMessage;
 
   SipMessage request;
-  RONDE_SERIALIZE(request)
+  // For a recipient that no longer has the dialog.
+  std::optional<SipPeer> next_hop;
+  RONDE_SERIALIZE(request, next_hop)
 };
 
 struct RoomEnded {

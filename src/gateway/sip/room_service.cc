@@ -40,14 +40,16 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
       record_store_(context_, token_key_),
-      standby_(context_,
-               [this](RoomRecord record, std::optional<NodeIdentity> relay_node) {
-                 if (RoomSession* session = CreateSession(std::move(record))) session->TakeOver(relay_node);
-               }),
+      standby_(
+          context_,
+          [this](RoomRecord record, std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
+            if (RoomSession* session = CreateSession(std::move(record)))
+              session->TakeOver(relay_node, std::move(ports));
+          }),
       recovery_(context_, record_store_),
       relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
           [this](const MessageSender&, RelaySipRequest relay, const auto& responder) {
-            RelayRequest(std::move(relay.request), responder);
+            RelayRequest(std::move(relay), responder);
           })) {}
 
 size_t RoomService::MoveRooms() {
@@ -66,12 +68,13 @@ void RoomService::HangUpRooms() {
     session.HangUp("the node is stopping, and no other node took the call over");
 }
 
-void RoomService::RelayRequest(SipMessage request, std::function<void(Result<SipMessage>)> responder) {
-  const auto session = sessions_.find({request.call_id, request.to.tag});
+void RoomService::RelayRequest(RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder) {
+  const auto session = sessions_.find({relay.request.call_id, relay.request.to.tag});
   RoomHandover* const handover = session != sessions_.end() ? session->second.FindHandover() : nullptr;
-  if (handover == nullptr)
+  if (handover != nullptr) return handover->RelayRequest(std::move(relay.request), std::move(responder));
+  if (!relay.next_hop)
     return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
-  handover->RelayRequest(std::move(request), std::move(responder));
+  endpoint_.SendRequest(std::move(relay.request), *relay.next_hop, std::move(responder));
 }
 
 void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) {

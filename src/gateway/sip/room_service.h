@@ -35,7 +35,7 @@ class RoomService {
                                                        bool has_session);
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
-  void RelayRequest(SipMessage request, std::function<void(Result<SipMessage>)> responder);
+  void RelayRequest(RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder);
   RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);

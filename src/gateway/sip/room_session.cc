@@ -21,11 +21,13 @@ constexpr TimeDelta kTakeoverPresenceTimeout = 3s;
 // A muted or held phone may send nothing. An OPTIONS request after this long, with two retransmissions, fits
 // into kPresenceTimeout.
 constexpr TimeDelta kProbeInterval = 5s;
+// Firewalls and NATs forget an idle UDP flow, some after 30 s, and then admit neither a re-INVITE nor a BYE.
+constexpr TimeDelta kKeepAliveInterval = 25s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
 constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
-// Covers three retransmissions of the request. The next attempt then takes the direct path.
+// Covers three retransmissions of the request.
 constexpr TimeDelta kRelayTimeout = 4s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
@@ -35,6 +37,8 @@ bool IsAnswerOfRoom(const SipMessage& response) {
   constexpr std::array kRefusalStatuses = {400, 401, 403, 405, 406, 415, 486, 488, 491, 501, 603};
   return response.IsSuccess() || std::ranges::count(kRefusalStatuses, response.status) > 0;
 }
+
+bool IsRefusalOfOffer(int status) { return status == 400 || status == 488 || status == 606; }
 
 bool IsDeliveryFailure(int status) {
   return std::ranges::count(std::array{404, 410, 477, 480, 500, 502, 503, 504}, status) > 0;
@@ -91,11 +95,11 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
-  ReservePorts();
+  WaitForPorts(context_.port_pool.ReservePorts());
 }
 
-void RoomSession::ReservePorts() {
-  port_reservation_ = context_.port_pool.ReservePorts();
+void RoomSession::WaitForPorts(RtpPortPool::Reservation ports) {
+  port_reservation_ = std::move(ports);
   if (port_reservation_->ready_time > start_time_) return port_timer_.StartAt(port_reservation_->ready_time);
   InitializeMedia();
 }
@@ -117,13 +121,16 @@ void RoomSession::InitializeMedia() {
   ReportAdmission();
 }
 
-void RoomSession::TakeOver(std::optional<NodeIdentity> relay_node) {
+void RoomSession::TakeOver(std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
   state_ = State::kTakingOver;
   relay_node_ = relay_node;
+  // A room's TCP or TLS connection ends with the process that accepted it.
+  if (relay_node && !record_.relay_node_id && record_.dialog.next_hop.protocol == SipProtocol::kUdp)
+    record_.relay_node_id = relay_node->id;
   context_.counters.Increment("sip_takeovers");
   spdlog::info("taking over room call_id={} participant_id={} term={}", record_.admission.call_id,
                ToInteger(record_.GetId()), record_.term);
-  ReservePorts();
+  WaitForPorts(std::move(ports));
 }
 
 void RoomSession::HandleDecision(const std::optional<DeliveryDecision>& decision) {
@@ -192,6 +199,7 @@ void RoomSession::Establish() {
                  ToInteger(record_.GetId()));
   state_ = State::kEstablished;
   relay_node_.reset();
+  ProbeDirectPath();
   media_.Start();
   ReportAdmission();
 }
@@ -213,6 +221,7 @@ void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {
 
 void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) {
   if (state_ == State::kAdmitting || state_ == State::kEnded) return;
+  if (IsOwner()) record_.relay_node_id.reset();
   if (request.method == "ACK") return HandleAck(request);
   if (request.sequence_number < record_.dialog.remote_sequence_number)
     return context_.endpoint.SendResponse(CreateRefusal(request, 500, "CSeq is out of order"), peer);
@@ -279,7 +288,7 @@ SipMessage RoomSession::HandleInfo(const SipMessage& request) {
   if (request.content_type == kMediaControlContentType) {
     if (request.body.find("picture_fast_update") != std::string::npos) media_.HandleKeyframeRequest();
   } else if (const std::optional<char> key = ReadDtmfKey(request)) {
-    media_.HandleKey(*key);
+    media_.HandleKey(RoomEntry::KeyPath::kInfoRequest, *key);
   } else if (!request.body.empty()) {
     return CreateRefusal(
         request, 415, "the body must be application/media_control+xml, or a key as application/dtmf-relay");
@@ -297,16 +306,47 @@ void RoomSession::HandleAck(const SipMessage& ack) {
   Establish();
 }
 
+std::optional<NodeId> RoomSession::SelectRelayNode() const {
+  if (relay_node_ && !context_.membership.IsRevoked(*relay_node_)) return relay_node_->id;
+  const std::optional<NodeId>& node_id = record_.relay_node_id;
+  const bool is_available = node_id && node_id != context_.membership.GetSelf().identity.id &&
+                            context_.membership.FindNode(*node_id) != nullptr;
+  return is_available ? node_id : std::nullopt;
+}
+
 // `on_response` may run after this object is destroyed.
 void RoomSession::SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
-  if (!relay_node_ || context_.membership.IsRevoked(*relay_node_))
-    return context_.endpoint.SendRequest(std::move(request), record_.dialog.next_hop, std::move(on_response));
+  const std::optional<NodeId> relay_node_id = SelectRelayNode();
+  if (!relay_node_id) return SendDirectRequest(std::move(request), std::move(on_response));
+  // The session ends before it can learn that the relay has failed.
+  if (request.method == "BYE" && !relay_node_) SendDirectRequest(request, [](const SipMessage&) {});
   context_.messenger.Call(
-      relay_node_->id, RelaySipRequest{std::move(request)}, kRelayTimeout,
-      guard_.Bind([this, on_response = std::move(on_response)](const Result<SipMessage>& response) {
-        if (!response) relay_node_.reset();
-        on_response(response ? *response : SipMessage{.status = 500});
+      *relay_node_id, RelaySipRequest{request, record_.dialog.next_hop}, kRelayTimeout,
+      guard_.Bind([this, request, on_response = std::move(on_response)](const Result<SipMessage>& response) {
+        if (response) return on_response(*response);
+        relay_node_.reset();
+        // The relay may still send an INVITE, so the next attempt is a new transaction.
+        request.method == "INVITE" ? on_response(SipMessage{.status = 500})
+                                   : SendDirectRequest(request, on_response);
+        ProbeDirectPath();
       }));
+}
+
+void RoomSession::SendDirectRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
+  context_.endpoint.SendRequest(std::move(request), record_.dialog.next_hop,
+                                [on_response = std::move(on_response), clear_relay = guard_.Bind([this] {
+                                  record_.relay_node_id.reset();
+                                })](const SipMessage& response) mutable {
+                                  if (response.status != 408) clear_relay();
+                                  on_response(response);
+                                });
+}
+
+void RoomSession::ProbeDirectPath() {
+  if (!record_.relay_node_id || !IsOwner() || !context_.membership.HasLease() ||
+      std::exchange(has_probed_direct_path_, true))
+    return;
+  SendDirectRequest(record_.dialog.CreateRequest("OPTIONS"), [](const SipMessage&) {});
 }
 
 void RoomSession::SendReinvite() {
@@ -355,6 +395,11 @@ void RoomSession::HandleReinviteFailure(int status) {
   const Timestamp now = context_.scheduler.GetNow();
   if (status == 481) return EndSession("the room no longer knows the dialog");
   const bool is_taking_over = state_ == State::kTakingOver;
+  // Some rooms accept only a version that has risen by one.
+  if (is_taking_over && record_.consecutive_sdp_version && IsRefusalOfOffer(status)) {
+    media_.SetSdpVersion(*std::exchange(record_.consecutive_sdp_version, std::nullopt));
+    return SendReinvite();
+  }
   // A proxy answers for a room that it cannot reach (RFC 3261, sections 16.7 and 16.9).
   const bool may_be_gone = !is_taking_over && IsSilent(now) && IsDeliveryFailure(status);
   if (may_be_gone &&
@@ -419,15 +464,22 @@ void RoomSession::CheckPresence(Timestamp now) {
   media_.SetPresence(now - receive_time < timeout         ? RoomPresence::kSending
                      : now - probe_answer_time_ < timeout ? RoomPresence::kSilent
                                                           : RoomPresence::kLost);
+  const bool is_keep_alive_due = record_.dialog.next_hop.protocol == SipProtocol::kUdp &&
+                                 now - std::max(start_time_, probe_time_) >= kKeepAliveInterval;
+  const bool is_silent = now - std::max(receive_time, probe_time_) >= kProbeInterval;
   if (state_ != State::kEstablished || is_probe_pending_ || is_reinvite_pending_ ||
-      now - std::max(receive_time, probe_time_) < kProbeInterval)
+      (!is_silent && !is_keep_alive_due))
     return;
   is_probe_pending_ = true;
   probe_time_ = now;
-  SendRequest(record_.dialog.CreateRequest("OPTIONS"), guard_.Bind([this](const SipMessage& response) {
-    is_probe_pending_ = false;
-    if (IsAnswerOfRoom(response)) probe_answer_time_ = context_.scheduler.GetNow();
-  }));
+  SendRequest(record_.dialog.CreateRequest("OPTIONS"),
+              guard_.Bind([this, is_silent](const SipMessage& response) {
+                is_probe_pending_ = false;
+                // The room's BYE may have been lost. Some rooms refuse only OPTIONS like this, so a re-INVITE
+                // decides.
+                if (is_silent && response.status == 481) SendReinvite();
+                if (IsAnswerOfRoom(response)) probe_answer_time_ = context_.scheduler.GetNow();
+              }));
 }
 
 void RoomSession::CheckTimeouts(Timestamp now) {
@@ -460,7 +512,8 @@ bool RoomSession::StartHandover() {
   ReplicateRecord();
   if (record_.standbys.empty()) return false;
   state_ = State::kHandingOver;
-  handover_.emplace(context_, record_, media_, std::bind_front(&RoomSession::FinishHandover, this));
+  handover_.emplace(context_, record_, media_, std::bind_front(&RoomSession::SendRequest, this),
+                    std::bind_front(&RoomSession::FinishHandover, this));
   return true;
 }
 

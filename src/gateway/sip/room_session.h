@@ -19,7 +19,7 @@ class RoomSession {
   // With `entry`, the record has no call yet: the INVITE is answered at once, and the dialog is replicated
   // only once the caller has entered a PIN.
   void AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry);
-  void TakeOver(std::optional<NodeIdentity> relay_node);
+  void TakeOver(std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports);
 
   // For a request that carries the dialog's tags.
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
@@ -46,7 +46,7 @@ class RoomSession {
     bool has_answer = false;
   };
 
-  void ReservePorts();
+  void WaitForPorts(RtpPortPool::Reservation ports);
   void InitializeMedia();
   void HandleDecision(const std::optional<DeliveryDecision>& decision);
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.
@@ -66,6 +66,11 @@ class RoomSession {
   void HandleAck(const SipMessage& ack);
 
   void SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
+  void SendDirectRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
+  // Returns nothing if requests take the direct path.
+  std::optional<NodeId> SelectRelayNode() const;
+  // An answer shows that the room needs no relay.
+  void ProbeDirectPath();
   void SendReinvite();
   void HandleReinviteResponse(const SipMessage& response);
   void HandleReinviteFailure(int status);
@@ -97,6 +102,7 @@ class RoomSession {
   Backoff reinvite_backoff_;
   bool is_superseded_ = false;
   Timestamp refresh_time_;
+  bool has_probed_direct_path_ = false;
   bool is_probe_pending_ = false;
   Timestamp probe_time_;
   Timestamp probe_answer_time_;

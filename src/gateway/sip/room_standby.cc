@@ -15,8 +15,10 @@ constexpr TimeDelta kSecondStandbyDelay = 250ms;
 constexpr size_t kMaxBatchClaimCount = 30;
 // An owner refreshes its records each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kRecordLifetime = 60s;
-// An older copy may be from before the owner replaced this standby.
-constexpr TimeDelta kMaxCurrentCopyAge = 5s;
+// A standby without free ports gives the record to one more node after each interval. After the timeout it
+// claims the room, so that the room gets a BYE.
+constexpr TimeDelta kForwardInterval = 300ms;
+constexpr TimeDelta kPortShortageTimeout = 10s;
 // Twice the timeout of a StoreRoomRequest.
 constexpr TimeDelta kMaxMessageDelay = 1s;
 
@@ -60,7 +62,7 @@ Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
   }
   const Timestamp now = context_.scheduler.GetNow();
   Replica& replica = replicas_[record.GetId()];
-  replica = {std::move(record), owner, now, now, replica.is_claiming};
+  replica = {std::move(record), owner, now, now, replica.is_claiming, std::move(replica.port_reservation)};
   return kOk;
 }
 
@@ -75,10 +77,9 @@ void RoomStandby::HandleRelease(const NodeIdentity& owner, RoomRecord record) {
 void RoomStandby::RestoreRecord(RestoreRoomMessage message) {
   const Timestamp now = context_.scheduler.GetNow();
   const ParticipantId participant_id = message.record.GetId();
-  Replica restored{std::move(message.record), message.owner, now, now};
-  const auto [entry, is_new] = replicas_.try_emplace(participant_id, restored);
-  if (!is_new && !entry->second.is_claiming && entry->second.record.term < restored.record.term)
-    entry->second = std::move(restored);
+  const auto [entry, is_new] = replicas_.try_emplace(participant_id);
+  if (is_new || (!entry->second.is_claiming && entry->second.record.term < message.record.term))
+    entry->second = {std::move(message.record), message.owner, now, now};
   if (is_new) context_.counters.Increment("sip_restored_records");
   claim_timer_.StartNoLaterThan(now);
 }
@@ -100,22 +101,55 @@ bool RoomStandby::IsClaimDue(Replica& replica) {
   return false;
 }
 
+// The timeline has advanced at most this far while the owner had its lease.
+void RoomStandby::AdvanceCompositeTime(Replica& replica) const {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (std::optional<CaptureTime>& time = replica.record.composite_time)
+    time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
+  replica.composite_update_time = now;
+}
+
+bool RoomStandby::ForwardRecord(Replica& replica) {
+  // A draining owner tries other nodes itself.
+  if (!context_.membership.IsRevoked(replica.owner)) return true;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!replica.orphan_time) replica.orphan_time = now;
+  const std::vector<const NodeRecord*> nodes = RankStandbys(context_.membership, replica.record.GetId());
+  if (nodes.empty() || now - *replica.orphan_time >= kPortShortageTimeout) return false;
+  if (now >= replica.next_forward_time) {
+    replica.next_forward_time = now + kForwardInterval;
+    AdvanceCompositeTime(replica);
+    RestoreRoomMessage message{replica.owner, replica.record};
+    message.record.standbys.clear();
+    message.record.sent_streams.clear();
+    context_.messenger.Send(nodes[replica.forward_count++ % nodes.size()]->identity.id, message);
+  }
+  claim_timer_.StartNoLaterThan(replica.next_forward_time);
+  return true;
+}
+
 void RoomStandby::ClaimOrphanedRooms() {
   const NodeIdentity self = context_.membership.GetSelf().identity;
   ClaimBatch batch;
+  bool has_ports = true;
   for (auto& [participant_id, replica] : replicas_) {
     if (!IsClaimDue(replica)) continue;
+    if (has_ports) {
+      replica.port_reservation = context_.port_pool.ReservePorts();
+      has_ports = replica.port_reservation->has_ports;
+    }
+    if (!has_ports) {
+      replica.port_reservation.reset();
+      if (ForwardRecord(replica)) continue;
+    }
     replica.is_claiming = true;
     const RoomClaim claim{self, replica.record.term + 1};
     batch.revisions[participant_id] = replica.record.claim_revision;
     batch.writes.push_back(
         {GetRoomClaimKey(participant_id), std::string(AsText(ClaimLayout::Serialize(claim)))});
     if (batch.revisions.size() == kMaxBatchClaimCount) SendClaims(std::exchange(batch, {}));
-    // The timeline has advanced at most this far while the owner had its lease.
-    const Timestamp now = context_.scheduler.GetNow();
-    if (std::optional<CaptureTime>& time = replica.record.composite_time)
-      time = AlignCompositeTime(*time + (now - replica.composite_update_time), GetCompositeRung(*time));
-    replica.record.claim_time = replica.composite_update_time = now;
+    AdvanceCompositeTime(replica);
+    replica.record.claim_time = context_.scheduler.GetNow();
   }
   if (!batch.revisions.empty()) SendClaims(std::move(batch));
 }
@@ -146,6 +180,7 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   if (entry == replicas_.end()) return;
   Replica& replica = entry->second;
   replica.is_claiming = false;
+  std::optional<RtpPortPool::Reservation> ports = std::exchange(replica.port_reservation, std::nullopt);
   claim_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kClaimRetryDelay);
   if (!response) {
     if (context_.scheduler.GetNow() - replica.receive_time > kRecordLifetime) replicas_.erase(entry);
@@ -165,16 +200,17 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   replica.orphan_time.reset();
   const TimeDelta age = context_.scheduler.GetNow() - replica.receive_time;
   const bool is_winner = claim->owner == context_.membership.GetSelf().identity;
+  const bool is_successor = is_winner && claim->term == replica.record.term + 1;
   // Another owner may have sent any number of packets.
-  if (!is_winner || claim->term != replica.record.term + 1) replica.record.sent_streams.clear();
+  if (!is_successor) replica.record.sent_streams.clear();
   replica.record.SkipSentStreamsAhead(age + kMaxMessageDelay);
-  if (age > kMaxCurrentCopyAge) replica.record.is_sdp_version_current = false;
-  replica.record.AdvanceTerm(claim->term);
+  replica.record.AdvanceTerm(claim->term, is_successor && previous_owner == replica.releasing_owner);
   replica.record.claim_revision = stored.front().revision;
   if (!is_winner) return;
   Replica claimed = std::move(replicas_.extract(entry).mapped());
   context_.record_store.MoveRecord(claimed.record, previous_owner);
-  take_over_(std::move(claimed.record), claimed.releasing_owner);
+  take_over_(std::move(claimed.record), claimed.releasing_owner,
+             ports ? *std::move(ports) : context_.port_pool.ReservePorts());
 }
 
 }  // namespace ronde

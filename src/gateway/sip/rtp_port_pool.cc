@@ -28,10 +28,9 @@ RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, uint6
 
 RtpPortPool::Reservation RtpPortPool::ReservePorts() {
   reserved_pair_count_ += kMediaKinds.size();
-  // `TakePorts` reports a shortage.
-  static_cast<void>(FillPool(reserved_pair_count_));
+  const bool has_ports = FillPool(reserved_pair_count_).IsOk();
   Reservation reservation{scheduler_.GetNow(),
-                          Registration([this] { reserved_pair_count_ -= kMediaKinds.size(); })};
+                          Registration([this] { reserved_pair_count_ -= kMediaKinds.size(); }), has_ports};
   if (!pairs_.empty()) {
     const auto last_index = static_cast<ptrdiff_t>(std::min(reserved_pair_count_, pairs_.size()) - 1);
     reservation.ready_time = std::next(pairs_.begin(), last_index)->bind_time + kMinObservationTime;

@@ -25,6 +25,7 @@ class RtpPortPool {
     // From then on, `TakePorts` has two pairs that were observed for long enough.
     Timestamp ready_time;
     Registration registration;
+    bool has_ports = false;  // False if the node is short of ports or descriptors.
   };
 
   // `random_seed` is secret, and differs between incarnations.

@@ -4,7 +4,6 @@
 
 #include "rtc/rtp/rtp_time.h"
 #include "rtc/rtp/session_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -213,8 +212,26 @@ TEST_F(DeviceStreamsTest, ReportsEachKeyPressOnce) {
 TEST_F(DeviceStreamsTest, ReportsKeysThatShareATimestamp) {
   StartAudioSession();
   for (const uint8_t event : {1, 2}) ReceivePacket(kEventPayloadType, {event, 0x8a, 0, 160});
-  ASSERT_TRUE(keys_.starts_with("1"));
-  ExpectKnownIssue("ROOM-9", keys_ == "12");
+  for (const uint8_t flags : {0x0a, 0x8a, 0x8a}) ReceivePacket(kEventPayloadType, {2, flags, 0, 160});
+  EXPECT_EQ(keys_, "122");
+}
+
+TEST_F(DeviceStreamsTest, ReportsNoKeyForAShiftedOrLatePacket) {
+  StartAudioSession();
+  for (const uint8_t flags : {0x0a, 0x0a, 0x8a, 0x8a}) {
+    ReceivePacket(kEventPayloadType, {1, flags, 3, 32});
+    rtp_timestamp_ += 160;
+  }
+  const uint16_t late_sequence_number = sequence_number_++;
+  rtp_timestamp_ += 2000;
+  ReceivePacket(kEventPayloadType, {2, 0x0a, 0, 160});
+  const uint16_t next_sequence_number = std::exchange(sequence_number_, late_sequence_number);
+  rtp_timestamp_ -= 2000;
+  ReceivePacket(kEventPayloadType, {1, 0x8a, 3, 32});
+  sequence_number_ = next_sequence_number;
+  rtp_timestamp_ += 2000;
+  ReceivePacket(kEventPayloadType, {2, 0x8a, 3, 32});
+  EXPECT_EQ(keys_, "12");
 }
 
 }  // namespace

@@ -108,14 +108,34 @@ void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& pack
                              .lacks_audio_level = !header.audio_level});
 }
 
-// All packets of one event have its start as their timestamp (RFC 4733, section 2.5.1.2).
+// All packets of one event have its start as their timestamp (RFC 4733, section 2.5.1.2). Some gateways give
+// several events one timestamp, or advance it within an event.
 //
 //   | event:8 | E R volume:6 | duration:16 |
 void ReceiveTrack::ReceiveTelephoneEvent(const RtpPacketView& packet) {
   constexpr std::string_view kKeys = "0123456789*#";
-  if (std::exchange(last_event_timestamp_, packet.header.timestamp) != packet.header.timestamp &&
-      packet.payload[0] < kKeys.size() && callbacks_.on_telephone_event)
-    callbacks_.on_telephone_event(kKeys[packet.payload[0]]);
+  // A larger step back restarts the sequence (RFC 3550, appendix A.1).
+  constexpr uint16_t kMaxMisorder = 100;
+  const RtpHeader& header = packet.header;
+  ByteReader reader(packet.payload);
+  const TelephoneEvent event{.ssrc = header.ssrc,
+                             .sequence_number = header.sequence_number,
+                             .timestamp = header.timestamp,
+                             .code = reader.ReadInteger<uint8_t>(),
+                             .has_ended = (reader.ReadInteger<uint8_t>() & 0x80) != 0,
+                             .duration = reader.ReadInteger<uint16_t>()};
+  bool is_new = true;
+  if (last_event_ && last_event_->ssrc == event.ssrc) {
+    const auto age = static_cast<uint16_t>(last_event_->sequence_number - event.sequence_number);
+    if (age < kMaxMisorder) return;
+    const uint32_t timestamp_step = event.timestamp - last_event_->timestamp;
+    // An event cannot start within the previous one.
+    is_new = event.code != last_event_->code || (last_event_->has_ended && !event.has_ended) ||
+             timestamp_step > last_event_->duration || (header.has_marker && timestamp_step != 0);
+  }
+  last_event_ = event;
+  if (is_new && event.code < kKeys.size() && callbacks_.on_telephone_event)
+    callbacks_.on_telephone_event(kKeys[event.code]);
 }
 
 // A packet of an unknown payload type, such as a keep-alive (RFC 6263) or FEC, counts as padding: it has a

@@ -35,6 +35,16 @@ class ReceiveTrack {
   void HandleTimeout(Timestamp now, RtcpWriter& writer);
 
  private:
+  // One packet of an event.
+  struct TelephoneEvent {
+    uint32_t ssrc = 0;
+    uint16_t sequence_number = 0;
+    uint32_t timestamp = 0;
+    uint8_t code = 0;
+    bool has_ended = false;
+    uint16_t duration = 0;
+  };
+
   // The first packet of what may be a new sequence.
   struct HeldPacket {
     RtpPacketView packet;  // Its views refer to the members below.
@@ -76,7 +86,7 @@ class ReceiveTrack {
   CaptureClock capture_clock_;
   std::vector<Layer> layers_;
   FrameAssembler::Output assembled_frames_;
-  std::optional<uint32_t> last_event_timestamp_;
+  std::optional<TelephoneEvent> last_event_;
 };
 
 }  // namespace ronde

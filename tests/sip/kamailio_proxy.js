@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+
+import { waitUntilPasses } from "../browser/wait.js";
+import { SITE_IP } from "./test_site.js";
+
+const PROXY_ADDRESS = `${SITE_IP}:5060`;
+
+/** Starts Kamailio with the manual's configuration, and returns its address. */
+export async function startProxy(site, nodeIds) {
+  const { directory } = site.cluster;
+  const manual = readFileSync(new URL("../../docs/operate/deployment.md", import.meta.url), "utf8");
+  const configurationFile = join(directory, "kamailio.cfg");
+  writeFileSync(
+    configurationFile,
+    manual
+      .match(/```text\n(listen=udp.*?)```/s)[1]
+      .replace("10.0.2.1:5060", PROXY_ADDRESS)
+      .replace("/etc/kamailio", directory),
+  );
+  writeFileSync(
+    join(directory, "dispatcher.list"),
+    nodeIds.map((nodeId) => `1 sip:${site.getSipAddress(nodeId)}\n`).join(""),
+  );
+  const proxy = spawn(
+    "/usr/sbin/kamailio",
+    ["-DD", "-E", "-n", "1", "-Y", directory, "-f", configurationFile],
+    {
+      stdio: ["ignore", "ignore", "inherit"],
+    },
+  );
+  site.cluster.browsers.push({
+    async close() {
+      if (proxy.kill()) await once(proxy, "exit");
+    },
+  });
+  await waitUntilPasses(() =>
+    assert.ok(execFileSync("ss", ["--udp", "--listening", "--numeric"]).includes(`${PROXY_ADDRESS} `)),
+  );
+  return PROXY_ADDRESS;
+}
