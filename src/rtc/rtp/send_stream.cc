@@ -84,6 +84,13 @@ void SendStream::SetRedundancy(RedEncoder::Settings* settings) {
 }
 
 size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp now) {
+  // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
+  // retransmissions of the larger stream would displace it.
+  if (is_video_ && packet.frame->is_keyframe &&
+      packet.frame->height < std::exchange(keyframe_height_, packet.frame->height)) {
+    batch.Flush();  // Its retransmissions refer to frames that only the history owns.
+    DiscardHistory();
+  }
   RtpHeader header = CreateHeader(packet, !reported_sequence_number_);
   const uint8_t payload_type = header.payload_type;
   if (red_encoder_) header.payload_type = red_encoder_->GetPayloadType();
@@ -102,11 +109,6 @@ size_t SendStream::WritePacket(MediaPacket packet, PacketBatch& batch, Timestamp
   ++sent_packet_count_;
   sent_payload_byte_count_ += ip_size - empty_ip_size;
   if (is_video_) {
-    // A smaller picture usually means a congested link. The receiver needs nothing before this keyframe, and
-    // retransmissions of the larger stream would displace it.
-    if (packet.frame->is_keyframe &&
-        packet.frame->height < std::exchange(keyframe_height_, packet.frame->height))
-      DiscardHistory();
     history_byte_count_ += packet.fragment.size;
     PushGrowing(history_, {std::move(packet), now, std::nullopt, header.transport_sequence_number,
                            !reported_sequence_number_});

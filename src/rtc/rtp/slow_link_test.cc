@@ -76,6 +76,37 @@ TEST_F(SlowLinkTest, SendsSmallFrameAndFrameOfOtherTrackAtOnce) {
   EXPECT_GT(CountSentBytes(), 28'000);
 }
 
+TEST(PacedSenderTest, KeepsRetransmittedFrameUntilSentWhenSmallerKeyframeFollowsInSameBurst) {
+  constexpr uint32_t kRtxSsrc = 200;
+  bool is_retransmission_sent = false;
+  std::optional<bool> was_sent_before_release;
+  const auto create_keyframe = [](uint16_t height) {
+    return Frame{.is_keyframe = true, .height = height, .payload = Bytes(20)};
+  };
+  const Frame large_picture = create_keyframe(540);
+  SessionPair pair({.pacing_rate = DataRate::FromKbps(1000)});
+  pair.impair_rtp = [&](const RtpPacketView& packet) {
+    is_retransmission_sent |= packet.header.ssrc == kRtxSsrc;
+    return std::optional<TimeDelta>();
+  };
+  const auto release_frame = [&](const Frame*) { was_sent_before_release = is_retransmission_sent; };
+  pair.sender->SendFrame(kVideoTrack, 0, FramePointer(&large_picture, release_frame), 0, {}, pair.now);
+  const RtpHeader header = ParseRtpPacket(pair.sent_batches.back().back(), {})->header;
+
+  // Audio exhausts the pacer, so the keyframe and the retransmission wait for the same burst.
+  const auto audio = std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = Bytes(1000)});
+  for (int index = 0; index < 10; ++index) pair.sender->SendFrame(kAudioTrack, 0, audio, 960 * index, {}, pair.now);
+  pair.sender->SendFrame(kVideoTrack, 0, std::make_shared<Frame>(create_keyframe(180)), 3000, {}, pair.now);
+  Bytes nack = {0x81, 205, 0, 3, 0, 0, 0, 1};
+  AppendBigEndian(nack, header.ssrc);
+  AppendBigEndian(nack, uint32_t{header.sequence_number} << 16);
+  pair.sender->ReceiveRtcpPacket(nack, pair.now);
+  ASSERT_FALSE(is_retransmission_sent);
+  pair.RunFor(200ms);
+  ASSERT_TRUE(is_retransmission_sent);
+  EXPECT_EQ(was_sent_before_release, true);
+}
+
 TEST_F(SlowLinkTest, SmallerPictureReplacesQueuedFrame) {
   SendKeyframe(1080, 200'000);
   pair_.RunFor(100ms);
