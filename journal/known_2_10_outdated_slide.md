@@ -1,10 +1,14 @@
-# Known issue 2.10: outdated slide
+# 2.10: outdated slide
 
-**Open.** A viewer that gets a screen at a reduced frame rate can keep an outdated slide until the next one.
+**Fixed.** The developers recorded it in [second_freezes.md](second_freezes.md): a viewer that gets a screen at a reduced frame rate kept an outdated slide.
 
-The developers recorded it in [second_freezes.md](second_freezes.md). No fix was attempted when this test was added.
+**Cause.** The last frame before a silence was in an upper temporal layer and referenced a frame that the viewer had not got. Such a frame requested no
+keyframe, since the layer recovers at its next sync frame, which a static screen never sends. A viewer at the full rate had the same fault after a loss.
 
-**Cause.** `DroppedFrameBuffer` is cleared at each forwarded frame, but the last dropped frame can reference an earlier one.
+**Fix.** If a screen is silent for 250 ms after an undecodable frame, the switcher requests a keyframe, up to three times. Keeping the earlier dropped
+frames would not help: they are older than the last forwarded one.
 
-**Expected failure.** `DeliversLastPictureOfStaticScreenThatReferencesAnEarlierDroppedFrame` in
-`src/pipeline/forwarding/stream_switcher_test.cc`.
+**Cost.** A keyframe of the screen in that case. A sender that ignores requests still leaves the old slide.
+
+**Tests.** `DeliversLastPictureOfStaticScreenThatReferencesAnEarlierDroppedFrame` and `RequestsKeyframeIfLastFrameOfStaticScreenReferencesALostOne` in
+`stream_switcher_test.cc`. Both failed without the fix.

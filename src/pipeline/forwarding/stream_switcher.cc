@@ -44,7 +44,7 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
                                  size_t* replay_allowance) {
   if (target.can_be_static && !dropped_frames_) {
     dropped_frames_ = std::make_unique<DroppedFrameBuffer>(
-        scheduler_, std::bind_front(&StreamSwitcher::DeliverDecodableFrame, this));
+        scheduler_, std::bind_front(&StreamSwitcher::DeliverDecodableFrame, this), [this] { RequestKeyframe(); });
   }
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
@@ -203,12 +203,16 @@ void StreamSwitcher::DeliverDecodableFrame(const FramePointer& frame) {
   if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
     // An upper temporal layer recovers by itself at its next sync frame.
     if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
+    // That of a static screen may never come.
+    if (dropped_frames_ && current_->target.can_be_static && frame->temporal_layer > 0 && !frame->is_replayed && IsAfterLastPosition(frame->position, {}))
+      dropped_frames_->RecordUndecodableFrame();
     return;
   }
   if (frame->is_keyframe && keyframe_filter_ && frame->epoch != current_epoch_) {
     if (!keyframe_filter_(*frame)) return current_->subscription->RequestKeyframe();
     current_epoch_ = frame->epoch;
   }
+  if (dropped_frames_) dropped_frames_->RecordDecodableFrame();
   decodability_.AcceptFrame(*frame);
   last_position_ = frame->position;
   on_frame_(frame);

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "testing/fake_cluster/fake_cluster.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -171,9 +170,25 @@ TEST_F(StreamSwitcherTest, DeliversLastPictureOfStaticScreenThatReferencesAnEarl
   }
   ASSERT_EQ(output_.size(), 2);
   layers_[0].is_keyframe_requested = false;
+  world_.RunFor(500ms);
+  ASSERT_TRUE(layers_[0].is_keyframe_requested);
+  // The request is lost, and repeated.
+  layers_[0].is_keyframe_requested = false;
+  world_.RunFor(1s);
+  ASSERT_TRUE(layers_[0].is_keyframe_requested);
+  SendFrame(0, 100);
   world_.RunFor(10s);
-  ExpectKnownIssue("2.10", output_.back()->position.capture_time == CaptureTime(1600ms) ||
-                               layers_[0].is_keyframe_requested);
+  EXPECT_EQ(output_.back()->position.capture_time, CaptureTime(kFrameInterval * 100));
+  EXPECT_FALSE(layers_[0].is_keyframe_requested);
+}
+
+TEST_F(StreamSwitcherTest, RequestsKeyframeIfLastFrameOfStaticScreenReferencesALostOne) {
+  switcher_.SetTarget({layers_[0].publication->GetLocation(), 0, 2, /*can_be_static=*/true});
+  SendPictures(1);
+  for (int index = 0; index < 3; ++index) SendFrame(0, ++picture_index_, /*is_lost=*/index == 1);
+  ASSERT_FALSE(layers_[0].is_keyframe_requested);
+  world_.RunFor(500ms);
+  EXPECT_TRUE(layers_[0].is_keyframe_requested);
 }
 
 TEST_F(StreamSwitcherTest, ReplaysLastPictureOfStaticScreenFromUpperTemporalLayer) {
