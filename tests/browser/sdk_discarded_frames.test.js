@@ -10,7 +10,7 @@ import { waitUntilPasses } from "./wait.js";
 // Coprime with the period of the temporal layers, so that each of them loses frames.
 const DISCARD_INTERVAL = 13;
 
-for (const videoCodec of ["vp8", "vp9"]) {
+for (const videoCodec of ["vp8", "vp9", "h264", "av1"]) {
   test(`no picture is damaged when a ${videoCodec} sender discards encoded frames`, async (context) => {
     const cluster = await Cluster.start(context, ["--nodes=2", "--ip=10.0.0.2"]);
     const [sender, viewer] = await Promise.all([

@@ -16,17 +16,18 @@ class DroppedFrameBuffer {
   // Exceeds the frame interval at 5 frames/s. A shorter time would undo the dropping of temporal layers.
   static constexpr TimeDelta kSilenceTimeout = 250ms;
 
-  // Once the stream is silent, `on_frame` gets the kept frames in order. `on_keyframe_needed` follows while the
-  // picture is outdated.
+  // Once the stream is silent, `on_frame` gets the kept frames in order. `on_keyframe_needed` follows while
+  // the picture is outdated.
   DroppedFrameBuffer(Scheduler& scheduler, std::function<void(const FramePointer&)> on_frame,
                      std::function<void()> on_keyframe_needed)
-      : timer_(scheduler, [this, on_frame = std::move(on_frame), on_keyframe_needed = std::move(on_keyframe_needed)] {
-          for (const FramePointer& frame : std::exchange(frames_, {})) on_frame(frame);
-          if (remaining_request_count_ == 0) return;
-          --remaining_request_count_;
-          timer_.StartAfter(kRequestInterval);
-          on_keyframe_needed();
-        }) {}
+      : timer_(scheduler,
+               [this, on_frame = std::move(on_frame), on_keyframe_needed = std::move(on_keyframe_needed)] {
+                 for (const FramePointer& frame : std::exchange(frames_, {})) on_frame(frame);
+                 if (remaining_request_count_ == 0) return;
+                 --remaining_request_count_;
+                 timer_.StartAfter(kRequestInterval);
+                 on_keyframe_needed();
+               }) {}
 
   void AddFrame(const FramePointer& frame) {
     if (frames_.size() < kMaxFrameCount) frames_.push_back(frame);

@@ -44,7 +44,8 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
                                  size_t* replay_allowance) {
   if (target.can_be_static && !dropped_frames_) {
     dropped_frames_ = std::make_unique<DroppedFrameBuffer>(
-        scheduler_, std::bind_front(&StreamSwitcher::DeliverDecodableFrame, this), [this] { RequestKeyframe(); });
+        scheduler_, std::bind_front(&StreamSwitcher::DeliverDecodableFrame, this),
+        [this] { RequestKeyframe(); });
   }
   const StreamId stream_id = target.location.stream_id;
   const auto is_same_stream = [stream_id](const std::optional<Input>& input) {
@@ -204,7 +205,8 @@ void StreamSwitcher::DeliverDecodableFrame(const FramePointer& frame) {
     // An upper temporal layer recovers by itself at its next sync frame.
     if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
     // That of a static screen may never come.
-    if (dropped_frames_ && current_->target.can_be_static && frame->temporal_layer > 0 && !frame->is_replayed && IsAfterLastPosition(frame->position, {}))
+    if (dropped_frames_ && current_->target.can_be_static && frame->temporal_layer > 0 &&
+        !frame->is_replayed && IsAfterLastPosition(frame->position, {}))
       dropped_frames_->RecordUndecodableFrame();
     return;
   }

@@ -136,9 +136,10 @@ bool Av1Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& d
     AppendBytes(bitstream, kAv1TemporalDelimiter);
     obu_.clear();
     layer_frames_.clear();
-    is_inside_obu_ = has_sequence_header_ = false;
+    is_inside_obu_ = has_sequence_header_ = is_reference_missing_ = false;
     starts_sequence_ = descriptor.is_keyframe;
   }
+  is_reference_missing_ |= described_layer && descriptor_reader_.IsReferenceMissing();
   ByteReader reader(payload);
   const auto header = reader.ReadInteger<uint8_t>();
   if (((header & kContinuesObuBit) != 0) != is_inside_obu_) return false;

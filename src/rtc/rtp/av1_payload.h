@@ -30,6 +30,7 @@ class Av1Depacketizer : public Depacketizer {
   void ReadDependencyDescriptor(ByteView extension) override;
   bool AppendPayload(ByteView payload, const PayloadDescriptor& descriptor, Bytes& bitstream) override;
   FrameStatus FinishFrame(Frame& frame) override;
+  bool IsReferenceMissing() const override { return is_reference_missing_; }
   std::span<const LayerFrame> GetLayerFrames() const override { return layer_frames_; }
 
  private:
@@ -40,6 +41,7 @@ class Av1Depacketizer : public Depacketizer {
   // From the dependency descriptor of the next payload.
   std::optional<LayerFrame> described_layer_;
   bool has_invalid_descriptor_ = false;
+  bool is_reference_missing_ = false;
 
   Bytes obu_;
   bool is_inside_obu_ = false;

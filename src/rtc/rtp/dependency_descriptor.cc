@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace ronde {
 namespace {
@@ -34,10 +35,7 @@ uint32_t ReadTruncatedBinary(BitReader& reader, uint32_t value_count) {
   return value < short_code_count ? value : 2 * value - short_code_count + reader.ReadFlag();
 }
 
-void SkipReferencesAndChains(BitReader& reader, size_t template_count, int decode_target_count) {
-  for (size_t index = 0; index < template_count; ++index) {
-    while (reader.ReadFlag()) reader.SkipBits(4);
-  }
+void SkipChains(BitReader& reader, size_t template_count, int decode_target_count) {
   const uint32_t chain_count = ReadTruncatedBinary(reader, decode_target_count + 1);
   if (chain_count == 0) return;
   for (int index = 0; index < decode_target_count; ++index) ReadTruncatedBinary(reader, chain_count);
@@ -50,21 +48,29 @@ std::optional<LayerFrame> DependencyDescriptorReader::ReadDescriptor(ByteView ex
   BitReader reader(extension);
   reader.SkipBits(2);  // start_of_frame and end_of_frame.
   const uint32_t template_id = reader.ReadBits(6);
-  reader.SkipBits(16);  // frame_number.
+  const auto frame_number = static_cast<uint16_t>(reader.ReadBits(16));
+  std::optional<FrameDistances> custom_distances;
   std::optional<uint64_t> custom_indications;
   if (extension.size() > kMandatoryFieldsSize) {
     const bool has_structure = reader.ReadFlag();
     const bool has_active_targets = reader.ReadFlag();
     const bool has_custom_indications = reader.ReadFlag();
-    reader.SkipBits(2);  // The flags of the custom references and chains, which come last and are not used.
+    const bool has_custom_references = reader.ReadFlag();
+    reader.SkipBits(1);  // The flag of the custom chains, which come last and are not used.
     if (has_structure) structure_ = ReadStructure(reader).value_or(Structure{});
     if (has_active_targets) reader.SkipBits(structure_.decode_target_count);
     if (has_custom_indications) custom_indications = ReadIndications(reader, structure_.decode_target_count);
+    if (has_custom_references) {
+      custom_distances.emplace();
+      while (const auto nibble_count = static_cast<int>(reader.ReadBits(2)))
+        custom_distances->push_back(reader.ReadBits(4 * nibble_count) + 1);
+    }
   }
   const size_t template_index = (template_id - structure_.template_id_offset) % kMaxTemplates;
   if (reader.HasFailed() || template_index >= structure_.templates.size()) return std::nullopt;
 
   const FrameTemplate& frame_template = structure_.templates[template_index];
+  RecordFrame(frame_number, custom_distances ? *custom_distances : frame_template.reference_distances);
   const PictureSize size = structure_.layer_sizes[frame_template.spatial_layer];
   LayerFrame frame{.spatial_layer = frame_template.spatial_layer,
                    .temporal_layer = frame_template.temporal_layer,
@@ -79,6 +85,21 @@ std::optional<LayerFrame> DependencyDescriptorReader::ReadDescriptor(ByteView ex
     if (layer == frame.spatial_layer) frame.is_switch_point = indication == Indication::kSwitch;
   }
   return frame;
+}
+
+void DependencyDescriptorReader::RecordFrame(uint16_t frame_number,
+                                             const FrameDistances& reference_distances) {
+  const uint16_t step = frame_number - std::exchange(last_frame_number_, frame_number);
+  if (step >= kFrameWindowSize) {
+    received_frames_.reset();
+  } else {
+    for (size_t distance = 1; distance < step; ++distance)
+      received_frames_.reset((frame_number - distance) % kFrameWindowSize);
+  }
+  received_frames_.set(frame_number % kFrameWindowSize);
+  is_reference_missing_ = std::ranges::any_of(reference_distances, [&](size_t distance) {
+    return !received_frames_.test((frame_number - distance) % kFrameWindowSize);
+  });
 }
 
 std::optional<DependencyDescriptorReader::Structure> DependencyDescriptorReader::ReadStructure(
@@ -96,7 +117,10 @@ std::optional<DependencyDescriptorReader::Structure> DependencyDescriptorReader:
   }
   for (FrameTemplate& frame_template : structure.templates)
     frame_template.indications = ReadIndications(reader, structure.decode_target_count);
-  SkipReferencesAndChains(reader, structure.templates.size(), structure.decode_target_count);
+  for (FrameTemplate& frame_template : structure.templates) {
+    while (reader.ReadFlag()) frame_template.reference_distances.push_back(reader.ReadBits(4) + 1);
+  }
+  SkipChains(reader, structure.templates.size(), structure.decode_target_count);
   if (const bool has_sizes = reader.ReadFlag(); has_sizes) {
     for (int layer = 0; layer <= current.spatial_layer; ++layer) {
       structure.layer_sizes[layer] = {static_cast<uint16_t>(reader.ReadBits(16) + 1),

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <bitset>
+#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -18,14 +20,21 @@ class DependencyDescriptorReader {
   // Describes the packet's frame, without `offset` and `size`. Returns nothing if `extension` is malformed or
   // its template is unknown.
   std::optional<LayerFrame> ReadDescriptor(ByteView extension);
+  // Whether the frame of the last valid descriptor references one that had no descriptor.
+  bool IsReferenceMissing() const { return is_reference_missing_; }
 
  private:
   static constexpr size_t kMaxSpatialLayers = 4;
+  // Exceeds the largest distance of a reference.
+  static constexpr size_t kFrameWindowSize = 8192;
+
+  using FrameDistances = boost::container::small_vector<uint16_t, 4>;
 
   struct FrameTemplate {
     uint8_t spatial_layer = 0;
     uint8_t temporal_layer = 0;
     uint64_t indications = 0;  // Two bits per decode target.
+    FrameDistances reference_distances;
   };
   struct Structure {
     uint8_t template_id_offset = 0;
@@ -38,8 +47,12 @@ class DependencyDescriptorReader {
 
   static std::optional<Structure> ReadStructure(BitReader& reader);
   static void FindFullRateTargets(Structure& structure);
+  void RecordFrame(uint16_t frame_number, const FrameDistances& reference_distances);
 
   Structure structure_;
+  std::bitset<kFrameWindowSize> received_frames_;  // By frame number.
+  uint16_t last_frame_number_ = 0;
+  bool is_reference_missing_ = false;
 };
 
 }  // namespace ronde

@@ -176,6 +176,7 @@ void FrameAssembler::FinishFrame(Output& output) {
   // A keyframe is several times the size of the frames that follow.
   if (frame->is_keyframe) bitstream_ = Bytes();
 
+  if (depacketizer.IsReferenceMissing()) loss_filter_.RecordMissingReference();
   partial.descriptor.is_keyframe = frame->is_keyframe;
   if (frame->is_keyframe) {
     partial.descriptor.temporal_layer = 0;

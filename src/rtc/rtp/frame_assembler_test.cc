@@ -4,7 +4,6 @@
 #include <rapidcheck/gtest.h>
 
 #include "rtc/rtp/h264_syntax.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -118,7 +117,32 @@ TEST_F(FrameAssemblerTest, NeedsKeyframeAfterSenderDiscardsAnH264ReferencePictur
   AddPayload(Codec::kH264, slice_of_frame_1, 3000, true);
   ASSERT_EQ(output.size(), 2);
   AddPayload(Codec::kH264, slice_of_frame_3, 9000, true);
-  ExpectKnownIssue("2.12", assembler.NeedsKeyframe());
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  EXPECT_EQ(output.size(), 2);
+  AddPayload(Codec::kH264, kIdrSlice, 12000, true);
+  AddPayload(Codec::kH264, slice_of_frame_1, 15000, true);
+  EXPECT_EQ(output.size(), 4);
+}
+
+// A P slice for kSps.
+Bytes CreateH264Slice(int frame_num, bool is_reference) {
+  return {static_cast<uint8_t>(is_reference ? 0x41 : 0x01), static_cast<uint8_t>(0x9a | (frame_num >> 3 & 1)),
+          static_cast<uint8_t>(frame_num << 5 | 1)};
+}
+
+TEST_F(FrameAssemblerTest, AcceptsH264FrameNumThatWrapsAndRepeatsAfterNonReferencePictures) {
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 0, unit == kIdrSlice);
+  for (int index = 1; index <= 80; ++index)
+    AddPayload(Codec::kH264, CreateH264Slice((index + 1) / 2, index % 2 == 0), 3000 * index, true);
+  EXPECT_EQ(output.size(), 81);
+}
+
+TEST_F(FrameAssemblerTest, IgnoresFrameNumOfEncryptedH264Slices) {
+  for (const Bytes& unit : {kSps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 0, unit == kIdrSlice);
+  uint32_t rtp_timestamp = 0;
+  for (const int frame_num : {9, 3, 4, 12, 12, 13, 7, 1})
+    AddPayload(Codec::kH264, CreateH264Slice(frame_num, true), rtp_timestamp += 3000, true);
+  EXPECT_EQ(output.size(), 9);
 }
 
 TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {

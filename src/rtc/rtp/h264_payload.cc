@@ -151,9 +151,27 @@ bool H264Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& 
   return true;
 }
 
+// H.264, section 7.4.3.
+bool H264Depacketizer::DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence) {
+  constexpr uint8_t kReferenceMask = 0x60;  // nal_ref_idc
+  constexpr int kMaxScore = 12;
+  constexpr int kGapPenalty = 4;
+  const std::optional<int> frame_num = ParseH264FrameNum(slice_unit, sequence);
+  const std::optional<int> previous = std::exchange(reference_frame_num_, frame_num);
+  if (!frame_num) return false;
+  if ((slice_unit[0] & kReferenceMask) == 0) reference_frame_num_ = *frame_num - 1;
+  if (!previous) return false;
+  // The second field of a frame repeats its number.
+  const bool has_gap = ((*frame_num - *previous) & ((1 << sequence.frame_num_bit_count) - 1)) > 1;
+  const int score = frame_num_score_;
+  frame_num_score_ = std::clamp(score + (has_gap ? -kGapPenalty : 1), -kMaxScore, kMaxScore);
+  return has_gap && score > 0;
+}
+
 FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   if (is_inside_fragmented_unit_) return FrameStatus::kMalformed;
   std::optional<H264SliceHeader> slice;
+  ByteView first_slice_unit;
   bool is_instant_refresh = false;
   bool has_recovery_point = false;
   NalUnitReader reader(frame.payload);
@@ -166,6 +184,7 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
       has_recovery_point |= HasH264RecoveryPoint(unit);
     } else if (type == H264UnitType::kSlice || type == H264UnitType::kIdrSlice) {
       // Whether a slice is valid is the decoder's concern.
+      if (!slice) first_slice_unit = unit;
       if (!slice) slice = ParseH264SliceHeader(unit).value_or(H264SliceHeader());
       is_instant_refresh |= type == H264UnitType::kIdrSlice;
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
@@ -178,6 +197,8 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
     parameter_sets_.DeferAddedSets();
     return slice ? FrameStatus::kMalformed : FrameStatus::kNoPicture;
   }
+  if (is_instant_refresh) reference_frame_num_.reset();
+  is_reference_missing_ = DetectFrameNumGap(first_slice_unit, *sequence);
   frame.is_keyframe = is_instant_refresh || has_recovery_point;
   if (frame.is_keyframe && !is_instant_refresh) frame.refresh = Refresh::kGradual;
   frame.profile = std::max(frame.profile, sequence->profile);

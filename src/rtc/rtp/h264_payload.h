@@ -31,8 +31,16 @@ class H264Depacketizer : public Depacketizer {
   std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const override;
   bool AppendPayload(ByteView payload, const PayloadDescriptor& descriptor, Bytes& bitstream) override;
   FrameStatus FinishFrame(Frame& frame) override;
+  bool IsReferenceMissing() const override { return is_reference_missing_; }
 
  private:
+  // Returns true if the frame_num of the picture's first slice shows that a reference picture is missing.
+  bool DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence);
+
+  std::optional<int> reference_frame_num_;  // Of the last reference picture.
+  // Positive while the pictures' frame_num is mostly consecutive. That of an encrypted slice is random.
+  int frame_num_score_ = 0;
+  bool is_reference_missing_ = false;
   bool is_inside_fragmented_unit_ = false;
   bool do_keyframes_have_parameter_sets_ = false;
   H264ParameterSets parameter_sets_;

@@ -16,6 +16,7 @@ constexpr int kBaselineProfile = 66;
 constexpr int kBaselineConstraint = 0x8000;
 constexpr int kMaxSequenceSetId = 31;
 constexpr int kMaxPictureSetId = 255;
+constexpr int64_t kMaxFrameNumBitCount = 16;
 
 // Reads the bits of a NAL unit, skipping emulation prevention bytes. A failure is sticky and reads zeros.
 class RbspReader {
@@ -133,7 +134,7 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
   bool has_8_bits = true;
   const int64_t chroma_format =
       std::ranges::binary_search(kHighProfiles, profile) ? ReadChromaFormat(reader, has_8_bits) : 1;
-  reader.SkipGolombCodes(1);  // log2_max_frame_num_minus4
+  const int64_t frame_num_bit_count = reader.ReadUnsignedGolomb() + 4;
   SkipPictureOrderFields(reader);
   reader.SkipGolombCodes(1);  // max_num_ref_frames
   reader.ReadFlag();          // gaps_in_frame_num_value_allowed_flag
@@ -154,6 +155,7 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
     return std::nullopt;
   H264SequenceParameters parameters{static_cast<int>(id),
                                     {static_cast<uint16_t>(width), static_cast<uint16_t>(height)}};
+  parameters.frame_num_bit_count = static_cast<int>(std::min(frame_num_bit_count, kMaxFrameNumBitCount));
   if (profile != kBaselineProfile && (constraints_and_level & kBaselineConstraint) == 0)
     parameters.profile = StreamProfile::kHigh;
   if (field_count == 2 || chroma_format != 1 || !has_8_bits) parameters.profile = StreamProfile::kDecodeOnly;
@@ -182,6 +184,13 @@ std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit) {
   const int64_t picture_set_id = reader.ReadUnsignedGolomb();
   if (reader.HasFailed() || picture_set_id > kMaxPictureSetId) return std::nullopt;
   return H264SliceHeader{static_cast<int>(picture_set_id), slice_type % 5 == 1};
+}
+
+std::optional<int> ParseH264FrameNum(ByteView slice_unit, const H264SequenceParameters& sequence) {
+  RbspReader reader(slice_unit.subspan(1));
+  reader.SkipGolombCodes(3);  // first_mb_in_slice, slice_type and pic_parameter_set_id
+  const auto frame_num = static_cast<int>(reader.ReadBits(sequence.frame_num_bit_count));
+  return reader.HasFailed() ? std::nullopt : std::optional(frame_num);
 }
 
 // Section 7.3.2.3.1.

@@ -47,6 +47,7 @@ struct H264SequenceParameters {
   PictureSize size;  // After cropping.
   // B-frames show only in the slices.
   StreamProfile profile = StreamProfile::kBaseline;
+  int frame_num_bit_count = 4;
 };
 
 struct H264PictureParameters {
@@ -64,6 +65,7 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
 std::optional<PictureSize> ParseH264PictureSize(ByteView unit);
 std::optional<H264PictureParameters> ParseH264PictureParameters(ByteView unit);
 std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit);
+std::optional<int> ParseH264FrameNum(ByteView slice_unit, const H264SequenceParameters& sequence);
 // Returns true if an SEI unit has a recovery point message (section D.2.8).
 bool HasH264RecoveryPoint(ByteView unit);
 

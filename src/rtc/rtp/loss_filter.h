@@ -9,6 +9,8 @@ class LossFilter {
  public:
   // Records that any number of packets before the next frame are lost.
   void RecordGap() { has_gap_ = true; }
+  // Records that only a keyframe can be decodable next.
+  void RecordMissingReference() { broken_layers_ = kAllLayers; }
 
   // Records the next complete frame, and returns true if it is decodable.
   bool AcceptFrame(const PayloadDescriptor& descriptor, uint32_t rtp_timestamp);

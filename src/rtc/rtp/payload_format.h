@@ -66,6 +66,10 @@ class Depacketizer {
   // Sets `is_keyframe`, `width` and `height` from `frame.payload`, and makes a keyframe self-contained.
   virtual FrameStatus FinishFrame(Frame& frame) = 0;
 
+  // Whether the frame that was just finished references one that never arrived. A sender that discards a
+  // frame before it numbers the packets leaves no gap in the sequence numbers.
+  virtual bool IsReferenceMissing() const { return false; }
+
   // The parts of the frame that was just finished. Empty for a codec without spatial layers.
   virtual std::span<const LayerFrame> GetLayerFrames() const { return {}; }
 };

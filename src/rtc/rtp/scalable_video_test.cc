@@ -68,6 +68,7 @@ class ScalableReceiver {
     }
   }
 
+  bool NeedsKeyframe() const { return assembler_.NeedsKeyframe(); }
   void SkipSequenceNumbers(int count) { sequence_number_ += count; }
 
   SpatialLayerSplitter splitter;
@@ -104,6 +105,39 @@ TEST(Vp9Test, GivesEachStreamOnlyTheLayersThatItNeeds) {
             Concatenate({kVp9Keyframe, kVp9Interframe, {0xd1, 9, 0, 0, 2, 0, 0, 0xd1}}));
   EXPECT_EQ(receiver.streams[1].at(1).payload, kVp9Interframe);
   EXPECT_EQ(receiver.streams[1][1].spatial_layer, 1);
+}
+
+TEST(Vp9Test, NeedsKeyframeAfterSenderDiscardsALayerFrameInNonFlexibleMode) {
+  for (const bool has_inter_layer_prediction : {false, true}) {
+    ScalableReceiver receiver(Codec::kVp9, 2);
+    receiver.AddVp9Picture(2, 0, true, true);
+    // The encoder may drop the top layer.
+    receiver.AddVp9Picture(1, 0, false, false);
+    receiver.AddVp9Picture(2, 0, false, false);
+    ASSERT_FALSE(receiver.NeedsKeyframe());
+    const auto indices = static_cast<uint8_t>(1 << 1 | has_inter_layer_prediction);
+    receiver.AddPacket(Concatenate({{0x6d, indices, 0}, kVp9Interframe}), true);
+    EXPECT_EQ(receiver.NeedsKeyframe(), has_inter_layer_prediction);
+    receiver.AddVp9Picture(2, 0, false, false);
+    EXPECT_TRUE(receiver.NeedsKeyframe());
+    EXPECT_EQ(receiver.streams[0].size(), 3);
+    receiver.AddVp9Picture(2, 0, true, true);
+    receiver.AddVp9Picture(2, 0, false, false);
+    EXPECT_EQ(receiver.streams[0].size(), 5);
+  }
+}
+
+TEST(Vp9Test, NeedsKeyframeAfterSenderDiscardsAReferencedLayerFrameInFlexibleMode) {
+  for (const uint8_t picture_distance : {1, 2}) {
+    ScalableReceiver receiver(Codec::kVp9, 2);
+    receiver.AddPacket(Concatenate({{0xbc, 10, 0x00}, kVp9Keyframe}), false);
+    receiver.AddPacket(Concatenate({{0xbd, 10, 0x03}, kVp9Interframe}), true);
+    // Picture 11 has only the upper layer.
+    receiver.AddPacket(Concatenate({{0xfd, 11, 0x02, 1 << 1}, kVp9Interframe}), true);
+    receiver.AddPacket(
+        Concatenate({{0xfd, 12, 0x00, static_cast<uint8_t>(picture_distance << 1)}, kVp9Interframe}), true);
+    EXPECT_EQ(receiver.NeedsKeyframe(), picture_distance == 1);
+  }
 }
 
 TEST(Vp9Test, SendsSpatialLayersAsFramesWithConsecutivePictureIds) {
@@ -180,6 +214,23 @@ TEST(Av1Test, SelectsLayersByDependencyDescriptor) {
   EXPECT_EQ(receiver.streams[1][0].height, 288);
   EXPECT_THAT(receiver.streams[0].at(1).payload, ElementsAre(0x12, 0, 0x36, 0x00, 1, 0xc0));
   EXPECT_THAT(receiver.streams[1].at(1).payload, ElementsAre(0x12, 0, 0x36, 0x08, 1, 0xc1));
+}
+
+TEST(Av1Test, NeedsKeyframeAfterSenderDiscardsAReferencedFrame) {
+  // Template 6 references the frame before the previous one. Custom references replace those of the template.
+  const std::vector<std::pair<Bytes, bool>> cases = {
+      {{0xc6, 0, 3}, false},
+      {{0xc6, 0, 5}, true},
+      {PackBits("11 000110 0000000000000101 00010 01 0011 00"), false},
+      {PackBits("11 000110 0000000000000101 00010 01 0000 00"), true}};
+  for (const auto& [descriptor, is_reference_missing] : cases) {
+    ScalableReceiver receiver(Codec::kAv1, 2);
+    receiver.AddPacket({0x28, 2, 0x08, 0xaa, 0x34, 0x00, 0xb0}, false, PackBits(kStructureBits));
+    receiver.AddPacket({0x10, 0x34, 0x08, 0xb1}, true, {0xc7, 0, 2});
+    receiver.AddPacket({0x10, 0x34, 0x00, 0xc0}, true, descriptor);
+    EXPECT_EQ(receiver.NeedsKeyframe(), is_reference_missing);
+    EXPECT_EQ(receiver.streams[0].size(), is_reference_missing ? 1 : 2);
+  }
 }
 
 TEST(Av1Test, ReadsDescriptorOfPacketThatArrivesBeforeItsStructure) {

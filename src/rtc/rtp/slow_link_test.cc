@@ -95,7 +95,8 @@ TEST(PacedSenderTest, KeepsRetransmittedFrameUntilSentWhenSmallerKeyframeFollows
 
   // Audio exhausts the pacer, so the keyframe and the retransmission wait for the same burst.
   const auto audio = std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = Bytes(1000)});
-  for (int index = 0; index < 10; ++index) pair.sender->SendFrame(kAudioTrack, 0, audio, 960 * index, {}, pair.now);
+  for (int index = 0; index < 10; ++index)
+    pair.sender->SendFrame(kAudioTrack, 0, audio, 960 * index, {}, pair.now);
   pair.sender->SendFrame(kVideoTrack, 0, std::make_shared<Frame>(create_keyframe(180)), 3000, {}, pair.now);
   Bytes nack = {0x81, 205, 0, 3, 0, 0, 0, 1};
   AppendBigEndian(nack, header.ssrc);

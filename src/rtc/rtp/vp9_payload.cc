@@ -33,6 +33,8 @@ struct Vp9Descriptor {
   uint8_t spatial_layer = 0;
   uint8_t temporal_layer = 0;
   bool is_switch_point = false;
+  bool depends_on_lower_layer = false;
+  boost::container::static_vector<uint8_t, kMaxReferences> picture_distances;
   ByteView layer_sizes;  // A 16-bit width and height per spatial layer.
   ByteView bitstream;
 };
@@ -57,11 +59,15 @@ std::optional<Vp9Descriptor> ParseDescriptor(ByteView payload) {
     descriptor.temporal_layer = indices >> 5;
     descriptor.is_switch_point = (indices & kSwitchPointBit) != 0;
     descriptor.spatial_layer = indices >> 1 & 7;
+    descriptor.depends_on_lower_layer = (indices & 1) != 0 && descriptor.spatial_layer > 0;
     if (!descriptor.HasFlag(kFlexibleModeBit)) reader.ReadBytes(1);
   }
   if (descriptor.HasFlag(kFlexibleModeBit) && descriptor.HasFlag(kInterPictureBit)) {
-    for (int count = 1; (reader.ReadInteger<uint8_t>() & 1) != 0; ++count) {
-      if (count == kMaxReferences) return std::nullopt;
+    for (bool has_next = true; has_next;) {
+      if (descriptor.picture_distances.size() == kMaxReferences) return std::nullopt;
+      const auto reference = reader.ReadInteger<uint8_t>();
+      descriptor.picture_distances.push_back(reference >> 1);
+      has_next = (reference & 1) != 0;
     }
   }
   if (descriptor.HasFlag(kStructureBit)) descriptor.layer_sizes = ReadScalabilityStructure(reader);
@@ -176,9 +182,11 @@ std::optional<PayloadDescriptor> Vp9Depacketizer::ParsePayload(ByteView payload)
 bool Vp9Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& /*descriptor*/,
                                     Bytes& bitstream) {
   const Vp9Descriptor descriptor = *ParseDescriptor(payload);
+  uint8_t& picture_layers = picture_layers_[descriptor.picture_id % picture_layers_.size()];
   if (bitstream.empty()) {
     layer_frames_.clear();
-    is_inside_layer_frame_ = false;
+    is_inside_layer_frame_ = is_reference_missing_ = false;
+    picture_layers = 0;
   }
   if (descriptor.HasFlag(kStartBit) == is_inside_layer_frame_) return false;
   for (size_t index = 0; 4 * index < descriptor.layer_sizes.size(); ++index) {
@@ -189,6 +197,18 @@ bool Vp9Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& /
     if (layer_frames_.size() == kMaxLayerFrames) return false;
     const uint8_t layer = descriptor.spatial_layer;
     if (const auto size = ParseKeyframeSize(descriptor.bitstream)) layer_sizes_[layer] = *size;
+    const int layer_bit = 1 << layer;
+    is_reference_missing_ |= descriptor.depends_on_lower_layer && layer_frames_.empty();
+    for (const uint8_t distance : descriptor.picture_distances) {
+      const size_t index = static_cast<size_t>(descriptor.picture_id - distance) % picture_layers_.size();
+      is_reference_missing_ |= descriptor.picture_id_mask != 0 && (picture_layers_[index] & layer_bit) == 0;
+    }
+    // In non-flexible mode all layers have the same pictures, except that an encoder may drop the upper ones.
+    if (!descriptor.HasFlag(kFlexibleModeBit)) {
+      is_reference_missing_ |= descriptor.HasFlag(kInterPictureBit) && (skipped_layers_ & layer_bit) != 0;
+      skipped_layers_ = (skipped_layers_ & ~layer_bit) | ((layer_bit - 1) & ~picture_layers);
+    }
+    picture_layers |= layer_bit;
     const int dependent_layers = (descriptor.HasFlag(kUnusedByUpperLayersBit) ? 1 : 0xff) << layer;
     layer_frames_.push_back({.offset = static_cast<uint32_t>(bitstream.size()),
                              .spatial_layer = layer,
@@ -207,6 +227,7 @@ bool Vp9Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& /
 FrameStatus Vp9Depacketizer::FinishFrame(Frame& frame) {
   if (is_inside_layer_frame_) return FrameStatus::kMalformed;
   frame.is_keyframe = ParseKeyframeSize(frame.payload).has_value();
+  if (frame.is_keyframe) skipped_layers_ = 0;
   return FrameStatus::kComplete;
 }
 

@@ -36,11 +36,17 @@ class Vp9Depacketizer : public Depacketizer {
   std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const override;
   bool AppendPayload(ByteView payload, const PayloadDescriptor& descriptor, Bytes& bitstream) override;
   FrameStatus FinishFrame(Frame& frame) override;
+  bool IsReferenceMissing() const override { return is_reference_missing_; }
   std::span<const LayerFrame> GetLayerFrames() const override { return layer_frames_; }
 
  private:
   std::vector<LayerFrame> layer_frames_;
   bool is_inside_layer_frame_ = false;
+  bool is_reference_missing_ = false;
+  // Bit masks of spatial layers: those of each recent picture by its ID, and, for non-flexible mode, those
+  // that were absent from a picture with a higher layer.
+  std::array<uint8_t, 128> picture_layers_{};
+  uint8_t skipped_layers_ = 0;
   std::array<PictureSize, kMaxLayerFrames> layer_sizes_{};
 };
 
