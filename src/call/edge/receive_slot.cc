@@ -55,6 +55,7 @@ void ReceiveSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision,
                       [this](const FramePointer& frame) { SendFrame(frame); });
     switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
                                    reinterpret_cast<const std::byte*>(&clock_ + 1)});
+    switcher_->SetRateObserver(client_.on_rate_changed);
     if (source_ == kCompositeSource)
       switcher_->SetKeyframeFilter(std::bind_front(&ReceiveSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();

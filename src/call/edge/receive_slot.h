@@ -42,6 +42,8 @@ class ReceiveSlot {
     // Both take effect with the next `ApplyDecision`.
     bool reports_frames = false;
     int max_camera_temporal_layer = kMaxTemporalLayers - 1;
+    // Runs when `IsRateReduced` may have changed.
+    std::function<void()> on_rate_changed;
 
     TimeDelta GetMaxReplayAge(Timestamp now) const {
       return min_replay_time ? now - *min_replay_time : TimeDelta::max();
@@ -60,6 +62,7 @@ class ReceiveSlot {
   void StopStream() { switcher_.reset(); }
 
   const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
+  bool IsRateReduced(StreamId stream_id) const { return switcher_ && switcher_->IsRateReduced(stream_id); }
   SlotMeter& GetMeter() { return meter_; }
   const SlotMeter& GetMeter() const { return meter_; }
   int GetTrackIndex() const { return track_index_; }

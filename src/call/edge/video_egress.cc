@@ -68,9 +68,18 @@ bool IsTranscodedInFull(const DeliveryDecision& decision) {
 }
 
 bool IsDegraded(const DeliveryDecision& decision) {
-  // The node logs its overload once. An event for each subscription would add to it.
-  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kNodeOverloaded &&
+  // A node logs its shedding once. An event for each subscription would add to its load.
+  if (decision.reason == DeliveryReason::kNodeOverloaded) return decision.option && decision.option->rendition;
+  return decision.mode != DeliveryMode::kPending &&
          decision.reason != DeliveryReason::kLayerFits && decision.reason != DeliveryReason::kComposite;
+}
+
+void MarkReducedRate(const ReceiveSlot& slot, DeliveryDecision& decision) {
+  if (decision.mode != DeliveryMode::kTranscode || !decision.option ||
+      !slot.IsRateReduced(decision.option->location.stream_id))
+    return;
+  decision.mode = DeliveryMode::kDowngrade;
+  decision.reason = DeliveryReason::kNodeOverloaded;
 }
 
 // The rendition that a viewer receives stays in demand until the one that replaces it runs.
@@ -109,6 +118,7 @@ VideoEgress::VideoEgress(const EdgeContext& context, EdgeCall& call, Participant
                        })},
       prefetcher_(context.scheduler, context.router),
       update_timer_(context.scheduler, [this] { UpdateSlots(); }) {
+  client_.on_rate_changed = [this] { update_timer_.StartNoLaterThan(context_.scheduler.GetNow()); };
   client_.replay_allowance = &call.GetReplayAllowance();
   const std::vector<TrackParameters>& tracks = connection.GetParameters().tracks;
   for (int index = 0; index < std::ssize(tracks) && slot_track_indexes_.size() < kMaxVideoReceiveSlots;
@@ -333,9 +343,10 @@ void VideoEgress::UpdateSlots() {
     });
   }
   ShedVideo(shedding_level_, media, plan);
-  const auto decisions = AssignSlots(std::move(plan.decisions));
+  auto decisions = AssignSlots(std::move(plan.decisions));
   bool has_changed = false;
   for (size_t index = 0; index < slots_.size(); ++index) {
+    if (decisions[index]) MarkReducedRate(slots_[index], *decisions[index]);
     if (slots_[index].GetDecision() != decisions[index]) {
       has_changed = true;
       ReportDecisionChange(slots_[index].GetDecision(), decisions[index]);

@@ -17,6 +17,8 @@ class RecordingSink {
   // Takes every H.264 frame of the composite in order, with consecutive `Frame::sequence` numbers. Never
   // blocks. A segment ends at a keyframe, so the encoder should emit one about every 2 s.
   virtual void WriteFrame(const FramePointer& frame) = 0;
+  // The composite is below its frame rate, which makes the recording incomplete.
+  virtual void MarkReducedRate() = 0;
   // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
   virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
 };

@@ -35,13 +35,8 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
       format_(output.GetKey().GetFormat()),
       clock_offset_(environment.scheduler.GetWallTime().time_since_epoch() -
                     environment.scheduler.GetNow().time_since_epoch()),
-      frame_timer_(environment.scheduler,
-                   [this] {
-                     if (!output_.IsWriting()) return;
-                     if (std::exchange(is_picture_due_, true))
-                       environment_.counters.Increment("encoding_pictures_skipped");
-                     ComposeDuePicture();
-                   }),
+      tick_time_(environment.scheduler.GetNow()),
+      frame_timer_(environment.scheduler, [this] { HandleTick(); }),
       recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
         last_input_time_ = environment_.scheduler.GetNow();
         if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.erase(pending_audio_.begin());
@@ -56,6 +51,17 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                                AdvanceClock(position);
                            }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
+}
+
+void Compositor::HandleTick() {
+  // The timer omits the ticks for which the thread was busy.
+  const int64_t tick_count = (environment_.scheduler.GetNow() - tick_time_) / GetFrameInterval(format_);
+  tick_time_ += tick_count * GetFrameInterval(format_);
+  if (!output_.IsWriting()) return;
+  const bool is_skipped = std::exchange(is_picture_due_, true);
+  if (is_skipped) environment_.counters.Increment("encoding_pictures_skipped");
+  output_.AddMissedPictures(std::max<int64_t>(tick_count - 1, 0) + (is_skipped ? 1 : 0));
+  ComposeDuePicture();
 }
 
 void Compositor::SetContent(const StartRenditionRequest& request) {

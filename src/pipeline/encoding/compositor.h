@@ -48,6 +48,7 @@ class Compositor : public PictureProducer {
 
   void HandleFrame(Tile& tile, const Frame& frame, const ImagePointer& image);
   void EraseRemovedTiles();
+  void HandleTick();
   void ComposeDuePicture();
   void WritePendingAudio();
   CaptureTime GetCaptureTime(Timestamp now) const {
@@ -71,6 +72,7 @@ class Compositor : public PictureProducer {
   bool is_recording_ = false;
   bool has_recording_fault_ = false;
   bool is_picture_due_ = false;
+  Timestamp tick_time_;  // When the latest tick of `frame_timer_` was due.
   Timer frame_timer_;
   // The mix from before the first picture, when the recording has no writer and no timeline yet.
   std::vector<std::pair<Timestamp, FramePointer>> pending_audio_;

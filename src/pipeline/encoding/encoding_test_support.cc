@@ -15,6 +15,7 @@ class TestSink : public RecordingSink {
   explicit TestSink(TestRecording& recording) : recording_(recording) {}
   ~TestSink() override { recording_.is_finished = true; }
   void WriteFrame(const FramePointer& frame) override { recording_.frames.push_back(frame); }
+  void MarkReducedRate() override {}
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     recording_.audio.emplace_back(time, packet);
   }

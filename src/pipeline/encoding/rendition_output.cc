@@ -29,7 +29,8 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
       call_id_(call_id),
       key_(key),
       encoder_(environment.backend.create_encoder(call_id, key)),
-      keyframe_limiter_(IsForSlowLinks(key) ? kSenderKeyframeRate : kEncoderKeyframeRate) {}
+      keyframe_limiter_(IsForSlowLinks(key) ? kSenderKeyframeRate : kEncoderKeyframeRate),
+ missed_pictures_(environment.scheduler, key.GetFormat().frame_rate, [this] { ReportRateChange(); }) {}
 
 Timestamp RenditionOutput::GetEarliestHandoverTime() const {
   return last_keyframe_time_ + (IsForSlowLinks(key_) ? kSlowLinkKeyframeDuration : 0us);
@@ -78,6 +79,7 @@ void RenditionOutput::EncodePicture(Picture picture) {
   picture.stamp.writer = location.origin;
   picture.stamp.epoch = location.epoch;
   is_encoding_ = true;
+  missed_pictures_.AddEncodedPicture();
   const WallTime publish_time = picture.source_publish_time.value_or(environment_.scheduler.GetWallTime());
   encoder_->EncodePicture(
       picture, force_keyframe,
@@ -91,6 +93,20 @@ void RenditionOutput::EncodePicture(Picture picture) {
         }
         if (callbacks_.on_ready) callbacks_.on_ready();
       });
+}
+
+void RenditionOutput::AddMissedPictures(int64_t count) {
+  if (count == 0 || !environment_.membership.HasLease()) return;
+  missed_pictures_.AddMissedPictures(count);
+  if (recording_sink_ && missed_pictures_.IsRateReduced()) recording_sink_->MarkReducedRate();
+}
+
+void RenditionOutput::ReportRateChange() {
+  const bool is_reduced = missed_pictures_.IsRateReduced();
+  publication_->SetSourceState({.is_rate_reduced = is_reduced});
+  spdlog::log(is_reduced ? spdlog::level::warn : spdlog::level::info, "event={} call_id={} key={} frame_rate={}",
+              is_reduced ? "rendition_below_frame_rate" : "rendition_at_frame_rate", call_id_, key_.ToString(),
+              key_.GetFormat().frame_rate);
 }
 
 bool RenditionOutput::CheckLease() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pipeline/encoding/missed_picture_monitor.h"
 #include "pipeline/encoding/rendition_environment.h"
 #include "pipeline/relay/keyframe_request_limiter.h"
 
@@ -33,6 +34,9 @@ class RenditionOutput {
   bool IsReady() const { return IsWriting() && !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
+  // For pictures that were due, and for which the node had no time. A lower rate is reported to the subscribers,
+  // the recording and the log.
+  void AddMissedPictures(int64_t count);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);
   }
@@ -56,6 +60,7 @@ class RenditionOutput {
 
  private:
   void WriteFrame(const FramePointer& frame);
+  void ReportRateChange();
 
   const RenditionEnvironment& environment_;
   const CallId call_id_;
@@ -66,6 +71,7 @@ class RenditionOutput {
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
   KeyframeRequestLimiter keyframe_limiter_;
+  MissedPictureMonitor missed_pictures_;
   Timestamp last_keyframe_time_;
   std::optional<FramePosition> last_position_;
   // True if the next frame must be a keyframe, whatever the rate limit.

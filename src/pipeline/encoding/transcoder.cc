@@ -7,6 +7,8 @@ namespace {
 
 // Absorbs the burst that follows 400 ms of jitter. Beyond it, the oldest picture is dropped.
 constexpr size_t kMaxQueuedPictures = 12;
+// The encoder works such a burst off sooner, so a queue that lasts this long means that it is too slow.
+constexpr TimeDelta kMaxBacklogDuration = 1s;
 // A source that has been silent for this long, such as a static screen, may not send again by itself.
 constexpr TimeDelta kStaticSourceTimeout = 500ms;
 // Some screens ignore keyframe requests. A slow uplink needs about this long for an answer.
@@ -90,6 +92,9 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
 
 void Transcoder::QueuePicture(Picture picture) {
   skipped_picture_.reset();
+  const Timestamp now = environment_.scheduler.GetNow();
+  if (queue_.empty()) backlog_start_time_ = now;
+  if (now - backlog_start_time_ > kMaxBacklogDuration) output_.AddMissedPictures(1);
   if (queue_.size() == kMaxQueuedPictures) {
     queue_.pop_front();
     environment_.counters.Increment("encoding_pictures_skipped");

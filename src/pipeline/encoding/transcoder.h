@@ -40,6 +40,7 @@ class Transcoder : public PictureProducer {
   std::optional<FramePosition> predecessor_position_;
   bool has_input_ = false;
   std::deque<Picture> queue_;
+  Timestamp backlog_start_time_;  // Since when `queue_` has not been empty.
   // A screen's newest picture if it exceeded the frame rate. It is encoded unless another one follows.
   std::optional<Picture> skipped_picture_;
   Timer skipped_picture_timer_;

@@ -67,7 +67,7 @@ size_t StreamSwitcher::SetTarget(const StreamTarget& target, size_t max_replay_s
     input = Input{target, router_.Subscribe(target.location, {[this, stream_id](const FramePointer& frame) {
                                                                 HandleFrame(stream_id, frame);
                                                               },
-                                                              prefetched_state_})};
+                                                              prefetched_state_, rate_observer_})};
   }
   if (last_position_) input->subscription->ReportPosition(*last_position_);
   if (const size_t replay_size =
@@ -120,6 +120,13 @@ void StreamSwitcher::RequestKeyframe() {
 SourceState StreamSwitcher::GetSourceState() const {
   const std::optional<Input>& input = current_ ? current_ : pending_;
   return input ? input->subscription->GetSourceState() : SourceState();
+}
+
+bool StreamSwitcher::IsRateReduced(StreamId stream_id) const {
+  return std::ranges::any_of(std::array{&current_, &pending_}, [&](const std::optional<Input>* input) {
+    return *input && (*input)->target.location.stream_id == stream_id &&
+           (*input)->subscription->GetSourceState().is_rate_reduced;
+  });
 }
 
 void StreamSwitcher::AdvancePosition(FramePosition position) {

@@ -59,6 +59,9 @@ class StreamSwitcher {
   void SetMinPublishTime(Timestamp time) { min_publish_time_ = time; }
   std::optional<FramePosition> GetLastPosition() const { return last_position_; }
   SourceState GetSourceState() const;
+  // False unless `stream_id` is the current or the target stream. The observer applies to later targets.
+  bool IsRateReduced(StreamId stream_id) const;
+  void SetRateObserver(std::function<void()> observer) { rate_observer_ = std::move(observer); }
 
  private:
   struct Input {
@@ -98,6 +101,7 @@ class StreamSwitcher {
   Epoch current_epoch_{};  // Of the last keyframe that was delivered.
   TimeDelta replay_shift_{};
   Timer hold_timer_;
+  std::function<void()> rate_observer_;
   std::span<const std::byte> prefetched_state_ = std::as_bytes(std::span(this, 1));
 };
 

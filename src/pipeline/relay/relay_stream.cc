@@ -64,7 +64,7 @@ void RelayStream::PublishFrame(Publisher& publisher, FramePointer frame) {
 RelayStream::Subscriber& RelayStream::AddSubscriber(const StreamLocation& location,
                                                     SubscriptionCallbacks callbacks) {
   UpdateLocation(location);
-  if (!HasConsumers()) ScheduleUpdate();
+  if (!HasConsumers() || source_state_.is_rate_reduced) ScheduleUpdate();
   ++subscriber_count_;
   return *subscribers_.emplace_back(std::make_unique<Subscriber>(Subscriber{std::move(callbacks)}));
 }
@@ -134,7 +134,9 @@ void RelayStream::HandleRoute(const NodeIdentity& sender, const RouteMessage& me
   AdoptLocation(message.location);
   if (!upstream_) return;
   upstream_->HandleRoute(sender, message);
+  const bool was_rate_reduced = source_state_.is_rate_reduced;
   if (upstream_->GetRoute().is_connected) source_state_ = upstream_->GetRoute().source_state;
+  if (source_state_.is_rate_reduced != was_rate_reduced) ScheduleUpdate();
   if (message.location == location_) DetectLostLastFrame(message.last_sequence);
   UpdateUpstream();
 }
@@ -239,7 +241,19 @@ void RelayStream::ApplyUpdate() {
   if (!HasConsumers()) needs_keyframe_ = needs_keyframe_after_move_ = false;
   if (!location_) return;
   UpdateUpstream();
+  NotifySubscribers();
   NotifyPublisher();
+}
+
+void RelayStream::NotifySubscribers() {
+  const bool is_reduced = source_state_.is_rate_reduced;
+  // A callback may append subscribers, which schedules another update.
+  for (size_t index = 0, end_index = subscribers_.size(); index < end_index; ++index) {
+    Subscriber& subscriber = *subscribers_[index];
+    if (std::exchange(subscriber.has_reported_reduced_rate, is_reduced) != is_reduced && !subscriber.is_removed &&
+        subscriber.callbacks.on_rate_changed)
+      subscriber.callbacks.on_rate_changed();
+  }
 }
 
 void RelayStream::UpdateUpstream() {

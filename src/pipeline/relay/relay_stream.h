@@ -21,6 +21,7 @@ class RelayStream {
   struct Subscriber {
     SubscriptionCallbacks callbacks;
     bool is_removed = false;
+    bool has_reported_reduced_rate = false;
   };
 
   RelayStream(RelayContext& context, StreamId stream_id);
@@ -74,6 +75,7 @@ class RelayStream {
   void ApplyUpdate();
   void UpdateUpstream();
   void NotifyPublisher();
+  void NotifySubscribers();
   // Returns true and starts a coalescing interval if a keyframe request is to be passed on now.
   bool TakeKeyframeRequest(bool ignore_interval);
 

@@ -13,9 +13,11 @@ struct SourceState {
   std::optional<FramePosition> withdrawn_position;
   // No packet of the sender arrives, so a screen without frames is not known to be static.
   bool is_sender_silent = false;
+  // Of a rendition: its node has no time for all of its pictures.
+  bool is_rate_reduced = false;
 
   bool operator==(const SourceState&) const = default;
-  RONDE_SERIALIZE(withdrawn_position, is_sender_silent)
+  RONDE_SERIALIZE(withdrawn_position, is_sender_silent, is_rate_reduced)
 };
 
 }  // namespace ronde

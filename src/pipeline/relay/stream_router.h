@@ -32,6 +32,8 @@ struct SubscriptionCallbacks {
   std::function<void(const FramePointer& frame)> on_frame;
   // Memory that `on_frame` reads, which is prefetched while earlier subscribers are served.
   std::span<const std::byte> state;
+  // `SourceState::is_rate_reduced` has changed, or was set when the subscription began.
+  std::function<void()> on_rate_changed;
 };
 
 // The writer's handle of a stream. Destroying it withdraws the stream; subscriptions keep waiting.

@@ -54,7 +54,7 @@ struct Ledger {
   std::vector<Fragment> fragments;
   // The replicas of the segments after the last fragment. Empty once the ledger's end is final.
   std::vector<NodeIdentity> write_set;
-  // The writer dropped frames that it was given. Set only in kFinished.
+  // The writer dropped frames that it was given, or its composite was below its frame rate.
   bool has_dropped_frames = false;
   // Of the first attempt that could not find the end, and the members of `write_set` that have answered
   // since.

@@ -3,6 +3,10 @@
 #include <array>
 #include <span>
 
+#include <cmath>
+
+#include "media/model/rendition.h"
+
 namespace ronde {
 namespace {
 
@@ -41,6 +45,12 @@ std::string_view GetName(RecordingHealth health) {
   constexpr std::array kNames = {"ok",          "incomplete", "empty",     "degraded",
                                  "unreachable", "damaged",    "not_saving"};
   return FindName(kNames, health);
+}
+
+bool TimelineSegment::IsFrameRateReduced() const {
+  const int frame_rate = kMainComposite.GetFormat().frame_rate;
+  const TimeDelta duration = end_time - start_time;
+  return std::llround(ToSeconds(duration) * frame_rate) - frame_count > GetMaxMissingFrameCount(frame_rate, duration);
 }
 
 }  // namespace ronde

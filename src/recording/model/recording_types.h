@@ -43,7 +43,7 @@ enum class SaveFault : uint8_t { kNoWriter, kNoEncoder, kStorageUnavailable, kMe
 // In order of severity. A recording has the most severe one that applies.
 enum class RecordingHealth : uint8_t {
   kOk,
-  kIncomplete,   // A fault left a gap.
+  kIncomplete,   // A fault left a gap, or the composite was below its frame rate.
   kEmpty,        // It stopped without a segment.
   kDegraded,     // A segment has fewer than three copies on nodes that answer.
   kUnreachable,  // No node that may have a segment answers.
@@ -156,6 +156,8 @@ struct TimelineSegment {
   uint32_t frame_count = 0;
   uint64_t checksum = 0;  // ComputeHash of the segment's Annex B stream.
   std::vector<NodeId> replicas;
+
+  bool IsFrameRateReduced() const;
 };
 
 struct TimelineGap {

@@ -50,7 +50,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
                                                 if (std::ranges::count(write_set_, node.identity) > 0)
                                                   WakeTask();
                                               }})),
-      confirmations_(context.scheduler) {}
+      background_tasks_(context.scheduler) {}
 
 Task<Status> RecordingWriter::WriteLedger() {
   Result<StoredRecording> stored = co_await OpenLedger();
@@ -89,6 +89,28 @@ void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
   if (flush_deadline_) return;
   assembler_.AddAudio(time, packet);
   tail_sender_.AddAudio(time, *packet);
+}
+
+void RecordingWriter::MarkReducedRate() {
+  if (!flush_deadline_ && !std::exchange(has_reduced_rate_, true)) background_tasks_.AddTask(StoreReducedRate());
+}
+
+Task<Status> RecordingWriter::StoreReducedRate() {
+  const RecordingCatalog::Mutation mark_ledger = [&](RecordingRecord& record) -> Result<Change> {
+    Ledger* ledger = record.FindLedger(ledger_id_);
+    if (ledger == nullptr || ledger->state != LedgerState::kOpen) return Change::kNone;
+    return std::exchange(ledger->has_dropped_frames, true) ? Change::kNone : Change::kWrite;
+  };
+  Backoff backoff(kRetryPolicy);
+  while (!is_closing_) {
+    if (is_open_) {
+      const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(config_.recording_id, mark_ledger);
+      if (stored) break;
+      if (!IsRetryable(stored.GetError())) co_return stored.GetError();
+    }
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+  }
+  co_return kOk;
 }
 
 void RecordingWriter::FinishLedger(TimeDelta timeout) {
@@ -296,7 +318,7 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
   context_.counters.Increment("recording_segments_saved");
   acknowledging_nodes_.clear();
   assembler_.RemoveOldestSegment();
-  confirmations_.AddTask(ConfirmSegments());
+  background_tasks_.AddTask(ConfirmSegments());
   co_return kOk;
 }
 
@@ -358,7 +380,7 @@ Task<Status> RecordingWriter::CloseLedger() {
     const Result<Ledger*> ledger = SealOwnLedger(record);
     if (!ledger) return ledger.GetError();
     (*ledger)->end_time = assembler_.GetEndTime();
-    (*ledger)->has_dropped_frames = assembler_.HasLostFrames();
+    (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_reduced_rate_;
     (*ledger)->CloseLedger(LedgerState::kFinished);
     return Change::kWrite;
   };

@@ -31,6 +31,7 @@ class RecordingWriter {
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet);
+  void MarkReducedRate();
   // Takes no more frames, saves the buffered ones for at most `timeout` and closes the ledger.
   void FinishLedger(TimeDelta timeout = kFlushTimeout);
   bool IsOpening() const { return !is_open_; }
@@ -56,6 +57,7 @@ class RecordingWriter {
   Task<Status> ConfirmSegments();
   Task<Status> ProbeNewReplicas(std::vector<NodeIdentity> write_set, std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
+  Task<Status> StoreReducedRate();
   Task<Status> CloseLedger();
   // Returns the ledger if this writer may still change it, with the saved segments sealed.
   Result<Ledger*> SealOwnLedger(RecordingRecord& record) const;
@@ -84,12 +86,13 @@ class RecordingWriter {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_behind_ = false;
+  bool has_reduced_rate_ = false;
   std::string last_error_;
 
   Channel<bool> wakeups_;
   bool is_idle_ = false;
   Registration membership_observer_;
-  TaskSet confirmations_;
+  TaskSet background_tasks_;
 };
 
 }  // namespace ronde

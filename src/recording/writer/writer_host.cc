@@ -27,6 +27,10 @@ class WriterSink : public RecordingSink {
     if (writer && writer->AddFrame(frame)) request_keyframe_();
   }
 
+  void MarkReducedRate() override {
+    if (const auto writer = writer_.lock()) writer->MarkReducedRate();
+  }
+
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
   }
