@@ -15,5 +15,5 @@ the ownership key whether the rendition has run, and the sweeper leaves keys alo
 `PlacementTest.NodesThatSeeOnlyTheirOwnAdmissionsLeaveExactlyTheReserve`. Three tests of the slot count now send failover requests, since no other may take a
 last slot. The tester's cases hold.
 
-**Cost.** A node computes the parts for each new start. A call whose token names an `encoder_node` may take that node's part, by the cluster-wide figures. The
-reserve counts slots, not CPU time.
+**Cost.** A node computes the parts for each new start. A call whose token names an `encoder_node` may take that node's part, by the cluster-wide figures. See also
+[reserve_without_cpu_time.md](reserve_without_cpu_time.md).

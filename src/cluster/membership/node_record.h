@@ -49,10 +49,12 @@ struct NodeLoad {
   // For a load that `load_percent` and `slots_used` do not show: that of the encoders or the network.
   bool is_refusing_clients = false;
   bool is_refusing_renditions = false;
+  // The free slots for which the cores have no time.
+  int unusable_slot_count = 0;
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
-  RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions)
+  RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions, unusable_slot_count)
 };
 
 }  // namespace ronde

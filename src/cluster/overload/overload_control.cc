@@ -216,6 +216,17 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
          EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <= kEncoderLimit;
 }
 
+int OverloadControl::CountUsableSlots(int rendition_count) const {
+  const int slot_count = membership_.GetSelf().encoder_slots;
+  if (!config_.is_enabled || !config_.measure_usage) return slot_count;
+  double capacity = slot_count;
+  if (const double cost = EstimateRenditionCost(rendition_count); cost > 0) capacity = kEncoderLimit / cost;
+  // No cost has been measured yet.
+  if (rendition_count <= CountStartingRenditions())
+    capacity = std::min<double>(capacity, std::max(config_.max_starting_rendition_count, 1));
+  return std::max(static_cast<int>(std::min<double>(capacity, slot_count)), rendition_count);
+}
+
 void OverloadControl::AddRendition(size_t previous_count) {
   const int starting_count = CountStartingRenditions();
   settled_rendition_cost_ = EstimateRenditionCost(previous_count);
@@ -288,10 +299,11 @@ void OverloadControl::TakeSample() {
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
   membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))));
+  const int used_slot_count = membership_.GetLoad(membership_.GetSelf().identity.id).slots_used;
   membership_.SetLocalRefusals(
       encoder_.GetUsage() > kEncoderLimit ||
           network_.GetLoad() > GetNodeAdmissionLimit(ClientPriority::kNewCall, membership_.GetLiveNodes()),
-      !HasRoomForRendition(membership_.GetLoad(membership_.GetSelf().identity.id).slots_used));
+      !HasRoomForRendition(used_slot_count), membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));
 }
 
 }  // namespace ronde

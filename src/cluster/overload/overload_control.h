@@ -63,6 +63,8 @@ class OverloadControl {
   Registration AddClient(ClientPriority priority, const CallId& call_id, double weight);
   // Whether the cores have time for one more rendition besides `rendition_count`.
   bool HasRoomForRendition(size_t rendition_count) const;
+  // How many of the node's slots its cores can encode, including the `rendition_count` that are in use.
+  int CountUsableSlots(int rendition_count) const;
   // Counts a new rendition at the cost of the `previous_count` running ones, until it is measured.
   void AddRendition(size_t previous_count);
 

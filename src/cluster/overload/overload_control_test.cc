@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -128,6 +129,8 @@ TEST_F(OverloadControlTest, ShedsWhileEncodersSkipPicturesOnFullCores) {
   EXPECT_GT(control_->GetSheddingDepth(), 1);
   skip_pictures(10s);
   EXPECT_LE(control_->GetSheddingDepth(), 2) << "no viewer loses a tile";
+  // Nothing else frees time for the encoders.
+  ExpectKnownIssue("TIME-11", control_->GetSheddingDepth() > 2);
   world_.RunFor(10s);
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
 }
@@ -250,6 +253,17 @@ TEST_F(OverloadControlTest, PublishesRefusalsForItsEncoderLoad) {
     world_.RunFor(2s);
     EXPECT_EQ(membership.GetLoad(NodeId{0}).is_refusing_clients, load > 0.9);
     EXPECT_EQ(membership.GetLoad(NodeId{0}).is_refusing_renditions, load > 0.45);
+  }
+}
+
+TEST_F(OverloadControlTest, PublishesTheSlotsThatItsCoresCannotEncode) {
+  Start();
+  Membership& membership = *cluster_->GetNode(0).membership;
+  membership.SetLocalSlotsUsed(2);
+  for (const auto& [load, expected_count] : {std::pair(0.02, 24), {0.4, 4}, {1.0, 2}}) {
+    encoder_load_ = load;
+    world_.RunFor(2s);
+    EXPECT_EQ(membership.GetSelf().encoder_slots - membership.GetLoad(NodeId{0}).unusable_slot_count, expected_count);
   }
 }
 

@@ -9,7 +9,7 @@ std::vector<PlacementNode> ListPlacementNodes(const Membership& membership,
   std::vector<PlacementNode> nodes;
   for (const NodeRecord& node : membership.GetSchedulableNodes()) {
     const NodeLoad load = membership.GetLoad(node.identity.id);
-    nodes.push_back({node.identity.id, node.encoder_slots, load.slots_used,
+    nodes.push_back({node.identity.id, node.encoder_slots - load.unusable_slot_count, load.slots_used,
                      static_cast<int>(std::ranges::count(sources, node.identity, &VideoSource::ingress_node)),
                      load.is_refusing_renditions});
   }

@@ -32,6 +32,15 @@ TEST(RenditionHostTest, KeepsItsPartOfTheReserveForFailovers) {
   EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest("second"))->outcome, StartOutcome::kStarted);
 }
 
+TEST(RenditionHostTest, SlotsWithoutCpuTimeAreNoReserve) {
+  EncodingCluster cluster(2, 24);
+  for (const NodeId node_id : {NodeId{0}, NodeId{1}})
+    cluster.nodes.GetNode(1).membership->SetLoad(node_id, {.unusable_slot_count = 22});
+  cluster.StartRendition(1, kStartRequest);
+  EXPECT_EQ(cluster.CallNode(1, CreateRequest("second"))->outcome, StartOutcome::kNoSlot);
+  EXPECT_EQ(cluster.CallNode(1, CreateFailoverRequest("second"))->outcome, StartOutcome::kStarted);
+}
+
 TEST(RenditionHostTest, RefreshesRunningRenditionWithoutMetadataTransaction) {
   EncodingCluster cluster(2);
   const StreamLocation location = cluster.StartRendition(1, kStartRequest);

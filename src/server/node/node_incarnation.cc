@@ -214,7 +214,7 @@ boost::json::value NodeIncarnation::DescribeNode(bool lists_live_nodes) const {
           {"unix_time_us", environment_.scheduler.GetWallTime().time_since_epoch().count()},
           {"has_lease", membership_.HasLease()},
           {"slots_total", overload_.HasRoomForRendition(rendition_host_.GetUsedSlotCount())
-                              ? self.encoder_slots
+                              ? overload_.CountUsableSlots(rendition_host_.GetUsedSlotCount())
                               : rendition_host_.GetUsedSlotCount()},
           {"slots_used", rendition_host_.GetUsedSlotCount()},
           {"participant_count", edge_.CountParticipants()},
