@@ -34,7 +34,8 @@ class FakeMembership : public Membership {
   void SetLocalParticipantCount(int participant_count) override {
     loads_[self_.identity.id].participant_count = participant_count;
   }
-  void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions, int unusable_slot_count) override {
+  void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
+                        int unusable_slot_count) override {
     loads_[self_.identity.id].is_refusing_clients = is_refusing_clients;
     loads_[self_.identity.id].is_refusing_renditions = is_refusing_renditions;
     loads_[self_.identity.id].unusable_slot_count = unusable_slot_count;

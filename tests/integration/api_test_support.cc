@@ -117,15 +117,18 @@ json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {
   return entry != last_messages_.end() ? entry->second : json::value();
 }
 
-ApiTest::ApiTest(uint64_t seed, int encoder_slots)
+ApiTest::ApiTest(uint64_t seed, int encoder_slots, double burn_ns_per_pixel)
     : world_(seed),
-      cluster_(world_, {.node_count = kNodeCount, .encoder_slots = encoder_slots}, nullptr,
-               [this](simulation::SimulatedHost& host) {
-                 return transports_
-                     .emplace_back(std::make_unique<SimulatedWebhookTransport>(
-                         host, std::bind_front(&ApiTest::ReceiveWebhook, this)))
-                     .get();
-               }),
+      cluster_(
+          world_,
+          {.node_count = kNodeCount, .encoder_slots = encoder_slots, .burn_ns_per_pixel = burn_ns_per_pixel},
+          nullptr,
+          [this](simulation::SimulatedHost& host) {
+            return transports_
+                .emplace_back(std::make_unique<SimulatedWebhookTransport>(
+                    host, std::bind_front(&ApiTest::ReceiveWebhook, this)))
+                .get();
+          }),
       client_host_(cluster_.AddClientHost()) {
   EXPECT_TRUE(cluster_.WaitUntilReady());
   world_.RunFor(1s);

@@ -53,6 +53,24 @@ TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterLossOfItsNode) 
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
+TEST_F(ArmedRecordingTest, VideoDuringMetadataOutageGetsAGapFromItsFirstFrame) {
+  world_.GetMetadataService().SetAvailable(false);
+  const int64_t video_time_us = client_host_.GetWallTime().time_since_epoch().count();
+  Join("alice", controller_index_);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(10s);
+  const boost::json::value recording = RequestJson("GET", path_);
+  int64_t end_us = recording.at_pointer("/gaps/0/start_us").as_int64();
+  EXPECT_NEAR(end_us - video_time_us, 0, 200'000);
+  for (const boost::json::value& gap : recording.at("gaps").as_array()) {
+    EXPECT_EQ(gap.at("reason"), "no_encoder");
+    EXPECT_EQ(gap.at("start_us"), std::exchange(end_us, gap.at("end_us").as_int64()));
+  }
+  EXPECT_EQ(recording.at_pointer("/segments/0/start_us"), end_us);
+  EXPECT_EQ(recording.at("health"), "incomplete");
+}
+
 TEST_F(ArmedRecordingTest, MeetingWithoutControllerCountsAfterLossOfItsEdge) {
   const int edge_index = (controller_index_ + 2) % kNodeCount;
   world_.GetMetadataService().SetAvailable(false);

@@ -69,9 +69,10 @@ bool IsTranscodedInFull(const DeliveryDecision& decision) {
 
 bool IsDegraded(const DeliveryDecision& decision) {
   // A node logs its shedding once. An event for each subscription would add to its load.
-  if (decision.reason == DeliveryReason::kNodeOverloaded) return decision.option && decision.option->rendition;
-  return decision.mode != DeliveryMode::kPending &&
-         decision.reason != DeliveryReason::kLayerFits && decision.reason != DeliveryReason::kComposite;
+  if (decision.reason == DeliveryReason::kNodeOverloaded)
+    return decision.option && decision.option->rendition;
+  return decision.mode != DeliveryMode::kPending && decision.reason != DeliveryReason::kLayerFits &&
+         decision.reason != DeliveryReason::kComposite;
 }
 
 void MarkReducedRate(const ReceiveSlot& slot, DeliveryDecision& decision) {

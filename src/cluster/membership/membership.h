@@ -73,7 +73,8 @@ class Membership {
   virtual void SetLocalSlotsUsed(int slots_used) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
   virtual void SetLocalLoadPercent(int load_percent) = 0;
-  virtual void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions, int unusable_slot_count) = 0;
+  virtual void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
+                                int unusable_slot_count) = 0;
   // Exact for the local node and zero for an unknown one. For others it is about 200 ms old, and the
   // participant count is within an eighth.
   virtual NodeLoad GetLoad(NodeId node_id) const = 0;

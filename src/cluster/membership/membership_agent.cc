@@ -168,7 +168,8 @@ void MembershipAgent::SetLocalLoadPercent(int load_percent) {
   monitor_client_->GetLocalLoad().load_percent = load_percent;
 }
 
-void MembershipAgent::SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions, int unusable_slot_count) {
+void MembershipAgent::SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
+                                       int unusable_slot_count) {
   monitor_client_->GetLocalLoad().is_refusing_clients = is_refusing_clients;
   monitor_client_->GetLocalLoad().is_refusing_renditions = is_refusing_renditions;
   monitor_client_->GetLocalLoad().unusable_slot_count = unusable_slot_count;

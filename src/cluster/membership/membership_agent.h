@@ -62,7 +62,8 @@ class MembershipAgent : public Membership {
   void SetLocalSlotsUsed(int slots_used) override;
   void SetLocalParticipantCount(int participant_count) override;
   void SetLocalLoadPercent(int load_percent) override;
-  void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions, int unusable_slot_count) override;
+  void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
+                        int unusable_slot_count) override;
   NodeLoad GetLoad(NodeId node_id) const override;
 
  private:

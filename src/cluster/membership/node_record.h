@@ -54,7 +54,8 @@ struct NodeLoad {
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
-  RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions, unusable_slot_count)
+  RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions,
+                  unusable_slot_count)
 };
 
 }  // namespace ronde

@@ -303,7 +303,8 @@ void OverloadControl::TakeSample() {
   membership_.SetLocalRefusals(
       encoder_.GetUsage() > kEncoderLimit ||
           network_.GetLoad() > GetNodeAdmissionLimit(ClientPriority::kNewCall, membership_.GetLiveNodes()),
-      !HasRoomForRendition(used_slot_count), membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));
+      !HasRoomForRendition(used_slot_count),
+      membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));
 }
 
 }  // namespace ronde

@@ -263,7 +263,8 @@ TEST_F(OverloadControlTest, PublishesTheSlotsThatItsCoresCannotEncode) {
   for (const auto& [load, expected_count] : {std::pair(0.02, 24), {0.4, 4}, {1.0, 2}}) {
     encoder_load_ = load;
     world_.RunFor(2s);
-    EXPECT_EQ(membership.GetSelf().encoder_slots - membership.GetLoad(NodeId{0}).unusable_slot_count, expected_count);
+    EXPECT_EQ(membership.GetSelf().encoder_slots - membership.GetLoad(NodeId{0}).unusable_slot_count,
+              expected_count);
   }
 }
 

@@ -52,7 +52,7 @@ json::object ToJson(const RecordingTimeline& timeline) {
                                        {"end_us", ToMicroseconds(segment.end_time)},
                                        {"time_offset_us", segment.time_offset.count()},
                                        {"frame_count", segment.frame_count},
-{"is_frame_rate_reduced", segment.IsFrameRateReduced()},
+                                       {"is_frame_rate_reduced", segment.IsFrameRateReduced()},
                                        {"checksum", fmt::format("{:016x}", segment.checksum)},
                                        {"replicas", ToIdArray(segment.replicas)}});
   }

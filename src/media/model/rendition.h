@@ -57,7 +57,8 @@ struct RenditionKey {
 // The rendition that a call's rooms and its recording share.
 inline constexpr RenditionKey kMainComposite{kCompositeSource, Codec::kH264, Rung::k720p};
 
-// A rendition is below its `frame_rate` if more frames than this are missing in `duration`: at 30 frames/s, below 28.
+// A rendition is below its `frame_rate` if more frames than this are missing in `duration`: at 30 frames/s,
+// below 28.
 inline constexpr TimeDelta kFrameRateWindow = 2s;
 constexpr int64_t GetMaxMissingFrameCount(int frame_rate, TimeDelta duration) {
   return std::max(duration, kFrameRateWindow) * frame_rate / 15s;

@@ -12,8 +12,11 @@ constexpr TimeDelta kMaxStallDuration = 1s;
 
 }  // namespace
 
-MissedPictureMonitor::MissedPictureMonitor(Scheduler& scheduler, int frame_rate, std::function<void()> on_change)
-    : scheduler_(scheduler), frame_rate_(frame_rate), on_change_(std::move(on_change)),
+MissedPictureMonitor::MissedPictureMonitor(Scheduler& scheduler, int frame_rate,
+                                           std::function<void()> on_change)
+    : scheduler_(scheduler),
+      frame_rate_(frame_rate),
+      on_change_(std::move(on_change)),
       recovery_timer_(scheduler, on_change_) {}
 
 void MissedPictureMonitor::AddMissedPictures(int64_t count) {

@@ -30,7 +30,7 @@ RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const 
       key_(key),
       encoder_(environment.backend.create_encoder(call_id, key)),
       keyframe_limiter_(IsForSlowLinks(key) ? kSenderKeyframeRate : kEncoderKeyframeRate),
- missed_pictures_(environment.scheduler, key.GetFormat().frame_rate, [this] { ReportRateChange(); }) {}
+      missed_pictures_(environment.scheduler, key.GetFormat().frame_rate, [this] { ReportRateChange(); }) {}
 
 Timestamp RenditionOutput::GetEarliestHandoverTime() const {
   return last_keyframe_time_ + (IsForSlowLinks(key_) ? kSlowLinkKeyframeDuration : 0us);
@@ -104,9 +104,10 @@ void RenditionOutput::AddMissedPictures(int64_t count) {
 void RenditionOutput::ReportRateChange() {
   const bool is_reduced = missed_pictures_.IsRateReduced();
   publication_->SetSourceState({.is_rate_reduced = is_reduced});
-  spdlog::log(is_reduced ? spdlog::level::warn : spdlog::level::info, "event={} call_id={} key={} frame_rate={}",
-              is_reduced ? "rendition_below_frame_rate" : "rendition_at_frame_rate", call_id_, key_.ToString(),
-              key_.GetFormat().frame_rate);
+  spdlog::log(is_reduced ? spdlog::level::warn : spdlog::level::info,
+              "event={} call_id={} key={} frame_rate={}",
+              is_reduced ? "rendition_below_frame_rate" : "rendition_at_frame_rate", call_id_,
+              key_.ToString(), key_.GetFormat().frame_rate);
 }
 
 bool RenditionOutput::CheckLease() {

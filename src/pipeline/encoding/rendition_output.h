@@ -34,8 +34,8 @@ class RenditionOutput {
   bool IsReady() const { return IsWriting() && !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
-  // For pictures that were due, and for which the node had no time. A lower rate is reported to the subscribers,
-  // the recording and the log.
+  // For pictures that were due, and for which the node had no time. A lower rate is reported to the
+  // subscribers, the recording and the log.
   void AddMissedPictures(int64_t count);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);

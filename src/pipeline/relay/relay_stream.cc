@@ -250,8 +250,8 @@ void RelayStream::NotifySubscribers() {
   // A callback may append subscribers, which schedules another update.
   for (size_t index = 0, end_index = subscribers_.size(); index < end_index; ++index) {
     Subscriber& subscriber = *subscribers_[index];
-    if (std::exchange(subscriber.has_reported_reduced_rate, is_reduced) != is_reduced && !subscriber.is_removed &&
-        subscriber.callbacks.on_rate_changed)
+    if (std::exchange(subscriber.has_reported_reduced_rate, is_reduced) != is_reduced &&
+        !subscriber.is_removed && subscriber.callbacks.on_rate_changed)
       subscriber.callbacks.on_rate_changed();
   }
 }

@@ -1,9 +1,8 @@
 #include "recording/model/recording_types.h"
 
 #include <array>
-#include <span>
-
 #include <cmath>
+#include <span>
 
 #include "media/model/rendition.h"
 
@@ -50,7 +49,8 @@ std::string_view GetName(RecordingHealth health) {
 bool TimelineSegment::IsFrameRateReduced() const {
   const int frame_rate = kMainComposite.GetFormat().frame_rate;
   const TimeDelta duration = end_time - start_time;
-  return std::llround(ToSeconds(duration) * frame_rate) - frame_count > GetMaxMissingFrameCount(frame_rate, duration);
+  return std::llround(ToSeconds(duration) * frame_rate) - frame_count >
+         GetMaxMissingFrameCount(frame_rate, duration);
 }
 
 }  // namespace ronde

@@ -92,7 +92,8 @@ void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
 }
 
 void RecordingWriter::MarkReducedRate() {
-  if (!flush_deadline_ && !std::exchange(has_reduced_rate_, true)) background_tasks_.AddTask(StoreReducedRate());
+  if (!flush_deadline_ && !std::exchange(has_reduced_rate_, true))
+    background_tasks_.AddTask(StoreReducedRate());
 }
 
 Task<Status> RecordingWriter::StoreReducedRate() {
@@ -104,7 +105,8 @@ Task<Status> RecordingWriter::StoreReducedRate() {
   Backoff backoff(kRetryPolicy);
   while (!is_closing_) {
     if (is_open_) {
-      const Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(config_.recording_id, mark_ledger);
+      const Result<StoredRecording> stored =
+          co_await context_.catalog.UpdateRecording(config_.recording_id, mark_ledger);
       if (stored) break;
       if (!IsRetryable(stored.GetError())) co_return stored.GetError();
     }
