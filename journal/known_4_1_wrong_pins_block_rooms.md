@@ -1,11 +1,15 @@
-# Known issue 4.1: wrong pins block rooms
+# 4.1: wrong PINs of others locked rooms out
 
-**Open.** Wrong PINs from several addresses lock out rooms with the right PIN: 100 wrong short PINs block a node's entry screen, and about
-20 addresses block one call's long PIN on a node.
+Known from the project's own notes. Five addresses could block a node's entry screen, and about 20 one call's long PIN.
 
-The developers recorded it in [entry_screen.md](entry_screen.md). No fix was attempted when this test was added.
+**Cause.** All callers shared one limit, which must also refuse the right PIN.
 
-**Cause.** All callers of a node share a limit, which must also refuse the right PIN (`src/gateway/sip/entry_gate.cc`).
+**Fix.** Both limits keep a reserve for addresses that have guessed little. For short PINs, the level at which an address is refused falls with each of its wrong PINs of the day, so
+guessers never drain the bucket for an address with fewer.
 
-**Expected failure.** `WrongShortPinsOfOtherAddressesDoNotBlockARoom` in `tests/integration/known_issues_test.cc`. It covers only short
-PINs.
+**What remains.** A bound on all guesses must refuse some right PINs once the guesses come from enough new addresses, which look like new rooms. That takes about 500 addresses and then 12 new
+ones a minute for short PINs, and 20 new or forged ones a second for a long PIN. `KnownIssueTest.WrongShortPinsOfHundredsOfAddressesDoNotBlockARoom` is expected to fail.
+
+**Tests.** `SipEntryTest.WrongPinsOfOtherAddressesDoNotBlockARoom` and `SipRequestLimiterTest.AdmitsARoomWhileOtherAddressesKeepGuessing`. Both failed without the fix.
+
+**Cost.** An address that keeps guessing long PINs gets half of the call's burst.

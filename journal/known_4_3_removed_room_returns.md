@@ -1,10 +1,17 @@
-# Known issue 4.3: removed room returns
+# 4.3: a removed room returned by dialling again
 
-**Open.** A removed room that has the call's PIN can dial again under another identity. A removed participant can also return if the removal
-expires before its token.
+Known from the project's own notes.
 
-The developers recorded it in [call_settings.md](call_settings.md). No fix was attempted when this test was added.
+**Cause.** A removal names an identity, and each call with a PIN gets a new one.
 
-**Cause.** A removal names an identity, and a PIN has none.
+**Fix.** 18 bits of such a call's participant ID are a hash of its `From` URI and IP address. The settings keep the time of the removal, and refuse later calls with the same hash until a readmission.
+Calls that were in progress stay.
 
-**Expected failure.** `RemovedRoomCannotDialAgainWithItsPin` in `tests/integration/known_issues_test.cc`. It does not cover the expiry.
+**Rejected.** Refusing the address, its `Contact` or the PIN: all callers of one gateway share them, so removing one phone would lock out the others.
+
+**What remains.** A room that changes its `From` URI looks like the gateway's next caller; `KnownIssueTest.RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri` is expected to fail. Removals expire after `ttl_s`,
+as the API promises, and that was not changed.
+
+**Test.** `SipIsolationTest.RemovedRoomCannotDialAgainWithItsPin`, which failed without the fix.
+
+**Cost.** A removal refuses one other caller in 262,000, and all later callers with a hidden number on the same gateway. One appended field in the settings.

@@ -8,15 +8,19 @@ Found by a model tester. Rooms behind one NAT kept sending to a node that had re
 
 | Option | Outcome |
 |---|---|
-| Keep the used ports on disk, or split the range by incarnation | Not built. Neither covers a dialog that ended without a restart, with a lost BYE, and a disk can be empty. |
+| Keep the used ports on disk, or split the range by incarnation | Not built; etcd keeps them instead. Neither covers a dialog that ended without a restart, with a lost BYE, and a disk can be empty. |
 | Delay each answer and listen meanwhile | Not built. It delays every call and every takeover. |
 | Listen on ports before they are needed | Chosen. |
 
 **Fix.** `RtpPortPool` keeps 16 pairs bound, and notes the SSRCs that reach them. No peer knows such a port yet, so the dialog that takes it never latches to those SSRCs. A new call
 waits until its ports were observed for 450 ms, which only a burst makes necessary; a takeover does not wait. A learned source is now replaced only by the same SSRC, or after an offer and answer.
 
-**What remains.** An old room that sent neither RTP nor RTCP while the port was observed, and then sends before the new room's first packet, is still latched. Plain RTP has nothing that tells
-the two apart. SRTP is not affected.
+**A silent room.** An old room that sent nothing while its port was observed was still latched once it sent. So a port that was announced is now avoided until its room confirms the end: by its
+BYE, by a 200 to a BYE, or by accepting a drain's re-INVITE. The list is in etcd under the node's ID, and is written with the batch of room records.
+`SipIsolationTest.PortOfARoomThatMissedItsByeIsNotReused` and `PortOfARoomThatMissedItsTakeoverIsNotReusedAfterRestarts` failed without it. It costs one read per start and up to 4 kB per batch.
+A batch of its own at first delayed the room's record by 100 ms, which `room_dials_again_after_cluster_restart.toml` caught.
+
+**What remains.** Observation alone protects a port if the range has no other, after 2,048 later unconfirmed ends, or if the node crashed before etcd had the list.
 
 **A wrong turn.** The pool first drew from the scheduler's random numbers, which changed the history of every simulated workload, also of those without rooms. It now has its own sequence.
 Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` saw a refusal after 1,040 ms (limit 1,000). That has nothing to do with rooms, and is not traced.

@@ -36,7 +36,8 @@ Result<std::unique_ptr<SipListeners>> SipListeners::Bind(EventLoop& loop, Counte
                             {.drops_stale_output = true, .kernel_buffer_size = kRtpSocketBufferSize});
                       },
                       std::move(rtp_loops),
-                      sip.address};
+                      sip.address,
+                      sip.wrong_pins_per_minute};
   return std::make_unique<SipListeners>(
       SipListeners{*std::move(udp), *std::move(tcp), *std::move(tls), std::move(network)});
 }

@@ -15,24 +15,6 @@ class KnownIssueTest : public ApiTest {
  protected:
   ScriptedRoom& AddRoom() { return rooms_.emplace_back(world_, cluster_, CreateSdp()); }
 
-  static SipMessage DialShortPin(ScriptedRoom& room, int node_index, std::string_view pin) {
-    return room.Dial(node_index, "call",
-                     [&](SipMessage& invite) { invite.request_uri.text = fmt::format("sip:*{}@node", pin); });
-  }
-
-  // Dials 25 wrong PINs from each of 5 new addresses, and returns how many the node checked.
-  int DialWrongShortPins(int node_index) {
-    int checked_count = 0;
-    for (int address_index = 0; address_index < 5; ++address_index) {
-      ScriptedRoom& room = AddRoom();
-      for (int attempt_index = 0; attempt_index < 25; ++attempt_index) {
-        if (DialShortPin(room, node_index, "123456789").IsSuccess()) ++checked_count;
-        world_.RunFor(20ms);
-      }
-    }
-    return checked_count;
-  }
-
   bool HasEvent(std::string_view type, std::string_view identity) const {
     return std::ranges::any_of(events_, [&](const json::value& event) {
       return event.at("type").as_string() == type && event.at("identity").as_string() == identity;
@@ -125,24 +107,24 @@ TEST_F(KnownIssueTest, LateViewerSeesACameraThatSendsNoFurtherKeyframe) {
   ExpectKnownIssue("3.11", is_camera_shown("call", /*ignores_keyframe_requests=*/true));
 }
 
-TEST_F(KnownIssueTest, WrongShortPinsOfOtherAddressesDoNotBlockARoom) {
+TEST_F(KnownIssueTest, WrongShortPinsOfHundredsOfAddressesDoNotBlockARoom) {
   const std::string pin(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})").at("pin").as_string());
-  ASSERT_EQ(DialShortPin(AddRoom(), 0, pin).status, 200);
-  DialWrongShortPins(0);
-  const SipMessage response = DialShortPin(AddRoom(), 0, pin);
-  ExpectKnownIssue("4.1", response.warning.find("too many wrong PINs") == std::string::npos);
+  const auto dial_pin = [&](int node_index, std::string_view dialled_pin) {
+    AddRoom().Dial(node_index, "call", [&](SipMessage& invite) {
+      invite.request_uri.text = fmt::format("sip:*{}@node", dialled_pin);
+      invite.SetBody(kSdpContentType, "v=0\nc=IN IP4 192.168.0.2\nm=audio 6000 RTP/AVP 0\n");
+    });
+  };
+  for (int index = 0; index < 520; ++index) {
+    dial_pin(index % kNodeCount, "1234567");
+    world_.RunFor(20ms);
+  }
+  dial_pin(0, pin);
+  world_.RunFor(1s);
+  ExpectKnownIssue("4.1", !RequestJson("GET", "/v1/calls").at("calls").as_array().empty());
 }
 
-TEST_F(KnownIssueTest, LimitOfWrongShortPinsDoesNotGrowWithTheNodeCount) {
-  const int first_node_count = DialWrongShortPins(0);
-  ASSERT_GT(first_node_count, 0);
-  ASSERT_LT(first_node_count, 125);
-  int total_count = first_node_count;
-  for (int index = 1; index < kNodeCount; ++index) total_count += DialWrongShortPins(index);
-  ExpectKnownIssue("4.2", total_count < 4 * first_node_count);
-}
-
-TEST_F(KnownIssueTest, RemovedRoomCannotDialAgainWithItsPin) {
+TEST_F(KnownIssueTest, RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri) {
   ScriptedParticipant& alice = Join("alice", 0);
   ScriptedRoom& room = AddRoom();
   ASSERT_EQ(room.Dial(0, "call").status, 200);

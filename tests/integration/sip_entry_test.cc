@@ -84,6 +84,26 @@ class SipEntryTest : public ApiTest {
     }
   }
 
+  void DialWrongPin(ScriptedRoom& room, int node_index) {
+    room.Dial(node_index, "call", [](SipMessage& invite) { invite.request_uri.text = "sip:*1234567@node"; });
+  }
+  // Dials 25 wrong PINs from each of 5 new addresses.
+  void DialWrongPins(int node_index) {
+    for (int address_index = 0; address_index < 5; ++address_index) {
+      ScriptedRoom& room = AddRoom();
+      for (int attempt_index = 0; attempt_index < 25; ++attempt_index) {
+        DialWrongPin(room, node_index);
+        world_.RunFor(20ms);
+      }
+    }
+  }
+  int64_t CountCheckedWrongPins() {
+    int64_t count = 0;
+    for (int index = 0; index < kNodeCount; ++index)
+      count += Counters(cluster_.GetNodeCounters(index)).GetCounter("sip_authentication_failures");
+    return count;
+  }
+
   bool WaitForHeight(const ScriptedRoom& room, int height) {
     return world_.RunUntil([&] { return !room.frames.empty() && room.frames.back().frame->height == height; },
                            2s);
@@ -176,6 +196,49 @@ TEST_F(SipEntryTest, LimitsTheGuessesOfAnAddressAcrossCalls) {
   EXPECT_THAT(DialEntry(guesser, fmt::format("sip:*{}@node", pin)).warning, HasSubstr("too many wrong PINs"));
   ASSERT_EQ(DialEntry(AddRoom(), fmt::format("sip:*{}@node", pin)).status, 200);
   EXPECT_TRUE(WaitForHeight(rooms_.back(), 720));
+}
+
+TEST_F(SipEntryTest, WrongPinsOfOtherAddressesDoNotBlockARoom) {
+  const std::string pin = IssuePin();
+  DialWrongPins(1);
+  // They take each guess that the limit allows.
+  for (int round = 0; round < 30; ++round) {
+    world_.RunFor(2s);
+    for (ScriptedRoom& guesser : rooms_) DialWrongPin(guesser, 1);
+  }
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(DialEntry(room).status, 200);
+  SendKeyEvents(room, pin + "0#");
+  SendKeyEvents(room, pin + "#");
+  EXPECT_TRUE(WaitForHeight(room, 720));
+}
+
+TEST_F(SipEntryTest, LimitOfWrongPinsDoesNotGrowWithTheNodeCount) {
+  const std::string pin = IssuePin();
+  DialWrongPins(0);
+  const int64_t first_node_count = CountCheckedWrongPins();
+  ASSERT_GT(first_node_count, 0);
+  ASSERT_LT(first_node_count, 125);
+  for (int index = 1; index < kNodeCount; ++index) DialWrongPins(index);
+  EXPECT_LT(CountCheckedWrongPins(), 2 * first_node_count);
+  // Beyond the limit, a guesser does not learn that a PIN is right.
+  DialEntry(rooms_.front(), fmt::format("sip:*{}@node", pin));
+  EXPECT_FALSE(WaitForHeight(rooms_.front(), 720));
+}
+
+TEST_F(SipEntryTest, ConcurrentGuessesOfManyAddressesStayWithinTheLimit) {
+  const Timestamp start_time = world_.GetNow();
+  for (int index = 0; index < 600; ++index) {
+    ScriptedRoom& room =
+        rooms_.emplace_back(world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n");
+    SipMessage invite = room.CreateInvite(index % kNodeCount, "call");
+    invite.request_uri.text = "sip:*1234567@node";
+    room.endpoint.SendRequest(std::move(invite), room.dialog.next_hop, [](const SipMessage&) {});
+    if (index % kNodeCount == 0) world_.RunFor(200ms);
+  }
+  world_.RunFor(1s);
+  EXPECT_GT(CountCheckedWrongPins(), 400);
+  EXPECT_LE(CountCheckedWrongPins(), 500 + (world_.GetNow() - start_time) / 5s);
 }
 
 TEST_F(SipEntryTest, DeletesExpiredPinsAsItIssuesNewOnes) {

@@ -21,6 +21,32 @@ class SipIsolationTest : public ApiTest {
     return listener.CountAudiblePackets();
   }
 
+  static uint16_t ReadAudioPort(const SipMessage& answer) {
+    return ParseSipDescription(answer.body)->streams[MediaKind::kAudio]->rtp_address.port;
+  }
+
+  // Returns the ports of 100 silent rooms on node 0, which get no request from any node.
+  std::set<uint16_t> DialUnreachablePhones() {
+    std::set<uint16_t> ports;
+    for (int index = 0; index < 100; ++index) {
+      ports.insert(ReadAudioPort(AddPhone(kNatPhoneSdp).Dial(0, "first")));
+      rooms_.back().admitted_node = SocketAddress();
+    }
+    world_.RunFor(1s);
+    return ports;
+  }
+
+  // A random choice among the 5,000 pairs would reuse 8 of 100 ports.
+  size_t CountReusedPorts(const std::set<uint16_t>& ports) {
+    ScriptedRoom& room = AddPhone(kNatPhoneSdp);
+    size_t reused_count = 0;
+    for (int index = 0; index < 400; ++index) {
+      reused_count += ports.count(ReadAudioPort(room.Dial(0, "second")));
+      room.SendRequest(room.CreateRequest("BYE"));
+    }
+    return reused_count;
+  }
+
   std::deque<ScriptedRoom> rooms_;
 };
 
@@ -126,6 +152,88 @@ TEST_F(SipIsolationTest, MediaFollowsAReinviteFromANewPublicAddress) {
   world_.RunFor(1500ms);
   EXPECT_GT(CountAudiblePackets(listener), 80);
   EXPECT_GT(CountAudiblePackets(moved_room), 80);
+}
+
+TEST_F(SipIsolationTest, PortOfARoomThatMissedItsByeIsNotReused) {
+  const std::set<uint16_t> ports = DialUnreachablePhones();
+  RequestJson("POST", "/v1/calls/first/end");
+  world_.RunFor(40s);
+  EXPECT_EQ(CountReusedPorts(ports), 0);
+}
+
+TEST_F(SipIsolationTest, PortOfARoomThatMissedItsTakeoverIsNotReusedAfterRestarts) {
+  const std::set<uint16_t> ports = DialUnreachablePhones();
+  for (int restart_index = 0; restart_index < 2; ++restart_index) {
+    cluster_.KillNode(0);
+    ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+    EXPECT_EQ(CountReusedPorts(ports), 0);
+  }
+}
+
+TEST_F(SipIsolationTest, PortsOfConfirmedEndsAreReleased) {
+  ScriptedRoom& room = AddPhone(kPhoneSdp);
+  ASSERT_EQ(room.Dial(0, "first").status, 200);
+  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  ASSERT_EQ(room.Dial(1, "first").status, 200);
+  world_.RunFor(1s);
+  cluster_.DrainNode(1);
+  world_.RunFor(2s);
+  RequestJson("POST", "/v1/calls/first/end");
+  world_.RunFor(2s);
+  std::optional<Result<MetadataResponse>> response;
+  client_host_.GetMetadataStore().ExecuteTransaction({.reads = {{"/ronde/sip-ports/", true}}},
+                                                     [&](auto result) { response = std::move(result); });
+  ASSERT_TRUE(world_.RunUntil([&] { return response.has_value(); }, 2s));
+  EXPECT_TRUE((*response)->reads.front().empty());
+}
+
+TEST_F(SipIsolationTest, RemovedRoomCannotDialAgainWithItsPin) {
+  ScriptedRoom& listener = AddPhone(kPhoneSdp);
+  ASSERT_EQ(listener.Dial(1, "call").status, 200);
+  // An earlier call with the same address and From, as from a gateway that hides numbers.
+  ScriptedRoom& room = AddPhone(kPhoneSdp);
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  const std::string path = fmt::format("/v1/calls/call/participants/sip-{}/",
+                                       room.Dial(0, "call").FindHeader(kParticipantIdHeader));
+  const auto count_participants = [&] {
+    world_.RunFor(1s);
+    return RequestJson("GET", "/v1/calls/call").at("participant_count");
+  };
+  ASSERT_EQ(count_participants(), 3);
+  RequestJson("POST", path + "remove");
+  EXPECT_EQ(count_participants(), 2);
+
+  room.Dial(2, "call");
+  room.StartMicrophone();
+  EXPECT_EQ(CountAudiblePackets(listener), 0);
+  EXPECT_EQ(count_participants(), 2);
+  ASSERT_EQ(room.Dial(2, "call", [](SipMessage& invite) { invite.from.uri = "sip:other@gateway"; }).status,
+            200);
+  EXPECT_EQ(count_participants(), 3);
+  RequestJson("POST", path + "readmit");
+  ASSERT_EQ(room.Dial(2, "call").status, 200);
+  EXPECT_EQ(count_participants(), 4);
+}
+
+TEST_F(SipIsolationTest, PhoneIsToldWhileTheRecordingIsNotSaved) {
+  ScriptedRoom& phone = AddPhone(kPhoneSdp);
+  ASSERT_EQ(phone.Dial(0, "call").status, 200);
+  phone.StartMicrophone();
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(3s);
+  const auto wait_for_fault = [&](std::string_view fault, TimeDelta timeout) {
+    return world_.RunUntil(
+        [&] {
+          return !phone.requests.empty() &&
+                 phone.requests.back().FindHeader("X-Ronde-Recording-Fault") == fault;
+        },
+        timeout);
+  };
+  for (int index = 0; index < 3; ++index) cluster_.GetNodeHost(index).GetDisk().SetFull(true);
+  EXPECT_TRUE(wait_for_fault("storage_unavailable", 5s));
+  for (int index = 0; index < 3; ++index) cluster_.GetNodeHost(index).GetDisk().SetFull(false);
+  EXPECT_TRUE(wait_for_fault("none", 30s));
 }
 
 }  // namespace

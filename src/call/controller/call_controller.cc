@@ -126,7 +126,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
       return ended_sessions_.HasEnded(participant.id);
     });
     has_resumed_participant_ |= std::ranges::any_of(
-        report.participants, [](const Participant& participant) { return participant.generation > 1; });
+        report.participants, [](const Participant& participant) { return participant.IsResumed(); });
     if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
     if (report.previous_state) AdoptState(*report.previous_state, report.previous_presence_time);
     if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;

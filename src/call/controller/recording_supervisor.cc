@@ -103,7 +103,7 @@ void RecordingSupervisor::FillState(bool has_confirmed_participant, CallState& s
   if (!state.publishers.empty()) {
     const Participant& publisher = *std::ranges::min_element(state.publishers, {}, &Participant::join_time);
     earliest_publisher_join_time_ = publisher.join_time;
-    if (has_video_) UpdateVideoStart(publisher.join_time, publisher.generation > 1);
+    if (has_video_) UpdateVideoStart(publisher.join_time, publisher.IsResumed());
   }
   UpdateMeetingNote();
   state.recording_id = is_recording_ ? recording_id_ : std::nullopt;

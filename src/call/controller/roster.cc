@@ -81,11 +81,15 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
   uint64_t speaker_rank = tombstone != tombstones_.end() ? tombstone->second.speaker_rank : 0;
   if (const auto holder = participant_ids_by_identity_.find(participant.identity);
       holder != participant_ids_by_identity_.end()) {
+    const Entry& held = entries_.at(holder->second);
     // Reports arrive in any order, also that of a session that its client has given up.
-    if (participant.join_time < entries_.at(holder->second).participant.join_time) return false;
-    speaker_rank = entries_.at(holder->second).speaker_rank;
-    replaced_ids_.push_back(holder->second);
-    RemoveParticipant(holder->second, std::numeric_limits<uint32_t>::max(), now);
+    const bool is_older = participant.join_time < held.participant.join_time;
+    if (is_older && !held.participant.is_dialling) return false;
+    if (participant.is_dialling) return true;
+    speaker_rank = held.speaker_rank;
+    // A newer room that is still dialling replaces this session once it is answered.
+    if (!is_older) replaced_ids_.push_back(holder->second);
+    RemoveParticipant(holder->second, is_older ? 0 : std::numeric_limits<uint32_t>::max(), now);
   }
   entries_.emplace(participant.id, Entry{participant, speaker_rank});
   AddToIndexes(participant);

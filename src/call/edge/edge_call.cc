@@ -63,15 +63,14 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   }
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (!is_handover) ScheduleAdmission(local);
-  if (participant.generation > 1)
-    AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
+  if (participant.IsResumed()) AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   if (!controller_link_.IsAttached()) {
     if (!unreported_presence_time_) {
       first_unreported_join_time_ = context_.scheduler.GetWallTime();
       unadmitted_identities_.emplace();
     }
     unreported_presence_time_ = context_.scheduler.GetWallTime();
-    has_unreported_join_ |= participant.generation == 1;
+    has_unreported_join_ |= !participant.IsResumed();
     meeting_note_time_ = std::min(
         meeting_note_time_, context_.scheduler.GetNow() + (has_unreported_join_ ? 0s : kResumeNoteDelay));
   }

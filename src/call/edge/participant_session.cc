@@ -58,7 +58,7 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
   egress_->SetBlocked(true);
   if (is_handover) egress_->DisablePrefetch();
   if (!is_handover)
-    egress_->GetMeter().SetStartHistogram(participant_.generation > 1 ? kResumeHistogram : kJoinHistogram);
+    egress_->GetMeter().SetStartHistogram(participant_.IsResumed() ? kResumeHistogram : kJoinHistogram);
   is_member_ = call_.AddMember(participant_, *this, is_handover);
   if (is_member_) return kOk;
   return Error{ErrorCode::kConflict,
@@ -119,6 +119,10 @@ Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
 void ParticipantSession::SetUnconfirmed(bool is_unconfirmed) {
   if (std::exchange(participant_.is_unconfirmed, is_unconfirmed) != is_unconfirmed && is_member_)
     call_.UpdateMember(participant_);
+}
+
+void ParticipantSession::MarkAsAnswered() {
+  if (std::exchange(participant_.is_dialling, false) && is_member_) call_.UpdateMember(participant_);
 }
 
 void ParticipantSession::SetSourcesHidden(bool is_hidden) {

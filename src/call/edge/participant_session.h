@@ -60,6 +60,8 @@ class ParticipantSession final : private EdgeCall::Member {
   void SetSourcesHidden(bool is_hidden);
   // See `Participant::is_unconfirmed`.
   void SetUnconfirmed(bool is_unconfirmed);
+  // Ends `Participant::is_dialling`.
+  void MarkAsAnswered();
 
   // The callbacks of these three do not run after the session's end.
   void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);

@@ -1,5 +1,7 @@
 #include "call/protocol/call_settings.h"
 
+#include "call/protocol/pin_identity.h"
+
 namespace ronde {
 
 std::string_view GetName(DepartureReason reason) {
@@ -18,6 +20,14 @@ std::optional<DepartureReason> CallSettings::FindEviction(const Participant& par
   if (now >= expiry_time) return std::nullopt;
   if (has_ended || (end_time && participant.join_time < *end_time)) return DepartureReason::kCallEnded;
   if (removed_identities.contains(participant.identity)) return DepartureReason::kRemoved;
+  if (const std::optional<uint32_t> caller_hash = ReadCallerHash(participant.identity)) {
+    for (const auto& [identity, removal_time] : pin_removal_times) {
+      // Release 0.2.0 readmits an identity without erasing its time.
+      if (participant.join_time >= removal_time && ReadCallerHash(identity) == caller_hash &&
+          removed_identities.contains(identity))
+        return DepartureReason::kRemoved;
+    }
+  }
   return std::nullopt;
 }
 
@@ -44,6 +54,7 @@ bool CallSettings::MergeCopy(const CallSettings& copy) {
   inherited_change_time = copy.change_time;
   expiry_time = std::max(expiry_time, copy.expiry_time);
   removed_identities.insert(copy.removed_identities.begin(), copy.removed_identities.end());
+  pin_removal_times.insert(copy.pin_removal_times.begin(), copy.pin_removal_times.end());
   for (const auto& [identity, kinds] : copy.muted_kinds_by_identity)
     muted_kinds_by_identity[identity].insert(kinds.begin(), kinds.end());
   if (!layout) layout = copy.layout;

@@ -39,6 +39,8 @@ struct CallSettings {
   uint32_t change_generation = 0;
   // The last `change_time` of an earlier generation that these settings include.
   std::optional<WallTime> inherited_change_time;
+  // Of those `removed_identities` that came with a PIN. Later calls of the same caller are refused.
+  std::map<std::string, WallTime> pin_removal_times;
   Bytes unknown_fields;
 
   // The recordings that were started until then must stop.
@@ -53,7 +55,7 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
                   muted_kinds_by_identity, layout, repeated_end_time, change_time, change_generation,
-                  inherited_change_time)
+                  inherited_change_time, pin_removal_times)
 };
 
 }  // namespace ronde

@@ -39,12 +39,18 @@ struct Participant {
   bool is_unconfirmed = false;
   // Absent until a controller has named it, and in a CallState.
   std::optional<Meeting> meeting;
+  // A room whose first INVITE may still be refused or cancelled. It replaces nobody, and causes no event.
+  bool is_dialling = false;
+  // A room can use several generations before it has joined.
+  uint32_t join_generation = 1;
 
+  bool IsResumed() const { return generation > join_generation; }
   Meeting GetMeeting() const { return meeting.value_or(Meeting{join_time}); }
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
-                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, meeting)
+                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, meeting,
+                  is_dialling, join_generation)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next

@@ -6,6 +6,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "base/auth/tokens.h"
+#include "call/protocol/pin_identity.h"
 
 namespace ronde {
 namespace {
@@ -93,9 +94,11 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       break;
     case SettingsAction::kRemove:
       settings.removed_identities.insert(identity);
+      if (ReadCallerHash(identity)) settings.pin_removal_times.try_emplace(identity, now);
       break;
     case SettingsAction::kReadmit:
       settings.removed_identities.erase(identity);
+      settings.pin_removal_times.erase(identity);
       break;
     case SettingsAction::kMute:
       if (is_muted) {

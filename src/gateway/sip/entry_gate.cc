@@ -3,10 +3,8 @@
 namespace ronde {
 namespace {
 
-// 30 wrong PINs and then 3 a minute per address, which may be an SBC with many rooms; 100 and then 12 a
-// minute per node.
+// 30 wrong PINs and then 3 a minute per address, which may be an SBC with many rooms.
 constexpr int kClientTokensPerWrongPin = 20;
-constexpr int kNodeTokensPerWrongPin = 5;
 
 }  // namespace
 
@@ -21,25 +19,25 @@ Result<Registration> EntryGate::AdmitCaller(const SocketAddress& source) {
 
 void EntryGate::CheckPin(std::string_view pin, const SocketAddress& source,
                          std::function<void(Result<CallId>)> callback) {
-  // The limits apply to the results, so that concurrent guesses cannot pass them.
-  pin_store_.FindCall(pin, guard_.Bind([this, client_key = GetClientKey(source),
-                                        callback = std::move(callback)](const Result<CallId>& call_id) {
-    if (const Status status = CheckGuessLimits(client_key); !status) return callback(status.GetError());
-    if (!call_id && call_id.GetError().code == ErrorCode::kNotFound) {
-      wrong_pins_by_client_.TakeTokens(client_key, scheduler_.GetNow(), kClientTokensPerWrongPin);
-      wrong_pins_.TakeTokens("", scheduler_.GetNow(), kNodeTokensPerWrongPin);
-    }
-    callback(call_id || call_id.GetError().code == ErrorCode::kNotFound
-                 ? call_id
-                 : Error{ErrorCode::kUnavailable, call_id.GetError().message});
-  }));
+  const std::string client_key = GetClientKey(source);
+  if (const Status status = CheckGuessLimits(client_key); !status) return callback(status.GetError());
+  // The limit applies to the results too, so that concurrent guesses cannot pass it.
+  pin_store_.FindCall(
+      pin, client_key, wrong_pins_per_minute_,
+      guard_.Bind([this, client_key, callback = std::move(callback)](const Result<CallId>& call_id) {
+        if (const Status status = CheckGuessLimits(client_key); !status) return callback(status.GetError());
+        if (call_id) return callback(call_id);
+        const ErrorCode code = call_id.GetError().code;
+        if (code == ErrorCode::kNotFound)
+          wrong_pins_by_client_.TakeTokens(client_key, scheduler_.GetNow(), kClientTokensPerWrongPin);
+        callback(code == ErrorCode::kNotFound || code == ErrorCode::kResourceExhausted
+                     ? call_id
+                     : Error{ErrorCode::kUnavailable, call_id.GetError().message});
+      }));
 }
 
 Status EntryGate::CheckGuessLimits(const std::string& client_key) const {
-  const Timestamp now = scheduler_.GetNow();
-  if (wrong_pins_by_client_.HasTokens(client_key, now, kClientTokensPerWrongPin) &&
-      wrong_pins_.HasTokens("", now, kNodeTokensPerWrongPin))
-    return kOk;
+  if (wrong_pins_by_client_.HasTokens(client_key, scheduler_.GetNow(), kClientTokensPerWrongPin)) return kOk;
   return Error{ErrorCode::kResourceExhausted, "too many wrong PINs: try again later"};
 }
 

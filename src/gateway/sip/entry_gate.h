@@ -10,7 +10,8 @@ class EntryGate {
  public:
   static constexpr size_t kMaxCallerCount = 200;
 
-  EntryGate(Scheduler& scheduler, ShortPinStore& pin_store) : scheduler_(scheduler), pin_store_(pin_store) {}
+  EntryGate(Scheduler& scheduler, ShortPinStore& pin_store, int wrong_pins_per_minute)
+      : scheduler_(scheduler), pin_store_(pin_store), wrong_pins_per_minute_(wrong_pins_per_minute) {}
 
   // The caller counts until the registration ends, which must be before this object does. Fails with
   // kResourceExhausted.
@@ -25,11 +26,11 @@ class EntryGate {
 
   Scheduler& scheduler_;
   ShortPinStore& pin_store_;
+  const int wrong_pins_per_minute_;  // Of the cluster.
   size_t caller_count_ = 0;
   RateLimiter calls_by_client_{{.per_second = 5, .burst = 100}};
   // A wrong PIN takes several tokens.
   RateLimiter wrong_pins_by_client_{{.per_second = 1, .burst = 600}};
-  RateLimiter wrong_pins_{{.per_second = 1, .burst = 500}};
   CallbackGuard guard_;
 };
 

@@ -131,6 +131,7 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
     ++address.port;
     Result<RtpLoop::SocketOpener> rtcp = rtp ? loop_.BindSocket(address) : rtp.GetError();
     if (!rtcp) {
+      context_.port_pool.ReleasePorts(pair->rtp_port);
       if (attempt < kMaxBindAttempts) continue;
       return Error{ErrorCode::kUnavailable, rtcp.GetError().message};
     }
@@ -143,6 +144,12 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
     });
     return rtp_ports_[kind] = pair->rtp_port;
   }
+}
+
+std::function<void()> RoomConnection::CreatePortReleaser() const {
+  return [&port_pool = context_.port_pool, ports = rtp_ports_] {
+    for (const MediaKind kind : kMediaKinds) port_pool.ReleasePorts(ports[kind]);
+  };
 }
 
 void RoomConnection::SetPeerAddresses(std::vector<SocketAddress> addresses) {

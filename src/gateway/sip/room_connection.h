@@ -39,6 +39,8 @@ class RoomConnection final {
 
   // Returns the RTP port of `kind`, and binds it and the RTCP port after it on first use.
   Result<uint16_t> BindPorts(MediaKind kind);
+  // Call the result once the room has confirmed that it no longer uses the ports. It may outlive this object.
+  std::function<void()> CreatePortReleaser() const;
   void SetPeerAddresses(std::vector<SocketAddress> addresses);
   // Call `BindPorts` first for each stream. `restart` is required if the encoding changes.
   void Negotiate(const SipDescription& local, const SipDescription& remote,

@@ -122,10 +122,17 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
 void RoomMedia::UpdateParticipant() {
   if (entry_) return;
   if (!participant_) {
-    participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
+    Admission admission = record_.admission;
+    if (record_.term == 0 && !has_joined_) {
+      admission.participant.is_dialling = !is_started_;
+      admission.participant.join_generation = record_.admission.participant.join_generation =
+          admission.participant.generation;
+    }
+    participant_.emplace(context_, admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
   }
+  has_joined_ = is_started_;
   participant_->ApplyDescription(remote_, is_started_, presence_);
 }
 

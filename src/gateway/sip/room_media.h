@@ -67,6 +67,7 @@ class RoomMedia {
   SipDescription remote_;
   std::string last_local_sdp_;
   bool is_started_ = false;
+  bool has_joined_ = false;  // It has started, and is past the entry screen.
   RoomPresence presence_ = RoomPresence::kSending;
   bool has_recent_frame_ = false;  // Since the last `SetPresence`.
   RoomConnection connection_;

@@ -6,6 +6,8 @@
 
 namespace ronde {
 
+inline constexpr int kDefaultWrongPinsPerMinute = 12;
+
 // What a node needs from its machine to serve SIP. RTP is announced at the IP address of `listeners.address`.
 struct RoomNetwork {
   SipTransport::Listeners listeners;
@@ -15,6 +17,7 @@ struct RoomNetwork {
   // If there are any, these handle RTP instead of the main loop, and bind the IP address of `rtp_address`.
   std::vector<RtpLoop*> rtp_loops;
   SocketAddress rtp_address;
+  int wrong_pins_per_minute = kDefaultWrongPinsPerMinute;  // See PinGuessLimit.
 };
 
 }  // namespace ronde

@@ -49,6 +49,7 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
   const bool is_hidden = presence != RoomPresence::kSending || (!is_started && !is_resumed_);
   session_.SetUnconfirmed(presence == RoomPresence::kLost || !is_started);
+  if (is_started) session_.MarkAsAnswered();
   session_.SetSourcesHidden(is_hidden);
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending));
@@ -74,6 +75,10 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
     keyframe_timer_.Stop();
   }
   session_.GetEgress().SetView(std::move(view));
+}
+
+void RoomParticipant::HandleCallOverview(const Broadcast<CallOverview>& overview) {
+  callbacks_.on_recording_fault(overview.GetValue().recording_fault);
 }
 
 void RoomParticipant::HandleSlots(std::span<const ReceiveSlotAssignment> slots) {

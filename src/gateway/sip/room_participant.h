@@ -28,6 +28,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
     std::function<void()> on_timeline_change;
     std::function<void()> on_superseded;
     std::function<void(DepartureReason)> on_evicted;
+    std::function<void(std::optional<SaveFault>)> on_recording_fault;
   };
 
   // `connection` is negotiated, and outlives this object. Only composite frames after `composite_time` are
@@ -53,6 +54,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:
+  void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
   void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override;
 
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }

@@ -46,6 +46,7 @@ struct RoomRecord {
   // A former owner whose SIP address the room's firewall or NAT admits. Set from a drain until the room has
   // answered a direct request of the owner, or has sent it one.
   std::optional<NodeId> relay_node_id;
+  std::string reported_recording_fault;  // Empty for none.
   Bytes unknown_fields;
   // Not serialized. When this node sent its claim, by which time the previous owner had stopped sending.
   std::optional<Timestamp> claim_time;
@@ -69,7 +70,8 @@ struct RoomRecord {
   }
   RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
                   peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time,
-                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current, relay_node_id)
+                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current, relay_node_id,
+                  reported_recording_fault)
 };
 
 struct StoreRoomRequest {

@@ -1,10 +1,12 @@
 #include "gateway/sip/room_record_store.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/crypto/aes_gcm.h"
 #include "base/crypto/hmac.h"
 #include "base/crypto/secure_random.h"
+#include "base/record_format.h"
 
 namespace ronde {
 namespace {
@@ -24,6 +26,21 @@ constexpr size_t kMaxBatchRoomCount = 40;
 constexpr size_t kMaxBatchSize = 256 << 10;
 // Reached only by calls that start and end while the metadata store is down.
 constexpr size_t kMaxPendingWrites = 20'000;
+
+constexpr TimeDelta kPortReadRetryDelay = 200ms;
+// A change of the ports waits this long for a record's batch, which a batch of its own would delay.
+constexpr TimeDelta kPortWriteDelay = 500ms;
+
+struct AnnouncedPorts {
+  std::vector<uint16_t> rtp_ports;
+
+  RONDE_SERIALIZE(rtp_ports)
+};
+using AnnouncedPortsFormat = RecordFormat<AnnouncedPorts, 1>;
+
+std::string GetAnnouncedPortsKey(NodeId node_id) {
+  return fmt::format("/ronde/sip-ports/v1/{}", ToInteger(node_id));
+}
 
 AesGcm CreateCipher(std::string_view token_key) {
   const auto key = ComputeHmacSha256(AsBytes(token_key), AsBytes(std::string_view("room archive")));
@@ -77,7 +94,8 @@ RoomRecordStore::RoomRecordStore(const RoomContext& context, KeyRing token_key)
     : context_(context),
       self_(context.membership.GetSelf().identity),
       token_key_(std::move(token_key)),
-      batch_timer_(context.scheduler, [this] { SendBatch(); }) {}
+      batch_timer_(context.scheduler, [this] { SendBatch(); }),
+      port_write_timer_(context.scheduler, [this] { ScheduleBatch(); }) {}
 
 void RoomRecordStore::StoreRecord(const RoomRecord& record) {
   QueueWrite(record.GetId(), CreateRecordWrite(record).value);
@@ -119,11 +137,36 @@ void RoomRecordStore::QueueWrite(ParticipantId participant_id, std::optional<std
     return context_.counters.Increment("sip_archive_dropped_writes");
   PendingWrite& write = pending_writes_[participant_id];
   write = {std::move(value), ++last_sequence_number_, deletes_claim, write.previous_owner};
+  ScheduleBatch();
+}
+
+void RoomRecordStore::ReadAnnouncedPorts(std::function<void(std::vector<uint16_t>)> callback) {
+  context_.metadata_store.ExecuteTransaction(
+      {.reads = {{GetAnnouncedPortsKey(self_.id)}}},
+      guard_.Bind([this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        if (!response)
+          return port_read_timer_
+              .emplace(context_.scheduler, [this, callback] { ReadAnnouncedPorts(callback); })
+              .StartAfter(kPortReadRetryDelay);
+        if (response->reads.front().empty()) return callback({});
+        const MetadataEntry& entry = response->reads.front().front();
+        const Result<AnnouncedPorts> ports = AnnouncedPortsFormat::Decode(entry.value, entry.key);
+        if (!ports) spdlog::warn("replacing the list of announced RTP ports: {}", ports.GetError().message);
+        callback(ports ? ports->rtp_ports : std::vector<uint16_t>());
+      }));
+}
+
+void RoomRecordStore::StoreAnnouncedPorts(std::vector<uint16_t> ports) {
+  pending_ports_ = std::move(ports);
+  port_write_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPortWriteDelay);
+}
+
+void RoomRecordStore::ScheduleBatch() {
   if (!is_batch_in_flight_ && !batch_timer_.IsRunning()) batch_timer_.StartAfter({});
 }
 
 void RoomRecordStore::SendBatch() {
-  if (pending_writes_.empty()) return;
+  if (pending_writes_.empty() && (!pending_ports_ || port_write_timer_.IsRunning())) return;
   const std::string owner_key = GetRecordOwnerKey(self_);
   MetadataTransaction transaction{
       .conditions = {MakeRegisteredCondition(self_), {owner_key, owner_key_revision_}},
@@ -141,11 +184,16 @@ void RoomRecordStore::SendBatch() {
       transaction.writes.push_back({GetRoomRecordKey(*write.previous_owner, participant_id)});
     if (write.deletes_claim) transaction.writes.push_back({GetRoomClaimKey(participant_id)});
   }
+  if (pending_ports_) {
+    MetadataWrite& write = transaction.writes.emplace_back(MetadataWrite{GetAnnouncedPortsKey(self_.id)});
+    if (!pending_ports_->empty()) write.value = AnnouncedPortsFormat::Encode({*pending_ports_});
+  }
   is_batch_in_flight_ = true;
   context_.counters.Increment("sip_archive_transactions");
   context_.metadata_store.ExecuteTransaction(
       std::move(transaction),
-      guard_.Bind([this, sent_writes = std::move(sent_writes)](const Result<MetadataResponse>& response) {
+      guard_.Bind([this, sent_writes = std::move(sent_writes),
+                   sent_ports = pending_ports_](const Result<MetadataResponse>& response) {
         is_batch_in_flight_ = false;
         batch_timer_.StartAfter(kBatchInterval);
         if (!response) return;
@@ -155,6 +203,7 @@ void RoomRecordStore::SendBatch() {
         if (std::exchange(owner_key_revision_, revision) != revision && !response->conditions_held)
           batch_timer_.StartAfter({});
         if (!response->conditions_held) return;
+        if (pending_ports_ == sent_ports) pending_ports_.reset();
         for (const auto& [participant_id, sequence_number] : sent_writes) {
           if (pending_writes_.at(participant_id).sequence_number == sequence_number)
             pending_writes_.erase(participant_id);

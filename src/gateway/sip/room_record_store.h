@@ -47,6 +47,10 @@ class RoomRecordStore {
   // After a change, each record must be stored again, so that it outlives the earlier key.
   uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }
 
+  // See RtpPortPool. The list outlives the incarnation. A read is repeated until it succeeds.
+  void ReadAnnouncedPorts(std::function<void(std::vector<uint16_t>)> callback);
+  void StoreAnnouncedPorts(std::vector<uint16_t> ports);
+
  private:
   struct PendingWrite {
     std::optional<std::string> value;
@@ -58,17 +62,21 @@ class RoomRecordStore {
   MetadataWrite CreateRecordWrite(const RoomRecord& record) const;
   MetadataWrite CreateOwnerWrite() const;
   void QueueWrite(ParticipantId participant_id, std::optional<std::string> value, bool deletes_claim = false);
+  void ScheduleBatch();
   void SendBatch();
 
   const RoomContext& context_;
   const NodeIdentity self_;
   const KeyRing token_key_;
   std::map<ParticipantId, PendingWrite> pending_writes_;
+  std::optional<std::vector<uint16_t>> pending_ports_;
   uint64_t last_sequence_number_ = 0;
   // Each batch rewrites the owner key on the condition of this revision, so one that is applied late fails.
   Revision owner_key_revision_ = 0;
   bool is_batch_in_flight_ = false;
   Timer batch_timer_;
+  Timer port_write_timer_;
+  std::optional<Timer> port_read_timer_;
   CallbackGuard guard_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/crypto/hmac.h"
 #include "base/hash.h"
+#include "call/protocol/pin_identity.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sip/sip_credentials.h"
 
@@ -34,12 +35,12 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                std::bind_front(&RoomService::SelectRtpLoop, this)},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       lease_(context_.scheduler, context_.membership),
-      entry_gate_(context_.scheduler, pin_store),
+      entry_gate_(context_.scheduler, pin_store, network.wrong_pins_per_minute),
       entry_screens_(worker_pool),
-      port_pool_(context_.scheduler, network, CreatePortSeed(context_, token_key_)),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
       record_store_(context_, token_key_),
+      port_pool_(context_.scheduler, network, record_store_, CreatePortSeed(context_, token_key_)),
       standby_(
           context_,
           [this](RoomRecord record, std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
@@ -162,8 +163,13 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
                                context_.network.listeners.address},
                     .peer_addresses = invite.via_addresses};
   // A PIN proves no identity, so its holder must not replace another participant.
-  if (claims->identity.empty())
-    record.admission.participant.identity = fmt::format("sip-{}", ToInteger(record.GetId()));
+  if (claims->identity.empty()) {
+    Participant& participant = record.admission.participant;
+    const SocketAddress& origin = invite.via_addresses.empty() ? peer.address : invite.via_addresses.back();
+    participant.id =
+        CreatePinParticipantId(participant.id, fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
+    participant.identity = FormatPinIdentity(participant.id);
+  }
   CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(entry));
   return std::nullopt;
 }

@@ -49,9 +49,9 @@ class RoomService {
   SharedLease lease_;
   EntryGate entry_gate_;
   EntryScreens entry_screens_;
-  RtpPortPool port_pool_;
   SipEndpoint endpoint_;
   RoomRecordStore record_store_;
+  RtpPortPool port_pool_;
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
   RoomRecovery recovery_;

@@ -71,21 +71,24 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       end_timer_(context.scheduler, std::move(on_ended)),
       replicator_(context, record_, [this] { ReportAdmission(); }),
-      media_(context, record_,
-             {.on_decision = std::bind_front(&RoomSession::HandleDecision, this),
-              .send_fast_update = [this] { SendFastUpdate(); },
-              .on_timeline_change = [this] { ReplicateRecord(); },
-              // If a standby has taken over, this incarnation ends before the BYE is due.
-              .on_superseded =
-                  [this] {
-                    if (!std::exchange(is_superseded_, true))
-                      maintenance_timer_.StartPeriodic(kMaintenanceInterval);
-                  },
-              .on_evicted =
-                  [this](DepartureReason reason) {
-                    eviction_ = MakeEvictionError(reason);
-                    eviction_timer_.StartAfter({});
-                  }}) {
+      media_(
+          context, record_,
+          {.on_decision = std::bind_front(&RoomSession::HandleDecision, this),
+           .send_fast_update = [this] { SendFastUpdate(); },
+           .on_timeline_change = [this] { ReplicateRecord(); },
+           // If a standby has taken over, this incarnation ends before the BYE is due.
+           .on_superseded =
+               [this] {
+                 if (!std::exchange(is_superseded_, true))
+                   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
+               },
+           .on_evicted =
+               [this](DepartureReason reason) {
+                 eviction_ = MakeEvictionError(reason);
+                 eviction_timer_.StartAfter({});
+               },
+           .on_recording_fault =
+               [this](std::optional<SaveFault> fault) { recording_fault_ = fault ? GetName(*fault) : ""; }}) {
   record_.dialog.local_sequence_number = record_.term * kSequenceNumbersPerTerm;
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
@@ -163,6 +166,15 @@ void RoomSession::ReportAdmission() {
   ReplicateRecord();
 }
 
+void RoomSession::ReportRecordingFault() {
+  if (state_ != State::kEstablished || eviction_ || !recording_fault_ ||
+      std::exchange(record_.reported_recording_fault, *recording_fault_) == *recording_fault_)
+    return;
+  SipMessage info = record_.dialog.CreateRequest("INFO");
+  info.AddHeader(kRecordingFaultHeader, recording_fault_->empty() ? "none" : *recording_fault_);
+  SendInfo(std::move(info));
+}
+
 void RoomSession::AnswerInvite() {
   if (media_.IsReceivingVideo() && !decision_ && !media_.IsAtEntry()) return;
   UpdateVideoStatus();
@@ -190,6 +202,7 @@ void RoomSession::AnswerInvite() {
 void RoomSession::RefuseInvite(SipMessage response) {
   context_.endpoint.SendResponse(response, first_invite_->second);
   context_.counters.Increment("sip_calls_refused");
+  ReleasePorts();
   EndSession(fmt::format("refused with status={} {}", response.status, response.FindHeader("Warning")));
 }
 
@@ -228,6 +241,7 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   record_.dialog.remote_sequence_number = request.sequence_number;
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
+    ReleasePorts();
     EndSession("the room hung up");
   } else if (state_ == State::kHandingOver || port_reservation_) {
     response = CreateRefusal(request, 500, "the call is moving to another node");
@@ -316,6 +330,16 @@ std::optional<NodeId> RoomSession::SelectRelayNode() const {
 
 // `on_response` may run after this object is destroyed.
 void RoomSession::SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
+  // In a handover, an INVITE has the successor's ports.
+  const bool ends_media =
+      request.method == "BYE" || (request.method == "INVITE" && state_ == State::kHandingOver);
+  if (ends_media) {
+    on_response = [on_response = std::move(on_response),
+                   release_ports = media_.GetConnection().CreatePortReleaser()](const SipMessage& response) {
+      if (response.IsSuccess()) release_ports();
+      on_response(response);
+    };
+  }
   const std::optional<NodeId> relay_node_id = SelectRelayNode();
   if (!relay_node_id) return SendDirectRequest(std::move(request), std::move(on_response));
   // The session ends before it can learn that the relay has failed.
@@ -453,6 +477,7 @@ void RoomSession::RunMaintenance() {
   if (!IsOwner() || !context_.membership.HasLease() || port_reservation_) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   CheckPresence(now);
+  ReportRecordingFault();
   ReplicateRecord();
   ReportAdmission();
   if (state_ != State::kAdmitting) CheckTimeouts(now);

@@ -48,9 +48,11 @@ class RoomSession {
 
   void WaitForPorts(RtpPortPool::Reservation ports);
   void InitializeMedia();
+  void ReleasePorts() { media_.GetConnection().CreatePortReleaser()(); }
   void HandleDecision(const std::optional<DeliveryDecision>& decision);
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.
   void ReportAdmission();
+  void ReportRecordingFault();
   void AnswerInvite();
   void RefuseInvite(SipMessage response);
   // Returns true if the status differs from the one that was last reported.
@@ -107,6 +109,7 @@ class RoomSession {
   Timestamp probe_time_;
   Timestamp probe_answer_time_;
   std::optional<DeliveryDecision> decision_;
+  std::optional<std::string> recording_fault_;  // Empty for none. Absent until the call's state is known.
   std::optional<Error> eviction_;
   Timer eviction_timer_;
   Timer port_timer_;

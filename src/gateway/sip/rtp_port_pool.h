@@ -11,9 +11,14 @@
 
 namespace ronde {
 
+class RoomRecordStore;
+
 // Selects the RTP ports of new media sections, and listens on them before a dialog announces them. A room
 // whose dialog has ended unnoticed, as with a crash of this node, still sends to its port. Behind a shared
 // NAT, only that earlier arrival distinguishes its packets from those of the port's next room.
+//
+// Such a room may also be silent for now. So an announced port is avoided, also by later incarnations, until
+// its room has confirmed the end of the dialog.
 class RtpPortPool {
  public:
   struct PortPair {
@@ -29,12 +34,15 @@ class RtpPortPool {
   };
 
   // `random_seed` is secret, and differs between incarnations.
-  RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, uint64_t random_seed);
+  RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, RoomRecordStore& record_store,
+              uint64_t random_seed);
 
   // For a call that can wait before it takes its ports.
   Reservation ReservePorts();
   // Closes the pair that was observed longest, for the caller to bind.
   Result<PortPair> TakePorts();
+  // The room will send nothing more to `rtp_port`.
+  void ReleasePorts(uint16_t rtp_port);
 
  private:
   struct ObservedPair : PortPair {
@@ -44,15 +52,21 @@ class RtpPortPool {
 
   // Binds pairs until there are `pair_count`.
   Status FillPool(size_t pair_count);
+  Status BindPair(uint16_t rtp_port);
+  void AddStoredPorts(const std::vector<uint16_t>& stored_ports);
+  void StoreAnnouncedPorts();
 
   Scheduler& scheduler_;
   const RoomNetwork& network_;
+  RoomRecordStore& record_store_;
   const int first_range_pair_;
   const int range_pair_count_;
   const size_t idle_pair_count_;
   std::mt19937_64 random_engine_;
   size_t reserved_pair_count_ = 0;
-  std::list<ObservedPair> pairs_;  // The oldest is first.
+  std::list<ObservedPair> pairs_;          // The oldest is first.
+  std::vector<uint16_t> announced_ports_;  // Not yet released. The oldest is first.
+  bool has_stored_ports_ = false;
 };
 
 }  // namespace ronde

@@ -15,6 +15,8 @@ constexpr std::string_view kKeyPrefix = "/ronde/sip-pins/v1/";
 constexpr int kSweptKeyCount = 8;
 // All attempts collide only if most PINs of that length are in use.
 constexpr int kMaxAttemptCount = 8;
+// A lookup is repeated after each concurrent wrong PIN in the cluster.
+constexpr int kMaxLookupAttemptCount = 20;
 
 struct ShortPinRecord {
   CallId call_id;
@@ -76,23 +78,55 @@ void ShortPinStore::DeleteExpiredPins(std::span<const MetadataEntry> entries) {
     metadata_store_.ExecuteTransaction(std::move(transaction), [](const Result<MetadataResponse>&) {});
 }
 
-void ShortPinStore::FindCall(std::string_view pin, std::function<void(Result<CallId>)> callback) {
-  MetadataTransaction transaction;
+// The first transaction reads the limit. The second reads the PIN, and counts it as wrong if it is absent. It
+// applies only if the limit is unchanged, so concurrent guesses cannot pass it, and right PINs write nothing.
+void ShortPinStore::FindCall(std::string_view pin, std::string_view client_key, int wrong_pins_per_minute,
+                             std::function<void(Result<CallId>)> callback) {
+  Lookup lookup{
+      .limit = {wrong_pins_per_minute, client_key, token_key_.GetCurrentKey(), scheduler_.GetWallTime()},
+      .callback = std::move(callback),
+      .remaining_attempt_count = kMaxLookupAttemptCount};
   for (const std::string& token_key : token_key_.GetAcceptedKeys())
-    transaction.reads.push_back({ComputeKey(pin, token_key)});
+    lookup.pin_keys.push_back(ComputeKey(pin, token_key));
+  ExecuteLookup(std::move(lookup), {});
+}
+
+void ShortPinStore::ExecuteLookup(Lookup lookup, MetadataTransaction transaction) {
+  transaction.reads = lookup.limit.ListReads();
+  if (lookup.bucket_revision) {
+    for (const std::string& key : lookup.pin_keys) {
+      transaction.conditions.push_back({key});
+      transaction.reads.push_back({key});
+    }
+  }
   metadata_store_.ExecuteTransaction(
       std::move(transaction),
-      guard_.Bind([this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
-        if (!response) return callback(response.GetError());
-        for (const std::vector<MetadataEntry>& entries : response->reads) {
-          if (entries.empty()) continue;
-          const Result<ShortPinRecord> record =
-              ShortPinFormat::Decode(entries.front().value, entries.front().key);
-          if (!record) return callback(record.GetError());
-          if (record->expiry_time > scheduler_.GetWallTime()) return callback(record->call_id);
-        }
-        callback(Error{ErrorCode::kNotFound, "the PIN is wrong or has expired"});
+      guard_.Bind([this, lookup = std::move(lookup)](const Result<MetadataResponse>& response) mutable {
+        HandleLookupResponse(std::move(lookup), response);
       }));
+}
+
+void ShortPinStore::HandleLookupResponse(Lookup lookup, const Result<MetadataResponse>& response) {
+  if (!response) return lookup.callback(Error{ErrorCode::kUnavailable, response.GetError().message});
+  const Revision revision = PinGuessLimit::GetBucketRevision(response->reads);
+  if (lookup.bucket_revision && (response->conditions_held || revision == lookup.bucket_revision))
+    return lookup.callback(DecodeCall(std::span(response->reads).last(lookup.pin_keys.size())));
+  Result<MetadataTransaction> debit = lookup.limit.CreateDebit(response->reads);
+  if (!debit) return lookup.callback(debit.GetError());
+  if (lookup.remaining_attempt_count-- == 0)
+    return lookup.callback(Error{ErrorCode::kUnavailable, "too many PINs are being checked: try again"});
+  lookup.bucket_revision = revision;
+  ExecuteLookup(std::move(lookup), *std::move(debit));
+}
+
+Result<CallId> ShortPinStore::DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const {
+  for (const std::vector<MetadataEntry>& entries : reads) {
+    if (entries.empty()) continue;
+    const Result<ShortPinRecord> record = ShortPinFormat::Decode(entries.front().value, entries.front().key);
+    if (!record) return record.GetError();
+    if (record->expiry_time > scheduler_.GetWallTime()) return record->call_id;
+  }
+  return Error{ErrorCode::kNotFound, "the PIN is wrong or has expired"};
 }
 
 void ShortPinStore::RevokePin(std::string_view pin, std::function<void(Status)> callback) {

@@ -4,6 +4,7 @@
 #include "base/identifiers.h"
 #include "base/io/metadata_store.h"
 #include "base/io/scheduler.h"
+#include "gateway/sip/pin_guess_limit.h"
 
 namespace ronde {
 
@@ -20,11 +21,24 @@ class ShortPinStore {
   // Each callback runs once, unless this object is destroyed first.
   void IssuePin(const CallId& call_id, size_t digit_count, WallTime expiry_time,
                 std::function<void(Result<std::string>)> callback);
-  // Fails with kNotFound for a wrong or expired PIN.
-  void FindCall(std::string_view pin, std::function<void(Result<CallId>)> callback);
+  // Fails with kNotFound for a wrong or expired PIN. Beyond the PinGuessLimit, it fails with
+  // kResourceExhausted for the right one too.
+  void FindCall(std::string_view pin, std::string_view client_key, int wrong_pins_per_minute,
+                std::function<void(Result<CallId>)> callback);
   void RevokePin(std::string_view pin, std::function<void(Status)> callback);
 
  private:
+  struct Lookup {
+    std::vector<std::string> pin_keys;
+    PinGuessLimit limit;
+    std::function<void(Result<CallId>)> callback;
+    int remaining_attempt_count = 0;
+    std::optional<Revision> bucket_revision;  // At which the limit has admitted the client.
+  };
+
+  void ExecuteLookup(Lookup lookup, MetadataTransaction transaction);
+  void HandleLookupResponse(Lookup lookup, const Result<MetadataResponse>& response);
+  Result<CallId> DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const;
   void StorePin(std::string value, size_t digit_count, int attempt_index,
                 std::function<void(Result<std::string>)> callback);
   void DeleteExpiredPins(std::span<const MetadataEntry> entries);

@@ -47,12 +47,13 @@ void CallEventLog::RestartTimeout(ParticipantId participant_id, const CallEventS
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
                                std::span<const Departure> departures) {
   for (const Participant& participant : participants) {
+    if (participant.is_dialling) continue;
     RemovePredecessor(participant, departures);
     AddParticipant(participant);
   }
   for (const auto& [participant, reason, time, is_unadmitted] : departures) {
     // A stay can be shorter than the time to the next report that a controller answers.
-    if (reason == DepartureReason::kLeft) AddParticipant(participant);
+    if (reason == DepartureReason::kLeft && !participant.is_dialling) AddParticipant(participant);
     const auto member = state_.members.find(participant.id);
     const bool is_eviction = reason == DepartureReason::kRemoved || reason == DepartureReason::kCallEnded;
     if (member == state_.members.end() ||
@@ -89,7 +90,7 @@ void CallEventLog::AddParticipant(const Participant& participant) {
   auto member = state_.members.find(participant.id);
   if (member == state_.members.end()) {
     if (HasDeparted(participant)) return;
-    const json::object fields = {{"is_resumed", participant.generation > 1}};
+    const json::object fields = {{"is_resumed", participant.IsResumed()}};
     if (state_.session_id == 0) {
       state_.session_id = scheduler_.GenerateRandom() | 1;
       AddEvent(FormatEventId(state_.session_id, "started"), "call.started", fields);

@@ -13,6 +13,8 @@ inline constexpr std::string_view kNodeIdHeader = "X-Ronde-Node-Id";
 // and in an INFO after each change of it or of the picture's height.
 inline constexpr std::string_view kVideoStatusHeader = "X-Ronde-Video";
 inline constexpr std::string_view kVideoHeightHeader = "X-Ronde-Video-Height";
+// In an INFO: why the call's recording is not being saved, or "none" once that has ended.
+inline constexpr std::string_view kRecordingFaultHeader = "X-Ronde-Recording-Fault";
 
 // RFC 5168.
 inline constexpr std::string_view kMediaControlContentType = "application/media_control+xml";

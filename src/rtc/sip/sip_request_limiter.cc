@@ -27,8 +27,11 @@ Status SipRequestLimiter::AdmitRequest(const SipMessage& request, const SocketAd
         fmt::format("more than {} requests per second from this address", kClientRequestLimit.per_second)};
   }
   const std::optional<std::string> call_id = FindPinCallId(request);
-  if (call_id && (!wrong_pins_by_call_.HasTokens(*call_id, now) ||
-                  !wrong_pins_by_call_and_client_.HasTokens(GetCallAndClientKey(*call_id, source), now))) {
+  if (!call_id) return kOk;
+  const std::string key = GetCallAndClientKey(*call_id, source);
+  const bool may_use_reserve = recent_wrong_pins_.HasTokens(key, now, kTokensPerRecentWrongPin);
+  if (!wrong_pins_by_call_.HasTokens(*call_id, now, may_use_reserve ? 1 : kWrongPinsPerCall.burst / 2) ||
+      !wrong_pins_by_call_and_client_.HasTokens(key, now)) {
     return Error{ErrorCode::kResourceExhausted, "too many wrong PINs for this call: try again later"};
   }
   return kOk;
@@ -38,7 +41,9 @@ void SipRequestLimiter::RecordWrongSecret(const SipMessage& invite, const Socket
                                           Timestamp now) {
   if (const std::optional<std::string> call_id = FindPinCallId(invite)) {
     wrong_pins_by_call_.TakeTokens(*call_id, now);
-    wrong_pins_by_call_and_client_.TakeTokens(GetCallAndClientKey(*call_id, source), now);
+    const std::string key = GetCallAndClientKey(*call_id, source);
+    wrong_pins_by_call_and_client_.TakeTokens(key, now);
+    recent_wrong_pins_.TakeTokens(key, now, kTokensPerRecentWrongPin);
   }
 }
 

@@ -7,6 +7,7 @@ namespace ronde {
 
 // Limits the requests outside dialogs. Wrong PINs block only the PIN of their own call, so a forged source
 // address or a room behind the same proxy locks out neither other calls nor digest credentials.
+// Half of a call's burst is reserved for the clients that have not guessed repeatedly.
 class SipRequestLimiter {
  public:
   static constexpr RateLimit kWrongPinsPerCallAndClient = {.per_second = 1, .burst = 50};
@@ -17,8 +18,12 @@ class SipRequestLimiter {
   void RecordWrongSecret(const SipMessage& invite, const SocketAddress& source, Timestamp now);
 
  private:
+  // A client may use the reserve for three wrong PINs, and then for one in 10 minutes.
+  static constexpr int kTokensPerRecentWrongPin = 600;
+
   RateLimiter requests_by_client_{kClientRequestLimit};
   RateLimiter wrong_pins_by_call_and_client_{kWrongPinsPerCallAndClient};
+  RateLimiter recent_wrong_pins_{{.per_second = 1, .burst = 3 * kTokensPerRecentWrongPin}};
   RateLimiter wrong_pins_by_call_{kWrongPinsPerCall};
 };
 

@@ -32,5 +32,18 @@ TEST(SipRequestLimiterTest, AdmitsThousandsOfRoomsBehindOneAddressUpToTheBurst) 
   EXPECT_TRUE(limiter.AdmitRequest(invite, SocketAddress::FromIpv4(kFirstIp + 1, 5060), {}));
 }
 
+TEST(SipRequestLimiterTest, AdmitsARoomWhileOtherAddressesKeepGuessing) {
+  SipRequestLimiter limiter;
+  SipMessage invite;
+  invite.request_uri.user = "call*1234";
+  for (Timestamp now; now < Timestamp(120s); now += 100ms) {
+    for (uint32_t index = 1; index <= 100; ++index) {
+      const SocketAddress source = SocketAddress::FromIpv4(kFirstIp + index, 5060);
+      if (limiter.AdmitRequest(invite, source, now)) limiter.RecordWrongSecret(invite, source, now);
+    }
+    ASSERT_TRUE(limiter.AdmitRequest(invite, SocketAddress::FromIpv4(kFirstIp, 5060), now));
+  }
+}
+
 }  // namespace
 }  // namespace ronde

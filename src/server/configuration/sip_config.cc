@@ -1,5 +1,7 @@
 #include "server/configuration/sip_config.h"
 
+#include "gateway/sip/room_network.h"
+
 namespace ronde {
 
 std::optional<SipConfig> ReadSipConfig(TomlReader& reader, const NetworkConfig& network,
@@ -21,6 +23,8 @@ std::optional<SipConfig> ReadSipConfig(TomlReader& reader, const NetworkConfig& 
   if (config.rtp_ports.last < config.rtp_ports.first + 4)
     reader.ReportError(reader.HasKey("sip_last_rtp_port") ? "sip_last_rtp_port" : "sip_first_rtp_port",
                        "sip_last_rtp_port must exceed sip_first_rtp_port by at least 4");
+  config.wrong_pins_per_minute =
+      static_cast<int>(reader.ReadInteger("sip_wrong_pins_per_minute", 1, 6000, kDefaultWrongPinsPerMinute));
   return config;
 }
 

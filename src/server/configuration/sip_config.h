@@ -12,6 +12,7 @@ struct SipConfig {
   TlsFiles tls_files;
   std::filesystem::path tls_authority_file;
   RtpPortRange rtp_ports;
+  int wrong_pins_per_minute = 0;
 };
 
 // Returns nothing without `sip_address`. Records errors in `reader`. Relative paths start at `directory`.

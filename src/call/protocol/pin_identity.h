@@ -1,0 +1,18 @@
+#pragma once
+
+// A PIN proves no identity, so each call of its holder has a new one, "sip-<participant ID>". The ID's low
+// bits are a hash of the caller, by which a removal recognises the caller's later calls.
+
+#include <optional>
+#include <string>
+
+#include "base/identifiers.h"
+
+namespace ronde {
+
+ParticipantId CreatePinParticipantId(ParticipantId random_id, std::string_view caller);
+std::string FormatPinIdentity(ParticipantId participant_id);
+// Returns nothing for any other kind of identity.
+std::optional<uint32_t> ReadCallerHash(std::string_view identity);
+
+}  // namespace ronde

@@ -1,0 +1,98 @@
+// What the call and its webhook learn of a room that dials.
+
+#include <boost/json/serialize.hpp>
+
+#include "rtc/sip/sip_credentials.h"
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/sip_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr std::string_view kPhoneSdp = "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n";
+
+class SipAdmissionTest : public ApiTest {
+ protected:
+  SipAdmissionTest() : ApiTest(/*seed=*/1, /*encoder_slots=*/1) {}
+
+  ScriptedRoom& AddRoom(std::string_view sdp) {
+    return rooms_.emplace_back(world_, cluster_, std::string(sdp));
+  }
+
+  int DialAsBoardroom(ScriptedRoom& room, int node_index, const CallId& call_id) {
+    const SipCredentials credentials = *CreateSipCredentials(
+        {.call_id = call_id, .identity = "boardroom", .expiry_time = room.host.GetWallTime() + 1h},
+        cluster_.GetEndpoints().keys.token_key);
+    SipMessage invite = room.CreateInvite(node_index, call_id);
+    invite.request_uri.text = fmt::format("sip:{}@node", call_id);
+    const SipMessage challenge = room.SendRequest(invite);
+    invite.sequence_number = ++room.dialog.local_sequence_number;
+    invite.AddHeader("Authorization", CreateDigestResponse(invite, challenge.digests.at(0), credentials));
+    return room.SendRequest(invite).status;
+  }
+
+  void ExhaustEncoderSlots() {
+    for (int index = 0; index <= kNodeCount; ++index) {
+      if (AddRoom(CreateSdp()).Dial(0, fmt::format("other{}", index)).status == 486) return;
+    }
+    FAIL() << "no room was refused";
+  }
+
+  std::vector<std::string> ListEvents(const CallId& call_id) {
+    world_.RunFor(10s);
+    std::vector<std::string> types;
+    for (const json::value& event : events_) {
+      if (event.at("call_id").as_string() != call_id) continue;
+      const json::value* is_resumed = event.as_object().if_contains("is_resumed");
+      types.push_back(fmt::format("{}{}", std::string_view(event.at("type").as_string()),
+                                  is_resumed != nullptr && is_resumed->as_bool() ? " resumed" : ""));
+    }
+    return types;
+  }
+
+  std::deque<ScriptedRoom> rooms_;
+};
+
+TEST_F(SipAdmissionTest, OnlyAnAnsweredInviteReplacesTheIdentitysCall) {
+  ExhaustEncoderSlots();
+  ScriptedRoom& phone = AddRoom(kPhoneSdp);
+  ASSERT_EQ(DialAsBoardroom(phone, 0, "call"), 200);
+  world_.RunFor(2s);
+  for (const int node_index : {0, 1})
+    ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), node_index, "call"), 486);
+  EXPECT_THAT(ListEvents("call"), ElementsAre("call.started", "participant.joined"));
+  EXPECT_EQ(phone.CountRequests("BYE"), 0);
+
+  ASSERT_EQ(DialAsBoardroom(AddRoom(kPhoneSdp), 1, "call"), 200);
+  EXPECT_THAT(ListEvents("call"),
+              ElementsAre("call.started", "participant.joined", "participant.left", "participant.joined"));
+  EXPECT_EQ(phone.CountRequests("BYE"), 1);
+}
+
+TEST_F(SipAdmissionTest, RefusedInviteCausesNoEvent) {
+  ExhaustEncoderSlots();
+  ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), 1, "call"), 486);
+  EXPECT_THAT(ListEvents("call"), IsEmpty());
+}
+
+TEST_F(SipAdmissionTest, RoomThatDialsByShortPinOrWithoutAnOfferIsNotResumed) {
+  const std::string pin(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "pin"})").at("pin").as_string());
+  AddRoom(kPhoneSdp).Dial(
+      0, "pin", [&](SipMessage& invite) { invite.request_uri.text = fmt::format("sip:*{}@node", pin); });
+  ScriptedRoom& room = AddRoom(kPhoneSdp);
+  room.SendInviteWithoutOffer(room.CreateInvite(0, "late"), std::string(kPhoneSdp));
+  for (const CallId call_id : {"pin", "late"}) {
+    EXPECT_THAT(ListEvents(call_id), ElementsAre("call.started", "participant.joined"));
+    EXPECT_THAT(json::serialize(RequestJson("GET", fmt::format("/v1/calls/{}/explain", call_id))),
+                Not(HasSubstr("participant_resumed")));
+  }
+}
+
+}  // namespace
+}  // namespace ronde::tools
