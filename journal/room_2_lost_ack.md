@@ -6,6 +6,6 @@ Found by a model tester.
 
 **Fix.** It also waits for recent INVITE and BYE transactions.
 
-**Test.** `SipDevicesTest.DrainingNodeRepeatsALostBye`.
+**Test.** `SipDevicesTest.DrainingNodeRepeatsALostBye`. The tester's script holds on real processes.
 
 **Cost.** A drain with rooms takes up to 4 s longer.

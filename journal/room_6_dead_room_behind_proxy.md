@@ -6,6 +6,6 @@ Found by a model tester.
 
 **Fix.** A room that is silent for 60 s, and whose proxy reports a delivery failure, is hung up.
 
-**Test.** `SipDevicesTest.DropsASilentRoomWhoseProxyCannotReachIt`.
+**Test.** `SipDevicesTest.DropsASilentRoomWhoseProxyCannotReachIt`. The testers' two scripts hold on real processes.
 
 **Cost.** The re-INVITE is repeated for 30 s.
