@@ -103,7 +103,7 @@ add_mutation_test(
 add_mutation_test(
   restored_generation integration_test
   RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
-  recording/repair/catalog_restore.cc "record.cluster_generation < context.GetClusterGeneration()" "false")
+  recording/repair/catalog_restore.cc "record.PredatesGeneration(context.GetClusterGeneration())" "false")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"

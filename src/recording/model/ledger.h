@@ -117,6 +117,8 @@ struct UploadState {
   // The buckets of all attempts. Release 0.2.0 neither writes nor keeps it, so `copy` can name another one.
   std::set<std::string> bucket_urls;
 
+  // Of `copy`, or zero.
+  uint64_t CountUploadedSegments() const { return copy ? copy->segment_count - copy->lost_segment_count : 0; }
   // Returns the URL of the bucket that holds `copy`.
   std::string GetCopyBucketUrl() const;
   std::set<std::string> ListBucketUrls() const;
@@ -163,6 +165,9 @@ struct RecordingRecord {
   // Returns null if the record does not contain `ledger_id`.
   Ledger* FindLedger(const LedgerId& ledger_id);
   RecordingState GetState() const;
+  // Whether the record is active, and has not been compared with its copies since the restore of
+  // `generation`.
+  bool PredatesGeneration(uint32_t generation) const { return !stop_time && cluster_generation < generation; }
   void UpdateStorageNodes();
   uint64_t CountSealedSegments() const;
   // Does nothing if the recording is stopped already. Returns true if it was active.

@@ -45,6 +45,16 @@ bool MergeMeetingState(const RecordingRecord& copy, RecordingRecord& record) {
   return true;
 }
 
+// After a restore, a later attempt can have fewer segments than one for which the replicas were dropped.
+bool HasBetterUpload(const RecordingRecord& copy, const RecordingRecord& record) {
+  if (!copy.upload->copy || !record.upload->copy) return copy.upload->copy.has_value();
+  const uint64_t copy_count = copy.upload->CountUploadedSegments();
+  const uint64_t record_count = record.upload->CountUploadedSegments();
+  if (copy_count > record_count && copy.AreReplicasDropped()) return true;
+  if (copy_count < record_count && record.AreReplicasDropped()) return false;
+  return copy.upload->copy->attempt > record.upload->copy->attempt;
+}
+
 bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
   if (!copy.upload || record.deletion_time) return false;
   if (!record.upload) record.upload.emplace().key_prefix = copy.upload->key_prefix;
@@ -53,7 +63,7 @@ bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
   upload.attempt_count = std::max(upload.attempt_count, copy.upload->attempt_count);
   for (const std::string& url : copy.upload->bucket_urls)
     has_changed |= upload.bucket_urls.insert(url).second;
-  if (copy.upload->copy && (!upload.copy || upload.copy->attempt < copy.upload->copy->attempt)) {
+  if (HasBetterUpload(copy, record)) {
     upload.copy = copy.upload->copy;
     upload.is_announced = copy.upload->is_announced;
     has_changed = true;

@@ -199,6 +199,7 @@ Task<VerificationReport> RecordingReader::VerifyRecord(RecordingId recording_id,
 
 // Once the store has not answered, the remaining segments count as unreachable.
 Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationReport& report) {
+  uploaded_segments_.EvictIndex(report.recording_id, record);
   for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
     for (uint32_t index = 0; index < record.ledgers[number].GetSealedCount(); ++index) {
       const uint64_t segment_index = number * kMaxLedgerSegments + index;

@@ -13,8 +13,6 @@ namespace {
 
 //   | hash of the index: 8 | index |
 using IndexFormat = RecordFormat<ObjectIndex, 1>;
-// A month of video.
-constexpr size_t kMaxIndexSize = 128 << 20;
 // The index of one hour takes 220 kB.
 constexpr size_t kMaxCachedIndexCount = 64;
 
@@ -72,13 +70,17 @@ Task<Result<Segment>> UploadedSegments::ReadSegment(RecordingId recording_id, Re
   co_return RestoreSegment(entry->second.info, *media_segment);
 }
 
+void UploadedSegments::EvictIndex(const RecordingId& recording_id, const RecordingRecord& record) {
+  cached_indexes_.erase(GetKeys(recording_id, record).index);
+}
+
 Task<Result<UploadedSegments::IndexPointer>> UploadedSegments::LoadIndex(std::string bucket_url,
                                                                          ObjectKeys keys) {
   if (const auto cached = cached_indexes_.find(keys.index); cached != cached_indexes_.end()) {
     cached->second.first = ++use_count_;
     co_return cached->second.second;
   }
-  const Result<Bytes> bytes = co_await ReadObject(bucket_url, keys.index, 0, kMaxIndexSize);
+  const Result<Bytes> bytes = co_await ReadObject(bucket_url, keys.index, 0, ObjectIndex::kMaxEncodedSize);
   Result<ObjectIndex> index = bytes ? ObjectIndex::Decode(*bytes, keys.index) : bytes.GetError();
   if (!index) co_return index.GetError();
   if (cached_indexes_.size() >= kMaxCachedIndexCount) {
@@ -96,8 +98,15 @@ Task<Result<Bytes>> UploadedSegments::ReadObject(std::string bucket_url, std::st
     co_return Error{ErrorCode::kUnavailable,
                     "the recording is in object storage, and this node has no object_storage_url"};
   Channel<Result<Bytes>> reads;
-  store_->OpenBucket(bucket_url).ReadObject(key, offset, size, reads.CreateCallback());
+  // The configured URL may be a new address of the same bucket, and the stored one may no longer answer.
+  store_->ReadObject(key, offset, size, reads.CreateCallback());
   Result<Bytes> bytes = co_await reads.Receive();
+  if (!bytes && bucket_url != store_->GetBucketUrl()) {
+    store_->OpenBucket(bucket_url).ReadObject(key, offset, size, reads.CreateCallback());
+    Result<Bytes> former_bytes = co_await reads.Receive();
+    // The object is lost only if both deny having it.
+    if (former_bytes || bytes.GetError().code == ErrorCode::kNotFound) bytes = std::move(former_bytes);
+  }
   // Not kNotFound, which would deny the existence of the recording.
   if (!bytes && bytes.GetError().code == ErrorCode::kNotFound)
     co_return Error{ErrorCode::kDataCorrupted, bytes.GetError().message};

@@ -29,6 +29,9 @@ struct ObjectIndex {
     RONDE_SERIALIZE(info, offset, size)
   };
 
+  // A month of video.
+  static constexpr size_t kMaxEncodedSize = 128 << 20;
+
   std::map<uint64_t, Entry> entries;  // By the index in the recording.
 
   Bytes Encode() const;
@@ -46,6 +49,8 @@ class UploadedSegments {
   Task<Status> ListSegments(RecordingId recording_id, RecordingRecord record,
                             std::vector<LedgerListing>& listings);
   Task<Result<Segment>> ReadSegment(RecordingId recording_id, RecordingRecord record, uint64_t segment_index);
+  // The next read gets the index from the store.
+  void EvictIndex(const RecordingId& recording_id, const RecordingRecord& record);
 
  private:
   using IndexPointer = std::shared_ptr<const ObjectIndex>;

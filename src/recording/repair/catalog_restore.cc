@@ -141,7 +141,9 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
   std::vector<uint32_t> absent_ids;
   size_t copy_count = 0;
   for (const NodeId node_id : holders) {
-    copy_count += collected.copies.count(node_id);
+    // An answer without storage nodes describes only ledger files, which know nothing of a stop.
+    const auto copy = collected.copies.find(node_id);
+    copy_count += copy != collected.copies.end() && !copy->second.storage_nodes.empty() ? 1 : 0;
     if (collected.failed_nodes.contains(node_id)) absent_ids.push_back(ToInteger(node_id));
   }
   const TimeDelta elapsed_time = context.scheduler.GetNow() - context.start_time;
@@ -177,7 +179,7 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
 }
 
 bool PredatesRestore(const RecordingContext& context, const RecordingRecord& record) {
-  return !record.stop_time && record.cluster_generation < context.GetClusterGeneration();
+  return record.PredatesGeneration(context.GetClusterGeneration());
 }
 
 }  // namespace ronde

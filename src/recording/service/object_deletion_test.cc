@@ -1,4 +1,5 @@
 #include "recording/service/recording_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -36,6 +37,27 @@ TEST_F(ObjectDeletionTest, ReadsAndDeletesInFormerBucket) {
   DeleteRecording(id);
   world.RunFor(1s);
   EXPECT_THAT(former_bucket.objects, IsEmpty());
+}
+
+TEST_F(ObjectDeletionTest, ReadsFromNewAddressOfSameBucket) {
+  const RecordingId id = UploadRecording("call");
+  former_bucket.is_available = false;
+  bucket.other_buckets[std::exchange(bucket.url, "https://new-address/bucket")] = &former_bucket;
+  const auto timeline = cluster.CallService<RecordingTimeline>(2, &RecordingService::GetRecording, id);
+  ASSERT_TRUE(timeline);
+  cluster.ExpectValidTimeline(2, *timeline);
+
+  // The former address may still have the objects, so they are not known to be lost.
+  const auto objects = std::exchange(bucket.objects, {});
+  const VerificationReport report = cluster.VerifyRecording(3, id);
+  EXPECT_EQ(report.corrupt_copy_count, 0);
+  EXPECT_GT(report.unreachable_copy_count, 0);
+
+  bucket.objects = objects;
+  DeleteRecording(id);
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+  ExpectKnownIssue("OP-12", cluster.GetCounter("recording_object_deletion_failures") == 0);
 }
 
 TEST_F(ObjectDeletionTest, DeniedDeletionIsReportedAndBlocksNoOther) {

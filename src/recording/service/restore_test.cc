@@ -176,6 +176,28 @@ TEST_F(RestoreTest, DoesNotTrustOneStaleCopy) {
   EXPECT_FALSE(ReadActiveRecord()->recording);
 }
 
+TEST_F(RestoreTest, RepairFromOneStaleReplicaDoesNotConfirmItsRecord) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  const size_t stale_node = ListUsedNodes().back();
+  cluster.KillNode(stale_node);
+  world.RunFor(60s);
+  backup = cluster.SaveBackup();
+  cluster.StopRecording(FindRunningNode(), id);
+  world.RunFor(1s);
+  std::vector<size_t> late_nodes = ListUsedNodes();
+  std::erase(late_nodes, stale_node);
+  for (const size_t index : late_nodes) cluster.KillNode(index);
+  cluster.RestoreBackup(backup);
+  cluster.RestartNode(stale_node);
+  world.RunFor(90s);
+  ASSERT_GT(cluster.GetCounter("recording_copies_repaired"), 0);
+  EXPECT_FALSE(ReadActiveRecord());
+  for (const size_t index : late_nodes) cluster.RestartNode(index);
+  world.RunFor(5s);
+  EXPECT_FALSE(ReadActiveRecord()->recording);
+}
+
 TEST_F(RestoreTest, ReportsAndThenStopsRecordingWhoseNodesAllStayAway) {
   const RecordingId id = cluster.StartRecording(0);
   backup = cluster.SaveBackup();

@@ -236,6 +236,80 @@ TEST_F(UploadTest, ReportsStoreThatIsDownAsUnreachableAndCorruptObjectAsCorrupt)
   EXPECT_EQ(cluster.GetTimeline(0, id).summary.health, RecordingHealth::kDamaged);
 }
 
+TEST_F(UploadTest, VerificationReadsIndexThatItsNodeHasCached) {
+  StopRecording();
+  world.RunFor(5s);
+  ExpectOnlyUploadedCopy();
+  bucket.objects.erase("prefix/" + id + "/1/index.bin");
+  EXPECT_GT(cluster.VerifyRecording(3, id).corrupt_copy_count, 0);
+  EXPECT_GT(cluster.VerifyRecording(0, id).corrupt_copy_count, 0);
+  EXPECT_GT(ReadRecord().lost_segment_count, 0);
+}
+
+// The backup has the stopped recording without its upload, which then succeeds and drops the replicas.
+class ForgottenUploadTest : public UploadTest {
+ protected:
+  void UploadAfterBackup() {
+    bucket.is_available = false;
+    StopRecording();
+    world.RunFor(5s);
+    backup = cluster.SaveBackup();
+    bucket.is_available = true;
+    world.RunFor(30s);
+    ASSERT_TRUE(ReadRecord().AreReplicasDropped());
+  }
+
+  std::vector<MetadataEntry> backup;
+};
+
+TEST_F(ForgottenUploadTest, FailedAttemptOfOutdatedNodeKeepsItsObjects) {
+  const size_t outdated_node = ToInteger(ReadRecord().ledgers.at(0).fragments.at(0).nodes.back());
+  ASSERT_NE(outdated_node, 0);
+  cluster.KillNode(outdated_node);
+  UploadAfterBackup();
+  const auto expected_objects = bucket.objects;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    if (cluster.IsRunning(index)) cluster.KillNode(index);
+  }
+  cluster.RestoreBackup(backup);
+  cluster.RestartNode(outdated_node);
+  world.RunFor(30s);
+  ASSERT_GT(cluster.GetCounter("recording_upload_failures"), 0);
+  EXPECT_TRUE(bucket.objects == expected_objects);
+  for (size_t index = 0; index < kNodeCount; ++index) cluster.RestartNode(index);
+  world.RunFor(30s);
+  ExpectOnlyUploadedCopy();
+}
+
+// The backup has a claim, and the other nodes' disks are empty, so the next attempt succeeds with lost
+// segments.
+TEST_F(ForgottenUploadTest, IncompleteAttemptNeitherDeletesNorReplacesIt) {
+  const size_t outdated_node = ToInteger(ReadRecord().ledgers.at(0).fragments.at(0).nodes.back());
+  ASSERT_NE(outdated_node, 0);
+  cluster.KillNode(outdated_node);
+  UploadAfterBackup();
+  std::map<size_t, simulation::SimulatedDisk::Snapshot> images;
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    if (index == outdated_node) continue;
+    cluster.KillNode(index);
+    images[index] = cluster.GetDisk(index).TakeSnapshot();
+    cluster.GetDisk(index).Wipe();
+  }
+  cluster.RestoreBackup(backup);
+  cluster.EditRecord(id, [](RecordingRecord& record) { record.upload = UploadState{1, "prefix/"}; });
+  for (size_t index = 0; index < kNodeCount; ++index) cluster.RestartNode(index);
+  world.RunFor(200s);
+  ASSERT_GT(ReadRecord().upload.value().copy.value().lost_segment_count, 0);
+  for (const auto& [index, image] : images) {
+    cluster.KillNode(index);
+    cluster.GetDisk(index).RestoreSnapshot(image);
+    cluster.RestartNode(index);
+  }
+  world.RunFor(30s);
+  ExpectSegmentsKept(expected_timeline.segments, cluster.GetTimeline(0, id));
+  cluster.ExpectValidTimeline(0, expected_timeline);
+}
+
 TEST_F(UploadTest, StoreThatLosesUnsyncedObjectsLosesRecording) {
   StopRecording();
   world.RunFor(5s);

@@ -75,6 +75,8 @@ Task<Status> RecordFiles::MergeIntoFile(RecordingId recording_id, RecordingRecor
   const Result<std::optional<RecordCopy>> existing = co_await ReadFile(file_name);
   if (!existing) co_return existing.GetError();
   uint32_t generation = context_.GetClusterGeneration();
+  // A first copy of an unconfirmed record proves nothing, but would count towards its confirmation.
+  if (!*existing && !record.deletion_time && record.PredatesGeneration(generation)) co_return kOk;
   if (const std::optional<RecordCopy>& copy = *existing) {
     if (MergeRecord(copy->record, record) ||
         (generation != copy->cluster_generation && AddObjectsToTombstone(copy->record, record)))

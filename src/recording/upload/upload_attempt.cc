@@ -241,6 +241,16 @@ Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
   co_return kOk;
 }
 
+Task<Result<std::optional<uint64_t>>> CountIndexedSegments(UploadContext& context, ObjectKeys keys) {
+  const Result<Bytes> bytes = co_await context.CallStore<Bytes>(&ObjectStore::ReadObject, keys.index,
+                                                                uint64_t{0}, ObjectIndex::kMaxEncodedSize);
+  if (!bytes && bytes.GetError().code == ErrorCode::kNotFound) co_return std::optional<uint64_t>();
+  if (!bytes) co_return bytes.GetError();
+  // The MP4 file of a corrupt index may have any number.
+  const Result<ObjectIndex> index = ObjectIndex::Decode(*bytes, keys.index);
+  co_return std::optional<uint64_t>(index ? index->entries.size() : UINT64_MAX);
+}
+
 Task<Status> DeleteObjects(ObjectStore& store, StoredRecording recording, uint32_t first_attempt,
                            uint32_t last_attempt) {
   const std::string any_upload;

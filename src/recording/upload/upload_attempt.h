@@ -16,6 +16,10 @@ Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording
 // Reads the index and the MP4 file of the uploaded copy, and fails unless they are intact.
 Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording);
 
+// Returns the number of segments in the index of an attempt, or nothing if the store denies having that
+// index.
+Task<Result<std::optional<uint64_t>>> CountIndexedSegments(UploadContext& context, ObjectKeys keys);
+
 // Deletes the objects and the unfinished uploads of the attempts from `first_attempt` to `last_attempt`.
 Task<Status> DeleteObjects(ObjectStore& store, StoredRecording recording, uint32_t first_attempt,
                            uint32_t last_attempt);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "cluster/membership/membership_keys.h"
 #include "recording/upload/upload_attempt.h"
 
 namespace ronde {
@@ -26,8 +27,7 @@ bool CanUpload(const RecordingRecord& record) {
 }
 
 uint64_t CountUploadedSegments(const RecordingRecord& record) {
-  if (!record.upload || !record.upload->copy) return 0;
-  return record.upload->copy->segment_count - record.upload->copy->lost_segment_count;
+  return record.upload ? record.upload->CountUploadedSegments() : 0;
 }
 
 // A ledger that was closed without one replica can gain segments after the upload.
@@ -72,6 +72,16 @@ bool UploadScheduler::CanDropReplicas(const RecordingRecord& record) const {
   return context_.config.should_drop_replicas && !record.AreReplicasDropped() &&
          copy.lost_segment_count == 0 && copy.segment_count == record.CountSealedSegments() &&
          std::ranges::all_of(record.ledgers, &Ledger::IsFinal);
+}
+
+bool UploadScheduler::MayLackAttempts(const RecordingRecord& record) const {
+  const uint32_t generation = recording_context_.GetClusterGeneration();
+  return record.cluster_generation < generation ||
+         std::ranges::any_of(
+             record.ledgers,
+             [&](const Ledger& ledger) {
+               return !ledger.fragments.empty() && GetGeneration(ledger.writer.incarnation) < generation;
+             });
 }
 
 bool UploadScheduler::IsClaimedElsewhere(const RecordingRecord& record) const {
@@ -217,12 +227,40 @@ Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
   co_return timeline->segments.size() > CountUploadedSegments(record);
 }
 
+Task<Result<uint32_t>> UploadScheduler::FindUnusedAttempt(StoredRecording recording, UploadState upload) {
+  uint32_t attempt = upload.attempt_count + 1;
+  for (; MayLackAttempts(recording.record); ++attempt) {
+    const ObjectKeys keys(recording.id, upload, attempt);
+    const Result<std::optional<uint64_t>> segment_count = co_await CountIndexedSegments(context_, keys);
+    if (!segment_count) co_return segment_count.GetError();
+    if (!*segment_count) break;
+  }
+  co_return attempt;
+}
+
+Task<Status> UploadScheduler::DeleteEarlierAttempts(StoredRecording recording) {
+  const UploadState& upload = *recording.record.upload;
+  for (uint32_t attempt = 1; attempt < upload.copy->attempt; ++attempt) {
+    if (MayLackAttempts(recording.record)) {
+      const ObjectKeys keys(recording.id, upload, attempt);
+      const Result<std::optional<uint64_t>> segment_count = co_await CountIndexedSegments(context_, keys);
+      if (!segment_count) co_return segment_count.GetError();
+      if (segment_count->value_or(0) > upload.CountUploadedSegments()) continue;
+    }
+    const Status status = co_await DeleteObjects(context_.store, recording, attempt, attempt);
+    if (!status) co_return status;
+  }
+  co_return kOk;
+}
+
 Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording recording) {
   RecordingCatalog& catalog = recording_context_.catalog;
   const NodeIdentity self = recording_context_.membership.GetSelf().identity;
   const UploadState previous =
       recording.record.upload.value_or(UploadState{.key_prefix = context_.config.key_prefix});
-  const uint32_t attempt = previous.attempt_count + 1;
+  const Result<uint32_t> unused_attempt = co_await FindUnusedAttempt(recording, previous);
+  if (!unused_attempt) co_return unused_attempt.GetError();
+  const uint32_t attempt = *unused_attempt;
   const ObjectKeys keys(recording.id, previous, attempt);
   const std::string content_type = "video/mp4";
   // It precedes the claim, so that a store that is down costs the metadata store no write.
@@ -286,7 +324,7 @@ Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
     Channel<Status> announcements;
     announce_(recording.id, copy, announcements.CreateCallback());
     Status status = co_await announcements.Receive();
-    if (status) status = co_await DeleteObjects(context_.store, recording, 1, copy.attempt - 1);
+    if (status) status = co_await DeleteEarlierAttempts(recording);
     if (!status) co_return status;
     recording_context_.counters.Increment("recording_uploads");
     spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,

@@ -52,6 +52,8 @@ class UploadScheduler {
   bool NeedsRelocation(const RecordingRecord& record) const;
   bool NeedsFinish(const RecordingRecord& record) const;
   bool CanDropReplicas(const RecordingRecord& record) const;
+  // True if a restore may have removed attempts, or their outcomes, from the record.
+  bool MayLackAttempts(const RecordingRecord& record) const;
   bool IsClaimedElsewhere(const RecordingRecord& record) const;
   size_t ComputeRank(const StoredRecording& recording) const;
   void SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time);
@@ -61,6 +63,9 @@ class UploadScheduler {
 
   Task<Result<Outcome>> RunJob(RecordingId recording_id);
   Task<Result<bool>> ShouldUpload(StoredRecording recording);
+  Task<Result<uint32_t>> FindUnusedAttempt(StoredRecording recording, UploadState upload);
+  // Keeps those that a restore has hidden and that have more segments than the record's copy.
+  Task<Status> DeleteEarlierAttempts(StoredRecording recording);
   // Steps 1 to 3. kConflict means that another node has the claim.
   Task<Result<StoredRecording>> UploadRecording(StoredRecording recording);
   // Steps 4 and 5. kDataCorrupted means that the store has lost or changed the copy.

@@ -1,0 +1,12 @@
+# OP-12: a new address of the object store hides recordings
+
+A model tester found this regression from 0.2.0: after `object_storage_url` changed to another address of the same bucket, recordings without replicas answered 503.
+
+**Cause.** Reads used only the URL of the upload.
+
+**Fix.** A read tries the configured bucket first, as 0.2.0 did, and then that URL. An object counts as lost only if both deny having it. That costs one more request per read from a former bucket.
+
+**Test.** `ObjectDeletionTest.ReadsFromNewAddressOfSameBucket`, which failed without the fix.
+
+**Open.** A deletion removes the objects, but is repeated for ever at the former address; the same test has that as an expected failure. Objects in the configured
+bucket do not prove that it is the same one: an operator may have copied them, and giving up would leave a deleted recording readable. A fix needs the operator to declare a former address as gone.
