@@ -44,9 +44,13 @@ async function playRecording(context, prepare) {
   assert.match(url, /^https:\/\/localhost:/);
 
   const playedIndexes = new Set();
-  page.on("request", (request) => playedIndexes.add(Number(request.url().match(/segments\/(\d+)/)?.[1])));
+  page.on("request", (request) => {
+    // A file is named "segments/INDEX/..." or joins parts, of which a segment is "s-INDEX-...".
+    const file = request.url().match(/\/(?:segments|gaps)\/.*/)?.[0] ?? "";
+    for (const match of file.matchAll(/(?:segments\/|[/_]s-)(\d+)/g)) playedIndexes.add(Number(match[1]));
+  });
   await page.goto(new URL("/healthz", url).href);
-  await prepare(cluster, readSegments);
+  await prepare(readSegments);
   await page.setContent(`<video src="${url}" muted autoplay></video>`);
   const readPlayer = () =>
     page.$eval("video", (video) => ({
@@ -86,3 +90,11 @@ async function playRecording(context, prepare) {
 
 test("Chromium plays a link over HTTPS from the recording's first second to its end", (context) =>
   playRecording(context, () => {}));
+
+test("Chromium plays a link over HTTPS from the middle of a live recording to its end", (context) =>
+  playRecording(context, (readSegments) =>
+    waitUntilPasses(async () => {
+      const lastSegments = (await readSegments()).slice(-3);
+      assert.equal(lastSegments.filter((segment) => sumSeconds([segment]) > 1.5).length, 3);
+    }),
+  ));

@@ -11,6 +11,7 @@ void RunFuzzInput(ByteView input) {
   if (const Result<size_t> size = MeasureSipMessage(text)) RONDE_CHECK(*size <= text.size());
   const Result<SipMessage> message = SipMessage::Parse(text, {});
   if (message && message->IsRequest()) {
+    RONDE_CHECK(!CreateSipResponse(*message, 200, "tag").ToString().empty());
     // No byte of a request adds a header or a body to its response.
     const std::string response = CreateSipResponse(*message, 400, "tag").ToString();
     constexpr std::ptrdiff_t kFixedLineCount = 7;

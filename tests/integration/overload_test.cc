@@ -3,6 +3,7 @@
 
 #include <boost/json/value.hpp>
 
+#include "testing/known_issue.h"
 #include "tools/checker/placement_figures.h"
 #include "tools/checker/run_report.h"
 #include "tools/simulator/simulation_run.h"
@@ -82,6 +83,14 @@ TEST_F(OverloadTest, SurvivorsShedUntilNodeReturns) {
   EXPECT_EQ(GetFigure("/admission/clients_refused"), 0);
   EXPECT_GT(GetFigure("/admission/clients_shed"), 0);
   EXPECT_GE(GetFigure("/served_share"), 0.999) << report_.summary;
+}
+
+TEST_F(OverloadTest, AdmittedViewersStayServedWhileANodeIsDown) {
+  AddCalls("meetings", 6, 0, 9, 6);
+  AddEvent("at_s = 14\naction = 'kill_node'\ntarget = 'most_participants'");
+  Simulate(22, 18, "node_link_mbps = 26");
+  ASSERT_EQ(GetFigure("/admission/clients_refused"), 0);
+  ExpectKnownIssue("DOC-1", GetFigure("/admitted_served_share") >= 0.999);
 }
 
 // A node that answers again while its clients resume keeps some of them.

@@ -168,6 +168,37 @@ TEST_F(SipEntryTest, CountsAKeyOnceIfItArrivesOnSeveralPaths) {
   }
 }
 
+TEST_F(SipEntryTest, RepeatedRequestWithIdempotencyKeyIssuesOnePin) {
+  const std::string body = R"({"call_id": "call", "lifetime_s": 60, "idempotency_key": "a"})";
+  simulation::SimulatedMetadataService& store = world_.GetMetadataService();
+  const auto count_keys = [&] { return store.ReadRange({"/ronde/sip-pins/", true}).size(); };
+  store.SetResponsesLost(true);
+  EXPECT_GE(
+      SendRequest({"POST", "/v1/sip/pins", "Bearer " + cluster_.GetEndpoints().keys.api_key, body}).status,
+      503);
+  store.SetResponsesLost(false);
+  world_.RunFor(5s);
+  ASSERT_EQ(count_keys(), 2);
+
+  const boost::json::value answer = RequestJson("POST", "/v1/sip/pins", body);
+  const std::string pin(answer.at("pin").as_string());
+  EXPECT_EQ(count_keys(), 2);
+  ASSERT_EQ(DialEntry(AddRoom(), fmt::format("sip:*{}@node", pin)).status, 200);
+  EXPECT_TRUE(WaitForHeight(rooms_.back(), 720));
+
+  // A repetition on another node does not undo a revocation.
+  RequestJson("DELETE", "/v1/sip/pins/" + pin);
+  api_node_index_ = (api_node_index_ + 1) % kNodeCount;
+  EXPECT_EQ(RequestJson("POST", "/v1/sip/pins", body), answer);
+  EXPECT_EQ(count_keys(), 1);
+
+  EXPECT_NE(IssuePin(R"(, "lifetime_s": 60, "idempotency_key": "b")"), pin);
+  EXPECT_NE(IssuePin(), IssuePin());
+  world_.RunFor(60s);
+  EXPECT_GT(RequestJson("POST", "/v1/sip/pins", body).at("expires_at_us").as_int64(),
+            answer.at("expires_at_us").as_int64());
+}
+
 TEST_F(SipEntryTest, HangsUpAfterThreePinsThatAreWrongRevokedOrExpired) {
   const std::string expired_pin = IssuePin(R"(, "lifetime_s": 1)");
   const std::string revoked_pin = IssuePin();

@@ -5,6 +5,7 @@
 
 #include "media/stamp/frame_stamp.h"
 #include "rtc/sip/room_headers.h"
+#include "testing/known_issue.h"
 #include "tests/integration/sip_room_test_support.h"
 #include "tools/loadgen/speech_payload.h"
 
@@ -514,6 +515,14 @@ class SipBudgetTest : public SipRoomTest {
  protected:
   SipBudgetTest() : SipRoomTest(1) {}
 };
+
+TEST_F(SipBudgetTest, AnswersARoomWithoutASlotInACallWithoutCameras) {
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_EQ(AddRoom().Dial(index, fmt::format("call-{}", index)).status, 200);
+    world_.RunFor(1s);
+  }
+  ExpectKnownIssue("DOC-5", AddRoom().Dial(4, "call-4").status == 200);
+}
 
 TEST_F(SipBudgetTest, RefusesARoomWithoutASlotAndAdmitsOneThatSharesAComposite) {
   for (int index = 0; index < 4; ++index) {

@@ -9,6 +9,8 @@ namespace {
 
 // A source's recent transit time is the minimum over this long.
 constexpr TimeDelta kTransitWindow = 1s;
+// A clock that loses more than this share of real time excuses no further delay.
+constexpr double kMaxClockDrift = 0.25;
 // A tile whose frames arrive moves again within this time.
 constexpr TimeDelta kMaxFreezeDuration = 2s;
 // The compositor measures arrival at its own node, and the checker at the cluster's ingress.
@@ -247,7 +249,7 @@ class CompositeInspector {
     double drift = 0;
     for (const WorkloadEvent* event : call_.FindClientEvents(source.client_index, start, end))
       drift = std::max(drift, 1 - event->clock_rate);
-    return drift;
+    return std::min(drift, kMaxClockDrift);
   }
 
   RunTime FindLatestJoinTime(PlannedSource source, const TileRecord& tile) const {

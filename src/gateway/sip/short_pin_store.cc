@@ -26,13 +26,35 @@ struct ShortPinRecord {
 };
 using ShortPinFormat = RecordFormat<ShortPinRecord, 1>;
 
-std::string ComputeKey(std::string_view pin, std::string_view token_key) {
-  const auto mac = ComputeHmacSha256(AsBytes(token_key), AsBytes(fmt::format("sip short pin {}", pin)));
-  return fmt::format("{}{:02x}", kKeyPrefix, fmt::join(ByteView(mac).first(16), ""));
+// The answer to a request with an idempotency key. It begins like a ShortPinRecord, so the same sweep deletes
+// it.
+struct PinRequestRecord {
+  CallId call_id;
+  WallTime expiry_time;
+  Bytes seed;
+
+  RONDE_SERIALIZE(call_id, expiry_time, seed)
+};
+using PinRequestFormat = RecordFormat<PinRequestRecord, 1>;
+
+auto ComputeMac(std::string_view purpose, ByteView input, std::string_view token_key) {
+  return ComputeHmacSha256(AsBytes(token_key), AsBytes(fmt::format("sip {} {}", purpose, AsText(input))));
 }
 
-std::string GeneratePin(size_t digit_count) {
-  return fmt::format("{:019}", LoadBigEndian<uint64_t>(GenerateSecureBytes(8).data()) >> 1)
+std::string FormatKey(ByteView mac) {
+  return fmt::format("{}{:02x}", kKeyPrefix, fmt::join(mac.first(16), ""));
+}
+
+std::string ComputeKey(std::string_view pin, std::string_view token_key) {
+  return FormatKey(ComputeMac("short pin", AsBytes(pin), token_key));
+}
+
+std::string ComputeRequestKey(const PinRequest& request, std::string_view token_key) {
+  return FormatKey(ComputeMac("pin request", Serialize(request), token_key));
+}
+
+std::string DerivePin(ByteView seed, size_t digit_count, std::string_view token_key) {
+  return fmt::format("{:019}", LoadBigEndian<uint64_t>(ComputeMac("pin seed", seed, token_key).data()) >> 1)
       .substr(19 - digit_count);
 }
 
@@ -41,28 +63,54 @@ std::string GeneratePin(size_t digit_count) {
 ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key)
     : scheduler_(scheduler), metadata_store_(metadata_store), token_key_(std::move(token_key)) {}
 
-void ShortPinStore::IssuePin(const CallId& call_id, size_t digit_count, WallTime expiry_time,
-                             std::function<void(Result<std::string>)> callback) {
-  StorePin(ShortPinFormat::Encode({call_id, expiry_time}), digit_count, 0, std::move(callback));
+void ShortPinStore::IssuePin(const PinRequest& request, WallTime expiry_time,
+                             std::function<void(Result<IssuedPin>)> callback) {
+  StorePin(request, expiry_time, 0, {}, std::move(callback));
 }
 
-void ShortPinStore::StorePin(std::string value, size_t digit_count, int attempt_index,
-                             std::function<void(Result<std::string>)> callback) {
+void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, int attempt_index,
+                             std::map<std::string, Revision> expired_revisions,
+                             std::function<void(Result<IssuedPin>)> callback) {
   if (attempt_index == kMaxAttemptCount)
     return callback(Error{ErrorCode::kResourceExhausted,
-                          fmt::format("too many PINs with digit_count={} are in use", digit_count)});
-  const std::string pin = GeneratePin(digit_count);
-  const std::string key = ComputeKey(pin, token_key_.GetCurrentKey());
-  MetadataTransaction transaction{.writes = {{key, value}},
+                          fmt::format("too many PINs with digit_count={} are in use", request.digit_count)});
+  const std::string current_key(token_key_.GetCurrentKey());
+  const Bytes seed = GenerateSecureBytes(16);
+  const std::string pin = DerivePin(seed, request.digit_count, current_key);
+  const std::string key = ComputeKey(pin, current_key);
+  MetadataTransaction transaction{.writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time})}},
                                   .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount}}};
-  for (const std::string& token_key : token_key_.GetAcceptedKeys())
+  if (!request.idempotency_key.empty())
+    transaction.writes.push_back({ComputeRequestKey(request, current_key),
+                                  PinRequestFormat::Encode({request.call_id, expiry_time, seed})});
+  std::map<std::string, std::string> token_keys_by_request_key;
+  for (const std::string& token_key : token_key_.GetAcceptedKeys()) {
     transaction.conditions.push_back({ComputeKey(pin, token_key)});
+    if (request.idempotency_key.empty()) continue;
+    const std::string request_key = ComputeRequestKey(request, token_key);
+    token_keys_by_request_key[request_key] = token_key;
+    transaction.conditions.push_back({request_key, expired_revisions[request_key]});
+    transaction.reads.push_back({request_key});
+  }
   metadata_store_.ExecuteTransaction(
-      std::move(transaction), guard_.Bind([=, this, value = std::move(value), callback = std::move(callback)](
-                                              const Result<MetadataResponse>& response) {
+      std::move(transaction),
+      guard_.Bind([=, this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
         if (!response) return callback(response.GetError());
         DeleteExpiredPins(response->reads.front());
-        response->conditions_held ? callback(pin) : StorePin(value, digit_count, attempt_index + 1, callback);
+        if (response->conditions_held) return callback(IssuedPin{pin, expiry_time});
+        std::map<std::string, Revision> revisions;
+        for (const std::vector<MetadataEntry>& entries : std::span(response->reads).subspan(1)) {
+          if (entries.empty()) continue;
+          const MetadataEntry& entry = entries.front();
+          const Result<PinRequestRecord> record = PinRequestFormat::Decode(entry.value, entry.key);
+          if (!record) return callback(record.GetError());
+          if (record->expiry_time > scheduler_.GetWallTime())
+            return callback(IssuedPin{
+                DerivePin(record->seed, request.digit_count, token_keys_by_request_key.at(entry.key)),
+                record->expiry_time});
+          revisions[entry.key] = entry.revision;
+        }
+        StorePin(request, expiry_time, attempt_index + 1, std::move(revisions), callback);
       }));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/crypto/key_ring.h"
 #include "base/identifiers.h"
 #include "base/io/metadata_store.h"
@@ -11,6 +13,21 @@ namespace ronde {
 inline constexpr size_t kMinShortPinSize = 6;
 inline constexpr size_t kMaxShortPinSize = 12;
 
+struct PinRequest {
+  CallId call_id;
+  size_t digit_count = 0;
+  TimeDelta lifetime{};
+  // Requests that are equal in all fields get the same PIN until it expires, unless this is empty.
+  std::string idempotency_key;
+
+  RONDE_SERIALIZE(call_id, digit_count, lifetime, idempotency_key)
+};
+
+struct IssuedPin {
+  std::string pin;
+  WallTime expiry_time;
+};
+
 // The PINs that a caller enters at the entry screen. Each is too short to carry its call, so it is a key of
 // the metadata store. The key is a MAC under the token key: the store shows no PIN, and a rotation revokes
 // all.
@@ -19,8 +36,8 @@ class ShortPinStore {
   ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key);
 
   // Each callback runs once, unless this object is destroyed first.
-  void IssuePin(const CallId& call_id, size_t digit_count, WallTime expiry_time,
-                std::function<void(Result<std::string>)> callback);
+  void IssuePin(const PinRequest& request, WallTime expiry_time,
+                std::function<void(Result<IssuedPin>)> callback);
   // Fails with kNotFound for a wrong or expired PIN. Beyond the PinGuessLimit, it fails with
   // kResourceExhausted for the right one too.
   void FindCall(std::string_view pin, std::string_view client_key, int wrong_pins_per_minute,
@@ -39,8 +56,10 @@ class ShortPinStore {
   void ExecuteLookup(Lookup lookup, MetadataTransaction transaction);
   void HandleLookupResponse(Lookup lookup, const Result<MetadataResponse>& response);
   Result<CallId> DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const;
-  void StorePin(std::string value, size_t digit_count, int attempt_index,
-                std::function<void(Result<std::string>)> callback);
+  // `expired_revisions` has the keys of the expired records of `request`, which do not prevent a new PIN.
+  void StorePin(const PinRequest& request, WallTime expiry_time, int attempt_index,
+                std::map<std::string, Revision> expired_revisions,
+                std::function<void(Result<IssuedPin>)> callback);
   void DeleteExpiredPins(std::span<const MetadataEntry> entries);
 
   Scheduler& scheduler_;

@@ -16,6 +16,7 @@ struct SecretRequest {
   int64_t lifetime_s = 24h / 1s;
   // With 40,000 PINs in use, one guess in 25,000 finds a call.
   int64_t digit_count = 9;
+  std::string idempotency_key;
 };
 
 Error MakeFieldError(std::string_view name, std::string_view expectation) {
@@ -42,6 +43,7 @@ Status ReadField(std::string_view name, const json::value& value, bool is_pin, S
   if (name == "call_id") return ReadString(name, value, request.claims.call_id);
   if (is_pin && name == "digit_count")
     return ReadInteger(name, value, kMinShortPinSize, kMaxShortPinSize, request.digit_count);
+  if (is_pin && name == "idempotency_key") return ReadString(name, value, request.idempotency_key);
   if (!is_pin && name == "identity") return ReadString(name, value, request.claims.identity);
   return Error{ErrorCode::kInvalidArgument, fmt::format("unknown field {:?}", name.substr(0, kMaxNameSize))};
 }
@@ -73,12 +75,14 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
         if (!request) return responder(MakeErrorResponse(request.GetError()));
         const JoinClaims& claims = request->claims;
         pin_store.IssuePin(
-            claims.call_id, request->digit_count, claims.expiry_time,
-            [claims, responder = std::move(responder)](const Result<std::string>& pin) {
+            {claims.call_id, static_cast<size_t>(request->digit_count), request->lifetime_s * 1s,
+             request->idempotency_key},
+            claims.expiry_time,
+            [call_id = claims.call_id, responder = std::move(responder)](const Result<IssuedPin>& pin) {
               if (!pin) return responder(MakeErrorResponse(pin.GetError()));
-              responder(MakeJsonResponse({{"call_id", claims.call_id},
-                                          {"pin", *pin},
-                                          {"expires_at_us", claims.expiry_time.time_since_epoch().count()}}));
+              responder(MakeJsonResponse({{"call_id", call_id},
+                                          {"pin", pin->pin},
+                                          {"expires_at_us", pin->expiry_time.time_since_epoch().count()}}));
             });
       });
   router.AddRoute(

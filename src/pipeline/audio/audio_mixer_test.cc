@@ -48,6 +48,7 @@ class MixerHarness {
   struct Listener {
     std::vector<MixOutput> outputs;
     TimeDelta max_delay{};
+    std::map<ParticipantId, TimeDelta> max_delay_by_speaker;
     Registration registration;
   };
 
@@ -63,9 +64,11 @@ class MixerHarness {
                       ReadSpeechStamps(output.packet->payload).at(0).participant_id ==
                           output.packet->participant_id);
           listener.outputs.push_back(output);
-          for (const SpeechStamp& stamp : ReadSpeechStamps(output.packet->payload))
-            listener.max_delay =
-                std::max(listener.max_delay, host_.GetNow() - arrival_times_[stamp.packet_number]);
+          for (const SpeechStamp& stamp : ReadSpeechStamps(output.packet->payload)) {
+            TimeDelta& delay = listener.max_delay_by_speaker[stamp.participant_id];
+            delay = std::max(delay, host_.GetNow() - arrival_times_[stamp.packet_number]);
+            listener.max_delay = std::max(listener.max_delay, delay);
+          }
         });
     return listener;
   }
@@ -141,7 +144,9 @@ TEST(AudioMixerTest, PassesLoneSpeakerUnchangedAmongNoisyMicrophones) {
   harness.ScheduleTurn(3, 1010ms, 50);
   harness.world.RunFor(5s);
   EXPECT_EQ(harness.CountEncodedPackets(), 0);
-  EXPECT_LE(listener.max_delay, 60ms);
+  // The speaker waits only for the next tick of the mix. The noise also waits for the tick after its turn.
+  EXPECT_LE(listener.max_delay, 55ms);
+  EXPECT_EQ(listener.max_delay_by_speaker.at(ParticipantId{3}), 10ms);
   EXPECT_EQ(std::ranges::count(listener.outputs, 20,
                                [](const MixOutput& output) { return output.packet->audio_level; }),
             50);

@@ -45,7 +45,8 @@ class RecordingAudioTest : public testing::Test {
   }
 
   // Returns how far each packet is from the composite frames of the moment at which it was sent.
-  std::vector<int64_t> MeasureOffsetsMs() {
+  std::vector<int64_t> MeasureOffsetsMs(uint64_t max_merged_count = 0) {
+    EXPECT_LE(cluster.nodes.GetNode(0).counters.GetCounter("audio_mix_packets_merged"), max_merged_count);
     const TestRecording& recording = cluster.recordings.at(0);
     EXPECT_EQ(
         recording.audio.size() + cluster.nodes.GetNode(0).counters.GetCounter("audio_mix_packets_merged"),
@@ -94,13 +95,16 @@ TEST_F(RecordingAudioTest, FollowsSenderClockThatDrifts) {
   ScheduleSpeech(1s, 31s, 20'200us);
   ScheduleSpeech(40s, 70s, 19'800us);
   RunFor(71s);
-  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(45)));
+  // The fast clock gains 15 packets.
+  EXPECT_THAT(MeasureOffsetsMs(/*max_merged_count=*/15), testing::Each(testing::Le(45)));
 }
 
 TEST_F(RecordingAudioTest, RecoversFromLateFirstPacket) {
   ScheduleSpeech(1s, 7s, 20ms, 1400ms);
   RunFor(8s);
-  const std::vector<int64_t> offsets_ms = MeasureOffsetsMs();
+  const std::vector<int64_t> offsets_ms = MeasureOffsetsMs(/*max_merged_count=*/20);
+  EXPECT_THAT(offsets_ms, testing::Each(testing::Le(400)));
+  ExpectKnownIssue("AUDIO-1", *std::max_element(offsets_ms.begin() + 20, offsets_ms.end()) <= 25);
   EXPECT_THAT(std::vector(offsets_ms.end() - 100, offsets_ms.end()), testing::Each(testing::Le(25)));
 }
 

@@ -306,10 +306,11 @@ TEST(RenditionHostTest, RejectsMalformedRequestsByFieldAndValue) {
     const Result<StartRenditionResponse> response = cluster.CallNode(0, request);
     ASSERT_FALSE(response) << expected_text;
     // An unknown enum value is refused already when the message is decoded.
-    const Error error = Deserialize<Request>(Serialize(request)) ? response.GetError()
-                                                                 : ValidateStartRequest(request).GetError();
-    EXPECT_EQ(response.GetError().code, Deserialize<Request>(Serialize(request)) ? ErrorCode::kInvalidArgument
-                                                                                 : ErrorCode::kDataCorrupted);
+    const bool has_unknown_enum =
+        std::set<std::string>{"rung=9", "kind=7", "layout=5"}.contains(expected_text);
+    const Error error = has_unknown_enum ? ValidateStartRequest(request).GetError() : response.GetError();
+    EXPECT_EQ(response.GetError().code,
+              has_unknown_enum ? ErrorCode::kDataCorrupted : ErrorCode::kInvalidArgument);
     EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
     EXPECT_THAT(error.message, HasSubstr(expected_text));
   }

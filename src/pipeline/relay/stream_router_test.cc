@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "pipeline/relay/relay_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -138,6 +139,19 @@ TEST(StreamRouterTest, RejectsDelayedFramesOfOlderEpoch) {
   EXPECT_GT(cluster.GetCounter(2, "relay_stale_frames"), 2);
   EXPECT_TRUE(subscriber.AreFramesOrdered());
   EXPECT_EQ(subscriber.frames.back()->epoch, Epoch{2});
+}
+
+TEST(StreamRouterTest, RejectsOlderEpochAfterStreamWasUnused) {
+  RelayCluster cluster(3);
+  const StreamLocation old_location = cluster.AddPublisher(0, Epoch{1}).GetLocation();
+  TestSubscriber& first = cluster.AddSubscriber(2, cluster.AddPublisher(1, Epoch{2}).GetLocation());
+  cluster.world.RunFor(1s);
+  ASSERT_EQ(first.frames.back()->epoch, Epoch{2});
+  first.subscription.reset();
+  cluster.world.RunFor(10s);
+  const TestSubscriber& second = cluster.AddSubscriber(2, old_location);
+  cluster.world.RunFor(1s);
+  ExpectKnownIssue("DOC-4", second.frames.empty() || second.frames.front()->epoch == Epoch{2});
 }
 
 TEST(StreamRouterTest, FencesLocalPublisherOfOlderEpoch) {

@@ -1,0 +1,31 @@
+# Tests and checks that changed since 0.2.0
+
+A model that wrote none of these changes compared each test, helper and checker rule that lost or changed lines with release 0.2.0.
+"Restored" marks its own edits, which nobody else has checked.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `AudioMixerTest.PassesLoneSpeakerUnchangedAmongNoisyMicrophones` | 60 ms of delay instead of 0 | **Looser.** A mix with one clock cannot give 0 to three phases: a cost of LOSS-8. Restored to the exact values, 10 ms for the speaker and 55 ms for the noise. `DoesNotDelayLoneSteadySpeaker` has the 0. |
+| `RecordingAudioTest`, all | Any number of packets could be merged | **Looser, restored**: none, or as many as the fast clock or the stall gains (15 and 20). The ban on overlaps is stricter. |
+| `RecordingAudioTest.RecoversFromLateFirstPacket` | Checked only the last 2 s of 6 | **Looser.** The old test accepted 20 overlapping packets, which were lost. Its bound for the others now fails: speech lags by 400 ms for seconds. Restored as the expected failure **AUDIO-1**, with 400 ms as the limit for all. No fix was tried. |
+| `RenditionHostTest.RejectsMalformedRequestsByFieldAndValue` | Took the expected code from the decoder under test | **Looser, restored**: it names the three cases with an unknown enum value. Their answer no longer names the field, a cost of CRASH-5. |
+| Three other `RenditionHostTest`s | Fill the last slot with failover requests | As strict. A new test refuses that slot to others. |
+| `RecordingFaultTest.FenceRejectsAppendThatIsStillBeingWritten` | Counted only the writer's saved segments | As strict for the fenced writer. The cluster's count is now 3, since the recovery saves its tail (LOSS-12). |
+| `RecordingFaultTest.HidesSegmentUntilThirdAcknowledgement` | Lists the segment 800 ms later | As strict. It waits for the confirmation's sync, and asserts both steps. |
+| `RecordingFaultTest.SavesNothingWhileOutcomeOfReplacementIsUnknown` | Loses every response, instead of a random outcome | As strict. The old test needed the draw "applied", and asserted it. |
+| `MetricsTest.FollowsRecordedCallAndItsRepair` | One disk is full | As strict. It makes a killed node a replica, which was chance. |
+| `PlaybackTest.FfmpegDecodesSpeechSilenceAndGapAtTheirTimes` | 49.92 ± 0.01 s of audio | Stricter |
+| `PlaylistTest.LivePlaylistOmitsWhatMayStillChange` | A last file under 1 s may be withheld | Looser by exactly the cost of 3.1. A stopped recording withholds nothing. |
+| `playback.test.js` | Started at the first second instead of the middle | **A case was lost, restored** as a second test. It also did not recognize the new file names, so a gap could have failed it. |
+| `server_api.test.js` | The lobby refuses before the click | Stricter. `RemovalSurvivesFailoverAndRestartOfEveryNode` covers the join. |
+| `ServerApiTest.DocumentDescribesEveryRouteAndResponse`, `LobbyTest` | New routes and a new field | As strict |
+| `StaleViewTest.NewControllerDoesNotConfirmRemovalForEdgeThatHasNotReported` | Two `UnreportedEdgeTest`s | Stricter: the first is the old one. |
+| `SipLinkTest`, two tests | Ignore OPTIONS | As strict: keep-alives are new, and change no rung. |
+| `sip_fuzzer.cc` | Wrote a 400 instead of a 200 | **Looser, restored**: only a 200 copies `Record-Route`. Its other checks are stricter. |
+| `PeerSampleTest` | Replaced by `PeerGroupTest` | The sample is gone. `DoesNotApplyToAnyMinorityOfLargeCluster` is stricter than its rule for zones. |
+| `MembershipFaultTest` | Shares its body with a test of larger clusters | The same seeds and sizes |
+| Mutants `purge_time`, `next_meeting`, `restored_generation`, `unknown_edges`, `failover_admission` | Follow the rewritten safeguards | As strict; each mutant still fails. |
+| Checker: a tile's transit time | Allows the workload's clock drift instead of 25% | Stricter, but **looser for rates under 0.75. Restored** as an upper limit. |
+| Checker: [the other rules](restored_checks.md), and `promise_checks_test.cc` | Fewer excuses | Stricter |
+| The load generator's backoff | Retries a lost session within 1 s | It mirrors the SDK, which a test compares. |
+| `audio_ingress_test.cc`, `controller_service_test.cc`, `device_streams_test.cc`, `record_merge_test.cc`, `recording_service_test.cc`, `unsaved_tail_test.cc`, `sip_entry_test.cc`, `room_dialogs.test.js`, and the helpers | Signatures, includes and new options | No assertion changed |
