@@ -8,3 +8,6 @@ The developers recorded it in [call_settings.md](call_settings.md). No fix was a
 
 **Expected failure.** `CallAdmitsWithoutEtcdJustAfterItsSettingsHoldersWereReplaced` in `tests/integration/known_issues_test.cc`. The join
 completes when etcd returns.
+
+**Why it is not fixed.** With etcd down and all three copies gone, a call with a removal and one without look the same to the controller. Admitting would break
+the moderation promise. More holders would only make it rarer.

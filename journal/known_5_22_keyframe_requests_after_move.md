@@ -8,3 +8,6 @@ The developers recorded it in [independent_check.md](independent_check.md). No f
 
 **Expected failure.** `SenderThatMovesGetsAtMostTwoKeyframeRequestsPerSecond` in `tests/integration/known_issue_figures_test.cc`. Four seeds
 each gave three requests, and two without the drain.
+
+**Considered.** The new node could assume that the old one has just sent two requests, but that delays each first keyframe by 1.25 s, also after a crash, within the 3 s.
+Passing the limiter's state in a handover would fix drains only, and changes the protocol; not tried.

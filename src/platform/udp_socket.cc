@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/io/stale_input_filter.h"
+#include "platform/checksum_offload.h"
 #include "platform/link_probe.h"
 #include "platform/native_address.h"
 
@@ -96,6 +97,7 @@ class UdpSocket final : public DatagramSocket {
         enable_gro_(options.enable_gro),
         drops_stale_datagrams_(options.drops_stale_datagrams),
         drops_stale_output_(options.drops_stale_output),
+        is_gso_enabled_(!MayLackChecksumOffload(FromNativeAddress(local_address))),
         watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {
     if (options.probes_link) link_probe_ = std::make_unique<LinkProbe>(socket_);
   }
@@ -119,7 +121,10 @@ class UdpSocket final : public DatagramSocket {
 
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override {
     RONDE_CHECK(size <= kMaxMessageSize && size <= segment_size * kMaxSegmentCount);
-    if (queue_.size() == kBatchSize || queued_size_ + size > kMaxSendBufferSize) SendQueuedMessages();
+    static_assert(kMaxSegmentCount <= kBatchSize);
+    const size_t part_count = is_gso_enabled_ || size <= segment_size ? 1 : (size - 1) / segment_size + 1;
+    if (queue_.size() + part_count > kBatchSize || queued_size_ + size > kMaxSendBufferSize)
+      SendQueuedMessages();
     if (!std::exchange(is_flush_scheduled_, true)) {
       loop_.ScheduleFlush([this, is_alive = is_alive_] {
         if (!*is_alive) return;
@@ -130,8 +135,12 @@ class UdpSocket final : public DatagramSocket {
     if (queue_.empty()) first_queue_time_ = loop_.GetNow();
     const size_t offset = std::exchange(queued_size_, queued_size_ + size);
     if (send_buffer_.size() < queued_size_) send_buffer_.resize(queued_size_);
-    queue_.push_back(
-        {ToNativeAddress(destination, local_address_.generic.sa_family), offset, size, segment_size});
+    const NativeAddress address = ToNativeAddress(destination, local_address_.generic.sa_family);
+    for (size_t index = 0; index < part_count; ++index) {
+      const size_t part_offset = index * segment_size;
+      queue_.push_back({address, offset + part_offset,
+                        index + 1 < part_count ? segment_size : size - part_offset, segment_size});
+    }
     return MutableByteView(send_buffer_).subspan(offset, size);
   }
 
@@ -284,6 +293,8 @@ class UdpSocket final : public DatagramSocket {
   const bool enable_gro_;
   const bool drops_stale_datagrams_;
   const bool drops_stale_output_;
+  // Without checksum offload, Linux 7.3 gives the segments of a GSO message wrong checksums after NAT.
+  const bool is_gso_enabled_;
   StaleInputFilter stale_input_filter_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
