@@ -169,7 +169,10 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
   const double gap_start_s = get_seconds(*gap, "start_us");
   const double gap_end_s = get_seconds(*gap, "end_us");
   EXPECT_GT(MeasureAudioPower(path, 0, gap_start_s), 1e-3) << timeline;
-  EXPECT_LT(MeasureAudioPower(path, gap_start_s, gap_end_s - 0.2), 1e-4) << timeline;
+  // The playback timeline starts up to one packet before the first entry. The packet that spans the gap's
+  // start is saved whole, and the codec delays it by 6.5 ms. The next segment has 120 ms of audio from before
+  // its start.
+  EXPECT_LT(MeasureAudioPower(path, gap_start_s + 0.05, gap_end_s - 0.15), 1e-4) << timeline;
   EXPECT_GT(MeasureAudioPower(path, gap_end_s, end_s), 1e-3) << timeline;
 
   // Repair restores three copies on the three remaining nodes, after which verification succeeds.

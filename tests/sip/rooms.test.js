@@ -137,10 +137,18 @@ test("two rooms, Chromium and Firefox in one recorded call", async (context) => 
     const gap = gaps.find(({ end_us }) => end_us > encoderFailureTimeUs);
     assert.ok(gap.start_us <= encoderFailureTimeUs + 500_000, JSON.stringify(gap));
     assert.ok(gap.end_us <= encoderFailureTimeUs + 1000 * RESUME_DEADLINE_MS, JSON.stringify(gap));
-    assert.deepEqual(findColorsAt(gap.start_us - 150_000), Object.keys(participants).sort());
-    assert.deepEqual(findColorsAt(gap.start_us + 150_000), []);
-    assert.deepEqual(findColorsAt(gap.end_us - 150_000), []);
-    assert.deepEqual(findColorsAt(gap.end_us + 3_000_000), Object.keys(participants).sort());
+    // A failover can take less than 150 ms.
+    const marginUs = Math.min(150_000, (gap.end_us - gap.start_us) / 2);
+    const allColors = Object.keys(participants).sort();
+    for (const [timeUs, expectedColors] of [
+      [gap.start_us - 150_000, allColors],
+      [gap.start_us + marginUs, []],
+      [gap.end_us - marginUs, []],
+      [gap.end_us + 3_000_000, allColors],
+    ]) {
+      const colors = findColorsAt(timeUs);
+      assert.deepEqual(colors, expectedColors, JSON.stringify({ colors, timeUs, gaps }));
+    }
   });
 });
 
