@@ -2,12 +2,13 @@
 
 Known from independent_check.md, with three leads that a model tester read in the code.
 
-**Fixed:** the last 120 ms of audio before a gap or the stop (loss_13_handover_silence.md).
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| The last 120 ms of audio before a gap or the stop | See loss_13_handover_silence.md | | |
+| Up to 500 ms before the stop | A margin for another node's clock, from before the cluster clock | The margin is that of any other hole | `TimelineTest.MarksShortHoleBeforeStop` |
+| A reload, while the cluster clock steps back by more than its duration | The ledger was moved to the previous one's end, like a handover | A ledger that is moved and does not continue the previous one's capture times gets a marker of 1 ms, since the length is unknown | `MarksReloadAfterBackwardClockStep`, `TellsHandoverFromReloadAfterBackwardClockStep` |
 
-**Open, and not attempted:**
+The first two tests were expected failures. The fixes cost nothing.
 
-| Case | Cause | Expected failure |
-|---|---|---|
-| Up to 150 ms without a frame | A gap ends a segment, and costs a keyframe | `SegmentAssemblerTest.EndsSegmentAtShortStall` |
-| Up to 500 ms before the stop | The stop's time comes from another node's clock | `TimelineTest.MarksShortHoleBeforeStop` |
-| A reload, while the cluster clock steps back by more than its duration | The record cannot tell this from a handover | `TimelineTest.MarksReloadAfterBackwardClockStep` |
+**Open:** up to 150 ms without a frame, with `SegmentAssemblerTest.EndsSegmentAtShortStall` as its expected failure. The previous frame
+stays visible and the audio continues. A marker would end the segment, remove that audio and cost a keyframe, on an encoder that is already late.

@@ -10,5 +10,6 @@ overlapped its successor, as `RecordingRandomFaultTest` showed, so such a writer
 
 **Test.** `WriterBufferTest.LosesNothingWhenWritersChangeDuringStorageFault`.
 
-**Cost.** A predecessor that alone cannot save holds back its successor, which reports `not_saving` meanwhile. A stop still ends the flush
-after 7 s and marks the rest as `not_saved`: with 100 s, a cluster with two writable disks kept its recordings `stopping` that long.
+**Cost.** A predecessor that alone cannot save holds back its successor, which reports `not_saving` meanwhile. A stop first ended the flush
+after 7 s, which lost the buffer too (`LosesNothingWhenStoppedDuringStorageFault`). Now a cluster with two writable disks keeps such a
+recording `stopping` for up to 100 s.

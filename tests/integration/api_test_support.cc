@@ -112,6 +112,15 @@ void ScriptedParticipant::AcceptAnswer(const SignallingConnection::Joined& joine
   connection_ = *offer_->AcceptAnswer(joined.sdp, *socket_, counters_, {}, {});
 }
 
+void ScriptedParticipant::SendAudioPacket() {
+  const TimeDelta time = host_.GetNow().time_since_epoch();
+  const auto packet = std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
+                                                    .position = {.capture_time = CaptureTime(time)},
+                                                    .audio_level = 20,
+                                                    .payload = {0xf8, 0xff, 0xfe}});
+  EXPECT_TRUE(connection_->SendFrame(0, 0, packet, static_cast<uint32_t>(time * 48'000 / 1s), std::nullopt));
+}
+
 json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {
   const auto entry = last_messages_.find(type);
   return entry != last_messages_.end() ? entry->second : json::value();

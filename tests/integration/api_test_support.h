@@ -28,6 +28,8 @@ class ScriptedParticipant {
   const std::string& GetResumeToken() const { return resume_token_; }
   void CloseConnection();
   void SendMessage(std::string text) { signalling_->SendMessage(std::move(text)); }
+  // Sends 20 ms of audio that is marked as speech.
+  void SendAudioPacket();
   // Null if the current connection has had no such message.
   boost::json::value FindLastMessage(std::string_view type) const;
   bool IsInCall() const { return is_open && !FindLastMessage("call").is_null(); }

@@ -68,8 +68,8 @@ add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdat
                   platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
   old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
-  recording/store/segment_store.cc "FenceLedgerResponse{false, *end_index"
-  "FenceLedgerResponse{true, *end_index")
+  recording/store/segment_store.cc "FenceLedgerResponse response{false, *end_index"
+  "FenceLedgerResponse response{true, *end_index")
 add_mutation_test(
   old_disk_append recording_service_test
   RecordingFaultTest.RestartedStoreRejectsAppendToItsEarlierIncarnation recording/store/segment_store.cc
@@ -192,8 +192,9 @@ function(add_checker_test name promise file original replacement)
                                                                 "VIOLATED: ${promise} ")
 endfunction()
 
-add_checker_test(recording_failover recording pipeline/encoding/rendition_host.cc "output->SetRecording("
-                 "if (request.admission_class != AdmissionClass::kFailover) output->SetRecording(")
+add_checker_test(
+  recording_failover recording pipeline/encoding/rendition_host.cc "output->SetRecording(request"
+  "if (request.admission_class != AdmissionClass::kFailover) output->SetRecording(request")
 add_checker_test(failover_admission resume media/policy/placement.cc "if (surpluses[index] > deficit)"
                  "if (priority != AdmissionPriority::kFailover && surpluses[index] > deficit)")
 add_checker_test(composite_stall composite_deadline pipeline/encoding/compositor.cc "!output_.CheckLease()"

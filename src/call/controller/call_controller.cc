@@ -363,6 +363,12 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   };
   for (const Participant& publisher : state.publishers) add_name(publisher);
   if (demand.recording_id) {
+    // A microphone can be turned on while the call has no controller.
+    for (const NodeIdentity& node : state.edge_nodes) {
+      if (std::ranges::count(state.audio_nodes, node) == 0)
+        demand.audio_locations.push_back(GetAudioLocation(call_id_, node));
+    }
+    std::ranges::sort(demand.audio_locations);
     demand.has_recording_fault = state.recording_fault.has_value();
     demand.keys.insert(kMainComposite);
     demand.AddConsumer(kMainComposite, ParticipantId{});

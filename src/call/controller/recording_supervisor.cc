@@ -53,7 +53,7 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
   return Registration([this] {
     on_changed_ = nullptr;
     if (is_composite_refused_) AddRefusal(context_.scheduler.GetWallTime());
-    has_video_ = is_composite_refused_ = is_meeting_inherited_ = false;
+    expects_writer_ = is_composite_refused_ = is_meeting_inherited_ = false;
     earliest_publisher_join_time_.reset();
     meeting_.SetOccupied(false, context_.scheduler.GetWallTime());
   });
@@ -97,13 +97,17 @@ void RecordingSupervisor::AdoptState(const CallState& state, std::optional<WallT
 void RecordingSupervisor::FillState(bool has_confirmed_participant, CallState& state) {
   meeting_.SetOccupied(has_confirmed_participant, context_.scheduler.GetWallTime());
   UpdateMeeting();
-  if (!std::exchange(has_video_, is_recording_ && has_confirmed_participant && !state.publishers.empty()))
+  if (!std::exchange(expects_writer_, is_recording_ && has_confirmed_participant))
     writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
   earliest_publisher_join_time_.reset();
   if (!state.publishers.empty()) {
     const Participant& publisher = *std::ranges::min_element(state.publishers, {}, &Participant::join_time);
     earliest_publisher_join_time_ = publisher.join_time;
-    if (has_video_) UpdateVideoStart(publisher.join_time, publisher.IsResumed());
+    if (expects_writer_) UpdateVideoStart(publisher.join_time, publisher.IsResumed());
+  } else if (!state.audio_nodes.empty() && meeting_.IsOccupied()) {
+    // The state does not list the participants without video.
+    earliest_publisher_join_time_ = meeting_.GetMeeting()->start_time;
+    if (expects_writer_) UpdateVideoStart(*earliest_publisher_join_time_, /*is_earlier_session=*/false);
   }
   UpdateMeetingNote();
   state.recording_id = is_recording_ ? recording_id_ : std::nullopt;
@@ -208,7 +212,7 @@ void RecordingSupervisor::RunMaintenance() {
   if (!context_.membership.HasAuthority()) writer_deadline_ = now + kWriterTimeout;
   if (recording_id_) {
     UpdateMeeting();
-    if (has_video_ ? now >= writer_deadline_ : is_composite_refused_ && now >= refusal_time_ + kWriterTimeout)
+    if (expects_writer_ && now >= writer_deadline_)
       SetSaveFault(is_composite_refused_ ? SaveFault::kNoEncoder : SaveFault::kNoWriter);
     if (suspension_time_ && now - *suspension_time_ >= kSuspensionReportDelay)
       SetSaveFault(SaveFault::kNoWriter, "no participant of the recorded meeting is in the call");
@@ -238,7 +242,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   video_start_time_.reset();
   corrected_video_start_time_.reset();
   save_fault_.reset();
-  is_recording_ = has_video_ = is_composite_refused_ = false;
+  is_recording_ = expects_writer_ = is_composite_refused_ = false;
   writer_epoch_ = {};
   is_fault_reported_ = false;
   if (observer_ != nullptr) observer_->HandleRecordingChange(call_id_);

@@ -114,7 +114,7 @@ class RecordingSupervisor {
   std::optional<Timestamp> stop_time_;
   Timestamp next_pending_stop_time_;
 
-  bool has_video_ = false;
+  bool expects_writer_ = false;
   std::optional<WallTime> video_start_time_;
   std::optional<WallTime> corrected_video_start_time_;
   bool is_composite_refused_ = false;

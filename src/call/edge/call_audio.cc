@@ -35,6 +35,19 @@ void CallAudio::ApplyState(const CallState& state) {
   subscriptions_.SetLocations(locations);
 }
 
+void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {
+  if (std::exchange(settings_version_, settings.version) == settings.version || mixers_.empty()) return;
+  const WallTime now = context_.scheduler.GetWallTime();
+  std::set<ParticipantId> allowed_ids;
+  for (const Participant* participant : state.ListParticipants()) {
+    if (!settings.FindEviction(*participant, now) &&
+        !settings.GetMutedKinds(participant->identity, now).contains(SourceKind::kMicrophone))
+      allowed_ids.insert(participant->id);
+  }
+  for (auto& [codec, mixer] : mixers_)
+    mixer.DiscardBuffers([&](ParticipantId participant_id) { return !allowed_ids.contains(participant_id); });
+}
+
 void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
   const Timestamp now = context_.scheduler.GetNow();
   if (packet->audio_level >= kSilentAudioLevel || !local_selector_.AssignPacket(*packet, now)) return;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "call/edge/edge_context.h"
+#include "call/protocol/call_settings.h"
 #include "call/protocol/call_state.h"
 #include "pipeline/audio/audio_mixer.h"
 #include "pipeline/audio/audio_subscriptions.h"
@@ -28,6 +29,9 @@ class CallAudio {
   CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks);
 
   void ApplyState(const CallState& state);
+  // After a change of the settings, drops the audio that waits in the mixes, unless `state` lists its speaker
+  // and `settings` allow its microphone.
+  void ApplySettings(const CallSettings& settings, const CallState& state);
   // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
   void PublishPacket(const std::shared_ptr<Frame>& packet);
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
@@ -61,6 +65,7 @@ class CallAudio {
   OnsetLimiter onset_limiter_;
   ParticipantId active_speaker_{};
   Timestamp next_claim_time_;
+  Epoch settings_version_{};
 };
 
 }  // namespace ronde

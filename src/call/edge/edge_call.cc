@@ -182,6 +182,7 @@ std::set<SourceKind> EdgeCall::GetMutedKinds(const Participant& participant) con
 }
 
 void EdgeCall::ApplySettings() {
+  audio_.ApplySettings(controller_link_.GetSettings(), GetState());
   for (auto entry = participants_.begin(); entry != participants_.end();) {
     Member* member = entry->second.member;
     if (const std::optional<DepartureReason> reason = FindEviction(entry->second.participant)) {
@@ -255,7 +256,7 @@ void EdgeCall::UpdateMeetingNote() {
   std::optional<WallTime> video_start_time;
   for (const auto& [participant_id, local] : participants_) {
     if (local.member != nullptr) unreported_presence_time_ = context_.scheduler.GetWallTime();
-    if (!local.participant.sources.empty())
+    if (!local.participant.sources.empty() || local.participant.has_microphone)
       video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
     if (!unadmitted_identities_) continue;
     unadmitted_identities_->insert(local.participant.identity);

@@ -83,9 +83,9 @@ struct CallState {
   std::optional<Meeting> meeting;
 
   // What the participants are told. It stays true while a new controller looks for the recording.
-  bool IsRecorded() const {
-    return recording_id || (meeting && meeting->is_recorded);
-  }  // The nodes with connections, for whose reports a successor waits. Release 0.2.0 does not list them.
+  bool IsRecorded() const { return recording_id || (meeting && meeting->is_recorded); }
+
+  // The nodes with connections, for whose reports a successor waits. Release 0.2.0 does not list them.
   std::vector<NodeIdentity> edge_nodes;
 
   // Returns the publishers and the attendees, in order of joining.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "media/model/frame.h"
 
 namespace ronde {
@@ -21,6 +23,10 @@ class RecordingSink {
   virtual void MarkReducedRate() = 0;
   // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
   virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
+  // Shows the last frame for `duration` longer, so that the audio of that time is saved. No frame may follow.
+  virtual void ExtendLastFrame(TimeDelta duration) = 0;
+  // `callback` runs if the recording's stop finishes the sink before its owner does, and may still write.
+  virtual void SetFinishCallback(std::function<void()> callback) = 0;
 };
 
 }  // namespace ronde

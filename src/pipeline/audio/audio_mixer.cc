@@ -44,15 +44,30 @@ void AudioMixer::AddPacket(const FramePointer& packet) {
   if (now >= tick_time_ || !tick_timer_.IsRunning()) MixDueTicks();
 }
 
+TimeDelta AudioMixer::FlushBuffers() {
+  for (; !AreBuffersEmpty(); tick_time_ += kAudioPacketDuration) {
+    SelectInputs();
+    MixInputs();
+  }
+  buffers_.clear();
+  selector_ = AudioSelector(kMaxMixedSpeakers);
+  speakers_ = {};
+  tick_timer_.Stop();
+  const Timestamp now = scheduler_.GetNow();
+  return std::max(0us, std::exchange(tick_time_, now) - now);
+}
+
+bool AudioMixer::AreBuffersEmpty() const {
+  return std::ranges::all_of(buffers_, [](const auto& entry) { return entry.second.IsEmpty(); });
+}
+
 void AudioMixer::MixDueTicks() {
   const Timestamp now = scheduler_.GetNow();
   for (; tick_time_ <= now; tick_time_ += kAudioPacketDuration) {
     if (now < tick_time_ + kTickTimeout && !IsTickComplete())
       return tick_timer_.StartAt(tick_time_ + kTickTimeout);
     SelectInputs();
-    if (std::ranges::all_of(buffers_, [](const auto& entry) { return entry.second.IsEmpty(); }) &&
-        ListInputs(nullptr).empty())
-      return tick_timer_.Stop();
+    if (AreBuffersEmpty() && ListInputs(nullptr).empty()) return tick_timer_.Stop();
     MixInputs();
   }
   tick_timer_.StartAt(tick_time_);

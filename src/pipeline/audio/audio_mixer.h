@@ -30,6 +30,13 @@ class AudioMixer {
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
   // `packet` is in the form that `AudioIngress` produces. Does nothing while there is no listener.
   void AddPacket(const FramePointer& packet);
+  // Drops the buffered packets of each source for which `should_discard` returns true.
+  void DiscardBuffers(const std::function<bool(ParticipantId)>& should_discard) {
+    std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first); });
+  }
+  // Mixes all buffered packets at once, ahead of their ticks, and restarts the clock. Returns how far the
+  // last tick was in the future.
+  TimeDelta FlushBuffers();
 
  private:
   struct Speaker {
@@ -41,6 +48,7 @@ class AudioMixer {
 
   // Stops the clock when no packet is left.
   void MixDueTicks();
+  bool AreBuffersEmpty() const;
   // True if the next tick has a packet, and one of each speaker who spoke in the previous tick.
   bool IsTickComplete() const;
   void SelectInputs();

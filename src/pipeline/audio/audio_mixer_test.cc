@@ -102,6 +102,7 @@ class MixerHarness {
     return MeasureTone(samples, kToneFrequencies.at(speaker_number - 1), GetSampleRate(codec_));
   }
 
+  AudioMixer& GetMixer() { return mixer_; }
   uint64_t CountEncodedPackets() { return counters.GetCounter("audio_mix_packets_encoded"); }
 
   simulation::SimulatedWorld world;
@@ -270,6 +271,19 @@ TEST(AudioMixerTest, BoundsAndThenRemovesTheDelayOfLongStall) {
   EXPECT_EQ(ListStamps(listener.outputs).size() + harness.counters.GetCounter("audio_mix_packets_dropped"),
             1000);
   EXPECT_LE(listener.outputs.back().time - listener.outputs.back().arrival_time, 20ms);
+}
+
+TEST(AudioMixerTest, DiscardsTheBacklogOfOneSpeaker) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  for (const int speaker_number : {1, 2})
+    harness.ScheduleTurn(speaker_number, 0ms, 40, 20, [](TimeDelta time) { return 800ms + time / 2000; });
+  harness.world.RunFor(990ms);
+  harness.GetMixer().DiscardBuffers([](ParticipantId id) { return id == ParticipantId{1}; });
+  harness.world.RunFor(2s);
+  const std::vector<SpeechStamp> stamps = ListStamps(listener.outputs);
+  EXPECT_EQ(std::ranges::count(stamps, ParticipantId{1}, &SpeechStamp::participant_id), 10);
+  EXPECT_EQ(std::ranges::count(stamps, ParticipantId{2}, &SpeechStamp::participant_id), 40);
 }
 
 RC_GTEST_PROP(AudioMixerTest, DeliversEachPacketOfAlternatingSpeakersOnce, ()) {

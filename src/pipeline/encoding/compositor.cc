@@ -49,7 +49,8 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                              // Any client can report the present, which must not move the timeline.
                              if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
                                AdvanceClock(position);
-                           }});
+                           },
+                       .flush_recording_audio = [this] { return recording_audio_.FlushBuffers(); }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
@@ -154,13 +155,13 @@ void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer&
   tile.state.AddFrame(frame, *capture_time, last_input_time_, image);
 }
 
-// A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
-// moment.
 void Compositor::WritePendingAudio() {
   for (const auto& [time, packet] : pending_audio_) output_.WriteRecordingAudio(GetCaptureTime(time), packet);
   pending_audio_.clear();
 }
 
+// A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
+// moment.
 void Compositor::ComposeDuePicture() {
   if (!is_picture_due_ || !output_.IsReady()) return;
   is_picture_due_ = false;

@@ -19,6 +19,10 @@ class TestSink : public RecordingSink {
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     recording_.audio.emplace_back(time, packet);
   }
+  void ExtendLastFrame(TimeDelta duration) override { recording_.last_frame_extension = duration; }
+  void SetFinishCallback(std::function<void()> callback) override {
+    recording_.on_finish = std::move(callback);
+  }
 
  private:
   TestRecording& recording_;

@@ -15,6 +15,8 @@ class RecordingAudio {
   RecordingAudio(const RenditionEnvironment& environment, PacketCallback on_packet);
 
   void SetLocations(std::span<const StreamLocation> locations) { subscriptions_.SetLocations(locations); }
+  // See `AudioMixer::FlushBuffers`.
+  TimeDelta FlushBuffers() { return mixer_.FlushBuffers(); }
 
  private:
   AudioMixer mixer_;

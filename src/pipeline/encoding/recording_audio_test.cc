@@ -62,6 +62,14 @@ class RecordingAudioTest : public testing::Test {
     return offsets_ms;
   }
 
+  // The last packet, which may be merged with its predecessor, starts before the last frame ends.
+  void ExpectCompleteEnd() {
+    const TestRecording& recording = cluster.recordings.at(0);
+    EXPECT_GE(recording.audio.back().second->sequence + 2, send_times.size());
+    EXPECT_LT(recording.audio.back().first,
+              recording.frames.back()->position.capture_time + 33ms + recording.last_frame_extension);
+  }
+
   EncodingCluster cluster{2};
   const Timestamp origin = cluster.world.GetNow();
   const CaptureTime composite_origin{cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch()};
@@ -119,7 +127,60 @@ TEST_F(RecordingAudioTest, StopKeepsSpeechThatFollowedAStall) {
   RunFor(7s);
   request.recording_id.reset();
   RunFor(5s);
-  ExpectKnownIssue("FIX-1", cluster.recordings.at(0).audio.back().second->sequence + 2 >= send_times.size());
+  ExpectCompleteEnd();
+}
+
+TEST_F(RecordingAudioTest, EndOfCompositeKeepsSpeechThatFollowedAStall) {
+  ScheduleSpeech(1s, 7s, 20ms, 4s);
+  RunFor(7s);
+  ASSERT_TRUE(cluster.CallNode(0, StopRenditionRequest{request.call_id, request.key}));
+  ExpectCompleteEnd();
+}
+
+TEST_F(RecordingAudioTest, StopThatReachesTheWriterFirstKeepsSpeechThatFollowedAStall) {
+  ScheduleSpeech(1s, 7s, 20ms, 4s);
+  RunFor(7s);
+  cluster.recordings.at(0).on_finish();
+  ExpectCompleteEnd();
+}
+
+TEST_F(RecordingAudioTest, NextRecordingHasNoBacklogOfThePreviousOne) {
+  ScheduleSpeech(1s, 7s, 20ms, 4s);
+  const size_t first_sequence = send_times.size();
+  ScheduleSpeech(8s, 9s);
+  RunFor(7s);
+  request.recording_id = "call-2";
+  RunFor(5s);
+  const TestRecording& recording = cluster.recordings.at(1);
+  ASSERT_EQ(recording.audio.size(), 50);
+  EXPECT_EQ(recording.audio.front().second->sequence, first_sequence);
+  EXPECT_LE(std::chrono::abs(recording.audio.front().first - composite_origin - 8s), 25ms);
+}
+
+TEST_F(RecordingAudioTest, HasNoSpeechAfterItsSourceWasMuted) {
+  ScheduleSpeech(1s, 5s, 20ms, 4s);
+  RunFor(4500ms);
+  request.audio_locations.clear();
+  RunFor(6s);
+  ExpectKnownIssue("CORE-12", cluster.recordings.at(0).audio.back().first - composite_origin < 5200ms);
+}
+
+TEST_F(RecordingAudioTest, HandoverRepeatsNoPacket) {
+  // The successor mixes while it waits for this tile.
+  cluster.AddBrowser(1).delay = 100ms;
+  request.tiles = cluster.CreateCompositeRequest().tiles;
+  ScheduleSpeech(1s, 9s, 20ms, 2s);
+  RunFor(3s);
+  request.predecessor = cluster.StartRendition(0, request);
+  cluster.StartRendition(1, request);
+  cluster.world.RunFor(2s);
+  const TestRecording& successor = cluster.recordings.at(1);
+  const auto first_packet =
+      std::ranges::lower_bound(successor.audio, successor.frames.at(0)->position.capture_time - 120ms, {},
+                               &std::pair<CaptureTime, FramePointer>::first);
+  ASSERT_NE(first_packet, successor.audio.end());
+  ExpectKnownIssue("CORE-21",
+                   first_packet->second->sequence > cluster.recordings.at(0).audio.back().second->sequence);
 }
 
 }  // namespace

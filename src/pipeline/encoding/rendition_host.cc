@@ -298,6 +298,7 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
 
 void RenditionHost::RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response) {
   const auto entry = renditions_.extract(id);
+  if (entry.mapped()->output) entry.mapped()->output->SetRecording(std::nullopt);
   environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount());
   for (const Responder& responder : entry.mapped()->responders) responder(response);
 }

@@ -54,11 +54,20 @@ void RenditionOutput::StartWriting(Epoch epoch) {
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
   if (recording_id == recording_id_) return;
   recording_id_ = recording_id;
+  FlushRecordingAudio();
   recording_sink_.reset();
   if (!recording_id) return;
   recording_sink_ =
       environment_.create_recording_sink(*recording_id, GetLocation().epoch, [this] { RequestKeyframe(); });
+  recording_sink_->SetFinishCallback([this] { FlushRecordingAudio(); });
   needs_keyframe_ = true;
+}
+
+void RenditionOutput::FlushRecordingAudio() {
+  if (!recording_sink_ || !callbacks_.flush_recording_audio) return;
+  // A shorter backlog is the ordinary delay of a jitter buffer, which a successor has too.
+  const TimeDelta backlog = callbacks_.flush_recording_audio();
+  if (backlog > kMaxRecordedFrameInterval) recording_sink_->ExtendLastFrame(backlog);
 }
 
 void RenditionOutput::EncodePicture(Picture picture) {

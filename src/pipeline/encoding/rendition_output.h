@@ -13,6 +13,8 @@ struct RenditionOutputCallbacks {
   std::function<void()> on_keyframe_request;
   // A subscriber has seen `position` from another writer.
   std::function<void(FramePosition position)> on_position_reported;
+  // The recording ends. Writes its remaining audio, and returns how far that reaches into the future.
+  std::function<TimeDelta()> flush_recording_audio;
 };
 
 // Encodes the pictures of one rendition and epoch, and writes the frames to the subscribers and the recording
@@ -60,6 +62,7 @@ class RenditionOutput {
 
  private:
   void WriteFrame(const FramePointer& frame);
+  void FlushRecordingAudio();
   void ReportRateChange();
 
   const RenditionEnvironment& environment_;

@@ -67,6 +67,8 @@ struct Ledger {
   std::optional<WallTime> refusal_time;
   Bytes unknown_fields;
 
+  // True if its writer did not close it.
+  bool HasFailed() const { return state == LedgerState::kRecovering || state == LedgerState::kRecovered; }
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
   // False also for a ledger that was closed without the answer of a replica, which can return with more
   // segments.

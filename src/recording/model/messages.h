@@ -48,7 +48,9 @@ struct FenceLedgerResponse {
   bool is_authoritative = false;
   uint32_t end_index = 0;
   uint32_t confirmed_end_index = 0;  // See ConfirmSegmentsRequest.
-  RONDE_SERIALIZE(is_authoritative, end_index, confirmed_end_index)
+  // True if the disk has no segment of the write set but has others, so it did not return empty.
+  bool has_other_segments = false;
+  RONDE_SERIALIZE(is_authoritative, end_index, confirmed_end_index, has_other_segments)
 };
 
 // Fences and reads in one step, so that no answer comes from a store that the fence did not reach.

@@ -18,12 +18,14 @@ struct SegmentInfo {
   bool follows_dropped_frames = false;
   uint64_t checksum = 0;        // Of `Segment::data`.
   uint64_t video_checksum = 0;  // Of the Annex B stream.
-  // The frames are those that the previous ledger's writer left unsaved, and have its epoch and timeline.
+  // The frames are those that an earlier ledger's writer left unsaved, and have its epoch and timeline.
   bool is_from_predecessor = false;
+  // With `is_from_predecessor`, the number of ledgers between that writer's and this one.
+  uint8_t skipped_ledger_count = 0;
 
   bool operator==(const SegmentInfo&) const = default;
   RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,
-                  checksum, video_checksum, is_from_predecessor)
+                  checksum, video_checksum, is_from_predecessor, skipped_ledger_count)
 };
 
 struct Segment {

@@ -59,6 +59,12 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
   return true;
 }
 
+void SegmentAssembler::MarkMissingFrames() {
+  if (!previous_frame_) return;
+  FlushSegment();
+  DropFrames(0);
+}
+
 void SegmentAssembler::FlushSegment() {
   if (!frames_.empty()) CompleteSegment(*GetEndTime(), false);
 }
@@ -74,7 +80,7 @@ void SegmentAssembler::RemoveOldestSegment() {
 
 std::optional<CaptureTime> SegmentAssembler::GetEndTime() const {
   if (!previous_frame_) return std::nullopt;
-  return previous_frame_->position.capture_time + kFrameDuration;
+  return previous_frame_->position.capture_time + kFrameDuration + last_frame_extension_;
 }
 
 void SegmentAssembler::CompleteSegment(CaptureTime end_time, bool has_successor) {

@@ -19,6 +19,10 @@ class SegmentAssembler {
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet) { audio_.AddPacket(time, packet); }
+  // The encoder has failed to produce the frames before the next one. Does nothing before the first frame.
+  void MarkMissingFrames();
+  // See `RecordingSink::ExtendLastFrame`.
+  void ExtendLastFrame(TimeDelta duration) { last_frame_extension_ = duration; }
   // Completes the segment in progress.
   void FlushSegment();
 
@@ -45,6 +49,7 @@ class SegmentAssembler {
   AudioBuffer audio_;
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
+  TimeDelta last_frame_extension_{};
   std::optional<CaptureTime> keyframe_request_time_;
   bool has_dropped_frames_ = false;  // Since the last segment.
   bool has_lost_frames_ = false;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "media/model/recording_sink.h"
+#include "media/model/rendition.h"
+
 namespace ronde {
 namespace {
 
@@ -9,7 +12,7 @@ namespace {
 constexpr TimeDelta kMinGapDuration = 1ms;
 // An ordinary start takes a connection setup and a placement, which is not a gap.
 constexpr TimeDelta kMaxStartDelay = 1500ms;
-// The most by which the time of a request may differ from that of the first or last frame without a gap.
+// The most by which the time of a request may precede the first frame without a gap.
 constexpr TimeDelta kMaxRequestDelay = 500ms;
 
 // A composite's capture time starts at the cluster clock's wall time.
@@ -21,7 +24,7 @@ class TimelineBuilder {
 
   void AppendLedger(uint64_t number, const Ledger& ledger, const LedgerListing& listing) {
     const CaptureTime open_time = ToCaptureTime(ledger.open_time);
-    std::optional<TimeDelta> offset;
+    const std::optional<TimeDelta>& offset = writers_.emplace_back(Writer{ledger.epoch}).offset;
     bool is_tail_missing = false;
     for (const Fragment& fragment : ledger.fragments) {
       for (uint32_t index = fragment.begin_index; index < fragment.end_index; ++index) {
@@ -36,20 +39,21 @@ class TimelineBuilder {
         }
         const SegmentInfo& info = entry->second;
         if (info.is_from_predecessor) CancelGapBeforeFirstFrame(info.start_time);
-        std::optional<TimeDelta>& segment_offset = info.is_from_predecessor ? previous_offset_ : offset;
-        if (!segment_offset) segment_offset = ComputeOffset(info.start_time);
+        Writer& writer = FindWriter(info);
+        std::optional<TimeDelta>& segment_offset = writer.offset;
+        if (!segment_offset) {
+          if (IsHiddenBreak(info.start_time)) BeginGap(GapReason::kNoVideo, open_time);
+          segment_offset = ComputeOffset(info.start_time);
+        }
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
         EndGap(info.start_time + *segment_offset);
         end_time_ = info.end_time + *segment_offset;
-        timeline_.segments.push_back({number * kMaxLedgerSegments + index,
-                                      info.is_from_predecessor ? previous_epoch_ : ledger.epoch,
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index, writer.epoch,
                                       info.start_time + *segment_offset, *end_time_, *segment_offset,
                                       info.frame_count, info.video_checksum, fragment.nodes});
         if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
       }
     }
-    previous_epoch_ = ledger.epoch;
-    previous_offset_ = offset;
 
     switch (ledger.state) {
       case LedgerState::kOpen:
@@ -93,16 +97,41 @@ class TimelineBuilder {
 
   // Marks the time from the last entry to the stop, or the whole recording if it has no entry.
   void MarkMissingEnd(CaptureTime start_time, CaptureTime stop_time) {
-    if (!end_time_ || stop_time - *end_time_ > kMaxRequestDelay) {
+    if (!end_time_ || stop_time - *end_time_ > kMaxRecordedFrameInterval) {
       BeginGap(GapReason::kNoVideo, start_time);
     }
   }
 
  private:
+  struct Writer {
+    Epoch epoch{};
+    // Set by its first segment.
+    std::optional<TimeDelta> offset;
+  };
+
+  // Returns the writer that encoded a segment of the last ledger.
+  Writer& FindWriter(const SegmentInfo& info) {
+    const size_t distance = info.is_from_predecessor ? info.skipped_ledger_count + 1 : 0;
+    return writers_[writers_.size() - 1 - std::min(distance, writers_.size() - 1)];
+  }
+
   // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
   TimeDelta ComputeOffset(CaptureTime start_time) const {
     // After a handover, no gap precedes it.
     return end_time_ ? std::max(0us, *end_time_ + (gap_reason_ ? kMinGapDuration : 0us) - start_time) : 0us;
+  }
+
+  // True if a ledger starts before the last segment ends, and does not continue that segment's frames. After
+  // a backward step of the clock, the time between the two is unknown.
+  bool IsHiddenBreak(CaptureTime start_time) const {
+    if (timeline_.segments.empty() || start_time >= *end_time_) return false;
+    const TimelineSegment& last = timeline_.segments.back();
+    // Its last frame may be extended beyond the successor's first one.
+    const CaptureTime min_time =
+        last.start_time + TimeDelta(1s) * last.frame_count / kMainComposite.GetFormat().frame_rate;
+    const CaptureTime time = start_time + last.time_offset;
+    return time < std::min(min_time, last.end_time) - kMaxRecordedFrameInterval ||
+           time > last.end_time + kMaxRecordedFrameInterval;
   }
 
   // The first writer saved nothing, but its frames were recovered from the first one on.
@@ -136,9 +165,7 @@ class TimelineBuilder {
   std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
   bool is_gap_pending_ = false;
-  // Of the previous ledger.
-  Epoch previous_epoch_{};
-  std::optional<TimeDelta> previous_offset_;
+  std::vector<Writer> writers_;  // One per ledger.
 };
 
 // The controller writes `video_start_time` when it starts the composite. If the stop came first, the call may

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/known_issue.h"
-
 namespace ronde {
 namespace {
 
@@ -55,8 +53,8 @@ RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_time
   for (const TimeDelta time : start_times) {
     record.ledgers.push_back(
         {.state = LedgerState::kFinished, .open_time = WallTime(time), .fragments = {{0, 1}}});
-    listings.emplace_back().segments[0] = {.start_time = CaptureTime(time),
-                                           .end_time = CaptureTime(time + 2s)};
+    listings.emplace_back().segments[0] = {
+        .start_time = CaptureTime(time), .end_time = CaptureTime(time + 2s), .frame_count = 60};
   }
   return CreateTimeline({}, record, listings, WallTime(stop_time));
 }
@@ -64,13 +62,19 @@ RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_time
 TEST(TimelineTest, MarksShortHoleBeforeStop) {
   const RecordingTimeline timeline = CreateStoppedTimeline({10s}, 12'400ms);
   ASSERT_EQ(timeline.segments.size(), 1);
-  ExpectKnownIssue("2.7", !timeline.gaps.empty());
+  ASSERT_EQ(timeline.gaps.size(), 1);
+  EXPECT_EQ(timeline.gaps[0].end_time - timeline.gaps[0].start_time, 400ms);
 }
 
 TEST(TimelineTest, MarksReloadAfterBackwardClockStep) {
   const RecordingTimeline timeline = CreateStoppedTimeline({100s, 50s}, 100s);
   ASSERT_EQ(timeline.segments.size(), 2);
-  ExpectKnownIssue("2.7", !timeline.gaps.empty());
+  EXPECT_EQ(timeline.gaps.size(), 1);
+}
+
+TEST(TimelineTest, TellsHandoverFromReloadAfterBackwardClockStep) {
+  EXPECT_EQ(CreateStoppedTimeline({100s, 50s, 52s}, 100s).gaps.size(), 1);
+  EXPECT_EQ(CreateStoppedTimeline({100s, 50s, 55s}, 100s).gaps.size(), 2);
 }
 
 }  // namespace

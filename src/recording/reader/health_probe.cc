@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "recording/repair/replica_client.h"
+#include "recording/repair/saved_record.h"
 
 namespace ronde {
 namespace {
@@ -112,6 +113,7 @@ Task<bool> HealthProbe::QueryWriters(RecordingRecord& record) {
     if (saved_count.GetError().code != ErrorCode::kNotFound && !record.stop_time && !record.save_fault)
       record.save_fault = SaveFault::kNoWriter;
   }
+  MarkOverdueFlush(context_.scheduler.GetWallTime(), record);
   co_return has_writers;
 }
 

@@ -28,7 +28,7 @@ struct LedgerEnd {
   bool has_authoritative_answer = false;
   // The segments before it are known to be saved, and only of those can a reader have been told.
   uint32_t confirmed_end_index = 0;
-  // False if only restarted stores without a trace of the write set's segments answered.
+  // False if at most one store answered, and its disk may have returned empty.
   bool has_end_answer = false;
 
   // True if no later segment can have been saved. One authoritative answer is enough, since a saved segment
@@ -60,8 +60,9 @@ Task<LedgerEnd> FenceWriteSet(RecordingContext& context, LedgerId ledger_id, Led
     end.confirmed_end_index = std::max(end.confirmed_end_index, response->confirmed_end_index);
     end.has_authoritative_answer = response->is_authoritative;
     end.has_end_answer |= response->is_authoritative || response->confirmed_end_index > 0 ||
-                          response->end_index > ledger.GetSealedCount();
+                          response->end_index > ledger.GetSealedCount() || response->has_other_segments;
   }
+  end.has_end_answer |= end.fenced_nodes.size() > 1;
   co_return end;
 }
 

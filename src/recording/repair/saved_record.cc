@@ -13,6 +13,8 @@ namespace {
 // Longer than the detection of a failed node.
 constexpr TimeDelta kWriterTimeout = 3s;
 constexpr TimeDelta kQueryTimeout = 1s;
+// Covers the replacement of a replica that hangs.
+constexpr TimeDelta kMaxFlushDuration = 3s;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500ms};
 
 // Returns the writer's number of saved segments, or kNotFound if the writer is gone.
@@ -86,7 +88,14 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
     if (ledger == &record.ledgers.back() && !record.stop_time && !record.save_fault)
       record.save_fault = SaveFault::kMetadataUnavailable;
   }
+  MarkOverdueFlush(context.scheduler.GetWallTime(), record);
   co_return std::move(stored->record);
+}
+
+void MarkOverdueFlush(WallTime now, RecordingRecord& record) {
+  if (record.stop_time && now - *record.stop_time > kMaxFlushDuration &&
+      std::ranges::count(record.ledgers, LedgerState::kOpen, &Ledger::state) > 0)
+    record.save_fault = SaveFault::kStorageUnavailable;
 }
 
 }  // namespace ronde

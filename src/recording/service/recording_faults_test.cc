@@ -160,6 +160,10 @@ TEST_F(RecordingFaultTest, ReplacesReplicaWithFullDiskWithoutGap) {
 TEST_F(RecordingFaultTest, MarksGapWhenAllDisksAreFull) {
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.GetDisk(index).SetFull(true);
   world.RunFor(4s);
+  EXPECT_EQ(cluster.StopRecording(reader, id), RecordingState::kStopping);
+  EXPECT_EQ(GetTimeline().summary.health, RecordingHealth::kNotSaving);
+  EXPECT_THAT(GetGapReasons(GetTimeline()), ElementsAre(GapReason::kNotSaved));
+  world.RunFor(90s);
   const RecordingTimeline timeline = StopAndCheckRecording();
   EXPECT_EQ(timeline.segments.size(), 2);
   EXPECT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kNotSaved));

@@ -87,6 +87,20 @@ TEST_F(RecordingHealthTest, EmptyDiskDoesNotMakeUnsealedSegmentsAbsent) {
   ExpectSegmentsKept(saved_segments, GetTimeline());
 }
 
+TEST_F(RecordingHealthTest, StaysReadableWithTwoNodesDownIfTheLastLedgerHasNoSegment) {
+  cluster.StopEncoders(writer);
+  world.RunFor(1s);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(300ms);
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.KillNode(index);
+  for (const size_t index : {reader, writer, spare, replicas[0]}) cluster.RestartNode(index);
+  world.RunFor(5s);
+  const RecordingTimeline timeline = GetTimeline();
+  ExpectSegmentsKept(saved_segments, timeline);
+  EXPECT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kRecovering));
+  EXPECT_EQ(timeline.summary.health, RecordingHealth::kDegraded);
+}
+
 TEST_F(RecordingHealthTest, IsDegradedFromReturnOfEmptyDiskUntilRepair) {
   StopAndCheckRecording();
   for (const size_t replica : replicas) {

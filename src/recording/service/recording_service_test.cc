@@ -120,5 +120,17 @@ TEST_F(RecordingServiceTest, ListsByCallAndPage) {
   EXPECT_FALSE(second_page.next_start_after);
 }
 
+TEST(RecordingStopTest, SavesTheAudioThatItsEncoderFlushes) {
+  RecordingCluster cluster(4);
+  const RecordingId id = cluster.StartRecording(0, "call");
+  RecordingSink& sink = cluster.StartEncoder(1, id).GetSink();
+  sink.SetFinishCallback([&] { sink.ExtendLastFrame(3s); });
+  cluster.GetWorld().RunFor(5s);
+  cluster.StopRecording(0, id);
+  const RecordingTimeline timeline = cluster.GetTimeline(0, id);
+  EXPECT_THAT(timeline.gaps, testing::IsEmpty());
+  EXPECT_NEAR(ToSeconds(timeline.segments.back().end_time - timeline.segments.front().start_time), 8, 0.2);
+}
+
 }  // namespace
 }  // namespace ronde

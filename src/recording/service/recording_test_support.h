@@ -20,6 +20,7 @@ class TestEncoder {
   TestEncoder(Scheduler& scheduler, RecordingService& service, const RecordingId& recording_id, Epoch epoch);
 
   uint32_t GetFrameCount() const { return frame_count_; }
+  RecordingSink& GetSink() { return *sink_; }
 
  private:
   void WriteFrame();

@@ -89,6 +89,11 @@ TEST_F(StorageFaultTest, ListedTailStaysReadableWithoutThirdWritableNode) {
   cluster.KillNode(writer);
   cluster.KillNode(replicas[0]);
   world.RunFor(5s);
+  // The unsaved frames wait for a third disk.
+  EXPECT_EQ(cluster.StopRecording(reader, id), RecordingState::kStopping);
+  ExpectSegmentsKept(saved_segments, GetTimeline());
+  cluster.ExpectValidTimeline(reader, GetTimeline());
+  world.RunFor(90s);
   EXPECT_EQ(StopAndCheckRecording().summary.health, RecordingHealth::kDegraded);
 }
 

@@ -1,5 +1,5 @@
+#include "media/model/audio_packet.h"
 #include "recording/service/recording_fault_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -93,10 +93,68 @@ TEST_F(WriterBufferTest, LosesNothingWhenWritersChangeDuringStorageFault) {
 TEST_F(WriterBufferTest, LosesNothingWhenStoppedDuringStorageFault) {
   SetStorageFault(true);
   world.RunFor(10s);
-  cluster.StopRecording(reader, id);
+  EXPECT_EQ(cluster.StopRecording(reader, id), RecordingState::kStopping);
+  world.RunFor(60s);
   SetStorageFault(false);
   world.RunFor(5s);
-  ExpectKnownIssue("LOSS-11", StopAndCheckRecording().gaps.empty());
+  EXPECT_THAT(StopAndCheckRecording().gaps, testing::IsEmpty());
+}
+
+TEST_F(WriterBufferTest, LeavesNoFileWhenDeletedDuringStorageFault) {
+  SetStorageFault(true);
+  world.RunFor(10s);
+  ASSERT_EQ(cluster.StopRecording(reader, id), RecordingState::kStopping);
+  ASSERT_TRUE(cluster.CallService<std::monostate>(reader, &RecordingService::DeleteRecording, id));
+  world.RunFor(30s);
+  SetStorageFault(false);
+  world.RunFor(30s);
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
+    EXPECT_THAT(cluster.ReadLedgerFiles(index), testing::IsEmpty()) << "index=" << index;
+}
+
+TEST_F(WriterBufferTest, SavesBacklogsOfTwoWritersThatAreKilledDuringStorageFault) {
+  SetStorageFault(true);
+  world.RunFor(10s);
+  for (const auto& [failed_writer, next_writer] : {std::pair(writer, spare), std::pair(spare, writer)}) {
+    cluster.RestartNode(failed_writer);
+    world.RunFor(kFailoverTime);
+    cluster.StartEncoder(next_writer, id);
+    world.RunFor(6s);
+  }
+  SetStorageFault(false);
+  world.RunFor(10s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ASSERT_THAT(GetGapReasons(timeline),
+              testing::ElementsAre(GapReason::kWriterFailed, GapReason::kWriterFailed));
+  for (const TimelineGap& gap : timeline.gaps)
+    EXPECT_LE(gap.end_time - gap.start_time, kFailoverTime + 600ms);
+}
+
+TEST_F(WriterBufferTest, KeepsTheAudioOfLongBacklog) {
+  cluster.StopEncoders(writer);
+  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
+  world.RunFor(3s);
+  SetStorageFault(true);
+  constexpr size_t kPacketCount = 80s / kAudioPacketDuration;
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    sink.WriteAudio(GetCaptureTime(), std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = {1}}));
+    world.RunFor(kAudioPacketDuration);
+  }
+  world.RunFor(1s);
+  cluster.KillNode(writer);
+  world.RunFor(kFailoverTime);
+  cluster.StartEncoder(spare, id);
+  SetStorageFault(false);
+  world.RunFor(10s);
+  size_t packet_count = 0;
+  for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
+    const Result<Segment> segment =
+        cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
+    ASSERT_TRUE(segment);
+    const std::vector<SegmentTrack> tracks = *DecodeTracks(segment->data);
+    if (tracks.back().codec == Codec::kOpus) packet_count += tracks.back().samples.size();
+  }
+  EXPECT_EQ(packet_count, kPacketCount);
 }
 
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {

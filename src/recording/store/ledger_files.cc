@@ -15,7 +15,7 @@ constexpr std::string_view kIndexExtension = ".index";
 
 // An index entry, at `index * kEntrySize`. It never spans two disk sectors.
 //
-//   | version: 1 | SegmentInfo: 54 | zeros: 1 | hash of the first 56 bytes, seeded by the file name: 8 |
+//   | version: 1 | SegmentInfo: 55 | hash of the first 56 bytes, seeded by the file name: 8 |
 constexpr size_t kEntrySize = 64;
 constexpr size_t kHashOffset = 56;
 constexpr uint8_t kFormatVersion = 1;
@@ -49,7 +49,7 @@ std::optional<LedgerId> ParseFileName(std::string_view file_name) {
   return ledger_id;
 }
 
-using EntryLayout = FixedLayout<Fields<SegmentInfo, 10>>;
+using EntryLayout = FixedLayout<Fields<SegmentInfo, 11>>;
 
 uint64_t ComputeEntryHash(ByteView entry, std::string_view file_name) {
   return ComputeHash(entry.first(kHashOffset), ComputeHash(AsBytes(file_name)));

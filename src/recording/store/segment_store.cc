@@ -140,7 +140,12 @@ Task<Result<FenceLedgerResponse>> SegmentStore::HandleFence(NodeId, FenceLedgerR
   if (!end_index) co_return end_index.GetError();
   const Result<bool> is_confirmed = co_await files_.HasConfirmation(request.ledger_id, *end_index);
   if (!is_confirmed) co_return is_confirmed.GetError();
-  co_return FenceLedgerResponse{false, *end_index, *is_confirmed ? *end_index : 0};
+  FenceLedgerResponse response{false, *end_index, *is_confirmed ? *end_index : 0};
+  if (*end_index > request.begin_index || *is_confirmed) co_return response;
+  const Result<std::map<LedgerId, uint32_t>> ledgers = co_await files_.ListLedgers();
+  if (!ledgers) co_return ledgers.GetError();
+  response.has_other_segments = !ledgers->empty();
+  co_return response;
 }
 
 Task<Result<std::vector<SegmentInfo>>> SegmentStore::HandleList(NodeId, ListSegmentsRequest request) {

@@ -24,6 +24,8 @@ constexpr TimeDelta kMaxAppendTimeout = 8s;
 // A writer is behind once a complete segment has waited this long, and until none waits for half of it. A
 // lower value would report the replacement of a replica that hangs.
 constexpr TimeDelta kMaxSaveDelay = kStoreTimeout + 400ms;
+// A composite has its own clock, so it pauses for this long only without a lease or without CPU time.
+constexpr TimeDelta kMaxEncoderPause = 1s;
 
 bool IsRetryable(const Status& status) {
   return !status && status.GetError().code == ErrorCode::kUnavailable;
@@ -40,6 +42,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
       tail_sender_(context),
       selector_(config_.recording_id),
       append_timeout_(kStoreTimeout),
+      last_frame_time_(context.scheduler.GetNow()),
       membership_observer_(
           context.membership.AddObserver({.on_node_revoked =
                                               [this](const NodeIdentity& node) {
@@ -73,6 +76,7 @@ Task<Status> RecordingWriter::WriteLedger() {
 
 bool RecordingWriter::AddFrame(const FramePointer& frame) {
   if (flush_deadline_) return false;
+  if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   last_frame_time_ = context_.scheduler.GetNow();
   const uint64_t previous_dropped_count = assembler_.GetDroppedFrameCount();
   const bool needs_keyframe = assembler_.AddFrame(frame);
@@ -115,11 +119,15 @@ Task<Status> RecordingWriter::StoreReducedRate() {
   co_return kOk;
 }
 
-void RecordingWriter::FinishLedger(TimeDelta timeout) {
-  const bool was_finishing = flush_deadline_.has_value();
-  flush_deadline_ =
-      std::min(flush_deadline_.value_or(Timestamp::max()), context_.scheduler.GetNow() + timeout);
-  if (was_finishing) return;
+void RecordingWriter::ExtendLastFrame(TimeDelta duration) {
+  if (!flush_deadline_) assembler_.ExtendLastFrame(duration);
+}
+
+void RecordingWriter::FinishLedger() {
+  if (flush_deadline_) return;
+  if (on_finish_) on_finish_();
+  if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
+  flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
   if (is_behind_) tail_sender_.SendFrames(ledger_id_, write_set_);
   assembler_.FlushSegment();
   WakeTask();
@@ -134,7 +142,13 @@ std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
   }
   is_behind_ = delay > (is_behind_ ? kMaxSaveDelay / 2 : kMaxSaveDelay);
   WriterStatus status{config_.recording_id, config_.epoch};
-  if (!is_behind_) return status;
+  if (!is_behind_) {
+    if (IsEncoderStalled(kMaxSaveDelay)) {
+      status.fault = SaveFault::kNoWriter;
+      status.detail = "the composite produces no frames";
+    }
+    return status;
+  }
   status.fault =
       !is_open_ || is_write_set_uncertain_ ? SaveFault::kMetadataUnavailable : SaveFault::kStorageUnavailable;
   status.detail = last_error_;
@@ -241,11 +255,8 @@ Change RecordingWriter::FencePredecessors(RecordingRecord& record, bool may_fenc
 
 Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
   if (ledger_id_.number == 0) co_return kOk;
-  const LedgerState state = recording.record.ledgers[ledger_id_.number - 1].state;
-  if (state != LedgerState::kRecovering && state != LedgerState::kRecovered) co_return kOk;
-  const CaptureTime end_time(recording.record.ledgers[ledger_id_.number].open_time.time_since_epoch());
-  std::vector<Segment> segments =
-      co_await RecoverUnsavedTail(context_, recording, ledger_id_.number - 1, end_time);
+  if (!recording.record.ledgers[ledger_id_.number - 1].HasFailed()) co_return kOk;
+  std::vector<Segment> segments = co_await RecoverUnsavedTails(context_, recording, ledger_id_.number - 1);
   spdlog::info("event=recording_tail_recovered recording_id={} segment_count={}", recording.id,
                segments.size());
   assembler_.PrependSegments(std::move(segments));
@@ -412,6 +423,10 @@ std::vector<NodeIdentity> RecordingWriter::SelectWriteSet() {
 
 bool RecordingWriter::IsFlushOverdue() const {
   return flush_deadline_ && context_.scheduler.GetNow() >= *flush_deadline_;
+}
+
+bool RecordingWriter::IsEncoderStalled(TimeDelta min_duration) const {
+  return context_.scheduler.GetNow() - last_frame_time_ > min_duration;
 }
 
 void RecordingWriter::WakeTask() {

@@ -32,8 +32,11 @@ class RecordingWriter {
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet);
   void MarkReducedRate();
-  // Takes no more frames, saves the buffered ones for at most `timeout` and closes the ledger.
-  void FinishLedger(TimeDelta timeout = kFlushTimeout);
+  void ExtendLastFrame(TimeDelta duration);
+  // `callback` runs at the start of the first `FinishLedger`, and may still add audio.
+  void SetFinishCallback(std::function<void()> callback) { on_finish_ = std::move(callback); }
+  // Takes no more frames, saves the buffered ones for at most kFlushTimeout and closes the ledger.
+  void FinishLedger();
   bool IsOpening() const { return !is_open_; }
   bool IsFlushing() const { return flush_deadline_ && !is_closing_ && !IsFlushOverdue(); }
   bool AdoptsTail(const LedgerId& ledger_id) const { return config_.failed_ledger == ledger_id; }
@@ -64,6 +67,7 @@ class RecordingWriter {
 
   std::vector<NodeIdentity> SelectWriteSet();
   bool IsFlushOverdue() const;
+  bool IsEncoderStalled(TimeDelta min_duration) const;
   void WakeTask();
 
   RecordingContext& context_;
@@ -76,6 +80,7 @@ class RecordingWriter {
   uint32_t confirmed_count_ = 0;
   TimeDelta append_timeout_;
   std::optional<Timestamp> flush_deadline_;
+  std::function<void()> on_finish_;
 
   std::vector<NodeIdentity> write_set_;
   // True while the metadata store may hold another write set. No segment can then be saved.

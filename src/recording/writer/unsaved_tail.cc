@@ -21,6 +21,8 @@ constexpr uint32_t kMaxPageBytes = 2 << 20;
 // A longer tail is a backlog: it contains a complete segment.
 constexpr TimeDelta kMaxTailDuration = 2500ms;
 constexpr TimeDelta kTailLifetime = kFlushTimeout + 10s;
+// Of the failed ledgers that one successor recovers.
+constexpr size_t kMaxTailCount = 16;
 constexpr TimeDelta kExpiryInterval = 5s;
 // A reader waits for the nodes that may have a tail.
 constexpr TimeDelta kProbeTimeout = 1s;
@@ -127,27 +129,50 @@ Task<TailFrames> FetchTail(RecordingContext& context, LedgerId ledger_id, std::v
   co_return frames;
 }
 
-// Returns the end of the ledger's last segment, once no further one can appear.
-Task<std::optional<CaptureTime>> FindFinalEndTime(RecordingContext& context, LedgerId ledger_id) {
+// Returns the tails of the consecutive failed ledgers up to `last_number`, the newest first. The last is not
+// empty.
+Task<std::vector<TailFrames>> FetchTails(RecordingContext& context, StoredRecording recording,
+                                         uint32_t last_number) {
+  const RecordingRecord& record = recording.record;
+  std::vector<TailFrames> tails;
+  for (uint32_t number = last_number;; --number) {
+    TailFrames frames = co_await FetchTail(context, record.GetLedgerId(recording.id, number),
+                                           ListPossibleHolders(context, record));
+    tails.push_back(std::move(frames));
+    if (number == 0 || tails.size() == kMaxTailCount || !record.ledgers[number - 1].HasFailed() ||
+        context.scheduler.GetWallTime() - record.ledgers[number].open_time > kTailLifetime)
+      break;
+  }
+  while (!tails.empty() && tails.back().video.empty()) tails.pop_back();
+  co_return tails;
+}
+
+bool IsBacklog(const TailFrames& frames) {
+  return !frames.video.empty() &&
+         GetCaptureTime(frames.video.back()) - GetCaptureTime(frames.video.front()) > kMaxTailDuration;
+}
+
+// Returns the ledger's last segment, or one of size zero if it has none, once no further one can appear.
+Task<std::optional<SegmentInfo>> FindLastSegment(RecordingContext& context, LedgerId ledger_id) {
   std::ignore = co_await RecoverLedger(context, ledger_id);
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(ledger_id.recording_id);
   const Ledger* ledger = stored ? stored->record.FindLedger(ledger_id) : nullptr;
   if (ledger == nullptr || ledger->state != LedgerState::kRecovered || !ledger->IsFinal())
     co_return std::nullopt;
-  if (ledger->fragments.empty()) co_return CaptureTime();
+  if (ledger->fragments.empty()) co_return SegmentInfo();
   Fragment fragment = ledger->fragments.back();
   fragment.begin_index = fragment.end_index - 1;
   LedgerListing listing;
   co_await ListFragment(context, ledger_id, fragment, listing);
   if (listing.segments.empty()) co_return std::nullopt;
-  co_return listing.segments.begin()->second.end_time;
+  co_return listing.segments.begin()->second;
 }
 
 // Recovery fails during a storage fault, which is when a writer leaves a backlog.
-Task<std::optional<CaptureTime>> WaitForFinalEndTime(RecordingContext& context, LedgerId ledger_id) {
+Task<std::optional<SegmentInfo>> WaitForLastSegment(RecordingContext& context, LedgerId ledger_id) {
   while (true) {
-    const std::optional<CaptureTime> end_time = co_await FindFinalEndTime(context, ledger_id);
-    if (end_time) co_return end_time;
+    const std::optional<SegmentInfo> segment = co_await FindLastSegment(context, ledger_id);
+    if (segment) co_return segment;
     co_await SleepFor(context.scheduler, kRecoveryRetryInterval);
   }
 }
@@ -155,11 +180,13 @@ Task<std::optional<CaptureTime>> WaitForFinalEndTime(RecordingContext& context, 
 std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   std::vector<Segment> segments;
   SegmentAssembler assembler;
-  for (auto& [time, packet] : frames.audio)
-    assembler.AddAudio(time, std::make_shared<Frame>(std::move(packet)));
+  // The assembler holds a limited duration of audio, so the tracks are interleaved.
+  auto packet = frames.audio.begin();
   for (Frame& frame : frames.video) {
-    if (frame.position.capture_time < end_time)
-      std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
+    if (GetCaptureTime(frame) >= end_time) break;
+    for (; packet != frames.audio.end() && packet->first < GetCaptureTime(frame) + kSegmentAudioLag; ++packet)
+      assembler.AddAudio(packet->first, std::make_shared<Frame>(std::move(packet->second)));
+    std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
   }
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
@@ -248,25 +275,36 @@ Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, 
   co_return false;
 }
 
-Task<std::vector<Segment>> RecoverUnsavedTail(RecordingContext& context, StoredRecording recording,
-                                              uint32_t number, CaptureTime end_time) {
-  const LedgerId ledger_id = recording.record.GetLedgerId(recording.id, number);
-  const std::vector<NodeId> nodes = ListPossibleHolders(context, recording.record);
-  TailFrames frames = co_await FetchTail(context, ledger_id, nodes);
-  if (frames.video.empty()) co_return std::vector<Segment>();
-  const bool is_backlog =
-      GetCaptureTime(frames.video.back()) - GetCaptureTime(frames.video.front()) > kMaxTailDuration;
-  Channel<std::optional<CaptureTime>> results;
-  TaskSet tasks(context.scheduler);
-  tasks.AddTask((is_backlog ? WaitForFinalEndTime : FindFinalEndTime)(context, ledger_id),
-                results.CreateCallback());
-  Timer timer(context.scheduler,
-              [callback = results.CreateCallback()]() mutable { callback(std::optional<CaptureTime>()); });
-  timer.StartAfter(is_backlog ? kFlushTimeout : kRecoveryTimeout);
-  const std::optional<CaptureTime> saved_end_time = co_await results.Receive();
-  if (!saved_end_time) co_return std::vector<Segment>();
-  frames.EraseSavedFrames(*saved_end_time);
-  co_return AssembleTail(std::move(frames), end_time);
+Task<std::vector<Segment>> RecoverUnsavedTails(RecordingContext& context, StoredRecording recording,
+                                               uint32_t last_number) {
+  const RecordingRecord& record = recording.record;
+  std::vector<TailFrames> tails = co_await FetchTails(context, recording, last_number);
+  const bool has_backlog = std::ranges::any_of(tails, IsBacklog);
+  const Timestamp deadline = context.scheduler.GetNow() + (has_backlog ? kFlushTimeout : kRecoveryTimeout);
+  std::vector<Segment> segments;
+  CaptureTime saved_end_time;
+  for (uint32_t index = 0; index < tails.size(); ++index) {
+    const uint32_t number = last_number - index;
+    Channel<std::optional<SegmentInfo>> results;
+    TaskSet tasks(context.scheduler);
+    tasks.AddTask((has_backlog ? WaitForLastSegment : FindLastSegment)(
+                      context, record.GetLedgerId(recording.id, number)),
+                  results.CreateCallback());
+    Timer timer(context.scheduler,
+                [callback = results.CreateCallback()]() mutable { callback(std::optional<SegmentInfo>()); });
+    timer.StartAt(deadline);
+    const std::optional<SegmentInfo> last_segment = co_await results.Receive();
+    if (!last_segment) break;
+    saved_end_time = std::max(saved_end_time, last_segment->end_time);
+    tails[index].EraseSavedFrames(saved_end_time);
+    std::vector<Segment> tail_segments = AssembleTail(
+        std::move(tails[index]), CaptureTime(record.ledgers[number + 1].open_time.time_since_epoch()));
+    for (Segment& segment : tail_segments) segment.info.skipped_ledger_count = static_cast<uint8_t>(index);
+    segments.insert(segments.begin(), std::move_iterator(tail_segments.begin()),
+                    std::move_iterator(tail_segments.end()));
+    if (last_segment->size > 0 && !last_segment->is_from_predecessor) break;
+  }
+  co_return segments;
 }
 
 }  // namespace ronde

@@ -66,9 +66,10 @@ class TailStore {
 // Returns true if a node answers that it has frames of the failed ledger `number` of `recording`.
 Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t number);
 
-// Closes the failed ledger `number` of `recording`, and returns the segments that follow its last one, up to
-// `end_time`. Returns none if that takes too long.
-Task<std::vector<Segment>> RecoverUnsavedTail(RecordingContext& context, StoredRecording recording,
-                                              uint32_t number, CaptureTime end_time);
+// Closes the failed ledger `last_number` of `recording`, and returns the segments that follow its last one,
+// up to the opening of the next ledger. If it saved no frame of its own, the tails of the failed ledgers
+// before it precede those. Omits the tails whose recovery takes too long.
+Task<std::vector<Segment>> RecoverUnsavedTails(RecordingContext& context, StoredRecording recording,
+                                               uint32_t last_number);
 
 }  // namespace ronde

@@ -7,8 +7,6 @@ namespace {
 constexpr TimeDelta kStatusCheckInterval = 250ms;
 // Further requests are refused, and their senders then read the catalog.
 constexpr size_t kMaxEndCallbackCount = 16;
-// Replaces kFlushTimeout once the recording is stopped, so that the stop request can return its final state.
-constexpr TimeDelta kStopFlushTimeout = 7s;
 // A reader waits this long for the ledger of a writer that adopts a tail.
 constexpr TimeDelta kAdoptionTimeout = 1s;
 constexpr TimeDelta kAdoptionPollInterval = 10ms;
@@ -19,7 +17,10 @@ class WriterSink : public RecordingSink {
       : writer_(std::move(writer)), request_keyframe_(std::move(request_keyframe)) {}
 
   ~WriterSink() override {
-    if (const auto writer = writer_.lock()) writer->FinishLedger();
+    const auto writer = writer_.lock();
+    if (!writer) return;
+    writer->SetFinishCallback(nullptr);
+    writer->FinishLedger();
   }
 
   void WriteFrame(const FramePointer& frame) override {
@@ -33,6 +34,14 @@ class WriterSink : public RecordingSink {
 
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
+  }
+
+  void ExtendLastFrame(TimeDelta duration) override {
+    if (const auto writer = writer_.lock()) writer->ExtendLastFrame(duration);
+  }
+
+  void SetFinishCallback(std::function<void()> callback) override {
+    if (const auto writer = writer_.lock()) writer->SetFinishCallback(std::move(callback));
   }
 
  private:
@@ -52,7 +61,7 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
           [this](const MessageSender&, const QueryWriterRequest& request, const auto& responder) {
             const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
             if (!entry) return responder(entry.GetError());
-            if (request.should_finish) (*entry)->writer->FinishLedger(kStopFlushTimeout);
+            if (request.should_finish) (*entry)->writer->FinishLedger();
             responder((*entry)->writer->GetConfirmedCount());
           })),
       finish_handler_(context.messenger.RegisterRequestHandler<FinishWriterRequest>(
@@ -62,7 +71,7 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
             if ((*entry)->end_callbacks.size() == kMaxEndCallbackCount)
               return responder(Error{ErrorCode::kUnavailable, "the writer is finishing"});
             (*entry)->end_callbacks.emplace_back(responder);
-            (*entry)->writer->FinishLedger(kStopFlushTimeout);
+            (*entry)->writer->FinishLedger();
           })),
       flush_handler_(context.messenger.RegisterRequestHandler<QueryFlushRequest>(
           [this](const MessageSender&, const QueryFlushRequest& request, const auto& responder) {

@@ -1,0 +1,105 @@
+// What a recording saves and reports while etcd is down.
+
+#include "base/auth/tokens.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+// A waiting recording. The call's controller, edge and encoder are on three nodes.
+class RecordingOutageTest : public ApiTest {
+ protected:
+  RecordingOutageTest() {
+    ScriptedParticipant& probe = Join("probe", 0);
+    controller_index_ = FindController();
+    edge_index_ = (controller_index_ + 1) % kNodeCount;
+    encoder_index_ = (controller_index_ + 2) % kNodeCount;
+    api_node_index_ = edge_index_;
+    probe.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(15s);
+    const json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    path_ = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+  }
+
+  ScriptedParticipant& JoinWithoutCamera(bool has_microphone) {
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+    participant.join_token = CreateJoinToken({.call_id = "call",
+                                              .identity = "alice",
+                                              .encoder_node = NodeId(encoder_index_),
+                                              .expiry_time = client_host_.GetWallTime() + 1h},
+                                             cluster_.GetEndpoints().keys.token_key);
+    participant.are_sources_enabled = false;
+    participant.Connect(edge_index_);
+    world_.RunFor(2s);
+    if (has_microphone)
+      participant.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
+    world_.RunFor(4s);
+    return participant;
+  }
+  void SetMetadataAvailable(bool is_available) { world_.GetMetadataService().SetAvailable(is_available); }
+
+  int controller_index_ = 0;
+  int edge_index_ = 0;
+  int encoder_index_ = 0;
+  std::string path_;
+};
+
+TEST_F(RecordingOutageTest, MarksTheStartOfMeetingWithoutCameras) {
+  SetMetadataAvailable(false);
+  JoinWithoutCamera(/*has_microphone=*/true);
+  world_.RunFor(6s);
+  SetMetadataAvailable(true);
+  world_.RunFor(10s);
+  const json::value recording = RequestJson("GET", path_);
+  EXPECT_EQ(recording.at("health"), "incomplete");
+  ASSERT_EQ(recording.at("gaps").as_array().size(), 1) << recording;
+  EXPECT_EQ(recording.at_pointer("/gaps/0/reason"), "no_encoder");
+  EXPECT_GE(
+      recording.at_pointer("/gaps/0/end_us").as_int64() - recording.at_pointer("/gaps/0/start_us").as_int64(),
+      10'000'000);
+}
+
+TEST_F(RecordingOutageTest, TellsCallWithoutCamerasOfItsFailedWriter) {
+  const ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/true);
+  SetMetadataAvailable(false);
+  cluster_.KillNode(encoder_index_);
+  world_.RunFor(5s);
+  EXPECT_TRUE(alice.FindLastMessage("call").as_object()["recording_fault"].is_string());
+}
+
+TEST_F(RecordingOutageTest, ReportsWriterThatHasLostItsLease) {
+  const ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/true);
+  SetMetadataAvailable(false);
+  cluster_.SetNodePaused(encoder_index_, true);
+  world_.RunFor(1500ms);
+  cluster_.SetNodePaused(encoder_index_, false);
+  world_.RunFor(2500ms);
+  for (int second = 5; second < 15; ++second) {
+    world_.RunFor(1s);
+    EXPECT_TRUE(alice.FindLastMessage("call").as_object()["recording_fault"].is_string()) << second;
+  }
+  SetMetadataAvailable(true);
+  world_.RunFor(10s);
+  EXPECT_EQ(RequestJson("GET", path_).at("health"), "incomplete");
+}
+
+TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
+  ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/false);
+  SetMetadataAvailable(false);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(1s);
+  alice.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
+  world_.RunFor(200ms);
+  for (int index = 0; index < 100; ++index) {
+    alice.SendAudioPacket();
+    world_.RunFor(20ms);
+  }
+  world_.RunFor(200ms);
+  EXPECT_EQ(cluster_.GetNodeCounters(encoder_index_).GetValues().at("audio_mix_packets_passed"), 100);
+}
+
+}  // namespace
+}  // namespace ronde::tools
