@@ -8,4 +8,4 @@
 
 **Cost.** No GSO on such a machine, with or without NAT; not measured. The interfaces are examined when a socket is bound, so a later change needs a restart.
 
-**Test.** `ChecksumOffloadDeathTest.SegmentsPassNatOnInterfaceWithoutOffload`, with a veth pair and nftables in its own namespaces. Without the fix, it failed on Linux 7.3.
+**Test.** `ChecksumOffloadTest.SegmentsPassNatOnInterfaceWithoutOffload`, with a veth pair and nftables in its own namespaces. Without the fix, it failed on Linux 7.3.

@@ -7,7 +7,8 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 
-#include <fstream>
+#include <cstdlib>
+#include <filesystem>
 
 #include "platform/udp_socket.h"
 
@@ -27,11 +28,9 @@ void DisableChecksumOffload(std::string_view interface_name) {
   RONDE_CHECK(ioctl(control_socket.GetValue(), SIOCETHTOOL, &request) == 0);
 }
 
-// Moves the process into new namespaces. Returns true if all datagrams of one message pass source NAT.
+// Needs a user and a network namespace of its own. Returns true if all datagrams of one message pass source
+// NAT.
 bool SendSegmentsThroughNat() {
-  const std::string user_map = fmt::format("0 {} 1", getuid());
-  RONDE_CHECK(unshare(CLONE_NEWUSER | CLONE_NEWNET) == 0);
-  std::ofstream("/proc/self/uid_map") << user_map;
   const FileDescriptor receiver_namespace(open("/proc/self/ns/net", O_RDONLY));
   EventLoop loop;
   Counters counters;
@@ -66,10 +65,18 @@ bool SendSegmentsThroughNat() {
   return loop.RunUntil([&] { return segment_count == 3; }, 20s);
 }
 
-TEST(ChecksumOffloadDeathTest, SegmentsPassNatOnInterfaceWithoutOffload) {
+// It runs itself again in new namespaces, since a process with threads cannot enter a user namespace.
+TEST(ChecksumOffloadTest, SegmentsPassNatOnInterfaceWithoutOffload) {
+  if (std::getenv("RONDE_TEST_HAS_NAMESPACES") != nullptr) {
+    EXPECT_TRUE(SendSegmentsThroughNat());
+    return;
+  }
   if (!RunShellCommand("unshare --map-root-user --net sh -c 'ip link add type veth && nft add table ip nat'"))
     GTEST_SKIP() << "needs user namespaces, veth, iproute2 and nftables";
-  EXPECT_EXIT(std::_Exit(SendSegmentsThroughNat() ? 0 : 1), testing::ExitedWithCode(0), "");
+  EXPECT_TRUE(RunShellCommand(
+      fmt::format("env -u GTEST_TOTAL_SHARDS -u GTEST_SHARD_INDEX RONDE_TEST_HAS_NAMESPACES=1 "
+                  "unshare --map-root-user --net '{}' --gtest_filter='ChecksumOffloadTest.*'",
+                  std::filesystem::read_symlink("/proc/self/exe").string())));
 }
 
 }  // namespace
