@@ -13,7 +13,7 @@
 namespace ronde::tools {
 
 // While a standby hangs, further ones are tried at this interval.
-inline constexpr TimeDelta kSpareStandbyDelay = 400ms;
+inline constexpr TimeDelta kSpareStandbyDelay = 300ms;
 
 // Finds a node that completes a WebSocket handshake. It tries the standbys first and then all nodes in random
 // order, as a load balancer would, and never gives up.

@@ -105,24 +105,41 @@ TEST_F(SyntheticClientTest, RecordsMalformedAnswerAsEndReason) {
   EXPECT_FALSE(history_.connections[0].joined_time);
 }
 
-TEST(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
+class NodeConnectorTest : public testing::Test {
+ protected:
+  // Connects to two standbys at a time. All but the last are paused.
+  void StartConnecting(int paused_count) {
+    for (int index = 0; index <= paused_count; ++index) {
+      simulation::SimulatedHost& node_host = world.AddHost();
+      nodes.emplace_back(node_host, "");
+      addresses.push_back(node_host.GetAddress(7000));
+      if (index < paused_count) node_host.Pause();
+    }
+    connector.SetStandbys(addresses);
+    connector.StartConnecting(2);
+  }
+
   simulation::SimulatedWorld world;
   std::list<ScriptedNode> nodes;
   std::vector<SocketAddress> addresses;
-  for (int index = 0; index < 7; ++index) {
-    simulation::SimulatedHost& node_host = world.AddHost();
-    nodes.emplace_back(node_host, "");
-    addresses.push_back(node_host.GetAddress(7000));
-    if (index < 6) node_host.Pause();
-  }
   simulation::SimulatedHost& host = world.AddHost();
   const AccessLink link{{host, {}}, {host, {}}};
   bool is_open = false;
-  ReconnectBackoff backoff(host);
-  NodeConnector connector(host, host, link, addresses, backoff,
-                          [&](std::unique_ptr<EmulatedWebSocket>) { is_open = true; });
-  connector.SetStandbys(addresses);
-  connector.StartConnecting(2);
+  ReconnectBackoff backoff{host};
+  NodeConnector connector{host, host, link, addresses, backoff,
+                          [this](std::unique_ptr<EmulatedWebSocket>) { is_open = true; }};
+};
+
+TEST_F(NodeConnectorTest, TriesFurtherStandbysBeforeFirstTwoTimeOut) {
+  StartConnecting(2);
+  world.RunFor(250ms);
+  EXPECT_FALSE(is_open);
+  world.RunFor(150ms);
+  EXPECT_TRUE(is_open);
+}
+
+TEST_F(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
+  StartConnecting(6);
   world.RunFor(2950ms);
   EXPECT_FALSE(is_open) << "the first two pairs share a timeout of 1 s, and the third has 2 s";
   world.RunFor(200ms);

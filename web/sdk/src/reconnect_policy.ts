@@ -7,7 +7,7 @@ export const STANDBY_PROBE_DELAY_MS = 200;
 /** How long the first standby is awaited once another has answered, which keeps calls together. */
 export const FIRST_STANDBY_PREFERENCE_MS = 100;
 /** While a standby hangs, further ones are tried at this interval. */
-export const SPARE_STANDBY_DELAY_MS = 400;
+export const SPARE_STANDBY_DELAY_MS = 300;
 
 /** The initial delay in ms, the maximum delay in ms, and the number of retries without a delay. */
 type BackoffPolicy = readonly [number, number, number];
