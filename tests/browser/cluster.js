@@ -9,6 +9,9 @@ import { fileURLToPath } from "node:url";
 export const RONDE =
   process.env.RONDE ?? fileURLToPath(new URL("../../build/release/bin/ronde", import.meta.url));
 
+// On a busy machine the browsers take the nodes' cores, which makes the nodes refuse joins and shed video.
+export const OVERLOAD_ARGUMENTS = process.env.RONDE_ASSERT_TARGETS ? [] : ["--no-overload-control"];
+
 /** `ronde up` in a temporary working directory. */
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "ronde-browser-"));
@@ -22,9 +25,11 @@ export class Cluster {
     const cluster = new Cluster();
     if (archive) execFileSync("tar", ["--extract", "--file", archive], { cwd: cluster.directory });
     testContext.after(async () => {
+      const overloadCounters = await cluster.listOverloadCounters();
       await Promise.all(cluster.browsers.map((browser) => browser.close()));
       await cluster.interrupt();
       rmSync(cluster.directory, { recursive: true });
+      assert.deepEqual(overloadCounters, []);
     });
     await cluster.runUp(upArguments);
     return cluster;
@@ -33,8 +38,7 @@ export class Cluster {
   async runUp(upArguments = []) {
     // Without redirects, each client stays on the node that its test chose.
     const hasPlacement = upArguments.some((argument) => argument.startsWith("--placement"));
-    // The browsers take the nodes' cores, which would make the nodes refuse joins and shed video.
-    const fixedArguments = ["--no-overload-control", ...(hasPlacement ? [] : ["--placement=spread"])];
+    const fixedArguments = [...OVERLOAD_ARGUMENTS, ...(hasPlacement ? [] : ["--placement=spread"])];
     this.#process = spawn(RONDE, ["up", ...upArguments, ...fixedArguments], {
       cwd: this.directory,
       stdio: ["ignore", "pipe", "inherit"],
@@ -76,6 +80,21 @@ export class Cluster {
     const response = await fetch(new URL(path, nodeUrl), { method, headers });
     assert.equal(response.status, 200, path);
     return response;
+  }
+
+  /** Returns the nonzero counters of refusals and shedding, from the nodes that answer. */
+  async listOverloadCounters() {
+    if (OVERLOAD_ARGUMENTS.length > 0) return [];
+    const results = await Promise.allSettled(
+      [0, 1, 2, 3, 4].map(async (nodeId) => {
+        const response = await fetch(`${this.getNodeUrl(nodeId)}/metrics`, {
+          headers: { Authorization: `Bearer ${this.readApiKey()}` },
+          signal: AbortSignal.timeout(2000),
+        });
+        return (await response.text()).match(/^ronde_overload_(refused|shedding)\S* [1-9].*/gm) ?? [];
+      }),
+    );
+    return results.flatMap(({ value }) => value ?? []);
   }
 
   listProcessIds() {

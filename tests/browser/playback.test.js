@@ -4,6 +4,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 import { Cluster, RONDE } from "./cluster.js";
@@ -50,7 +51,7 @@ async function playRecording(context, prepare) {
     for (const match of file.matchAll(/(?:segments\/|[/_]s-)(\d+)/g)) playedIndexes.add(Number(match[1]));
   });
   await page.goto(new URL("/healthz", url).href);
-  await prepare(readSegments);
+  await prepare(readSegments, cluster);
   await page.setContent(`<video src="${url}" muted autoplay></video>`);
   const readPlayer = () =>
     page.$eval("video", (video) => ({
@@ -98,3 +99,22 @@ test("Chromium plays a link over HTTPS from the middle of a live recording to it
       assert.equal(lastSegments.filter((segment) => sumSeconds([segment]) > 1.5).length, 3);
     }),
   ));
+
+test(
+  "Chromium plays a link whose last entries are very short",
+  { skip: !process.env.RONDE_ASSERT_TARGETS && "on a busy machine the pauses can cost the node its lease" },
+  (context) =>
+    playRecording(context, async (readSegments, cluster) => {
+      await waitUntilPasses(async () => assert.ok((await readSegments()).length >= 3));
+      const { recordings } = await (await cluster.fetchApi("/v1/recordings", cluster.getNodeUrl(0))).json();
+      // Each pause of the encoder ends a segment and leaves a gap.
+      await waitUntilPasses(async () => {
+        cluster.signalNode(recordings[0].writer_node, "SIGSTOP");
+        await setTimeout(200);
+        cluster.signalNode(recordings[0].writer_node, "SIGCONT");
+        await setTimeout(50);
+        for (const segment of (await readSegments()).slice(-3))
+          assert.ok(sumSeconds([segment]) < 0.8, JSON.stringify(segment));
+      });
+    }),
+);

@@ -6,7 +6,7 @@ import { availableParallelism } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Cluster, RONDE } from "./cluster.js";
+import { Cluster, OVERLOAD_ARGUMENTS, RONDE } from "./cluster.js";
 import { reportMeasurement, SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -28,8 +28,7 @@ test(`a browser joins ${SYNTHETIC_COUNT} synthetic participants, with one offer`
   // It has the directory layout of the cluster that `ronde bench` starts.
   const cluster = new Cluster();
   writeFileSync(join(cluster.directory, "event.toml"), WORKLOAD);
-  // As in `Cluster.runUp`: other tests take the nodes' cores, which would make the nodes refuse joins.
-  const options = ["--data-directory=ronde-data", "--no-overload-control"];
+  const options = ["--data-directory=ronde-data", ...OVERLOAD_ARGUMENTS];
   const bench = spawn(RONDE, ["bench", "event.toml", ...options], {
     cwd: cluster.directory,
     stdio: "ignore",
@@ -75,4 +74,5 @@ test(`a browser joins ${SYNTHETIC_COUNT} synthetic participants, with one offer`
     { participantCount: SYNTHETIC_COUNT + 1, offerCount: 1 },
   );
   assert.ok(listedCount >= 100 && listedCount <= 104, `listedCount=${listedCount}`);
+  assert.deepEqual(await cluster.listOverloadCounters(), []);
 });

@@ -95,19 +95,22 @@ for (const browserName of ["chromium", "firefox"]) {
       assert.ok(correlation >= MIN_LEGIBLE_CORRELATION, `correlation=${correlation}`);
       await timeout;
     }
-    reportMeasurement(context, "max_slide_delay_ms", Math.max(...delays), 1500);
-    reportMeasurement(
-      context,
-      "camera_max_picture_gap_ms",
-      await phone.verifyPictures("presenter", cameraIndex),
-      1000,
-    );
     const cameraRate =
       (1000 * (await phone.listPictures("presenter", cameraIndex)).length) /
       (SLIDE_COUNT * SLIDE_DURATION_MS);
     context.diagnostic(`camera_frame_rate=${cameraRate.toFixed(1)} audio=${JSON.stringify(await audio)}`);
     // The base temporal layer has at most five pictures a second.
     assert.ok(cameraRate >= 1, `cameraRate=${cameraRate}`);
+    reportMeasurement(context, "camera_mean_picture_interval_ms", 1000 / cameraRate, 1000 / 3);
+    delays.sort((first, second) => first - second);
+    reportMeasurement(context, "median_slide_delay_ms", delays[SLIDE_COUNT / 2], 2500);
+    reportMeasurement(context, "max_slide_delay_ms", delays.at(-1), 1500);
+    reportMeasurement(
+      context,
+      "camera_max_picture_gap_ms",
+      await phone.verifyPictures("presenter", cameraIndex),
+      1000,
+    );
     await desktop.waitForPictures("presenter:screen", 1080, 3);
   });
 }

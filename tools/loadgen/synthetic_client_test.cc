@@ -126,8 +126,8 @@ class NodeConnectorTest : public testing::Test {
   const AccessLink link{{host, {}}, {host, {}}};
   bool is_open = false;
   ReconnectBackoff backoff{host};
-  NodeConnector connector{host, host, link, addresses, backoff,
-                          [this](std::unique_ptr<EmulatedWebSocket>) { is_open = true; }};
+  NodeConnector connector{host,      host,    link,
+                          addresses, backoff, [this](std::unique_ptr<EmulatedWebSocket>) { is_open = true; }};
 };
 
 TEST_F(NodeConnectorTest, TriesFurtherStandbysBeforeFirstTwoTimeOut) {
