@@ -13,13 +13,13 @@ A model reviewer judged every loosening since 0.1.0, and marked 17 for restorati
 | 6.11 | `HasJustFailedOver` is deleted. | **Open, 2.9**: `last_state_lost_during_failover.toml`, which had passed only through that excuse |
 | 6.12 | `admitted_served_share` counts shed seconds as unserved. | Nothing in simulation. The published table was not measured again, and says what it omits. |
 | 6.14 | The player starts at the recording's first second, and in `timing` also at very short entries. | The test's parser missed the segments of joined files, which is fixed. One of seven starts at the first second, on three starved cores, ended with `DEMUXER_ERROR_COULD_NOT_PARSE`; its cause is unknown. |
-| 6.15 | With `RONDE_ASSERT_TARGETS`, overload control is on, and no node may refuse or shed. `timing` runs three files that way. | Not run on an idle machine. The gating suites keep the flag, because their result would depend on the load. |
+| 6.15 | With `RONDE_ASSERT_TARGETS`, overload control is on, and no node may refuse or shed. `timing` runs three files that way. | The large call and the playback test passed on three cores. The gating suites keep the flag, because their result would depend on the load. |
 | 6.16 | 3 frames/s and a median slide delay of 2,500 ms are targets, which `timing` asserts. | Not run on an idle machine |
 | 6.22 | `client_faults` runs by default, alone on the machine. | Not run: it needs 8 idle cores. |
 | N1 | A slowdown is a stop or an outage only where the load just before it, times the factor, exceeds the cores. | TIME-12 |
 | N2 | Nodes that have returned are not absent. | Nothing |
 | N3 | During a moderation request, a view has what is due both with and without its effect. | Nothing |
-| N4 | Both clients try further standbys after 300 ms, and the bound of 400 ms past two paused nodes is asserted again. | The delay was 400 ms, which misses that bound. |
+| N4 | Both clients try further standbys after 300 ms, and the bound of 400 ms past two paused nodes is asserted again. | The delay was 400 ms, and a hanging standby kept its lead of 100 ms. The test fails with that lead (run). |
 | N5 | `timing` runs every fault scenario on real processes with random placement. | Not run |
 | N6 | `VideoDuringMetadataOutageGetsAGapFromItsFirstFrame` asserts the marker through the API. | Nothing |
 

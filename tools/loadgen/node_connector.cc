@@ -63,6 +63,7 @@ void NodeConnector::RestartAttempts() {
 
 void NodeConnector::StartSpareAttempts() {
   if (parallel_count_ == 1 || attempts_.empty() || std::ranges::any_of(attempts_, &Attempt::is_open)) return;
+  attempts_.front().is_preferred = false;
   // After a timeout the network may be congested, so only handshakes that were refused are replaced.
   const size_t max_count = parallel_count_ * (backoff_.HasTimedOut() ? 1 : 2);
   for (size_t count = 0; count < kMaxCandidateCount && attempts_.size() < max_count; ++count) {

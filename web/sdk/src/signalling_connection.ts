@@ -51,7 +51,9 @@ export class SignallingConnection {
       ]);
     let fastestSocket;
     let spareIndex = 0;
+    let leadMs = FIRST_STANDBY_PREFERENCE_MS;
     while ((fastestSocket = await waitForHandshake()) === "hanging") {
+      leadMs = 0;
       for (let count = 0; count < spareUrls.length && performance.now() < deadline; ++count) {
         const pendingSockets = sockets.filter((socket) => socket.readyState === WebSocket.CONNECTING);
         if (pendingSockets.length >= maxPendingCount) break;
@@ -60,7 +62,7 @@ export class SignallingConnection {
           handshakes.push(openSocket(href, deadline - performance.now()));
       }
     }
-    const lead = new Promise<undefined>((resolve) => setTimeout(resolve, FIRST_STANDBY_PREFERENCE_MS));
+    const lead = new Promise<undefined>((resolve) => setTimeout(resolve, leadMs));
     const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
     if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
