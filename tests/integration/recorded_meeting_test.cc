@@ -266,6 +266,41 @@ TEST_F(RecordedMeetingTest, MeetingCountsIfItsOnlyNodeCrashesRightAfterAdmission
   EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 5s));
 }
 
+TEST_F(RecordedMeetingTest, MeetingCountsIfAllNodesLosePowerRightAfterAdmission) {
+  StartRecording();
+  world_.RunFor(1s);
+  GetMetadata().SetFull(true);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  for (int index = 0; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetLatency(400ms);
+  alice.Connect(controller_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 10s));
+  for (int index = 0; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetLatency(1ms);
+  GetMetadata().SetFull(false);
+  RestartNodes(15s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 5s));
+}
+
+TEST_F(RecordedMeetingTest, MeetingCountsIfControllerThatHasNotReadRecordingCrashesRightAfterAdmission) {
+  // The notice of this start is lost.
+  const WallTime start_time = client_host_.GetWallTime();
+  const RecordingId id = CreateRecordingId("call", start_time, 1);
+  ASSERT_TRUE(GetMetadata().ApplyTransaction(
+      {.writes = {{GetRecordKey(id), EncodeRecord({.start_time = start_time, .armed_time = start_time})},
+                  {"active-recordings/call", id}}}));
+  GetMetadata().SetAvailable(false);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(controller_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 5s));
+  cluster_.KillNode(controller_index_);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(15s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(stranger); }, 5s));
+}
+
 TEST_F(RecordedMeetingTest, MeetingCountsAfterLossOfAllItsNotes) {
   StartRecording();
   world_.RunFor(1s);

@@ -52,9 +52,23 @@ void CallController::HandleReport(NodeIdentity edge_node, EdgeReport report,
     settings_loader_.ScheduleSecondRead();
   settings_loader_.RunWhenReady(edge_node.id,
                                 [this, edge_node, responder, report = std::move(report)]() mutable {
-                                  responder(ApplyReport(edge_node, std::move(report)));
+                                  AnswerReport(edge_node, std::move(report), responder);
                                 });
   if (is_handover) settings_loader_.MarkReady();
+}
+
+// The response admits the participants. One who names a meeting was admitted to it before.
+void CallController::AnswerReport(NodeIdentity edge_node, EdgeReport report,
+                                  const Messenger::ResponseCallback<EdgeReport>& responder) {
+  const bool names_meeting = std::ranges::any_of(
+      report.participants, [](const Participant& participant) { return participant.meeting.has_value(); });
+  EdgeReportResponse response = ApplyReport(edge_node, std::move(report));
+  if (names_meeting || !response.meeting) return responder(std::move(response));
+  recording_.RunWhenMeetingIsDurable(edge_node.id, [this, responder, settings_version = settings_.version,
+                                                    response = std::move(response)]() mutable {
+    if (settings_version < settings_.version) response.settings = settings_;
+    responder(std::move(response));
+  });
 }
 
 void CallController::ApplySettings(const CallSettings& settings) {

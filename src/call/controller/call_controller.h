@@ -65,6 +65,8 @@ class CallController {
   bool IsInRecoveryPeriod() const;
   // Fails until each edge of the previous controller has reported, has expired or is revoked.
   Status CheckEdgesKnown() const;
+  void AnswerReport(NodeIdentity edge_node, EdgeReport report,
+                    const Messenger::ResponseCallback<EdgeReport>& responder);
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   // Updates the roster, and lists the connections of `report` that it does not accept in `response`.
   void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);

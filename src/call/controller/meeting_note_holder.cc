@@ -46,6 +46,11 @@ MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, Recording
         context_.meeting_notes->StoreNote(note, context_.scheduler.GetNow());
         context_.meeting_notes->PersistNote(note.id);
       });
+  sync_handler_ = context.messenger.RegisterRequestHandler<MeetingNoteSyncRequest>(
+      [this](const MessageSender&, const MeetingNoteSyncRequest& request, const auto& responder) {
+        context_.meeting_notes->SyncNote(
+            request.note_id, guard_.Bind([responder](const Status& status) { responder(status); }));
+      });
   tasks_.AddTask(WriteAbandonedNotes());
 }
 

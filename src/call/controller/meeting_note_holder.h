@@ -23,7 +23,9 @@ class MeetingNoteHolder {
   RecordingService& recording_service_;
   SettingsStore& settings_store_;
   Registration note_handler_;
+  Registration sync_handler_;
   TaskSet tasks_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

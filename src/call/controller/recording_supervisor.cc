@@ -52,6 +52,7 @@ Registration RecordingSupervisor::AttachController(std::function<void()> on_chan
   Reconcile();
   return Registration([this] {
     on_changed_ = nullptr;
+    waiting_admissions_.clear();
     if (is_composite_refused_) AddRefusal(context_.scheduler.GetWallTime());
     expects_writer_ = is_composite_refused_ = is_meeting_inherited_ = false;
     earliest_publisher_join_time_.reset();
@@ -283,32 +284,51 @@ void RecordingSupervisor::UpdateMeeting() {
   if (std::exchange(is_recording_, is_recording) != is_recording && on_changed_) on_changed_();
 }
 
+bool RecordingSupervisor::IsRecordKnown() const {
+  return lookup_state_ == LookupState::kRead && announced_revision_ <= known_revision_ &&
+         (record_ || (!recording_id_ && !needs_read_));
+}
+
+bool RecordingSupervisor::IsRecordUnbound() const {
+  return record_ && FindArmedTime(*record_).value_or(WallTime::max()) <= meeting_.GetLastOccupiedTime();
+}
+
+bool RecordingSupervisor::IsMeetingDurable() const {
+  return context_.meeting_notes == nullptr || (IsRecordKnown() && !IsRecordUnbound()) ||
+         (meeting_note_.IsDurable() && noted_meeting_number_ == meeting_.GetMeetingNumber());
+}
+
 void RecordingSupervisor::UpdateMeetingNote() {
   if (std::exchange(noted_meeting_number_, meeting_.GetMeetingNumber()) != noted_meeting_number_) {
     meeting_note_.FlushNote();
     meeting_note_.AbandonNote();
   }
-  const WallTime time = meeting_.GetLastOccupiedTime();
-  bool needs_note = meeting_.GetMeeting().has_value();
-  bool is_unbound = false;
-  if (lookup_state_ != LookupState::kRead || announced_revision_ > known_revision_ ||
-      (recording_id_ && !record_)) {
-    needs_note &=
-        !is_meeting_inherited_ || context_.scheduler.GetNow() - creation_time_ >= kInheritedNoteDelay;
+  const TimeDelta age = context_.scheduler.GetNow() - creation_time_;
+  const bool has_waiting_admission = !waiting_admissions_.empty();
+  const bool needs_note =
+      IsRecordKnown() ? IsRecordUnbound() || (record_ && video_start_time_ && !record_->video_start_time)
+                      : !is_meeting_inherited_ || has_waiting_admission || age >= kInheritedNoteDelay;
+  if (needs_note && meeting_.GetMeeting()) {
+    meeting_note_.UpdateNote(meeting_.GetInterval().first_join_time, meeting_.GetLastOccupiedTime(),
+                             earliest_publisher_join_time_);
+    if (IsRecordUnbound()) meeting_note_.FlushNote();
+  } else if (lookup_state_ == LookupState::kRead && announced_revision_ <= known_revision_) {
+    // Only the record itself shows that the note is superfluous.
+    meeting_note_.WithdrawNote();
   } else {
-    is_unbound = record_ && FindArmedTime(*record_).value_or(WallTime::max()) <= time;
-    needs_note &= is_unbound || (record_ && video_start_time_ && !record_->video_start_time);
+    meeting_note_.AbandonNote();
   }
-  if (needs_note) {
-    meeting_note_.UpdateNote(meeting_.GetInterval().first_join_time, time, earliest_publisher_join_time_);
-    // The note leaves this node before the state that admits the participants.
-    if (is_unbound) meeting_note_.FlushNote();
-    return;
-  }
-  // Only the record itself shows that the note is superfluous.
-  if (lookup_state_ == LookupState::kRead && announced_revision_ <= known_revision_)
-    return meeting_note_.WithdrawNote();
-  meeting_note_.AbandonNote();
+  if (has_waiting_admission) RunWaitingAdmissions();
+}
+
+void RecordingSupervisor::RunWhenMeetingIsDurable(NodeId edge_node, std::function<void()> task) {
+  if (IsMeetingDurable()) return task();
+  waiting_admissions_[edge_node] = std::move(task);
+}
+
+void RecordingSupervisor::RunWaitingAdmissions() {
+  if (!IsMeetingDurable()) return meeting_note_.SyncNote([this] { UpdateMeetingNote(); });
+  for (const auto& [edge_node, task] : std::exchange(waiting_admissions_, {})) task();
 }
 
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.

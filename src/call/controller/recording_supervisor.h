@@ -26,6 +26,10 @@ class RecordingSupervisor {
   // For the call's controller. `on_changed` asks it to call `FillState` from a later task.
   Registration AttachController(std::function<void()> on_changed);
   void HandleReport(const EdgeReport& report, EdgeReportResponse& response);
+  // Runs `task` once no recording can take a later meeting for the current one: the call has no recording
+  // that waits, or the meeting's note is durable. It replaces a waiting task of the same edge, and is dropped
+  // with the controller. Call `FillState` afterwards.
+  void RunWhenMeetingIsDurable(NodeId edge_node, std::function<void()> task);
   // Presumes the recording of an earlier controller's `state`, until the catalog has been read.
   void AdoptState(const CallState& state, std::optional<WallTime> presence_time);
   // Until then renditions must be left alone, because a request without the recording would end its writer.
@@ -66,7 +70,13 @@ class RecordingSupervisor {
   bool IsSuspended() const;
   // Omits the notes of refused joins.
   std::vector<MeetingNote> ListNotes() const;
+  // False while a recording may exist whose record this object lacks.
+  bool IsRecordKnown() const;
+  // The record still waits for a meeting, although there has been one.
+  bool IsRecordUnbound() const;
+  bool IsMeetingDurable() const;
   void UpdateMeetingNote();
+  void RunWaitingAdmissions();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
   void UpdateVideoStart(WallTime time, bool is_earlier_session);
   // The composite has been refused from `start_time` until now.
@@ -103,6 +113,7 @@ class RecordingSupervisor {
   MeetingBinding binding_;
   MeetingNoteAuthor meeting_note_;
   int noted_meeting_number_ = 0;
+  std::map<NodeId, std::function<void()>> waiting_admissions_;
   CallSettings settings_;
   std::optional<WallTime> call_end_time_;
   std::optional<Timestamp> suspension_time_;

@@ -10,8 +10,12 @@ namespace {
 
 // Longer than a healthy metadata store takes to read and write a record.
 constexpr TimeDelta kFirstSendDelay = 100ms;
-// Notes are not acknowledged, and during an outage a node that has failed stays in the view.
+// During an outage, a node that has failed stays in the view.
 constexpr size_t kOtherHolderCount = 4;
+// Like a saved segment, a note outlasts two failures.
+constexpr size_t kDurableCopyCount = 3;
+// A holder that takes longer counts as failed.
+constexpr TimeDelta kSyncTimeout = 1s;
 
 }  // namespace
 
@@ -61,6 +65,31 @@ void MeetingNoteAuthor::FlushNote() {
   if (note_.id != 0 && send_count_ == 0) SendNote();
 }
 
+void MeetingNoteAuthor::SyncNote(std::function<void()> on_durable) {
+  on_durable_ = std::move(on_durable);
+  if (send_count_ > 0) RequestSyncs();
+}
+
+void MeetingNoteAuthor::RequestSyncs() {
+  if (!on_durable_ || pending_sync_count_ > 0) return;
+  std::vector<NodeId> node_ids = holder_ids_;
+  node_ids.push_back(membership_.GetSelf().identity.id);
+  pending_sync_count_ = node_ids.size();
+  sync_count_ = 0;
+  for (const NodeId node_id : node_ids) {
+    messenger_.Call(node_id, MeetingNoteSyncRequest{note_.id}, kSyncTimeout,
+                    sync_guard_.Bind([this](const Status& status) { HandleSyncResponse(status); }));
+  }
+}
+
+void MeetingNoteAuthor::HandleSyncResponse(const Status& status) {
+  --pending_sync_count_;
+  if (status) ++sync_count_;
+  // Without a lease, the holders' silence may mean that this node is cut off.
+  is_durable_ |= sync_count_ >= kDurableCopyCount || (pending_sync_count_ == 0 && membership_.HasLease());
+  if (is_durable_ && on_durable_) std::exchange(on_durable_, nullptr)();
+}
+
 void MeetingNoteAuthor::SendNote() {
   send_timer_.StartAfter(MeetingNote::kSendInterval);
   store_->PersistNote(note_.id);
@@ -75,6 +104,7 @@ void MeetingNoteAuthor::SendNote() {
     }
   }
   messenger_.SendToMany(holder_ids_, note_);
+  RequestSyncs();
 }
 
 void MeetingNoteAuthor::WithdrawNote() {
@@ -90,6 +120,10 @@ void MeetingNoteAuthor::AbandonNote() {
   note_.id = 0;
   send_count_ = 0;
   holder_ids_.clear();
+  on_durable_ = nullptr;
+  pending_sync_count_ = 0;
+  is_durable_ = false;
+  sync_guard_.CancelCallbacks();
 }
 
 }  // namespace ronde

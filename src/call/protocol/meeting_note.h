@@ -36,6 +36,16 @@ struct MeetingNote {
                   unadmitted_identities)
 };
 
+// Follows the note. The response means that the receiver has it in memory, and on its disk unless that fails.
+struct MeetingNoteSyncRequest {
+  static constexpr MessageType kType{"call.meeting_note_sync", Lane::kControl};
+  using Response = std::monostate;
+
+  uint64_t note_id = 0;
+
+  RONDE_SERIALIZE(note_id)
+};
+
 // Keeps a note on this node and on four others while a meeting is not durable. Destruction abandons the note,
 // and its holders then write it to the record. See journal/recording_lifecycle.md.
 class MeetingNoteAuthor {
@@ -50,6 +60,10 @@ class MeetingNoteAuthor {
                   const std::set<std::string>& unadmitted_identities = {});
   // Sends and writes a note that is still within those 100 ms.
   void FlushNote();
+  // Calls `on_durable` once three nodes have synced the note, or every holder that answers has. It waits for
+  // the note's first transmission, and replaces an earlier callback.
+  void SyncNote(std::function<void()> on_durable);
+  bool IsDurable() const { return is_durable_; }
   void WithdrawNote();
   // True once the note has been repeated, which takes over a second.
   bool IsOld() const { return send_count_ > 1; }
@@ -58,6 +72,8 @@ class MeetingNoteAuthor {
 
  private:
   void SendNote();
+  void RequestSyncs();
+  void HandleSyncResponse(const Status& status);
 
   Scheduler& scheduler_;
   Messenger& messenger_;
@@ -67,6 +83,11 @@ class MeetingNoteAuthor {
   int send_count_ = 0;
   std::vector<NodeId> holder_ids_;  // Other than this node.
   Timer send_timer_;
+  std::function<void()> on_durable_;
+  size_t pending_sync_count_ = 0;
+  size_t sync_count_ = 0;
+  bool is_durable_ = false;
+  CallbackGuard sync_guard_;
 };
 
 }  // namespace ronde

@@ -64,7 +64,31 @@ void MeetingNoteStore::PersistNote(uint64_t note_id) {
   AppendBytes(file, AsBytes(encoded));
   disk_.WriteFile(GetFileName(note_id), 0, std::move(file), IgnoreStatus);
   ++pending_sync_count_;
-  disk_.SyncFile(GetFileName(note_id), guard_.Bind([this](const Status&) { --pending_sync_count_; }));
+  entry->second.is_syncing = true;
+  disk_.SyncFile(GetFileName(note_id), guard_.Bind([this, note_id](const Status&) { FinishSync(note_id); }));
+}
+
+void MeetingNoteStore::SyncNote(uint64_t note_id, std::function<void(Status)> callback) {
+  const auto found = entries_.find(note_id);
+  if (found == entries_.end())
+    return callback(Error{ErrorCode::kNotFound, fmt::format("note_id={} is not on this node", note_id)});
+  Entry& entry = found->second;
+  PersistNote(note_id);
+  if (entry.has_file && !entry.is_syncing) return callback(kOk);
+  if (!entry.has_file && !entry.on_synced && queued_note_ids_.size() < kCapacity)
+    queued_note_ids_.push_back(note_id);
+  entry.on_synced = std::move(callback);
+}
+
+void MeetingNoteStore::FinishSync(uint64_t note_id) {
+  --pending_sync_count_;
+  for (; !queued_note_ids_.empty() && pending_sync_count_ < kMaxPendingSyncCount;
+       queued_note_ids_.pop_front())
+    PersistNote(queued_note_ids_.front());
+  const auto entry = entries_.find(note_id);
+  if (entry == entries_.end()) return;
+  entry->second.is_syncing = false;
+  if (entry->second.on_synced) std::exchange(entry->second.on_synced, nullptr)(kOk);
 }
 
 std::optional<MeetingNote> MeetingNoteStore::FindAbandonedNote(Timestamp now) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/io/disk.h"
@@ -21,6 +22,9 @@ class MeetingNoteStore {
   // Writes the note's file, unless it has one or the disk is busy with others. After a failure the note is
   // only in memory.
   void PersistNote(uint64_t note_id);
+  // Like `PersistNote`, but waits for a busy disk. `callback` runs after the write, also if that has failed,
+  // unless the note is removed first. It gets kNotFound for an unknown note.
+  void SyncNote(uint64_t note_id, std::function<void(Status)> callback);
   // Returns the earliest note whose author has ceased to repeat it, because a recording belongs to its first
   // meeting.
   std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;
@@ -33,13 +37,17 @@ class MeetingNoteStore {
     MeetingNote note;
     Timestamp abandon_time;
     bool has_file = false;
+    bool is_syncing = false;
+    std::function<void(Status)> on_synced;  // Of the latest request.
   };
 
   void LoadFile(const std::string& file_name);
+  void FinishSync(uint64_t note_id);
 
   Disk& disk_;
   std::map<uint64_t, Entry> entries_;
   int pending_sync_count_ = 0;
+  std::deque<uint64_t> queued_note_ids_;
   CallbackGuard guard_;
 };
 
