@@ -166,17 +166,5 @@ TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown
   ExpectKnownIssue("ROOM-1", room.CountRequests("INVITE") + room.CountRequests("BYE") > 1);
 }
 
-TEST_F(KnownIssueTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {
-  ScriptedParticipant& first = Join("alice", 0);
-  world_.RunFor(1s);
-  cluster_.KillNode(0);
-  world_.RunFor(8s);
-  Join("alice", 1).SendMessage(R"({"type": "leave"})");
-  world_.RunFor(1s);
-  first.Connect(1);
-  world_.RunFor(2s);
-  ExpectKnownIssue("LEAK-13", !first.IsInCall());
-}
-
 }  // namespace
 }  // namespace ronde::tools

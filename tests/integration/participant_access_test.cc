@@ -111,6 +111,33 @@ TEST_F(ParticipantAccessTest, LeaveOutlastsMeetingAndRestartOfEachNode) {
   ExpectRefusedResume(guest, host_->node_index);
 }
 
+TEST_F(ParticipantAccessTest, ResumeTokenEndsWhenItsIdentityJoinsAgainLater) {
+  ScriptedParticipant& first = Join("alice", 0);
+  world_.RunFor(1s);
+  cluster_.KillNode(0);
+  world_.RunFor(8s);
+  SendMessage(Join("alice", 1), kLeave, 1s);
+  ExpectRefusedResume(first, 1);
+}
+
+TEST_F(ParticipantAccessTest, OnlyLatestLostSessionResumesAfterRestartOfAllNodes) {
+  ScriptedParticipant& guest = Join("guest", 0);
+  SendMessage(guest, kLeave);
+  ScriptedParticipant& first = Join("alice", 0);
+  first.CloseConnection();
+  world_.RunFor(20s);
+  ScriptedParticipant& second = Join("alice", 1);
+  world_.RunFor(1s);
+  for (int node_index = 0; node_index < kNodeCount; ++node_index) cluster_.KillNode(node_index);
+  for (int node_index = 0; node_index < kNodeCount; ++node_index)
+    ASSERT_TRUE(cluster_.RestartNode(node_index, EventDisk::kKept));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  ExpectRefusedResume(guest, 2);
+  ExpectRefusedResume(first, 3);
+  second.Connect(4);
+  EXPECT_TRUE(world_.RunUntil([&] { return second.IsInCall(); }, 3s));
+}
+
 TEST_F(ParticipantAccessTest, PendingHandoverEndsWhenParticipantIsNoLongerListed) {
   StartCall();
   ScriptedParticipant& guest = Join("guest", 0);

@@ -137,7 +137,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
                              .value_or(departure.reason);
     }
     std::erase_if(report.participants, [this](const Participant& participant) {
-      return ended_sessions_.HasEnded(participant.id);
+      return ended_sessions_.IsRefused(call_id_, participant);
     });
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.IsResumed(); });
@@ -168,10 +168,14 @@ void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& 
       ended_sessions_.AddSession(call_id_, departure.participant.id);
   }
   ConnectionGenerations& superseded = response.superseded_generations;
-  superseded = roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow(),
-                                   std::bind_front(&EndedSessions::HasEnded, &ended_sessions_));
+  superseded =
+      roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow(),
+                          std::bind_front(&EndedSessions::IsRefused, &ended_sessions_, std::cref(call_id_)));
   for (const ParticipantId participant_id : roster_.TakeReplacedParticipants())
     ended_sessions_.AddSession(call_id_, participant_id);
+  for (const Participant& participant : report.participants) {
+    if (roster_.FindParticipant(participant.id) != nullptr) ended_sessions_.AddJoin(call_id_, participant);
+  }
   for (const auto& [participant_id, generation] : report.pending_handovers) {
     const Roster::HandoverVerdict verdict =
         ended_sessions_.HasEnded(participant_id)

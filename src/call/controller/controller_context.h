@@ -9,6 +9,7 @@
 namespace ronde {
 
 class CallHistory;
+class Disk;
 class MeetingNoteStore;
 class SettingsFiles;
 class SlotShortage;
@@ -22,6 +23,7 @@ struct ControllerContext {
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
   MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
   SettingsFiles* settings_files = nullptr;      // Without it, a restore undoes later settings.
+  Disk* disk = nullptr;                         // Without it, ended sessions are only in memory.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
 };

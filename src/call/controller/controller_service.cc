@@ -182,6 +182,11 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                      const Messenger::ResponseCallback<EdgeReport>& responder) {
   if (const Status status = CheckEdge(edge_node); !status) return responder(status.GetError());
   edge_coverage_.HandleReport(edge_node);
+  const auto is_resumed = [](const Participant& participant) { return participant.generation > 1; };
+  // A call that an edge hands over must not wait for the disk.
+  if (ended_sessions_.IsLoading() && !report.previous_state &&
+      std::ranges::any_of(report.participants, is_resumed))
+    return responder(MakeMovingError(report.call_id));
   CallController* controller = FindController(report.call_id);
   if (controller == nullptr) {
     if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());

@@ -1,5 +1,7 @@
 #include "call/controller/ended_sessions.h"
 
+#include "base/hash.h"
+#include "base/serialization.h"
 #include "call/controller/settings_cache.h"
 #include "cluster/membership/rendezvous_hash.h"
 
@@ -11,12 +13,19 @@ namespace {
 constexpr TimeDelta kRecordLifetime = kResumeTokenLifetime + 10min;
 // Beyond it, the oldest session is dropped and counted.
 constexpr size_t kMaxSessionCount = 250'000;
+constexpr uint64_t kMaxLogSize = 256 * kMaxSessionCount;
 constexpr size_t kMaxBatchSize = 5'000;
 // A node that has started may control a call at once. After a failure, the successor has its copy.
 constexpr TimeDelta kCopyDelayAfterAddition = 20ms;
 constexpr TimeDelta kCopyDelayAfterViewChange = 2s;
 constexpr TimeDelta kCopyTimeout = 10s;
 constexpr TimeDelta kRetryDelay = 5s;
+// Resumes wait this long for a slow disk. A session that is read later closes its connection then.
+constexpr TimeDelta kLoadTimeout = 500ms;
+
+uint64_t ComputeIdentityHash(const CallId& call_id, const std::string& identity) {
+  return ComputeHash(AsBytes(call_id + '/' + identity)) | 1;
+}
 
 }  // namespace
 
@@ -26,7 +35,7 @@ EndedSessions::EndedSessions(const ControllerContext& context)
       retry_timer_(context.scheduler, [this] { RetryCopies(); }),
       copy_handler_(context.messenger.RegisterRequestHandler<EndedSessionsCopy>(
           [this](const MessageSender&, const EndedSessionsCopy& copy, const auto& responder) {
-            for (const EndedSession& session : copy.sessions) InsertSession(session);
+            for (const EndedSession& session : copy.sessions) StoreSession(session);
             responder(kOk);
           })),
       membership_observer_(context.membership.AddObserver(
@@ -35,31 +44,88 @@ EndedSessions::EndedSessions(const ControllerContext& context)
                [this] {
                  has_view_changed_ = true;
                  ScheduleCopies(kCopyDelayAfterViewChange);
-               }})) {}
+               }})),
+      load_deadline_(context.scheduler.GetNow() + kLoadTimeout) {
+  if (context.disk != nullptr)
+    log_.emplace(context.scheduler, *context.disk, ".sessions", kMaxLogSize,
+                 std::bind_front(&EndedSessions::LoadSession, this));
+}
+
+bool EndedSessions::IsLoading() const {
+  return log_ && log_->IsLoading() && context_.scheduler.GetNow() < load_deadline_;
+}
 
 void EndedSessions::AddSession(const CallId& call_id, ParticipantId participant_id) {
-  InsertSession({call_id, participant_id, context_.scheduler.GetWallTime() + kRecordLifetime});
+  StoreSession({call_id, {participant_id, context_.scheduler.GetWallTime() + kRecordLifetime}});
+  CopyCall(call_id);
+}
+
+void EndedSessions::AddJoin(const CallId& call_id, const Participant& participant) {
+  const WallTime now = context_.scheduler.GetWallTime();
+  SessionEnd join{participant.id, now + kRecordLifetime, ComputeIdentityHash(call_id, participant.identity),
+                  participant.join_time};
+  if (const auto entry = latest_joins_.find(join.identity_hash); entry != latest_joins_.end()) {
+    const SessionEnd& latest = entry->second;
+    if (latest.participant_id == participant.id) return;
+    // The cluster clock has stepped back since that join.
+    if (participant.generation == 1 && latest.join_time > now)
+      join.join_time = std::max(join.join_time, latest.join_time + 1us);
+    if (join.join_time <= latest.join_time) return;
+  }
+  StoreSession({call_id, join});
+  CopyCall(call_id);
+}
+
+bool EndedSessions::IsRefused(const CallId& call_id, const Participant& participant) const {
+  if (HasEnded(participant.id)) return true;
+  if (participant.generation == 1) return false;
+  const auto latest = latest_joins_.find(ComputeIdentityHash(call_id, participant.identity));
+  return latest != latest_joins_.end() && latest->second.participant_id != participant.id &&
+         participant.join_time < latest->second.join_time;
+}
+
+void EndedSessions::StoreSession(const EndedSession& session) {
+  if (InsertSession(session) && log_) log_->AppendRecord(Serialize(session), session.end.expiry_time);
+}
+
+// The call's holders may have changed, or lost their disks.
+void EndedSessions::LoadSession(ByteView record) {
+  const Result<EndedSession> session = Deserialize<EndedSession>(record);
+  if (session && InsertSession(*session)) CopyCall(session->call_id);
+}
+
+void EndedSessions::CopyCall(const CallId& call_id) {
   changed_call_ids_.insert(call_id);
   ScheduleCopies({});
 }
 
-void EndedSessions::InsertSession(const EndedSession& session) {
-  if (!participant_ids_.insert(session.participant_id).second) return;
+bool EndedSessions::InsertSession(const EndedSession& session) {
+  const SessionEnd& end = session.end;
+  if (end.identity_hash == 0) {
+    if (!participant_ids_.insert(end.participant_id).second) return false;
+  } else if (const auto [latest, is_new] = latest_joins_.try_emplace(end.identity_hash, end); !is_new) {
+    if (end.join_time <= latest->second.join_time) return false;
+    latest->second = end;
+  }
   const auto call = calls_.try_emplace(session.call_id).first;
-  call->second.sessions.emplace_back(session.participant_id, session.expiry_time);
+  call->second.sessions.push_back(end);
   insertion_order_.push_back(call);
   RemoveOldSessions();
+  return true;
 }
 
 void EndedSessions::RemoveOldSessions() {
   while (!insertion_order_.empty()) {
     const auto call = insertion_order_.front();
-    const auto [participant_id, expiry_time] = call->second.sessions.front();
-    if (expiry_time > context_.scheduler.GetWallTime()) {
+    const SessionEnd end = call->second.sessions.front();
+    if (end.expiry_time > context_.scheduler.GetWallTime()) {
       if (insertion_order_.size() <= kMaxSessionCount) return;
       context_.counters.Increment("controller_dropped_ended_sessions");
     }
-    participant_ids_.erase(participant_id);
+    if (end.identity_hash == 0) participant_ids_.erase(end.participant_id);
+    const auto latest = latest_joins_.find(end.identity_hash);
+    if (latest != latest_joins_.end() && latest->second.join_time == end.join_time)
+      latest_joins_.erase(latest);
     insertion_order_.pop_front();
     call->second.sessions.erase(call->second.sessions.begin());
     ++call->second.first_index;
@@ -93,8 +159,7 @@ void EndedSessions::SendCopies() {
         Batch& batch = batches[holder->identity];
         if (batch.copy.sessions.size() == kMaxBatchSize)
           SendBatch(holder->identity, std::exchange(batch, {}));
-        const auto& [participant_id, expiry_time] = call.sessions[index - call.first_index];
-        batch.copy.sessions.push_back({call_id, participant_id, expiry_time});
+        batch.copy.sessions.push_back({call_id, call.sessions[index - call.first_index]});
         if (batch.call_ids.empty() || batch.call_ids.back() != call_id) batch.call_ids.push_back(call_id);
       }
     }

@@ -18,12 +18,13 @@ bool HasScreenShare(const Participant& participant) {
 }  // namespace
 
 Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants,
-                                        Timestamp now, const std::function<bool(ParticipantId)>& has_ended) {
+                                        Timestamp now,
+                                        const std::function<bool(const Participant&)>& has_ended) {
   std::erase_if(tombstones_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
 
   std::set<ParticipantId> reported_ids;
   for (const Participant& participant : participants) {
-    if (!has_ended || !has_ended(participant.id)) reported_ids.insert(participant.id);
+    if (!has_ended || !has_ended(participant)) reported_ids.insert(participant.id);
   }
   Generations departed;
   for (auto member = participants_by_edge_.lower_bound({edge_node, ParticipantId{}});

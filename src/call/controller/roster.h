@@ -22,7 +22,7 @@ class Roster {
   // Replaces the participants of `edge_node`. Returns those that are superseded or for which `has_ended`
   // holds, which it must disconnect.
   Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now,
-                          const std::function<bool(ParticipantId)>& has_ended = nullptr);
+                          const std::function<bool(const Participant&)>& has_ended = nullptr);
   // A participant has at most one pending handover: the first one with the highest generation.
   HandoverVerdict ApplyHandover(NodeIdentity edge_node, ParticipantId participant_id, uint32_t generation);
   // Returns the participants whose identity has joined again since the last call.

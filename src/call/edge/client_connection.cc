@@ -158,7 +158,7 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
     Evict(*reason);
     return kOk;
   }
-  if (context.has_session_ended(admission_.participant.id)) {
+  if (context.has_session_ended(admission_.call_id, admission_.participant)) {
     CloseWithError(
         {ErrorCode::kConflict, "the resume token's participant has left the call, or was replaced"});
     return kOk;

@@ -9,6 +9,7 @@ namespace ronde {
 
 class CallHistory;
 class MeetingNoteStore;
+struct Participant;
 
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
@@ -22,7 +23,8 @@ struct EdgeContext {
   MixObserver mix_observer = nullptr;
   MeetingNoteStore* meeting_notes = nullptr;  // Without it, no meeting note is kept.
   // True if this node knows that the participant has left. Otherwise the controller decides.
-  std::function<bool(ParticipantId)> has_session_ended = [](ParticipantId) { return false; };
+  std::function<bool(const CallId&, const Participant&)> has_session_ended =
+      [](const CallId&, const Participant&) { return false; };
 };
 
 }  // namespace ronde
