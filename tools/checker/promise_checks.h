@@ -10,6 +10,9 @@ namespace ronde::tools {
 
 // Also measures the recording figures. `recording` is null if the history has none for a recorded call.
 void CheckRecording(const CallRecord& call, const RecordingHistory* recording, RunFindings& findings);
+// Each tile is of a member of the recording's own meeting, and a later meeting has another recording.
+void CheckRecordedMeeting(const CallRecord& call, const RecordingHistory& recording,
+                          PromiseFindings& findings);
 
 void CheckSingleWriter(const ViewerRecord& viewer, PromiseFindings& findings);
 void CheckSingleWriter(const RecordingHistory& recording, PromiseFindings& findings);

@@ -37,6 +37,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   MeasureRefusedDemand(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
   if (recording) {
+    CheckRecordedMeeting(call, *recording, findings.recording);
     CheckSingleWriter(*recording, findings.single_writer);
     CheckChecksums(*recording, findings.checksum);
   }

@@ -23,6 +23,9 @@ constexpr int kQuietDuration = 10'500;
 // Who joins within 10 s of the time at which the cluster finds a call empty continues its meeting.
 constexpr int kMeetingInterval = 14'000;
 constexpr int kLaterMeetingDuration = 4000;
+// Without a fault, a stop request and the leaves take less.
+constexpr int kMinStopDuration = 200;
+constexpr int kMinMeetingDuration = 2500;
 // Saved segments are promised to survive two failed disks.
 constexpr int kMaxLostDiskCount = 2;
 constexpr int kMaxModeratedClientCount = 2;
@@ -38,7 +41,8 @@ class WorkloadGenerator {
     const bool is_staggered = random_.GenerateBoolean(0.6);
     AddFaults(is_staggered);
     if (has_ended_call_) AddFinalCall();
-    const int duration = random_.GenerateBoolean(0.15) ? AddRepeatedCall() : fault_end_time_ + kQuietDuration;
+    int duration = random_.GenerateBoolean(0.15) ? AddRepeatedCall() : fault_end_time_ + kQuietDuration;
+    if (random_.GenerateBoolean(0.2)) duration = std::max(duration, AddBackToBackMeetings());
     // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
     const bool has_overlapping_faults = is_staggered || has_link_fault_;
     return fmt::format(
@@ -111,7 +115,26 @@ class WorkloadGenerator {
     const int start_time = std::max(end_time, fault_end_time_) + kMeetingInterval;
     text_ += "\n[[calls]]\nrepeats = \"first\"\nmembers = { phone = 2 }\njoin_spread_s = 1\n";
     AddKey("start_s", ToFileSeconds(start_time));
+    AddKey("recorded_share", DrawChoice({0, 1}));
     return start_time + kLaterMeetingDuration;
+  }
+
+  // Two meetings of one call ID, of which one lasts through the faults. The second starts within 2 s of the
+  // first one's stop request. That and the second start precede or follow the faults. Returns the least
+  // duration of the run.
+  int AddBackToBackMeetings() {
+    const int interval = DrawInteger(kMinStopDuration, DrawChoice({kMinStopDuration, 2000}));
+    const int latest_end_time = first_fault_time_ - kMinStopDuration - interval;
+    const bool ends_before_faults = latest_end_time >= kMinMeetingDuration && random_.GenerateBoolean(0.5);
+    const int end_time = ends_before_faults ? latest_end_time : fault_end_time_ + kRecoveryDuration;
+    text_ += "\n[[calls]]\nname = \"previous\"\nmembers = { phone = 2 }\njoin_spread_s = 1\n";
+    AddKey("recorded_share", DrawChoice({1, 1, 1, 0}));
+    AddKey("length_s", ToFileSeconds(end_time));
+    text_ += "\n[[calls]]\nname = \"next\"\nrepeats = \"previous\"\nmembers = { phone = 2 }\n";
+    AddKey("recorded_share", DrawChoice({1, 1, 1, 0}));
+    AddKey("join_spread_s", DrawChoice({0, 1}));
+    AddKey("start_s", ToFileSeconds(end_time + interval));
+    return end_time + interval + kLaterMeetingDuration;
   }
 
   // The faults and the end of the main call may keep everybody out of it, and a run needs participants.
@@ -155,6 +178,7 @@ class WorkloadGenerator {
     const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
     if (has_basic_rooms_ && action <= EventAction::kDropLink)
       fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
+    first_fault_time_ = std::min(first_fault_time_, time);
     has_ended_call_ |= action == EventAction::kEndCall;
     has_link_fault_ |= action == EventAction::kLimitLink || action == EventAction::kImpairLink;
     fault_end_time_ = std::max(fault_end_time_, time + duration);
@@ -290,6 +314,7 @@ class WorkloadGenerator {
   int node_count_ = 0;
   int lost_disk_count_ = 0;
   int moderated_client_count_ = 0;
+  int first_fault_time_ = kLastFaultTime;
   int fault_end_time_ = 0;
   bool has_ended_call_ = false;
   bool has_link_fault_ = false;

@@ -37,6 +37,19 @@ TEST(RandomWorkloadTest, DrawsEachActionAndUndoesItBeforeTheRecoveryDeadline) {
   }
 }
 
+TEST(RandomWorkloadTest, DrawsRecordedBackToBackMeetingsOfOneCallId) {
+  int pair_count = 0;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    const RunPlan plan = *CreateRunPlan(*ParseWorkload(GenerateRandomWorkload(seed), "random"));
+    const auto is_back_to_back = [](const PlannedCall& previous, const PlannedCall& next) {
+      return previous.call_id == next.call_id && previous.is_recorded && next.is_recorded &&
+             next.start_time - previous.end_time <= 2s;
+    };
+    if (std::ranges::adjacent_find(plan.calls, is_back_to_back) != plan.calls.end()) ++pair_count;
+  }
+  EXPECT_GE(pair_count, 10);
+}
+
 TEST(RandomWorkloadTest, SeedDeterminesHistoryByteForByte) {
   std::set<std::string> histories;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
