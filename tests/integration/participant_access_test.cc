@@ -1,5 +1,7 @@
 // What a connection may send and receive before its admission, after its end, and on a node that is cut off.
 
+#include <fmt/format.h>
+
 #include "base/auth/tokens.h"
 #include "call/protocol/call_state.h"
 #include "cluster/membership/rendezvous_hash.h"
@@ -298,6 +300,31 @@ TEST_F(ParticipantAccessTest, TimelineHasNoFailureOfNodeWhoseParticipantsHaveMov
   const boost::json::value explanation = RequestJson("GET", "/v1/calls/call/explain");
   ASSERT_FALSE(explanation.at("timeline").as_array().empty());
   for (const auto& event : explanation.at("timeline").as_array()) EXPECT_NE(event.at("type"), "node_failed");
+}
+
+TEST_F(ParticipantAccessTest, ParallelRemovalsAllSucceedAndReportTheirParticipants) {
+  constexpr int kGuestCount = 100;
+  for (int index = 0; index < kGuestCount; ++index) Join(fmt::format("guest{}", index), index % kNodeCount);
+  world_.GetMetadataService().SetLatency(20ms);
+  std::vector<std::string> bodies;
+  for (int index = 0; index < kGuestCount; ++index) {
+    client_host_.SendHttpRequest(
+        cluster_.GetEndpoints().http_addresses.at(index % kNodeCount),
+        {"POST", fmt::format("/v1/calls/call/participants/guest{}/remove", index),
+         "Bearer " + cluster_.GetEndpoints().keys.api_key},
+        10s, [&](const Result<HttpResponse>& response) { bodies.push_back(response ? response->body : ""); });
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return bodies.size() == kGuestCount; }, 11s));
+  EXPECT_THAT(bodies, testing::Each(testing::HasSubstr(R"("was_connected":true)")));
+  EXPECT_EQ(RequestJson("POST", "/v1/calls/call/participants/guest0/remove").at("was_connected"), false);
+}
+
+TEST_F(ParticipantAccessTest, RemovalReportsParticipantOfCutOffController) {
+  const int controller_index = StartCall();
+  Join("guest", controller_index);
+  world_.RunFor(1s);
+  ASSERT_TRUE(cluster_.SetNodePartition(controller_index, true, true));
+  EXPECT_EQ(RequestJson("POST", "/v1/calls/call/participants/guest/remove").at("was_connected"), true);
 }
 
 }  // namespace

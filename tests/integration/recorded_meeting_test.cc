@@ -442,5 +442,23 @@ TEST_P(ReloadWithoutEtcdTest, GapHasItsCauseAfterCrashOfController) {
 
 INSTANTIATE_TEST_SUITE_P(Outages, ReloadWithoutEtcdTest, testing::Values(4, 7, 12, 15));
 
+TEST_F(RecordedMeetingTest, RecordingFlagStaysSetWhenEtcdReturnsAfterCrashOfController) {
+  ScriptedParticipant& alice = Join("alice", controller_index_);
+  const ScriptedParticipant& bob = Join("bob", edge_index_);
+  StartRecording();
+  world_.RunFor(5s);
+  const auto is_flag_cleared = [&] {
+    return !IsToldOfRecording(bob) || (alice.IsInCall() && !IsToldOfRecording(alice));
+  };
+  GetMetadata().SetAvailable(false);
+  cluster_.KillNode(controller_index_);
+  EXPECT_FALSE(world_.RunUntil(is_flag_cleared, 1s));
+  alice.Connect(api_node_index_);
+  EXPECT_FALSE(world_.RunUntil(is_flag_cleared, 15s));
+  GetMetadata().SetAvailable(true);
+  EXPECT_FALSE(world_.RunUntil(is_flag_cleared, 15s));
+  EXPECT_TRUE(alice.IsInCall());
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -75,14 +75,14 @@ void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
   recording_.ApplySettings(settings_);
-  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::DetectEviction, this),
                                context_.scheduler.GetNow());
   if (!edges_.empty()) ScheduleUpdate();
 }
 
 void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
                                           const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
-  const bool was_connected = notice.identity.empty() ? IsActive() : roster_.HasIdentity(notice.identity);
+  const bool was_connected = WasConnected(notice);
   ApplySettings(notice.settings);
   confirmations_.WaitForEdges(settings_.version, [was_connected, responder](std::vector<NodeId> edges) {
     responder(SettingsOutcome{was_connected, std::move(edges)});
@@ -99,8 +99,19 @@ std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) co
   return node_ids;
 }
 
-bool CallController::IsEvicted(const Participant& participant) const {
-  return settings_.FindEviction(participant, context_.scheduler.GetWallTime()).has_value();
+bool CallController::DetectEviction(const Participant& participant) {
+  const std::optional<DepartureReason> reason =
+      settings_.FindEviction(participant, context_.scheduler.GetWallTime());
+  if (reason) eviction_versions_[""] = settings_.version;
+  if (reason == DepartureReason::kRemoved) eviction_versions_[participant.identity] = settings_.version;
+  return reason.has_value();
+}
+
+// The notice's change may have arrived earlier: with another change, or as the copy of a successor.
+bool CallController::WasConnected(const CallSettingsNotice& notice) const {
+  const auto eviction = eviction_versions_.find(notice.identity);
+  if (eviction != eviction_versions_.end() && eviction->second >= notice.settings.version) return true;
+  return notice.identity.empty() ? IsActive() : roster_.HasIdentity(notice.identity);
 }
 
 void CallController::AddTimelineEvent(TimelineEvent event) const {
@@ -119,7 +130,7 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   EdgeReportResponse response;
   if (report.settings_version < settings_.version) response.settings = settings_;
   const size_t evicted_count =
-      std::erase_if(report.participants, std::bind_front(&CallController::IsEvicted, this));
+      std::erase_if(report.participants, std::bind_front(&CallController::DetectEviction, this));
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
@@ -202,7 +213,7 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
     edge.has_adopted_audio = !edge.report_time;
   }
   roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
-  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::DetectEviction, this),
                                context_.scheduler.GetNow());
   if (!has_adopted_state_) {
     described_state_.renditions = state.renditions;

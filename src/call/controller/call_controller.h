@@ -70,7 +70,9 @@ class CallController {
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
   // Updates the roster, and lists the connections of `report` that it does not accept in `response`.
   void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);
-  bool IsEvicted(const Participant& participant) const;
+  // Remembers an evicted participant for the request that has evicted it.
+  bool DetectEviction(const Participant& participant);
+  bool WasConnected(const CallSettingsNotice& notice) const;
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;
   void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
@@ -104,6 +106,8 @@ class CallController {
   Timer update_timer_;
 
   CallSettings settings_;
+  // The version of the settings that last evicted a removed identity, and under the empty one, anybody.
+  std::map<std::string, Epoch> eviction_versions_;
   SettingsLoader settings_loader_;
   SettingsConfirmations confirmations_;
   // The renditions as the timeline last described them.

@@ -74,50 +74,82 @@ void SettingsStore::ReadSettings(const CallId& call_id, Callback callback) {
 }
 
 void SettingsStore::UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback) {
-  StartUpdate(
-      {call_id, std::move(mutation), std::move(callback), context_.scheduler.GetNow() + kUpdateTimeout});
+  std::deque<Update>& updates = updates_[call_id];
+  updates.push_back({std::move(mutation), std::move(callback), context_.scheduler.GetNow() + kUpdateTimeout});
+  if (updates.size() == 1) StartAttempt(call_id);
 }
 
-void SettingsStore::StartUpdate(const Update& update) {
-  store_.ExecuteTransaction({.reads = {{.key = GetSettingsKey(update.call_id)}}},
-                            guard_.Bind([this, update](const Result<MetadataResponse>& response) {
-                              if (response) return WriteUpdate(update, response->reads.at(0));
-                              RetryUpdate(update, MakeUnavailableError(response.GetError()));
+void SettingsStore::StartAttempt(const CallId& call_id) {
+  store_.ExecuteTransaction({.reads = {{.key = GetSettingsKey(call_id)}}},
+                            guard_.Bind([this, call_id, update_count = updates_.at(call_id).size()](
+                                            const Result<MetadataResponse>& response) {
+                              if (response) return WriteUpdates(call_id, update_count, response->reads.at(0));
+                              RetryAttempt(call_id, MakeUnavailableError(response.GetError()));
                             }));
 }
 
-void SettingsStore::WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries) {
+// An update that arrived after the read began is left out, since its refusal could rest on stale settings.
+void SettingsStore::WriteUpdates(const CallId& call_id, size_t update_count,
+                                 const std::vector<MetadataEntry>& entries) {
   Result<CallSettings> settings = DecodeSettings(entries);
-  if (!settings) return update.callback(settings.GetError());
-  const std::optional<WallTime> change_time = settings->change_time;
-  if (const Status status = update.mutation(*settings); !status) return update.callback(status.GetError());
-  // A restored copy keeps its time, so that a later copy can still replace it.
-  if (settings->change_time == change_time)
-    settings->MarkChanged(GetClusterGeneration(context_), context_.scheduler.GetWallTime());
-  const std::string key = GetSettingsKey(update.call_id);
+  std::vector<Status> outcomes(update_count, kOk);
+  if (!settings) return FinishAttempt(call_id, outcomes, settings);
+  for (size_t index = 0; index < update_count; ++index) {
+    CallSettings changed = *settings;
+    outcomes[index] = updates_.at(call_id)[index].mutation(changed);
+    if (!outcomes[index]) continue;
+    // A restored copy keeps its time, so that a later copy can still replace it.
+    if (changed.change_time == settings->change_time)
+      changed.MarkChanged(GetClusterGeneration(context_), context_.scheduler.GetWallTime());
+    *settings = std::move(changed);
+  }
+  if (std::ranges::none_of(outcomes, &Status::IsOk)) return FinishAttempt(call_id, outcomes, settings);
+  const std::string key = GetSettingsKey(call_id);
   store_.ExecuteTransaction(
       {.conditions = {{key, entries.empty() ? 0 : entries.front().revision}},
        .writes = {{key, SettingsFormat::Encode(*settings)},
-                  {GetPendingKey(update.call_id), ""},
-                  {GetCreatedKey(update.call_id),
+                  {GetPendingKey(call_id), ""},
+                  {GetCreatedKey(call_id),
                    settings->creation_time ? std::optional<std::string>("") : std::nullopt}}},
-      guard_.Bind([this, update, settings = *settings](const Result<MetadataResponse>& response) mutable {
-        if (!response) return RetryUpdate(update, MakeUnavailableError(response.GetError()));
-        if (!response->conditions_held) {
-          return RetryUpdate(update,
-                             {ErrorCode::kUnavailable,
-                              fmt::format("other requests keep changing call_id={}", update.call_id)});
-        }
-        settings.version = context_.membership.MakeEpoch(response->revision);
-        update.callback(std::move(settings));
-      }));
+      guard_.Bind(
+          [this, call_id, outcomes, settings = *settings](const Result<MetadataResponse>& response) mutable {
+            if (!response) return RetryAttempt(call_id, MakeUnavailableError(response.GetError()));
+            if (!response->conditions_held) {
+              return RetryAttempt(call_id, {ErrorCode::kUnavailable,
+                                            fmt::format("other requests keep changing call_id={}", call_id)});
+            }
+            settings.version = context_.membership.MakeEpoch(response->revision);
+            FinishAttempt(call_id, outcomes, settings);
+          }));
 }
 
-void SettingsStore::RetryUpdate(const Update& update, const Error& error) {
+void SettingsStore::FinishAttempt(const CallId& call_id, const std::vector<Status>& outcomes,
+                                  const Result<CallSettings>& settings) {
+  const std::vector<Update> updates = TakeUpdates(call_id, outcomes.size());
+  if (updates_.contains(call_id)) StartAttempt(call_id);
+  for (size_t index = 0; index < updates.size(); ++index)
+    updates[index].callback(outcomes[index] ? settings : outcomes[index].GetError());
+}
+
+void SettingsStore::RetryAttempt(const CallId& call_id, const Error& error) {
   Scheduler& scheduler = context_.scheduler;
-  if (scheduler.GetNow() >= update.deadline) return update.callback(error);
-  scheduler.ScheduleTask(scheduler.GetNow() + TimeDelta(scheduler.GenerateRandom() % kMaxRetryDelay.count()),
-                         guard_.Bind([this, update] { StartUpdate(update); }));
+  const auto is_overdue = [&](const Update& update) { return scheduler.GetNow() >= update.deadline; };
+  const std::vector<Update> updates =
+      TakeUpdates(call_id, std::ranges::count_if(updates_.at(call_id), is_overdue));
+  if (updates_.contains(call_id)) {
+    scheduler.ScheduleTask(
+        scheduler.GetNow() + TimeDelta(scheduler.GenerateRandom() % kMaxRetryDelay.count()),
+        guard_.Bind([this, call_id] { StartAttempt(call_id); }));
+  }
+  for (const Update& update : updates) update.callback(error);
+}
+
+std::vector<SettingsStore::Update> SettingsStore::TakeUpdates(const CallId& call_id, size_t update_count) {
+  std::deque<Update>& queue = updates_.at(call_id);
+  std::vector<Update> updates;
+  for (; updates.size() < update_count; queue.pop_front()) updates.push_back(std::move(queue.front()));
+  if (queue.empty()) updates_.erase(call_id);
+  return updates;
 }
 
 void SettingsStore::ListCreatedCalls(const CallId& start_after, int limit,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "base/io/timer.h"
@@ -35,7 +37,8 @@ class SettingsStore {
 
   // One attempt. Absent and expired settings are empty.
   void ReadSettings(const CallId& call_id, Callback callback);
-  // Applies `mutation` by compare-and-swap, and retries for 2 s.
+  // Applies `mutation` by compare-and-swap, and retries for 2 s. Concurrent updates of a call share a write,
+  // so the result can include later ones.
   void UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback);
   void ListCreatedCalls(const CallId& start_after, int limit,
                         std::function<void(Result<std::vector<CallId>>)> callback);
@@ -50,7 +53,6 @@ class SettingsStore {
 
  private:
   struct Update {
-    CallId call_id;
     Mutation mutation;
     Callback callback;
     Timestamp deadline;
@@ -66,9 +68,14 @@ class SettingsStore {
   };
 
   Result<CallSettings> DecodeSettings(const std::vector<MetadataEntry>& entries) const;
-  void StartUpdate(const Update& update);
-  void WriteUpdate(const Update& update, const std::vector<MetadataEntry>& entries);
-  void RetryUpdate(const Update& update, const Error& error);
+  void StartAttempt(const CallId& call_id);
+  void WriteUpdates(const CallId& call_id, size_t update_count, const std::vector<MetadataEntry>& entries);
+  // `outcomes` has the result of the mutation of each of the call's first updates.
+  void FinishAttempt(const CallId& call_id, const std::vector<Status>& outcomes,
+                     const Result<CallSettings>& settings);
+  // Fails the updates whose deadline has passed.
+  void RetryAttempt(const CallId& call_id, const Error& error);
+  std::vector<Update> TakeUpdates(const CallId& call_id, size_t update_count);
   void ReadSweepPage();
   void HandleMembershipChange();
   void SweepPage(const std::vector<MetadataEntry>& entries);
@@ -78,6 +85,8 @@ class SettingsStore {
 
   const ControllerContext& context_;
   MetadataStore& store_;
+  // In order of arrival. Each of these calls has one attempt running or scheduled.
+  std::map<CallId, std::deque<Update>> updates_;
   std::string last_swept_key_;
   std::shared_ptr<Sweep> sweep_;
   bool is_sweep_outdated_ = false;  // Another sweep must follow the current one.
