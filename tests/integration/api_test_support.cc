@@ -201,10 +201,9 @@ int ApiTest::FindController(const CallId& call_id) {
   return RequestJson("GET", "/v1/calls/" + call_id).at("controller_node").to_number<int>();
 }
 
-void ApiTest::RestartAllNodes() {
+void ApiTest::RestartAllNodes(EventDisk disk) {
   for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-  for (int index = 0; index < kNodeCount; ++index)
-    EXPECT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  for (int index = 0; index < kNodeCount; ++index) EXPECT_TRUE(cluster_.RestartNode(index, disk));
   EXPECT_TRUE(cluster_.WaitUntilReady());
 }
 

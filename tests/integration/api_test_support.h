@@ -79,7 +79,7 @@ class ApiTest : public testing::Test {
   // Runs until the participant's connection is closed, and returns the reason of its error.
   std::string WaitForEviction(ScriptedParticipant& participant);
   int FindController(const CallId& call_id = "call");
-  void RestartAllNodes();
+  void RestartAllNodes(EventDisk disk = EventDisk::kEmpty);
 
   // Returns the HTTP status with which the receiver answers. Zero loses the answer to a request that it
   // received.

@@ -395,5 +395,20 @@ TEST_F(ServerApiWithoutSlotsTest, TimelineKeepsDowngradeAcrossControllerFailover
   EXPECT_THAT(later_events.as_array(), Contains(*downgrade));
 }
 
+using CallHistoryTest = ApiTest;
+
+TEST_F(CallHistoryTest, OutlastsCrashOfAllNodes) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  alice.Connect(1);
+  world_.RunFor(1s);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(15s);
+  const boost::json::value explanation = RequestJson("GET", "/v1/calls/call/explain");
+  ASSERT_FALSE(explanation.at("timeline").as_array().empty());
+  RestartAllNodes(EventDisk::kKept);
+  world_.RunFor(1s);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call/explain"), explanation);
+}
+
 }  // namespace
 }  // namespace ronde::tools

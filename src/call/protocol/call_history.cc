@@ -11,6 +11,8 @@ namespace {
 constexpr TimeDelta kCopyInterval = 500ms;
 // Per interval and kind. A full history is copied again within 10 s.
 constexpr size_t kMaxBatchSize = 1000;
+// Holds about twice the capacity.
+constexpr uint64_t kMaxDiskLogSize = 16 << 20;
 
 }  // namespace
 
@@ -52,13 +54,15 @@ void CallHistory::Log<Record>::AdoptEntries(const NodeIdentity& owner, const Nod
   }
 }
 
-CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership& membership,
+CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership& membership, Disk& disk,
                          std::function<std::vector<CallId>()> list_served_calls)
     : scheduler_(scheduler),
       messenger_(messenger),
       membership_(membership),
       self_(membership.GetSelf().identity),
       list_served_calls_(std::move(list_served_calls)),
+      disk_log_(scheduler, disk, ".history", kMaxDiskLogSize,
+                std::bind_front(&CallHistory::LoadEntries, this)),
       copy_timer_(scheduler, [this] { SendCopies(); }),
       copy_handler_(messenger.RegisterHandler<CopyMessage>(std::bind_front(&CallHistory::HandleCopy, this))),
       membership_observer_(membership.AddObserver(
@@ -67,11 +71,28 @@ CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership&
 }
 
 void CallHistory::AddEvent(const CallId& call_id, TimelineEvent event) {
-  events_.Append({call_id, std::move(event), self_});
+  StoreEntries({.events = {{call_id, std::move(event)}}}, self_);
 }
 
 void CallHistory::AddConnection(const CallId& call_id, ConnectionReport report) {
-  connections_.Append({call_id, std::move(report), self_});
+  StoreEntries({.connections = {{call_id, std::move(report)}}}, self_);
+}
+
+void CallHistory::AppendEntries(CopyMessage batch, const NodeIdentity& owner) {
+  for (auto& entry : batch.events) events_.Append({std::move(entry.call_id), std::move(entry.record), owner});
+  for (auto& entry : batch.connections)
+    connections_.Append({std::move(entry.call_id), std::move(entry.record), owner});
+}
+
+void CallHistory::StoreEntries(CopyMessage batch, const NodeIdentity& owner) {
+  if (batch.events.empty() && batch.connections.empty()) return;
+  disk_log_.AppendRecord(Serialize(batch), scheduler_.GetWallTime() + kRetention);
+  AppendEntries(std::move(batch), owner);
+}
+
+// Without an owner, the entries are not copied again: another node has them on its disk.
+void CallHistory::LoadEntries(ByteView record) {
+  if (Result<CopyMessage> batch = Deserialize<CopyMessage>(record)) AppendEntries(*std::move(batch), {});
 }
 
 CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {
@@ -95,10 +116,7 @@ CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {
 
 void CallHistory::HandleCopy(const NodeIdentity& sender, CopyMessage message) {
   const NodeIdentity owner = membership_.IsRevoked(sender) ? self_ : sender;
-  for (auto& entry : message.events)
-    events_.Append({std::move(entry.call_id), std::move(entry.record), owner});
-  for (auto& entry : message.connections)
-    connections_.Append({std::move(entry.call_id), std::move(entry.record), owner});
+  StoreEntries({std::move(message.events), std::move(message.connections)}, owner);
   if (owner == self_) return;
   std::vector<CallId>& call_ids = served_calls_by_node_[sender];
   if (message.served_call_ids) call_ids = *std::move(message.served_call_ids);

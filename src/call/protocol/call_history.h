@@ -5,12 +5,13 @@
 
 #include "base/io/timer.h"
 #include "call/protocol/call_records.h"
+#include "call/protocol/expiring_log.h"
 #include "cluster/membership/messenger.h"
 
 namespace ronde {
 
-// One node's part of the calls' records, in memory. Each record is also copied to one backup node, which
-// adopts it when this node leaves. A reader asks every node. See journal/call_history.md.
+// One node's part of the calls' records, in memory and on its disk. Each record is also copied to one backup
+// node, which adopts it when this node leaves. A reader asks every node. See journal/call_history.md.
 class CallHistory {
  public:
   // Of events and of connections each, the copies of other nodes included. At the design peak, a node's
@@ -19,7 +20,7 @@ class CallHistory {
   static constexpr TimeDelta kRetention = 24h;
 
   // `list_served_calls` returns the calls that have participants on this node.
-  CallHistory(Scheduler& scheduler, Messenger& messenger, Membership& membership,
+  CallHistory(Scheduler& scheduler, Messenger& messenger, Membership& membership, Disk& disk,
               std::function<std::vector<CallId>()> list_served_calls);
 
   void AddEvent(const CallId& call_id, TimelineEvent event);
@@ -50,6 +51,10 @@ class CallHistory {
   };
   struct CopyMessage;
 
+  // Appends the entries of `batch` with `owner`.
+  void AppendEntries(CopyMessage batch, const NodeIdentity& owner);
+  void StoreEntries(CopyMessage batch, const NodeIdentity& owner);
+  void LoadEntries(ByteView record);
   void HandleCopy(const NodeIdentity& sender, CopyMessage message);
   void HandleNodeRevoked(const NodeIdentity& node);
   void SelectBackup();
@@ -66,6 +71,7 @@ class CallHistory {
   std::vector<CallId> copied_call_ids_;
   // Of the nodes whose backup this is.
   std::map<NodeIdentity, std::vector<CallId>> served_calls_by_node_;
+  ExpiringLog disk_log_;
   Timer copy_timer_;
   Registration copy_handler_;
   Registration membership_observer_;

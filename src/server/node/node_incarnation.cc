@@ -67,7 +67,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                  std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
-      call_history_(cluster_clock, messenger, membership,
+      call_history_(cluster_clock, messenger, membership, environment.disk,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
                  std::bind_front(&Messenger::IsNetworkCongested, &messenger),
