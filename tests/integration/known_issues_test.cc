@@ -24,18 +24,13 @@ class KnownIssueTest : public ApiTest {
   std::deque<ScriptedRoom> rooms_;
 };
 
-TEST_F(KnownIssueTest, QueuedWebhookEventsSurviveACrashOfAllNodes) {
-  get_receiver_status_ = [] { return 503; };
-  Join("alice", 0).SendMessage(R"({"type": "leave"})");
+TEST_F(KnownIssueTest, StayThatSpansACrashOfAllNodesEnds) {
+  Join("alice", 0);
   world_.RunFor(2s);
-  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
-  ASSERT_TRUE(cluster_.WaitUntilReady());
-  get_receiver_status_ = [] { return 200; };
-  Join("bob", 0);
+  RestartAllNodes(EventDisk::kKept);
   world_.RunFor(70s);
-  ASSERT_TRUE(HasEvent("participant.joined", "bob"));
-  ExpectKnownIssue("1.6", HasEvent("participant.joined", "alice") && HasEvent("participant.left", "alice"));
+  ASSERT_TRUE(HasEvent("participant.joined", "alice"));
+  ExpectKnownIssue("1.6", HasEvent("participant.left", "alice"));
 }
 
 TEST_F(KnownIssueTest, SpeakerOrderSurvivesACrashOfAllNodes) {

@@ -74,6 +74,22 @@ TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
                           "participant.joined alice"));
 }
 
+TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
+  get_receiver_status_ = [] { return 503; };
+  Join("alice", 0).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(8s);
+  RestartAllNodes(EventDisk::kKept);
+  get_receiver_status_ = [] { return 200; };
+  Join("bob", 0);
+  world_.RunFor(10s);
+  RestartAllNodes(EventDisk::kKept);
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended empty", "call.started", "participant.joined bob"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
   get_receiver_status_ = [] { return 503; };
   ScriptedParticipant& alice = Join("alice", 0);

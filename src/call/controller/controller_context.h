@@ -23,7 +23,7 @@ struct ControllerContext {
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
   MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
   SettingsFiles* settings_files = nullptr;      // Without it, a restore undoes later settings.
-  Disk* disk = nullptr;                         // Without it, ended sessions are only in memory.
+  Disk* disk = nullptr;                         // Without it, a crash of all holders loses their copies.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
 };

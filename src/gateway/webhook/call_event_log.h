@@ -15,6 +15,8 @@ namespace ronde {
 inline constexpr TimeDelta kParticipantTimeout = 20s;
 // A call ends this long after its last participant has left, so that reloading a page does not end it.
 inline constexpr TimeDelta kEmptyCallTimeout = 5s;
+// A queue with an older event is discarded.
+inline constexpr TimeDelta kMaxEventAge = 24h;
 
 struct WebhookEvent {
   uint64_t sequence = 0;

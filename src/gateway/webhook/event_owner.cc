@@ -22,7 +22,6 @@ constexpr size_t kMaxEventsPerCall = 20'000;
 // Beyond the first, each call of the node is limited to the second.
 constexpr size_t kMaxEventsPerNode = 100'000;
 constexpr size_t kMinEventsPerCall = 10;
-constexpr TimeDelta kMaxEventAge = 24h;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kMaxRetryDelay = 1min;
 
@@ -49,6 +48,16 @@ void EventOwner::HandleMembershipChange() {
 
 void EventOwner::AddCopyHolder(NodeId node_id) {
   if (const NodeRecord* node = context_.membership.FindNode(node_id)) GetPeer(*node).may_hold_copy = true;
+}
+
+void EventOwner::AddCopy(CallEventState state) {
+  if (!log_ && (!fetched_state_ || fetched_state_->version < state.version))
+    fetched_state_ = std::move(state);
+}
+
+std::span<const WebhookEvent> EventOwner::GetPendingEvents() const {
+  if (log_) return log_->GetState().pending_events;
+  return fetched_state_ ? fetched_state_->pending_events : std::span<const WebhookEvent>();
 }
 
 void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& settings) {
@@ -157,8 +166,7 @@ void EventOwner::FetchCopies() {
                }
                source.is_fetched = true;
                source.may_hold_copy = state.has_value();
-               if (state && (!fetched_state_ || fetched_state_->version < state->version))
-                 fetched_state_ = std::move(state);
+               if (state) AddCopy(*std::move(state));
              });
   }
   if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;

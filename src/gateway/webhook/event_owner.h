@@ -35,11 +35,14 @@ class EventOwner {
   void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
                     std::function<void(Status)> callback);
   void AddCopyHolder(NodeId node_id);
+  // Has no effect once the fetch has ended, or if it has found a newer state.
+  void AddCopy(CallEventState state);
   void HandleMembershipChange();
   // Starts whatever is due. Returns false once this object may be destroyed.
   bool Advance();
 
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
+  std::span<const WebhookEvent> GetPendingEvents() const;
   std::optional<CallEventState> GetState() const { return log_ ? log_->GetState() : fetched_state_; }
   const std::vector<Departure>& GetUnappliedDepartures() const { return early_departures_; }
 

@@ -12,6 +12,9 @@ constexpr TimeDelta kTickInterval = 50ms;
 // Lets the owner delete a copy that it does not know of.
 constexpr TimeDelta kNoticeInterval = 1min;
 constexpr TimeDelta kNoticeTimeout = 500ms;
+constexpr TimeDelta kQueueWriteInterval = 500ms;
+// A disk that hangs delays the events of the node's calls for this long after its start.
+constexpr TimeDelta kLoadTimeout = 10s;
 
 }  // namespace
 
@@ -21,11 +24,17 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
                recording_service,
                {context.scheduler, context.counters, transport, std::move(secret)}},
       tick_timer_(context.scheduler, [this] { RunTick(); }) {
+  if (context.disk != nullptr) {
+    queue_log_.emplace(context.scheduler, *context.disk);
+    load_deadline_ = context.scheduler.GetNow() + kLoadTimeout;
+  }
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
       [this](const MessageSender& sender, const FetchEventsRequest& request, const auto& responder) {
         if (const Status status = CheckOwner(request.call_id, sender); !status)
           return responder(status.GetError());
+        if (IsLoading())
+          return responder(Error{ErrorCode::kUnavailable, "the node is reading its webhook queues"});
         const auto copy = copies_.find(request.call_id);
         if (copy == copies_.end()) return responder(std::optional<CallEventState>());
         const CallEventState& state = copy->second.state;
@@ -141,7 +150,44 @@ void WebhookService::SendCopyNotice(const CallId& call_id, Copy& copy) {
                           }));
 }
 
+bool WebhookService::IsLoading() const { return context_.scheduler.GetNow() < load_deadline_; }
+
+// Each has term zero, so that any copy in memory is newer.
+void WebhookService::AddLoadedQueues() {
+  std::optional<QueueLog::Queues> queues = queue_log_->TakeLoadedQueues();
+  if (!queues) return;
+  load_deadline_ = Timestamp::min();
+  for (auto& [call_id, events] : *queues) {
+    CallEventState state{.version = {0, events.back().time.time_since_epoch().count()},
+                         .next_sequence = events.back().sequence + 1};
+    state.pending_events = std::move(events);
+    if (const auto owner = owners_.find(call_id); owner != owners_.end()) {
+      owner->second.AddCopy(std::move(state));
+    } else {
+      copies_.try_emplace(call_id, Copy{std::move(state), SelectController(context_.membership, call_id)});
+    }
+  }
+}
+
+void WebhookService::WriteQueues() {
+  if (context_.scheduler.GetNow() < next_write_time_) return;
+  next_write_time_ = context_.scheduler.GetNow() + kQueueWriteInterval;
+  std::map<CallId, std::span<const WebhookEvent>> queues;
+  for (const auto& [call_id, copy] : copies_) {
+    if (!copy.state.pending_events.empty()) queues[call_id] = copy.state.pending_events;
+  }
+  for (const auto& [call_id, owner] : owners_) {
+    if (!owner.GetPendingEvents().empty()) queues[call_id] = owner.GetPendingEvents();
+  }
+  queue_log_->WriteQueues(queues);
+}
+
 void WebhookService::RunTick() {
+  if (queue_log_) {
+    AddLoadedQueues();
+    WriteQueues();
+  }
+  if (IsLoading()) return;
   for (auto& [call_id, copy] : copies_) {
     if (copy.notice_time <= context_.scheduler.GetNow()) SendCopyNotice(call_id, copy);
   }

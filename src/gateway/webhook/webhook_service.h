@@ -2,6 +2,7 @@
 
 #include "call/controller/call_observer.h"
 #include "gateway/webhook/event_owner.h"
+#include "gateway/webhook/queue_log.h"
 
 namespace ronde {
 
@@ -38,6 +39,10 @@ class WebhookService : public CallObserver {
   Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
   void HandleMembershipChange();
   void SendCopyNotice(const CallId& call_id, Copy& copy);
+  // True while the disk may have a copy that is not read yet, unless that is overdue.
+  bool IsLoading() const;
+  void AddLoadedQueues();
+  void WriteQueues();
   void RunTick();
 
   WebhookContext context_;
@@ -45,6 +50,9 @@ class WebhookService : public CallObserver {
   std::map<CallId, Copy> copies_;
   // Where the last tick ran out of requests, so that every call gets its turn.
   CallId last_served_call_id_;
+  std::optional<QueueLog> queue_log_;  // Absent without `context.disk`.
+  Timestamp load_deadline_ = Timestamp::min();
+  Timestamp next_write_time_;
   Timer tick_timer_;
   std::vector<Registration> registrations_;
   CallbackGuard guard_;

@@ -87,9 +87,13 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       messenger, membership.GetMetadataStore()),
       webhooks_(environment.webhook_transport == nullptr
                     ? nullptr
-                    : std::make_unique<WebhookService>(
-                          ControllerContext{cluster_clock, messenger, membership, environment.counters},
-                          recording_service_, *environment.webhook_transport, config.webhook_secret)),
+                    : std::make_unique<WebhookService>(ControllerContext{.scheduler = cluster_clock,
+                                                                         .messenger = messenger,
+                                                                         .membership = membership,
+                                                                         .counters = environment.counters,
+                                                                         .disk = &environment.disk},
+                                                       recording_service_, *environment.webhook_transport,
+                                                       config.webhook_secret)),
       controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_,
                            &meeting_notes, &settings_files, &environment.disk},
                           recording_service_, membership.GetMetadataStore(), webhooks_.get()),
