@@ -1,9 +1,13 @@
-# Known issue 2.9: lost speaker order
+# Known issue 2.9: lost speaker order (partly fixed)
 
-**Open.** After all of a call's nodes fail, the main view can show the wrong camera until someone speaks.
+Known from the project's own notes ([random_faults.md](random_faults.md)). After all of a call's nodes failed, the main view could show the wrong camera until someone spoke. Most calls have one node, so one crash was enough.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** Only the controller and the edges had the order.
 
-**Cause.** The speaker order is only in memory.
+**Fix.** The controller copies the order to its two successors on each change, and every 10 s. A new controller presumes it, unless an edge hands a state over.
 
-**Expected failure.** `SpeakerOrderSurvivesACrashOfAllNodes` in `tests/integration/known_issues_test.cc`.
+**Test.** `SpeakerOrderTest.OutlastsCrashOfTheOnlyNodeOfACall`; it fails without the fix.
+
+**Cost.** Two messages per speaker change, and per 10 s.
+
+**Open.** The order is lost if the successors fail too (expected failure: `KnownIssueTest.SpeakerOrderSurvivesACrashOfAllNodes`). A write to etcd or a sync for each speaker change was not tried.

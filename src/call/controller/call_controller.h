@@ -33,6 +33,10 @@ class CallController {
   void ApplySettings(const CallSettings& settings);
   void HandleSettingsNotice(const CallSettingsNotice& notice,
                             const Messenger::ResponseCallback<CallSettingsNotice>& responder);
+  // Call before the first report.
+  void PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids) {
+    roster_.PresumeSpeakerOrder(participant_ids, context_.scheduler.GetNow());
+  }
   bool IsActive() const { return roster_.GetParticipantCount() > 0; }
   CallSummary GetSummary() const;
   CallDescription DescribeCall(const DescribeCallRequest& request) const;
@@ -81,6 +85,7 @@ class CallController {
   void UpdateState();
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
+  void CopySpeakerOrder();
   std::vector<NodeId> ListReportingEdges() const;
 
   const ControllerContext& context_;
@@ -102,6 +107,8 @@ class CallController {
 
   Timestamp h264_end_time_ = Timestamp::min();
   Timestamp speaker_change_time_;
+  uint64_t copied_speaker_change_count_ = 0;
+  Timestamp next_order_copy_time_;
   Timestamp publish_time_;
   Timer update_timer_;
 

@@ -195,6 +195,7 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
              .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
                           settings_store_, settings_cache_, ended_sessions_, observer_, report.call_id)
              .first->second;
+    controller->PresumeSpeakerOrder(speaker_orders_.TakeOrder(report.call_id));
     if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
       controller->ApplySettings(*settings);
   }

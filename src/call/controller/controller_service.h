@@ -10,6 +10,7 @@
 #include "call/controller/recording_supervisors.h"
 #include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
+#include "call/controller/speaker_orders.h"
 #include "call/protocol/preview_messages.h"
 
 namespace ronde {
@@ -52,6 +53,7 @@ class ControllerService {
   SettingsStore settings_store_;
   SettingsCache settings_cache_{context_};
   EndedSessions ended_sessions_{context_};
+  SpeakerOrders speaker_orders_{context_};
   Task<Status> settings_restore_ = RestoreSettings(context_, settings_store_);
   MeetingNoteHolder meeting_note_holder_{context_, recording_service_, settings_store_};
   RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};

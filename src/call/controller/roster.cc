@@ -151,6 +151,12 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
   if (is_newest && last_speaker_rank_ == kMaxAnnouncedPublishers) active_speaker_ = state.active_speaker;
 }
 
+void Roster::PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids, Timestamp now) {
+  for (size_t index = 0; index < std::min(participant_ids.size(), kMaxAnnouncedPublishers); ++index)
+    tombstones_.try_emplace(participant_ids[index],
+                            Tombstone{0, now + kTombstoneLifetime, kMaxAnnouncedPublishers - index});
+}
+
 void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
 
 void Roster::RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now) {

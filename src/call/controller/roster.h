@@ -30,6 +30,8 @@ class Roster {
   // Adds the participants and the speaker order of an earlier controller, except where newer facts exist.
   // `has_reported` tells whether an edge node has reported to this roster.
   void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
+  // For participants who have not been reported yet, the most recent speaker first. An adopted state wins.
+  void PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids, Timestamp now);
   void RemoveEdge(NodeIdentity edge_node, Timestamp now);
   void RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now);
 
