@@ -1,11 +1,16 @@
-# 2.1: a meeting that no surviving node knows of (open)
+# 2.1: a meeting that no surviving node knows of (fixed for up to two failures)
 
-Known from the project's own notes. The recording still waits, and records the next meeting.
+Known from the project's own notes. The recording still waited, and recorded the next meeting. One crash within 0.1 s of the first join was enough.
 
-**Cause.** Participants are admitted before the binding is in etcd, so that calls start during an outage.
+**Cause.** Participants were admitted before the binding was in etcd and before the note was on any disk, so that calls start during an outage.
 
-**Fix.** Partial. A controller that has read the waiting record sends its note before the admission. Open: a controller that has not read it and crashes within 0.1 s, and the failure of all five holders. Closing these means refusing first joins without etcd, which was not tried.
+**Fix.** The controller holds the response that admits a meeting's first participants until it has read that no recording waits, has written the binding, or three nodes have synced the note.
+If fewer answer within 1 s and it has its lease, it proceeds: three holders have then failed, or are of release 0.2.0.
 
-**Test.** `RecordedMeetingTest.MeetingCountsIfItsOnlyNodeCrashesRightAfterAdmission`; expected failure: `MeetingCountsAfterLossOfAllItsNotes`.
+**Test.** `RecordedMeetingTest.MeetingCountsIfControllerThatHasNotReadRecordingCrashesRightAfterAdmission` and `MeetingCountsIfAllNodesLosePowerRightAfterAdmission`; both fail without the fix.
+Random schedules now include back-to-back meetings of one call ID, and `CheckRecordedMeeting` checks whose tiles each recording holds.
 
-**Cost.** The first join of each waiting recording writes a note on five nodes.
+**Cost.** The first join of a call waits for the read of its recording, which runs beside that of its settings. With a waiting recording it waits for one sync or one write to etcd, and during an outage 0.1 s longer.
+
+**Open.** The loss of every node with the note (expected failure: `MeetingCountsAfterLossOfAllItsNotes`). What survives is then the same as if nobody had joined, so a fix must refuse joins without etcd, or stop waiting recordings that had no meeting.
+The first was tried: no call started during an outage, which is promised, and eight tests and one of 200 random schedules failed. The second would lose scheduled recordings after any three failures, and was not built.
