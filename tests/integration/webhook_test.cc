@@ -90,6 +90,23 @@ TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
+TEST_F(WebhookTest, EndRightAfterLastLeaveSeparatesTwoMeetings) {
+  Join("alice", 0).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(1s);
+  RequestJson("POST", "/v1/calls/call/end");
+  world_.RunFor(1s);
+  EXPECT_EQ(DescribeEvents(events_).back(), "call.ended call_ended");
+  RequestJson("POST", "/v1/calls", R"({"call_id": "call"})");
+  Join("bob", 1).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(1s);
+  RequestJson("POST", "/v1/calls/call/participants/carol/remove");
+  world_.RunFor(6s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended call_ended", "call.started", "participant.joined bob",
+                          "participant.left bob left", "call.ended empty"));
+}
+
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
   get_receiver_status_ = [] { return 503; };
   ScriptedParticipant& alice = Join("alice", 0);

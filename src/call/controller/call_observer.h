@@ -12,6 +12,8 @@ class CallObserver {
   virtual ~CallObserver() = default;
   // For each accepted report. `report.participants` has only those who are in the call.
   virtual void HandleReport(const EdgeReport& report, const CallSettings& settings) = 0;
+  // For each announced change, also of an empty call.
+  virtual void HandleSettings(const CallId& call_id, const CallSettings& settings) = 0;
   // A recording of the call may have started or stopped.
   virtual void HandleRecordingChange(const CallId& call_id) = 0;
   // The recording is no longer being saved, or without `fault`, is being saved again.

@@ -126,6 +126,7 @@ void ControllerService::HandleSettingsNotice(
     const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
   settings_cache_.AddSettings(notice.call_id, notice.settings);
   if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
+  if (observer_ != nullptr) observer_->HandleSettings(notice.call_id, notice.settings);
   const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
     responder(edge_coverage_.CompleteOutcome(call_id, *outcome));
   };

@@ -93,6 +93,7 @@ void CallEventLog::AddParticipant(const Participant& participant) {
     const json::object fields = {{"is_resumed", participant.IsResumed()}};
     if (state_.session_id == 0) {
       state_.session_id = scheduler_.GenerateRandom() | 1;
+      state_.session_start_time = participant.join_time;
       AddEvent(FormatEventId(state_.session_id, "started"), "call.started", fields);
     }
     member = state_.members
@@ -146,6 +147,10 @@ void CallEventLog::ApplySettings(const CallSettings& settings) {
         {.identity = member.identity, .join_time = member.join_time}, scheduler_.GetWallTime());
     if (reason) RemoveParticipant(participant_id, *reason);
   }
+  const Participant first_participant{.join_time = state_.session_start_time.value_or(WallTime::max())};
+  if (state_.session_id != 0 && state_.members.empty() &&
+      settings.FindEviction(first_participant, scheduler_.GetWallTime()) == DepartureReason::kCallEnded)
+    EndSession(GetName(DepartureReason::kCallEnded));
 }
 
 void CallEventLog::ExpireParticipants() {

@@ -54,9 +54,12 @@ struct CallEventState {
   // Of a page (event_pages.h): the pending events before and after its own.
   uint64_t preceding_event_count = 0;
   uint64_t following_event_count = 0;
+  // The first join of the current session. Absent in a state of release 0.2.0.
+  std::optional<WallTime> session_start_time;
 
   RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
-                  pending_events, next_sequence, lost_count, preceding_event_count, following_event_count)
+                  pending_events, next_sequence, lost_count, preceding_event_count, following_event_count,
+                  session_start_time)
 };
 
 // Turns the edges' reports about one call into events. A successor continues from the state, and derives the
@@ -78,7 +81,8 @@ class CallEventLog {
   void ReportRecovery();
   // True while a member is overdue, since no report may then bring the call's settings.
   bool NeedsSettings() const;
-  // Removes the members that `settings` evict, also those whom no edge serves any more.
+  // Removes the members that `settings` evict, also those whom no edge serves any more, and ends an empty
+  // session that precedes their end.
   void ApplySettings(const CallSettings& settings);
   // Call about once a second.
   void ExpireParticipants();

@@ -68,6 +68,11 @@ void WebhookService::HandleReport(const EdgeReport& report, const CallSettings& 
   if (EventOwner* owner = GetOwner(report.call_id)) owner->HandleReport(report, settings);
 }
 
+void WebhookService::HandleSettings(const CallId& call_id, const CallSettings& settings) {
+  if (!owners_.contains(call_id) && !copies_.contains(call_id)) return;
+  if (EventOwner* owner = GetOwner(call_id)) owner->HandleReport({}, settings);
+}
+
 void WebhookService::HandleRecordingChange(const CallId& call_id) {
   if (EventOwner* owner = GetOwner(call_id)) owner->HandleRecordingChange();
 }

@@ -17,6 +17,7 @@ class WebhookService : public CallObserver {
   void SetSettingsStore(SettingsStore& store) { context_.settings_store = &store; }
 
   void HandleReport(const EdgeReport& report, const CallSettings& settings) override;
+  void HandleSettings(const CallId& call_id, const CallSettings& settings) override;
   void HandleRecordingChange(const CallId& call_id) override;
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) override;
   void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
