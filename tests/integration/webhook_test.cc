@@ -107,6 +107,26 @@ TEST_F(WebhookTest, EndRightAfterLastLeaveSeparatesTwoMeetings) {
                           "participant.left bob left", "call.ended empty"));
 }
 
+TEST_F(WebhookTest, BacklogDoesNotDelayCopiesOfNewEvents) {
+  constexpr int kStayCount = 2500;
+  get_receiver_status_ = [] { return 503; };
+  Join("host", 0);
+  const int controller_index = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  for (int index = 0; index < kStayCount; ++index) {
+    Join(fmt::format("guest{}", index), edge_index).SendMessage(R"({"type": "leave"})");
+    world_.RunFor(10ms);
+    participants_.pop_back();
+  }
+  world_.RunFor(150ms);
+  cluster_.KillNode(controller_index);
+  get_receiver_status_ = [] { return 200; };
+  world_.RunFor(90s);
+  EXPECT_EQ(std::ranges::count_if(DescribeEvents(events_),
+                                  [](const std::string& event) { return event.ends_with(" left"); }),
+            kStayCount);
+}
+
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
   get_receiver_status_ = [] { return 503; };
   ScriptedParticipant& alice = Join("alice", 0);

@@ -258,6 +258,15 @@ void CallEventLog::DiscardEvents() {
   if (!IsFinished()) ReportLostEvents();
 }
 
+CallEventState CallEventLog::CopyStateFrom(size_t first_index) {
+  std::vector<WebhookEvent> events = std::exchange(state_.pending_events, {});
+  CallEventState copy = state_;
+  copy.pending_events.assign(events.begin() + static_cast<ptrdiff_t>(first_index), events.end());
+  copy.preceding_event_count = first_index;
+  state_.pending_events = std::move(events);
+  return copy;
+}
+
 bool CallEventLog::IsFinished() const {
   return state_.session_id == 0 && state_.pending_events.empty() &&
          std::ranges::all_of(state_.has_stopped_by_recording, [](const auto& entry) { return entry.second; });

@@ -94,6 +94,8 @@ class CallEventLog {
   void DiscardEvents();
 
   const CallEventState& GetState() const { return state_; }
+  // Returns the state without its first `first_index` pending events. Its cost does not depend on those.
+  CallEventState CopyStateFrom(size_t first_index);
   // True if there is nothing to deliver and nothing whose end must be announced.
   bool IsFinished() const;
 

@@ -12,8 +12,10 @@ constexpr size_t kBackupCount = 2;
 // More than the backups, because nodes that were just added outrank those that hold the copies.
 constexpr size_t kFetchCount = 6;
 constexpr TimeDelta kPeerTimeout = 2s;
-// Each change copies the whole state, so this bounds the traffic of a large call to a few MB per second.
+// Each change copies all members, so this bounds the traffic of a large call to a few MB per second.
 constexpr TimeDelta kStoreSpacingPerEntry = 50us;
+// A shorter backlog is copied with each change, which release 0.2.0 understands.
+constexpr size_t kMinOmittedEventCount = 100;
 constexpr TimeDelta kExpiryInterval = 1s;
 // Finds a recording that started and stopped while no owner could look.
 constexpr TimeDelta kRecordingLookback = 1min;
@@ -233,17 +235,40 @@ void EventOwner::ReplicateState(bool is_finished) {
     if (!IsDue(peer)) continue;
     if (peer.is_backup && !is_finished && peer.version != state.version) {
       peer.may_hold_copy = true;
-      peer.next_request_time =
-          context_.scheduler.GetNow() +
-          kStoreSpacingPerEntry * (std::ssize(state.members) + 4 * std::ssize(state.pending_events));
-      StorePage(node_id, std::make_shared<CallEventState>(state), 0);
+      CopyState(node_id, peer);
     } else if (peer.may_hold_copy && (is_finished || (!peer.is_backup && is_replicated))) {
       peer.version.reset();
+      peer.can_update = false;
       peer.end_sequence = 0;
       CallPeer(node_id, StoreEventsRequest{call_id_},
                [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
     }
   }
+}
+
+void EventOwner::CopyState(NodeId node_id, Peer& backup) {
+  const Timestamp now = context_.scheduler.GetNow();
+  const CallEventState& state = log_->GetState();
+  const size_t event_count = state.pending_events.size();
+  const size_t new_event_count = std::min(state.next_sequence - backup.end_sequence, event_count);
+  backup.next_request_time = now + kStoreSpacingPerEntry * std::ssize(state.members);
+  if (std::exchange(backup.can_update, false) && event_count - new_event_count >= kMinOmittedEventCount) {
+    UpdateEventsRequest request{call_id_, *backup.version,
+                                log_->CopyStateFrom(event_count - new_event_count)};
+    if (FitsInOnePage(request.state.pending_events)) {
+      return CallPeer(
+          node_id, request,
+          [version = state.version, end_sequence = state.next_sequence](Peer& peer, std::monostate) {
+            peer.can_update = true;
+            peer.version = version;
+            peer.end_sequence = end_sequence;
+          });
+    }
+  }
+  if (now < backup.next_whole_copy_time && event_count >= kMinOmittedEventCount) return;
+  backup.next_whole_copy_time =
+      backup.next_request_time + kStoreSpacingPerEntry * 4 * std::ssize(state.pending_events);
+  StorePage(node_id, std::make_shared<CallEventState>(state), 0);
 }
 
 void EventOwner::StorePage(NodeId node_id, const std::shared_ptr<const CallEventState>& state,
@@ -253,6 +278,7 @@ void EventOwner::StorePage(NodeId node_id, const std::shared_ptr<const CallEvent
   const size_t end_index = first_index + request.state->pending_events.size();
   const auto on_stored = [this, node_id, state, end_index](Peer& backup, std::monostate) {
     if (end_index < state->pending_events.size()) return StorePage(node_id, state, end_index);
+    backup.can_update = true;
     backup.version = state->version;
     backup.end_sequence = state->next_sequence;
   };

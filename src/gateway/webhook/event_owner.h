@@ -53,7 +53,10 @@ class EventOwner {
     bool is_fetched = false;
     bool may_hold_copy = false;
     bool is_awaited = false;
+    // It has acknowledged the last request that stored a state.
+    bool can_update = false;
     Timestamp next_request_time;
+    Timestamp next_whole_copy_time;
     EventPageAssembler fetched_pages;
     // Of the state that it has acknowledged.
     std::optional<std::pair<uint64_t, uint64_t>> version;
@@ -78,6 +81,8 @@ class EventOwner {
   void ReadRecordings();
   void FinishRecordingRead(bool is_ok);
   void ReplicateState(bool is_finished);
+  // Sends only the events that the backup lacks, if it has most of a backlog.
+  void CopyState(NodeId node_id, Peer& backup);
   void StorePage(NodeId node_id, const std::shared_ptr<const CallEventState>& state, size_t first_index);
   void DeliverEvents();
 

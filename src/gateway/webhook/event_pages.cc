@@ -26,6 +26,12 @@ CallEventState CreateEventPage(const CallEventState& state, size_t first_index) 
   return page;
 }
 
+bool FitsInOnePage(std::span<const WebhookEvent> events) {
+  size_t size = 0;
+  for (const WebhookEvent& event : events) size += event.text.size() + kEventOverhead;
+  return size <= kMaxPageSize;
+}
+
 Result<std::optional<CallEventState>> EventPageAssembler::AddPage(CallEventState page) {
   CallEventState previous = std::exchange(state_, {});
   if (const uint64_t first_index = std::exchange(page.preceding_event_count, 0); first_index > 0) {

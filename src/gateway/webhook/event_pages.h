@@ -8,6 +8,7 @@ namespace ronde {
 
 // Returns `state` with as many events from `first_index` on as fit one message.
 CallEventState CreateEventPage(const CallEventState& state, size_t first_index);
+bool FitsInOnePage(std::span<const WebhookEvent> events);
 
 class EventPageAssembler {
  public:

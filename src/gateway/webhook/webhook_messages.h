@@ -38,6 +38,18 @@ struct StoreEventPageRequest {
   RONDE_SERIALIZE(page)
 };
 
+// Brings the copy of `base_version` up to date, without repeating its events. The receiver keeps the last
+// `state.preceding_event_count` of those, and appends `state.pending_events`.
+struct UpdateEventsRequest {
+  static constexpr MessageType kType{"webhook.update_events", Lane::kBulk};
+  using Response = std::monostate;
+
+  CallId call_id;
+  std::pair<uint64_t, uint64_t> base_version;
+  CallEventState state;
+  RONDE_SERIALIZE(call_id, base_version, state)
+};
+
 // The sender holds a copy. This starts the takeover of a call that has no participant left to report it.
 struct EventCopyNotice {
   static constexpr MessageType kType{"webhook.copy_notice", Lane::kControl};

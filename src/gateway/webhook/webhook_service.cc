@@ -49,6 +49,10 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
       [this](const MessageSender& sender, StoreEventPageRequest request, const auto& responder) {
         responder(StoreCopy(sender, std::move(request.page)));
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<UpdateEventsRequest>(
+      [this](const MessageSender& sender, UpdateEventsRequest request, const auto& responder) {
+        responder(UpdateCopy(sender, std::move(request)));
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<EventCopyNotice>(
       [this](const MessageSender& sender, const EventCopyNotice& notice, const auto& responder) {
         const NodeIdentity& self = context_.membership.GetSelf().identity;
@@ -122,6 +126,25 @@ Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest 
   Result<std::optional<CallEventState>> state = copy.pages.AddPage(*std::move(request.state));
   if (!state) return state.GetError();
   if (*state) copy.state = **std::move(state);
+  return kOk;
+}
+
+Status WebhookService::UpdateCopy(const NodeIdentity& sender, UpdateEventsRequest request) {
+  if (Status status = CheckOwner(request.call_id, sender); !status) return status;
+  const auto entry = copies_.find(request.call_id);
+  const uint64_t kept_count = std::exchange(request.state.preceding_event_count, 0);
+  if (entry == copies_.end() || entry->second.state.owner != sender ||
+      entry->second.state.version != request.base_version ||
+      entry->second.state.pending_events.size() < kept_count) {
+    return Error{ErrorCode::kConflict,
+                 fmt::format("the copy of call_id={} is not the base of the update", request.call_id)};
+  }
+  Copy& copy = entry->second;
+  std::vector<WebhookEvent> events = std::move(copy.state.pending_events);
+  events.erase(events.begin(), events.end() - static_cast<ptrdiff_t>(kept_count));
+  std::ranges::move(request.state.pending_events, std::back_inserter(events));
+  copy.state = std::move(request.state);
+  copy.state.pending_events = std::move(events);
   return kOk;
 }
 

@@ -38,6 +38,7 @@ class WebhookService : public CallObserver {
   // Returns null if another node owns the call.
   EventOwner* GetOwner(const CallId& call_id);
   Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
+  Status UpdateCopy(const NodeIdentity& sender, UpdateEventsRequest request);
   void HandleMembershipChange();
   void SendCopyNotice(const CallId& call_id, Copy& copy);
   // True while the disk may have a copy that is not read yet, unless that is overdue.
