@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cluster/membership/membership_keys.h"
 #include "gateway/webhook/webhook_sender.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
@@ -125,6 +126,32 @@ TEST_F(WebhookTest, BacklogDoesNotDelayCopiesOfNewEvents) {
   EXPECT_EQ(std::ranges::count_if(DescribeEvents(events_),
                                   [](const std::string& event) { return event.ends_with(" left"); }),
             kStayCount);
+}
+
+TEST_F(WebhookTest, RestoreOfEtcdKeepsQueuesAndOpenStays) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  world_.RunFor(1s);
+  get_receiver_status_ = [] { return 503; };
+  Join("bob", 1).SendMessage(R"({"type": "leave"})");
+  world_.RunFor(200ms);
+  for (int index = 0; index < kWorkloadControlHostCount; ++index) cluster_.KillControlHost(index);
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{std::string(kClusterGenerationKey), "1"}}}));
+  for (const MetadataEntry& entry : metadata.ReadRange({"/ronde/membership/nodes/", true}))
+    ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{entry.key}}}));
+  for (int index = 0; index < kWorkloadControlHostCount; ++index)
+    ASSERT_TRUE(cluster_.RestartControlHost(index));
+  ASSERT_TRUE(world_.RunUntil([&] { return !alice.is_open; }, 10s));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  get_receiver_status_ = [] { return 200; };
+  alice.Connect(0);
+  world_.RunFor(10s);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.joined bob",
+                          "participant.left bob left", "call.recovered", "participant.left alice left",
+                          "call.ended empty"));
 }
 
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "call/protocol/controller_link.h"
+#include "cluster/membership/membership_keys.h"
 
 namespace ronde {
 namespace {
@@ -15,15 +16,19 @@ constexpr TimeDelta kNoticeTimeout = 500ms;
 constexpr TimeDelta kQueueWriteInterval = 500ms;
 // A disk that hangs delays the events of the node's calls for this long after its start.
 constexpr TimeDelta kLoadTimeout = 10s;
+// After a restore, the other nodes register within this time, and bring their copies.
+constexpr TimeDelta kTakeoverDelayAfterRestore = 5s;
 
 }  // namespace
 
 WebhookService::WebhookService(const ControllerContext& context, RecordingService& recording_service,
-                               WebhookTransport& transport, std::string secret)
+                               WebhookTransport& transport, std::string secret, WebhookHandoff* handoff)
     : context_{context,
                recording_service,
                {context.scheduler, context.counters, transport, std::move(secret)}},
+      handoff_(handoff),
       tick_timer_(context.scheduler, [this] { RunTick(); }) {
+  if (handoff_ != nullptr) AdoptHandoff();
   if (context.disk != nullptr) {
     queue_log_.emplace(context.scheduler, *context.disk);
     load_deadline_ = context.scheduler.GetNow() + kLoadTimeout;
@@ -65,6 +70,24 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
   registrations_.push_back(
       context_.membership.AddObserver({handle_change, handle_change, nullptr, handle_change}));
   tick_timer_.StartPeriodic(kTickInterval);
+}
+
+WebhookService::~WebhookService() {
+  if (handoff_ == nullptr) return;
+  for (auto& [call_id, copy] : copies_) handoff_->states[call_id] = std::move(copy.state);
+  for (const auto& [call_id, owner] : owners_) {
+    if (std::optional<CallEventState> state = owner.GetState()) handoff_->states[call_id] = *std::move(state);
+  }
+}
+
+// After any other revocation the states are stale.
+void WebhookService::AdoptHandoff() {
+  const uint32_t generation = GetGeneration(context_.membership.GetSelf().identity.incarnation);
+  WebhookHandoff previous = std::exchange(*handoff_, {generation});
+  if (previous.cluster_generation.value_or(generation) == generation) return;
+  takeover_time_ = context_.scheduler.GetNow() + kTakeoverDelayAfterRestore;
+  for (auto& [call_id, state] : previous.states)
+    copies_[call_id] = {std::move(state), SelectController(context_.membership, call_id)};
 }
 
 void WebhookService::HandleReport(const EdgeReport& report, const CallSettings& settings) {
@@ -215,7 +238,7 @@ void WebhookService::RunTick() {
     AddLoadedQueues();
     WriteQueues();
   }
-  if (IsLoading()) return;
+  if (IsLoading() || context_.scheduler.GetNow() < takeover_time_) return;
   for (auto& [call_id, copy] : copies_) {
     if (copy.notice_time <= context_.scheduler.GetNow()) SendCopyNotice(call_id, copy);
   }

@@ -6,12 +6,20 @@
 
 namespace ronde {
 
+// What an incarnation leaves to the process's next one. A restore of the metadata store revokes all nodes at
+// once, so no successor has taken the calls over.
+struct WebhookHandoff {
+  std::optional<uint32_t> cluster_generation;
+  std::map<CallId, CallEventState> states;
+};
+
 // One node's part in webhooks: it owns the events of the calls that it controls, and holds copies for others.
 class WebhookService : public CallObserver {
  public:
   // The references must outlive this object.
   WebhookService(const ControllerContext& context, RecordingService& recording_service,
-                 WebhookTransport& transport, std::string secret);
+                 WebhookTransport& transport, std::string secret, WebhookHandoff* handoff = nullptr);
+  ~WebhookService() override;
 
   // The controllers need this object first. `store` is used only by timers.
   void SetSettingsStore(SettingsStore& store) { context_.settings_store = &store; }
@@ -43,17 +51,20 @@ class WebhookService : public CallObserver {
   void SendCopyNotice(const CallId& call_id, Copy& copy);
   // True while the disk may have a copy that is not read yet, unless that is overdue.
   bool IsLoading() const;
+  void AdoptHandoff();
   void AddLoadedQueues();
   void WriteQueues();
   void RunTick();
 
   WebhookContext context_;
+  WebhookHandoff* const handoff_;  // May be null.
   std::map<CallId, EventOwner> owners_;
   std::map<CallId, Copy> copies_;
   // Where the last tick ran out of requests, so that every call gets its turn.
   CallId last_served_call_id_;
   std::optional<QueueLog> queue_log_;  // Absent without `context.disk`.
   Timestamp load_deadline_ = Timestamp::min();
+  Timestamp takeover_time_ = Timestamp::min();
   Timestamp next_write_time_;
   Timer tick_timer_;
   std::vector<Registration> registrations_;

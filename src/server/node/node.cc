@@ -26,7 +26,8 @@ Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
       keys_(std::move(keys)),
       environment_(std::move(environment)),
       meeting_notes_(std::make_unique<MeetingNoteStore>(environment_.disk)),
-      settings_files_(std::make_unique<SettingsFiles>(environment_.scheduler, environment_.disk)) {
+      settings_files_(std::make_unique<SettingsFiles>(environment_.scheduler, environment_.disk)),
+      webhook_handoff_(std::make_unique<WebhookHandoff>()) {
   StartRegistration();
 }
 
@@ -46,20 +47,20 @@ void Node::StartRegistration() {
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
       *metadata_store_, environment_.counters,
-      MembershipAgent::Callbacks{.on_registered =
-                                     [this] {
-                                       if (environment_.on_registered)
-                                         environment_.on_registered(membership_agent_->GetSelf().identity);
-                                       incarnation_ = std::make_unique<NodeIncarnation>(
-                                           config_, keys_, environment_, *messenger_, *membership_agent_,
-                                           membership_agent_->GetClusterClock(), *meeting_notes_,
-                                           *settings_files_, [this](bool is_decommissioned) {
-                                             exit_ = is_decommissioned ? NodeExit::kDecommissioned
-                                                                       : NodeExit::kDrained;
-                                             LeaveCluster();
-                                           });
-                                     },
-                                 .on_revoked = [this] { HandleRevocation(); }});
+      MembershipAgent::Callbacks{
+          .on_registered =
+              [this] {
+                if (environment_.on_registered)
+                  environment_.on_registered(membership_agent_->GetSelf().identity);
+                incarnation_ = std::make_unique<NodeIncarnation>(
+                    config_, keys_, environment_, *messenger_, *membership_agent_,
+                    membership_agent_->GetClusterClock(), *meeting_notes_, *settings_files_,
+                    *webhook_handoff_, [this](bool is_decommissioned) {
+                      exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
+                      LeaveCluster();
+                    });
+              },
+          .on_revoked = [this] { HandleRevocation(); }});
 }
 
 void Node::HandleRevocation() {

@@ -56,6 +56,7 @@ class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
 class SettingsFiles;
+struct WebhookHandoff;
 
 // A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
 // has revoked the current one.
@@ -91,6 +92,7 @@ class Node : public HttpService {
   const NodeEnvironment environment_;
   const std::unique_ptr<MeetingNoteStore> meeting_notes_;
   const std::unique_ptr<SettingsFiles> settings_files_;
+  const std::unique_ptr<WebhookHandoff> webhook_handoff_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;

@@ -64,7 +64,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
                                  MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                                 std::function<void(bool)> on_drained)
+                                 WebhookHandoff& webhook_handoff, std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       call_history_(cluster_clock, messenger, membership, environment.disk,
@@ -93,7 +93,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                                                          .counters = environment.counters,
                                                                          .disk = &environment.disk},
                                                        recording_service_, *environment.webhook_transport,
-                                                       config.webhook_secret)),
+                                                       config.webhook_secret, &webhook_handoff)),
       controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_,
                            &meeting_notes, &settings_files, &environment.disk},
                           recording_service_, membership.GetMetadataStore(), webhooks_.get()),

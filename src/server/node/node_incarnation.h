@@ -26,7 +26,7 @@ class NodeIncarnation {
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
                   MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                  std::function<void(bool is_decommissioned)> on_drained);
+                  WebhookHandoff& webhook_handoff, std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
