@@ -96,6 +96,8 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
           .on_message =
               [this](const json::value& message) {
                 last_messages_[std::string(message.at("type").as_string())] = message;
+                if (message.at("type") == "data")
+                  data_payloads.emplace_back(message.at("payload").as_string());
               },
           .on_resume_token = [this](const std::string& token, const auto&) { resume_token_ = token; },
           .on_joined = std::bind_front(&ScriptedParticipant::AcceptAnswer, this),

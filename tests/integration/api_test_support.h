@@ -42,6 +42,7 @@ class ScriptedParticipant {
   bool is_open = false;  // Also while it connects.
   // Sent right after `join`.
   std::string pipelined_message;
+  std::vector<std::string> data_payloads;  // In order of arrival.
 
  private:
   void SendJoin(std::unique_ptr<WebSocket> web_socket, bool uses_join_token);

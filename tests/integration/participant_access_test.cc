@@ -327,5 +327,23 @@ TEST_F(ParticipantAccessTest, RemovalReportsParticipantOfCutOffController) {
   EXPECT_EQ(RequestJson("POST", "/v1/calls/call/participants/guest/remove").at("was_connected"), true);
 }
 
+TEST_F(ParticipantAccessTest, DataKeepsItsOrderWhenControllerMovesDuringRetransmission) {
+  const int controller_index = StartCall();
+  const ScriptedParticipant& guest = Join("guest", (controller_index + 2) % kNodeCount);
+  world_.RunFor(1s);
+  const auto block_deliveries = [&](bool is_blocked) {
+    world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(controller_index),
+                                   cluster_.GetNodeHost(guest.node_index), is_blocked);
+  };
+  block_deliveries(true);
+  SendMessage(*host_, R"({"type":"data","payload":"first","request_id":1})", 10ms);
+  cluster_.DrainNode(controller_index);
+  world_.RunFor(100ms);
+  SendMessage(*host_, R"({"type":"data","payload":"second","request_id":2})", 10ms);
+  block_deliveries(false);
+  world_.RunFor(3s);
+  EXPECT_THAT(guest.data_payloads, testing::ElementsAre("first", "second"));
+}
+
 }  // namespace
 }  // namespace ronde::tools

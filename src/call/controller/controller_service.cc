@@ -70,6 +70,8 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
           return responder(controller->PublishData(request.message));
         responder(MakeMovingError(request.call_id));
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<DataFlushRequest>(
+      [](const MessageSender&, const DataFlushRequest&, const auto& responder) { responder(kOk); }));
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
       [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
         if (const Status status = CheckEdge(sender); !status) return responder(status);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "call/edge/call_audio.h"
+#include "call/edge/data_sequence.h"
 #include "call/edge/edge_context.h"
 #include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
@@ -87,8 +88,9 @@ class EdgeCall {
 
   // `callback` gets the controller's answer, or runs at once if this node refuses the message.
   void PublishData(DataMessage message, const std::function<void(Status)>& callback);
-  // Sends the message to its local recipients, or holds it while this node has no lease.
-  void DeliverData(const DataMessage& message);
+  void HandleDelivery(NodeIdentity sender, const DataMessage& message) {
+    data_sequence_.AddMessage(sender, message, controller_link_.GetController());
+  }
   void HandleLeaseRenewal();
 
   const CallId& GetCallId() const { return call_id_; }
@@ -133,6 +135,8 @@ class EdgeCall {
   void ScheduleAdmission(LocalParticipant& local);
   void AdmitDueMembers();
   void HandleAcceptance(const ConnectionGenerations& generations);
+  // Sends the message to its local recipients, or holds it while this node has no lease.
+  void DeliverData(const DataMessage& message);
   void FillReport(EdgeReport& report);
   void HandleStateChange(const CallState& previous_state);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
@@ -151,6 +155,8 @@ class EdgeCall {
   // How often each was added.
   std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
+  DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
+                              std::bind_front(&EdgeCall::DeliverData, this)};
   MeetingNoteAuthor meeting_note_;
   // While no controller has acknowledged a participant: when the last one was connected, and when the note is
   // due.

@@ -29,9 +29,9 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             if (call != calls_.end()) call->second.GetControllerLink().HandleState(std::move(update.state));
           })),
       data_handler_(context.messenger.RegisterHandler<DataDelivery>(
-          [this](const MessageSender&, const DataDelivery& delivery) {
+          [this](const MessageSender& sender, const DataDelivery& delivery) {
             const auto call = calls_.find(delivery.call_id);
-            if (call != calls_.end()) call->second.DeliverData(delivery.message);
+            if (call != calls_.end()) call->second.HandleDelivery(sender, delivery.message);
           })),
       description_handler_(context.messenger.RegisterRequestHandler<DescribeSubscribersRequest>(
           [this](const MessageSender&, const DescribeSubscribersRequest& request, const auto& responder) {

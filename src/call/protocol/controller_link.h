@@ -55,6 +55,7 @@ class ControllerLink {
   const CallState& GetState() const { return state_; }
   // Empty until the controller has answered.
   const CallSettings& GetSettings() const { return settings_; }
+  NodeIdentity GetController() const { return controller_; }
   NodeId GetControllerId() const { return controller_.id; }
 
  private:

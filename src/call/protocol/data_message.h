@@ -53,6 +53,16 @@ struct DataDelivery {
   RONDE_SERIALIZE(call_id, message)
 };
 
+// From an edge to a call's previous controller. Any response follows that node's deliveries.
+struct DataFlushRequest {
+  static constexpr MessageType kType{"call.data_flush", DataDelivery::kType.lane};
+  using Response = std::monostate;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
+};
+
 // Bounds the bytes that the data messages of one call cost all its recipients together.
 class DataLimiter {
  public:

@@ -1,0 +1,42 @@
+#include "call/edge/data_sequence.h"
+
+namespace ronde {
+namespace {
+
+// A later message of the previous controller is dropped.
+constexpr TimeDelta kFlushTimeout = 1s;
+constexpr size_t kMaxWaitingCount = 1000;
+
+}  // namespace
+
+DataSequence::DataSequence(const EdgeContext& context, CallId call_id, NodeIdentity controller,
+                           std::function<void(const DataMessage&)> on_message)
+    : context_(context),
+      call_id_(std::move(call_id)),
+      on_message_(std::move(on_message)),
+      sender_(controller) {}
+
+void DataSequence::AddMessage(NodeIdentity sender, const DataMessage& message, NodeIdentity controller) {
+  if (sender == sender_) return on_message_(message);
+  if (sender != controller || waiting_messages_.size() == kMaxWaitingCount)
+    return context_.counters.Increment("edge_dropped_data_messages");
+  waiting_messages_.emplace_back(sender, message);
+  if (waiting_messages_.size() == 1) PassWaitingMessages();
+}
+
+void DataSequence::PassWaitingMessages() {
+  for (; !waiting_messages_.empty(); waiting_messages_.pop_front()) {
+    const auto& [sender, message] = waiting_messages_.front();
+    if (sender != sender_ && context_.membership.IsLive(sender_)) {
+      return context_.messenger.Call(sender_.id, DataFlushRequest{call_id_}, kFlushTimeout,
+                                     guard_.Bind([this](const Status&) {
+                                       sender_ = waiting_messages_.front().first;
+                                       PassWaitingMessages();
+                                     }));
+    }
+    sender_ = sender;
+    on_message_(message);
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "call/edge/edge_context.h"
+#include "call/protocol/data_message.h"
+
+namespace ronde {
+
+// Passes a call's data messages on so that all of one controller precede all of its successor. The
+// successor's messages wait until the predecessor, which may still be retransmitting, has answered a request
+// on the same lane.
+class DataSequence {
+ public:
+  // `context` must outlive this object.
+  DataSequence(const EdgeContext& context, CallId call_id, NodeIdentity controller,
+               std::function<void(const DataMessage&)> on_message);
+
+  // `controller` is the one to which this edge reports.
+  void AddMessage(NodeIdentity sender, const DataMessage& message, NodeIdentity controller);
+
+ private:
+  void PassWaitingMessages();
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  const std::function<void(const DataMessage&)> on_message_;
+  NodeIdentity sender_;
+  // Not empty while `sender_` is being flushed.
+  std::deque<std::pair<NodeIdentity, DataMessage>> waiting_messages_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde
