@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/auth/tokens.h"
+#include "server/node/node_incarnation.h"
+#include "tests/integration/api_test_support.h"
 #include "tools/checker/run_report.h"
 #include "tools/simulator/simulation_run.h"
 #include "tools/workload/workload_parser.h"
@@ -79,6 +82,49 @@ events = [{ at_s = 1, for_s = 23, action = "limit_link", calls = "slow", kind = 
                                            client.streams.at(frame.stream_index).rendition;
                                   }),
             20 * 30);
+}
+
+class FullEncodersTest : public ApiTest {
+ protected:
+  FullEncodersTest() : ApiTest(/*seed=*/1, /*encoder_slots=*/2) {}
+};
+
+TEST_F(FullEncodersTest, RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfAllItsNodes) {
+  const auto find_composite = [this](const CallId& call_id) {
+    for (int index = 0; index < kNodeCount; ++index) {
+      const NodeIncarnation* node = cluster_.FindIncarnation(index);
+      if (node && std::ranges::count(node->GetRenditionHost().ListRenditions(), call_id,
+                                     &HostedRendition::call_id) > 0)
+        return index;
+    }
+    return -1;
+  };
+  const auto start_recording = [this](const CallId& call_id) {
+    RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
+    world_.RunFor(2s);
+  };
+  ScriptedParticipant& publisher = Join("publisher", 0);
+  const int failed_index = FindController();
+  api_node_index_ = (failed_index + 1) % kNodeCount;
+  publisher.join_token = CreateJoinToken({.call_id = "call",
+                                          .identity = "publisher",
+                                          .encoder_node = static_cast<NodeId>(failed_index),
+                                          .expiry_time = client_host_.GetWallTime() + 1h},
+                                         cluster_.GetEndpoints().keys.token_key);
+  publisher.Connect(failed_index, /*uses_join_token=*/true);
+  world_.RunFor(1s);
+  start_recording("call");
+  ASSERT_EQ(find_composite("call"), failed_index);
+  for (int index = 0;; ++index) {
+    const CallId call_id = fmt::format("other{}", index);
+    Join("publisher", api_node_index_, call_id);
+    start_recording(call_id);
+    if (find_composite(call_id) < 0) break;
+  }
+  cluster_.KillNode(failed_index);
+  world_.RunFor(1s);
+  Join("publisher", api_node_index_);
+  EXPECT_TRUE(world_.RunUntil([&] { return find_composite("call") >= 0; }, 2s));
 }
 
 }  // namespace

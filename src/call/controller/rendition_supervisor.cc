@@ -270,6 +270,9 @@ void RenditionSupervisor::HandleOwnerRead(Step next_step, const Result<MetadataR
       SetLocation({key_.GetStreamId(call_id_), ownership->owner, ownership->epoch});
       return timer_.StartAfter({});
     }
+    // Its clients may have joined anew, so that nothing else shows that it has lost its node.
+    if (ownership && context_.membership.IsRevoked(ownership->owner) && !std::exchange(is_failover_, true))
+      next_step = &RenditionSupervisor::PlaceRendition;
   }
   is_known_to_be_stopped_ = true;
   is_failover_ &= has_run_;
