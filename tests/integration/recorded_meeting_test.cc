@@ -89,6 +89,20 @@ TEST_F(RecordedMeetingTest, StartRightAfterLastLeaveGivesNewRecording) {
   EXPECT_GT(CountSegments(second_path), 0);
 }
 
+TEST_F(RecordedMeetingTest, RemovalOfLastParticipantCountsAsLeave) {
+  const std::string path = StartRecording();
+  Join("guest", edge_index_);
+  world_.RunFor(3s);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  world_.RunFor(2s);
+  const ScriptedParticipant& speaker = Join("speaker", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_TRUE(IsToldOfRecording(speaker));
+  RequestJson("POST", "/v1/calls/call/participants/speaker/remove");
+  world_.RunFor(12s);
+  EXPECT_EQ(GetField(path, "stop_reason"), "participants_left");
+}
+
 TEST_F(RecordedMeetingTest, StartAfterLossOfAllNodesGivesNewRecording) {
   Join("alice", edge_index_);
   const std::string first_path = StartRecording();

@@ -76,8 +76,7 @@ void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
   recording_.ApplySettings(settings_);
-  roster_.RemoveParticipantsIf(std::bind_front(&CallController::DetectEviction, this),
-                               context_.scheduler.GetNow());
+  RemoveEvictedParticipants(context_.scheduler.GetWallTime());
   if (!edges_.empty()) ScheduleUpdate();
 }
 
@@ -106,6 +105,15 @@ bool CallController::DetectEviction(const Participant& participant) {
   if (reason) eviction_versions_[""] = settings_.version;
   if (reason == DepartureReason::kRemoved) eviction_versions_[participant.identity] = settings_.version;
   return reason.has_value();
+}
+
+void CallController::RemoveEvictedParticipants(WallTime presence_time) {
+  const auto evict_participant = [&](const Participant& participant) {
+    if (!DetectEviction(participant)) return false;
+    recording_.HandleEviction(participant, presence_time);
+    return true;
+  };
+  roster_.RemoveParticipantsIf(evict_participant, context_.scheduler.GetNow());
 }
 
 // The notice's change may have arrived earlier: with another change, or as the copy of a successor.
@@ -214,8 +222,6 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
     edge.has_adopted_audio = !edge.report_time;
   }
   roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
-  roster_.RemoveParticipantsIf(std::bind_front(&CallController::DetectEviction, this),
-                               context_.scheduler.GetNow());
   if (!has_adopted_state_) {
     described_state_.renditions = state.renditions;
     const NodeId previous_node = state.controller.id;
@@ -230,6 +236,7 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
   if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
   recording_.AdoptState(state, presence_time);
+  RemoveEvictedParticipants(presence_time.value_or(context_.scheduler.GetWallTime()));
 }
 
 void CallController::HandleSpeakerClaim(ParticipantId participant_id) {

@@ -76,6 +76,7 @@ class CallController {
   void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);
   // Remembers an evicted participant for the request that has evicted it.
   bool DetectEviction(const Participant& participant);
+  void RemoveEvictedParticipants(WallTime presence_time);
   bool WasConnected(const CallSettingsNotice& notice) const;
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;

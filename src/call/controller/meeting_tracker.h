@@ -35,6 +35,7 @@ class MeetingTracker {
   // `report` has only admitted participants. Without `detects_losses`, which costs a lookup per participant,
   // those who vanish count as having left.
   void HandleReport(const EdgeReport& report, bool detects_losses, WallTime now);
+  void HandleDeparture(const Departure& departure, WallTime now);
   // An earlier controller last heard of a participant of `state` at `presence_time`. Returns whether their
   // meeting is the current one.
   bool AdoptState(const CallState& state, WallTime presence_time);
@@ -60,7 +61,6 @@ class MeetingTracker {
   // The participant was in the call from its join until `presence_time`.
   void AddPresence(const Participant& participant, WallTime presence_time);
   void AddPresence(const Meeting& meeting, WallTime join_time, WallTime presence_time);
-  void HandleDeparture(const Departure& departure, WallTime now);
   // `empty_time` applies if a participant was lost.
   void EndMeeting(WallTime empty_time);
   void AddPastInterval(const Interval& interval);

@@ -26,6 +26,12 @@ class RecordingSupervisor {
   // For the call's controller. `on_changed` asks it to call `FillState` from a later task.
   Registration AttachController(std::function<void()> on_changed);
   void HandleReport(const EdgeReport& report, EdgeReportResponse& response);
+  // The settings have evicted a listed participant, who was present until `presence_time`. It cannot resume,
+  // although its edge has not reported that yet.
+  void HandleEviction(const Participant& participant, WallTime presence_time) {
+    meeting_.HandleDeparture({participant, DepartureReason::kRemoved, presence_time},
+                             context_.scheduler.GetWallTime());
+  }
   // Runs `task` once no recording can take a later meeting for the current one: the call has no recording
   // that waits, or the meeting's note is durable. It replaces a waiting task of the same edge, and is dropped
   // with the controller. Call `FillState` afterwards.
