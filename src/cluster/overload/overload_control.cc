@@ -272,9 +272,14 @@ void OverloadControl::TakeSample() {
   surge_weight_ *= kSurgeDecay;
   const double shared_core_load =
       shedder_.GetDepth() < kMaxSharedCoreDepth ? shared_cores_.GetSheddingLoad() : 0;
-  shedder_.AddSample(std::max({usage.packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(),
-                               shared_core_load}),
-                     surge, usage.queue_delay);
+  // Keyframes fill the cores for half a second. Unless they build a queue, that is no reason to start
+  // shedding.
+  const bool is_burst = !was_shedding && packet_path_.GetUsage() <= LoadShedder::kMaxLoad;
+  const double packet_path_load =
+      is_burst ? std::min(usage.packet_path_load, LoadShedder::kMaxLoad) : usage.packet_path_load;
+  shedder_.AddSample(
+      std::max({packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(), shared_core_load}),
+      surge, usage.queue_delay);
   time_without_queue_ =
       shedder_.GetStandingQueueDelay() > kMaxResumeQueueDelay && shedder_.GetDepth() > kMaxResumeDepth
           ? 0us

@@ -27,7 +27,7 @@ class OverloadControlTest : public testing::Test {
     if (bytes < link_bytes && 2 * bytes > link_bytes) usage.link = {bytes, 10ms, link_bytes / 10};
     if (stalled_sample_count_ == 0) return usage;
     --stalled_sample_count_;
-    return {.packet_path_load = 1, .queue_delay = 400ms};
+    return {.packet_path_load = 1, .queue_delay = stall_queue_delay_};
   }
 
   void Start(size_t zone_count = 3) {
@@ -65,6 +65,7 @@ class OverloadControlTest : public testing::Test {
   double encoder_load_ = 0;
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
+  TimeDelta stall_queue_delay_ = 400ms;
   bool is_network_congested_ = false;
   uint64_t skipped_picture_count_ = 0;
   std::vector<double> weights_;
@@ -97,6 +98,18 @@ TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
   world_.RunFor(10s);
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
   EXPECT_TRUE(control_->HasRoomFor(ClientPriority::kNewCall));
+}
+
+TEST_F(OverloadControlTest, FullCoresWithoutQueueCauseSheddingOnlyIfThatLasts) {
+  Start();
+  OfferClients(ClientPriority::kNewCall, 6, 1s);
+  world_.RunFor(2s);
+  stall_queue_delay_ = 10ms;
+  const auto is_shedding = [this] { return control_->GetSheddingDepth() > 0; };
+  stalled_sample_count_ = 5;
+  EXPECT_FALSE(world_.RunUntil(is_shedding, 2s));
+  stalled_sample_count_ = 20;
+  EXPECT_TRUE(world_.RunUntil(is_shedding, 1s));
 }
 
 TEST_F(OverloadControlTest, ShortCongestionDoesNotProlongSheddingForAnotherCause) {
