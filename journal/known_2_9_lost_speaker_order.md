@@ -6,7 +6,8 @@ Known from the project's own notes ([random_faults.md](random_faults.md)). After
 
 **Fix.** The controller copies the order to its two successors on each change, and every 10 s. A new controller presumes it, unless an edge hands a state over.
 
-**Test.** `SpeakerOrderTest.OutlastsCrashOfTheOnlyNodeOfACall`; it fails without the fix.
+**Test.** `SpeakerOrderTest.OutlastsCrashOfTheOnlyNodeOfACall`; it fails without the fix. `last_state_lost_during_failover.toml` passes too, and is now a regression workload.
+That may be timing: before the fix only its own seed of 401 failed, and now none does.
 
 **Cost.** Two messages per speaker change, and per 10 s.
 

@@ -10,7 +10,7 @@ A model reviewer judged every loosening since 0.1.0, and marked 17 for restorati
 | 6.6 | Neither a refusal of a running rendition nor a shedding notice excuses a late resume. | TIME-12 |
 | 6.8 | A screen must be flagged once a frame is overdue on a dropped uplink. Only the workload's clock drift is allowed. | **Open, 2.11**: `late_flag_of_dead_screen.toml`. A live sender of a static screen may be silent for longer than 200 ms. **Open, 6.8**: `FlagsATileWhoseDelayGrowsSlowly`, and random seed 2719. In RTP timestamps a growing queue equals a slow clock. |
 | 6.9 | Only a node that is stopped or cut off excuses a failed start. | Nothing |
-| 6.11 | `HasJustFailedOver` is deleted. | **Open, 2.9**: `last_state_lost_during_failover.toml`, which had passed only through that excuse |
+| 6.11 | `HasJustFailedOver` is deleted. | `last_state_lost_during_failover.toml` had passed only through that excuse; see [2.9](known_2_9_lost_speaker_order.md) |
 | 6.12 | `admitted_served_share` counts shed seconds as unserved. | Nothing in simulation. The published table was not measured again, and says what it omits. |
 | 6.14 | The player starts at the recording's first second, and in `timing` also at very short entries. | The test's parser missed the segments of joined files, which is fixed. One of seven starts at the first second, on three starved cores, ended with `DEMUXER_ERROR_COULD_NOT_PARSE`; its cause is unknown. |
 | 6.15 | With `RONDE_ASSERT_TARGETS`, overload control is on, and no node may refuse or shed. `timing` runs three files that way. | The large call and the playback test passed on three cores. The gating suites keep the flag, because their result would depend on the load. |
