@@ -199,7 +199,10 @@ TEST_F(ServerApiTest, RemovalSurvivesFailoverAndRestartOfEveryNode) {
   EXPECT_THAT(ListIdentities(), ElementsAre("alice"));
 
   RestartAllNodes();
+  events_.clear();
   ExpectRefusal(bob, "removed");
+  world_.RunFor(1s);
+  EXPECT_THAT(events_, testing::IsEmpty());
   RequestJson("POST", "/v1/calls/call/participants/bob/readmit");
   Join("bob", api_node_index_);
 }
