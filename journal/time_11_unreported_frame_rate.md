@@ -9,6 +9,7 @@ Found by a model tester: on a saturated core, recordings ran at 26 frames/s with
 The path through the controller was rejected: its refresh interval of 1 s would exceed the 2 s. One stall of under 1 s is a freeze, and is not reported as a rate.
 
 **Tests.** `tests/integration/reduced_frame_rate_test.cc`; three cases fail without the fix (run). `MissedPictureMonitorTest`.
+With `ronde bench` and an encoder at 25 frames/s, rooms on two nodes got the notice, and the log had the event.
 
 **Cost.** One field in a route message, and one etcd write per affected ledger. A viewer on a node of 0.2.0 gets no notice.
 
