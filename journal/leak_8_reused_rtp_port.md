@@ -25,7 +25,7 @@ A batch of its own at first delayed the room's record by 100 ms, which `room_dia
 **A wrong turn.** The pool first drew from the scheduler's random numbers, which changed the history of every simulated workload, also of those without rooms. It now has its own sequence.
 Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` saw a refusal after 1,040 ms (limit 1,000). That has nothing to do with rooms, and is not traced.
 
-**Tests.** `SipIsolationTest.StreamOfAnEarlierDialogBehindTheSameNatIsNotLatched`, which failed before, and `RemoteAddressLatchTest`. The tester's script held with observation alone, and now ends in its setup error: 2,500 dials reuse no port.
+**Tests.** `SipIsolationTest.StreamOfAnEarlierDialogBehindTheSameNatIsNotLatched`, which failed before, and `RemoteAddressLatchTest`. The tester's script held with observation alone, and now ends in its setup error: 2,500 dials reuse no port. A copy with a range of 21 pairs, which forces the reuse at the first dial, holds.
 
 **Cost.** 32 sockets per node with SIP. Beyond 16 media sections in 450 ms on one node, an answer waits up to 450 ms. A device behind NAT that changes its port and its SSRC
 without a re-INVITE is not heard until the node's own re-INVITE, after 30 s.

@@ -49,8 +49,9 @@ class RelayStream {
   void HandleNodeRevoked(const NodeIdentity& node);
   // Runs no callback.
   void HandleTick();
-  // True once the stream has been unused for so long that its epoch need not be remembered.
+  // True once the stream has been unused for so long that only its location need be remembered.
   bool IsExpired() const;
+  std::optional<StreamLocation> GetLocation() const { return location_; }
   StreamRouter::FanOut GetFanOut() const {
     return {publisher_ != nullptr, children_.GetNodeIds().size(), subscriber_count_};
   }

@@ -1,11 +1,15 @@
 #include "pipeline/relay/stream_router.h"
 
+#include <deque>
 #include <map>
 
 #include "pipeline/relay/relay_stream.h"
 
 namespace ronde {
 namespace {
+
+// Of the expired streams whose epoch is remembered, at about 100 bytes each.
+constexpr size_t kMaxExpiredStreamCount = 65'536;
 
 class PublicationHandle : public Publication {
  public:
@@ -110,7 +114,10 @@ class StreamRouter::Implementation {
   const std::shared_ptr<RelayStream>& GetOrCreateStream(StreamId stream_id) {
     if (streams_.empty()) tick_timer_.StartPeriodic(kRelayTickInterval);
     std::shared_ptr<RelayStream>& stream = streams_[stream_id];
-    if (!stream) stream = std::make_shared<RelayStream>(context_, stream_id);
+    if (stream) return stream;
+    stream = std::make_shared<RelayStream>(context_, stream_id);
+    if (const auto entry = expired_locations_.find(stream_id); entry != expired_locations_.end())
+      stream->UpdateLocation(entry->second);
     return stream;
   }
 
@@ -129,13 +136,29 @@ class StreamRouter::Implementation {
   void HandleTick() {
     for (auto entry = streams_.begin(); entry != streams_.end();) {
       entry->second->HandleTick();
-      entry = entry->second->IsExpired() ? streams_.erase(entry) : std::next(entry);
+      if (!entry->second->IsExpired()) {
+        ++entry;
+        continue;
+      }
+      if (const std::optional<StreamLocation> location = entry->second->GetLocation())
+        RememberLocation(*location);
+      entry = streams_.erase(entry);
     }
     if (streams_.empty()) tick_timer_.Stop();
   }
 
+  void RememberLocation(const StreamLocation& location) {
+    if (!expired_locations_.insert_or_assign(location.stream_id, location).second) return;
+    expired_stream_ids_.push_back(location.stream_id);
+    if (expired_stream_ids_.size() <= kMaxExpiredStreamCount) return;
+    expired_locations_.erase(expired_stream_ids_.front());
+    expired_stream_ids_.pop_front();
+  }
+
   RelayContext context_;
   std::map<StreamId, std::shared_ptr<RelayStream>> streams_;
+  std::map<StreamId, StreamLocation> expired_locations_;
+  std::deque<StreamId> expired_stream_ids_;  // In the order of their first expiry.
   Timer tick_timer_;
   std::vector<Registration> registrations_;
 };

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "pipeline/relay/relay_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -151,7 +150,8 @@ TEST(StreamRouterTest, RejectsOlderEpochAfterStreamWasUnused) {
   cluster.world.RunFor(10s);
   const TestSubscriber& second = cluster.AddSubscriber(2, old_location);
   cluster.world.RunFor(1s);
-  ExpectKnownIssue("DOC-4", second.frames.empty() || second.frames.front()->epoch == Epoch{2});
+  ASSERT_FALSE(second.frames.empty());
+  EXPECT_EQ(second.frames.front()->epoch, Epoch{2});
 }
 
 TEST(StreamRouterTest, FencesLocalPublisherOfOlderEpoch) {
