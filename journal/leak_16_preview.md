@@ -8,4 +8,4 @@ Found by a model tester. The preview of an empty call hid a waiting recording, a
 
 **Test.** `LobbyTest.PreviewOfEmptyCall*`, `RecordedMeetingTest.ResumeOfLateParticipantContinuesRecordingWhoseSegmentsEndEarlier`.
 
-**Cost.** Two reads of etcd per preview of an empty call. Without etcd that preview fails, so the page does not open its lobby.
+**Cost.** Two reads of etcd per preview of an empty call. Without etcd that preview is [incomplete](client_4_lobby_without_etcd.md).

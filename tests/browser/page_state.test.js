@@ -153,3 +153,21 @@ test("the lobby reports an unknown recording state, and outlasts the drain of it
   await guest.clickButton("Join the call");
   await guest.waitForNodeId(0);
 });
+
+test("the lobby opens and joins while the recording state is unknown", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const guest = await Participant.open(cluster, cluster.joinUrls[0], "red");
+  // The node answers as it does without etcd.
+  await guest.page.addInitScript(() => {
+    const { parse } = JSON;
+    JSON.parse = (text) => {
+      const message = parse(text);
+      return message?.type === "preview" ? { ...message, recording: true, is_complete: false } : message;
+    };
+  });
+  await guest.page.reload();
+  await guest.page.getByText("It is unknown whether this call is recorded.").waitFor();
+  assert.equal(await guest.page.locator("#recording:visible, #lobby-recording:visible").count(), 0);
+  await guest.clickButton("Join the call");
+  await guest.waitForNodeId();
+});

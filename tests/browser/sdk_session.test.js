@@ -1,3 +1,5 @@
+/* global connect */
+
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
@@ -75,17 +77,37 @@ test("the SDK's session", async (context) => {
     assert.deepEqual(outcome, ["cancelled", 0]);
   });
 
-  await runCase("joins anew when its abandoned join replaces it", async () => {
-    await client.evaluate(async () => {
+  await runCase("yields to another client after an abandoned join", async () => {
+    const state = await client.evaluate(async () => {
       node.onJoin = (socket) => {
         if (node.joins.length === 1) socket.deliver({ type: "redirect", url: "ws://other" });
+        if (node.joins.length === 2) socket.onclose();
         if (node.joins.length > 2) socket.admit();
       };
       await node.join();
+      await node.sleep(0);
       node.socket.deliver({ type: "error", code: "conflict", message: "replaced" });
+      return app.room.state;
     });
-    await client.waitForEvent("reconnected");
-    assert.equal(await client.evaluate(() => node.joins[3].token), "token");
+    assert.equal(state, "disconnected");
+  });
+
+  await runCase("keeps the events from before the admission for the caller of connect", async () => {
+    await client.evaluate(async () => {
+      const { play } = HTMLMediaElement.prototype;
+      HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
+      node.onJoin = async (socket) => {
+        socket.admit({ type: "muted", kinds: ["microphone"] });
+        await node.sleep(100);
+        socket.deliver({ type: "call", participant_count: 1, sources: [], recording: false });
+      };
+      app.room = await connect("ws://node", "token");
+      for (const name of ["serverMuteChanged", "audioPlaybackBlocked"])
+        app.room.on(name, () => app.events.push(name));
+      HTMLMediaElement.prototype.play = play;
+    });
+    await client.waitForEvent("serverMuteChanged");
+    await client.waitForEvent("audioPlaybackBlocked");
   });
 
   await runCase("rejects connect if a removal follows joined", async () => {
@@ -163,4 +185,32 @@ test("the SDK's session", async (context) => {
     });
     assert.deepEqual(outcome, [1, 0]);
   });
+});
+
+test("a join that a node carries out after the page's next one replaces nobody", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+  const outcome = await client.evaluate(
+    async (url, token) => {
+      const { send } = WebSocket.prototype;
+      let abandonedJoin;
+      WebSocket.prototype.send = function (text) {
+        WebSocket.prototype.send = send;
+        abandonedJoin = { url: this.url, text };
+        this.close();
+      };
+      await connect(url, token).catch(() => {});
+      const room = await connect(url, token);
+      const socket = new WebSocket(abandonedJoin.url);
+      socket.onopen = () => socket.send(abandonedJoin.text);
+      const replacedConnection = await new Promise((resolve) => {
+        socket.onmessage = ({ data }) => JSON.parse(data).code === "conflict" && resolve("abandoned");
+        room.on("disconnected", () => resolve("live"));
+      });
+      return [replacedConnection, room.state, (await room.fetchRoster()).length];
+    },
+    cluster.getNodeUrl(0),
+    cluster.createToken("alice"),
+  );
+  assert.deepEqual(outcome, ["abandoned", "connected", 1]);
 });

@@ -46,7 +46,8 @@ TEST_F(LobbyTest, PreviewDescribesTokenAndCallWithoutJoining) {
   EXPECT_FALSE(empty_preview.at("standbys").as_array().empty());
   empty_preview.erase("standbys");
   EXPECT_EQ(json::value(empty_preview), json::parse(R"({"type": "preview", "identity": "bob", "name": "Name",
-      "can_publish": false, "can_record": false, "participant_count": 0, "recording": false})"));
+      "can_publish": false, "can_record": false, "participant_count": 0, "recording": false,
+      "is_complete": true})"));
   Join("alice", 0);
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   world_.RunFor(1s);
@@ -74,10 +75,13 @@ TEST_F(LobbyTest, PreviewOfEmptyCallReportsRecordingRemovalAndEnd) {
   EXPECT_EQ(FetchPreview(CreateToken("alice")).at("reason"), "call_ended");
 }
 
-TEST_F(LobbyTest, PreviewOfEmptyCallFailsWhileRecordingIsUnknown) {
+TEST_F(LobbyTest, PreviewWithoutEtcdIsIncompleteAndAssumesRecording) {
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   world_.GetMetadataService().SetAvailable(false);
-  EXPECT_EQ(FetchPreview(CreateToken("bob")).at("code"), "unavailable");
+  const json::value preview = FetchPreview(CreateToken("bob"));
+  ASSERT_EQ(preview.at("type"), "preview");
+  EXPECT_EQ(preview.at("is_complete"), false);
+  EXPECT_EQ(preview.at("recording"), true);
 }
 
 TEST_F(LobbyTest, ViewerJoinsWithDisabledSourcesAndCannotEnableThem) {

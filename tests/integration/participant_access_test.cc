@@ -288,6 +288,51 @@ TEST_F(ParticipantAccessTest, NewControllerRefusesRosterAndDataUntilEachEdgeHasR
   EXPECT_GT(guest.FindLastMessage("data").at_pointer("/sequence/number").as_int64(), first_number);
 }
 
+// The parameter is whether the host's node reports to the new controller on time.
+class ControllerMoveTest : public ParticipantAccessTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Drains the controller while edges are paused, for less time than their revocation takes.
+  void MoveController() {
+    const int controller_index = StartCall();
+    std::vector<NodeRecord> nodes;
+    for (uint32_t index = 0; index < kNodeCount; ++index) {
+      if (std::cmp_not_equal(index, controller_index)) nodes.push_back({{NodeId{index}}});
+    }
+    const auto ranking = RankNodesByHash(nodes, "call");
+    const auto get_index = [&](int rank) { return static_cast<int>(ToInteger(ranking[rank]->identity.id)); };
+    api_node_index_ = get_index(0);
+    host_->Connect(get_index(1));
+    // The state that an edge hands to the new controller does not list a participant without sources.
+    ScriptedParticipant& guest =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "guest");
+    guest.has_sources = false;
+    guest.Connect(get_index(2));
+    world_.RunFor(6s);
+    for (int rank = GetParam() ? 2 : 1; rank <= 2; ++rank) {
+      simulation::SimulatedHost& edge_host = cluster_.GetNodeHost(get_index(rank));
+      edge_host.Pause();
+      client_host_.ScheduleTask(client_host_.GetNow() + 200ms, [&edge_host] { edge_host.Resume(); });
+    }
+    cluster_.DrainNode(controller_index);
+    world_.RunFor(100ms);
+  }
+};
+
+TEST_P(ControllerMoveTest, RosterHasEveryParticipant) {
+  MoveController();
+  EXPECT_EQ(host_->FindLastMessage("call").at("participant_count"), 2);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call/participants").at("participants").as_array().size(), 2);
+}
+
+TEST_P(ControllerMoveTest, ListingHasCallWithEveryParticipant) {
+  MoveController();
+  const boost::json::value listing = RequestJson("GET", "/v1/calls");
+  ASSERT_EQ(listing.at("calls").as_array().size(), 1) << listing;
+  EXPECT_EQ(listing.at_pointer("/calls/0/participant_count"), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Edges, ControllerMoveTest, testing::Bool());
+
 TEST_F(ParticipantAccessTest, TimelineHasNoFailureOfNodeWhoseParticipantsHaveMoved) {
   Join("host", 0);
   const int controller_index = FindController();

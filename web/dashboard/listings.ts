@@ -47,7 +47,7 @@ export function startCallListing(api: ApiClient): void {
       if (!page.is_complete)
         showContent(
           "calls-error",
-          createAlert("warning", "Calls may be missing: a node or etcd did not answer."),
+          createAlert("warning", "Calls may be missing: a node or etcd did not answer, or they are moving."),
         );
     },
   });

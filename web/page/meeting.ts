@@ -125,7 +125,9 @@ export class Meeting {
     this.isUpdateScheduled = false;
     if (this.lifetime.signal.aborted) return;
     const { room, isInLobby } = this;
-    const { participantCount = 0, isRecording } = (isInLobby ? this.preview : room) ?? {};
+    const participantCount = (isInLobby ? this.preview : room)?.participantCount ?? 0;
+    const completePreview = this.preview?.isComplete ? this.preview : undefined;
+    const isRecording = (isInLobby ? completePreview : room)?.isRecording;
     document.body.dataset.state = room.state;
     this.updateConnectionStatus();
     showText("call", participantCount > 0 ? `${participantCount} in the call` : "");

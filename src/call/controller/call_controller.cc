@@ -223,6 +223,7 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
   }
   roster_.AdoptState(state, [this](NodeIdentity node) { return edges_.at(node).report_time.has_value(); });
   if (!has_adopted_state_) {
+    adopted_participant_count_ = state.participant_count;
     described_state_.renditions = state.renditions;
     const NodeId previous_node = state.controller.id;
     if (context_.membership.IsRevoked(state.controller))
@@ -247,11 +248,14 @@ void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
   ScheduleUpdate();
 }
 
-Status CallController::CheckEdgesKnown() const {
-  const auto is_awaited = [this](const auto& entry) {
+bool CallController::HasAwaitedEdges() const {
+  return std::ranges::any_of(edges_, [this](const auto& entry) {
     return !entry.second.report_time && !context_.membership.IsRevoked(entry.first);
-  };
-  if (!edges_.empty() && std::ranges::none_of(edges_, is_awaited)) return kOk;
+  });
+}
+
+Status CallController::CheckEdgesKnown() const {
+  if (!edges_.empty() && !HasAwaitedEdges()) return kOk;
   return Error{ErrorCode::kUnavailable,
                fmt::format("the new controller of call_id={} awaits the reports of its edges", call_id_)};
 }
@@ -378,6 +382,8 @@ void CallController::UpdateState() {
 
   const bool has_urgent_change = state != state_;
   state.participant_count = static_cast<uint32_t>(roster_.GetParticipantCount());
+  if (HasAwaitedEdges())
+    state.participant_count = std::max(state.participant_count, adopted_participant_count_);
   if (state == state_) return;
   if (has_urgent_change || context_.scheduler.GetNow() >= publish_time_ + kCountUpdateSpacing) {
     PublishState(std::move(state));

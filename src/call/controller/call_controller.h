@@ -37,6 +37,9 @@ class CallController {
   void PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids) {
     roster_.PresumeSpeakerOrder(participant_ids, context_.scheduler.GetNow());
   }
+  bool HasAdoptedState() const { return has_adopted_state_; }
+  // Whether a live edge of the previous controller has yet to report.
+  bool HasAwaitedEdges() const;
   bool IsActive() const { return roster_.GetParticipantCount() > 0; }
   CallSummary GetSummary() const;
   CallDescription DescribeCall(const DescribeCallRequest& request) const;
@@ -100,6 +103,7 @@ class CallController {
   CallState state_;
   bool has_resumed_participant_ = false;
   bool has_adopted_state_ = false;
+  uint32_t adopted_participant_count_ = 0;
   // `state_` predates the first adoption, so it would remove most participants from an edge's earlier state.
   bool is_adoption_pending_ = false;
   DataLimiter data_limiter_;

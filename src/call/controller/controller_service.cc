@@ -8,6 +8,7 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 250ms;
+constexpr TimeDelta kEdgePollInterval = 50ms;
 
 Error MakeMovingError(const CallId& call_id) {
   return {ErrorCode::kUnavailable, fmt::format("the controller of call_id={} is moving", call_id)};
@@ -45,7 +46,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
-        responder(DescribeCall(request));
+        DescribeCall(request, context_.scheduler.GetNow() + EdgeCoverage::kFirstReportDelay, responder);
       }));
   registrations_.push_back(
       messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
@@ -137,11 +138,28 @@ void ControllerService::HandleSettingsNotice(
   respond(SettingsOutcome());
 }
 
-Result<std::optional<CallDescription>> ControllerService::DescribeCall(const DescribeCallRequest& request) {
-  if (const Status status = CheckAuthority(request.call_id); !status) return status.GetError();
+bool ControllerService::AreCallsMoving() const {
+  return edge_coverage_.AreCallsMoving() ||
+         std::ranges::any_of(controllers_, [](const auto& entry) { return entry.second.HasAwaitedEdges(); });
+}
+
+void ControllerService::DescribeCall(const DescribeCallRequest& request, Timestamp deadline,
+                                     const Messenger::ResponseCallback<DescribeCallRequest>& responder) {
+  if (const Status status = CheckAuthority(request.call_id); !status) return responder(status.GetError());
   const CallController* controller = FindController(request.call_id);
-  if (controller == nullptr || !controller->IsActive()) return std::optional<CallDescription>();
-  return std::optional(controller->DescribeCall(request));
+  const bool is_moving = controller != nullptr && controller->HasAdoptedState()
+                             ? controller->HasAwaitedEdges()
+                             : edge_coverage_.IsCallMoving(request.call_id);
+  if (is_moving) {
+    const Timestamp now = context_.scheduler.GetNow();
+    if (now >= deadline) return responder(MakeMovingError(request.call_id));
+    context_.scheduler.ScheduleTask(
+        now + kEdgePollInterval,
+        guard_.Bind([this, request, deadline, responder] { DescribeCall(request, deadline, responder); }));
+    return;
+  }
+  if (controller == nullptr || !controller->IsActive()) return responder(std::optional<CallDescription>());
+  responder(std::optional(controller->DescribeCall(request)));
 }
 
 void ControllerService::ReadStoredCall(const CallId& call_id,

@@ -25,6 +25,9 @@ class ControllerService {
   std::vector<CallId> ListCalls() const;
   // Returns the calls that have participants, in order of ID.
   std::vector<CallSummary> ListActiveCalls(const CallId& start_after, size_t max_count) const;
+  // Whether a listing may lack a call or a participant, because an edge has yet to report to a new
+  // controller.
+  bool AreCallsMoving() const;
   SettingsStore& GetSettingsStore() { return settings_store_; }
   const SettingsCache& GetSettingsCache() const { return settings_cache_; }
   EndedSessions& GetEndedSessions() { return ended_sessions_; }
@@ -41,7 +44,9 @@ class ControllerService {
                     const Messenger::ResponseCallback<EdgeReport>& responder);
   void HandleSettingsNotice(const CallSettingsNotice& notice,
                             const Messenger::ResponseCallback<CallSettingsNotice>& responder);
-  Result<std::optional<CallDescription>> DescribeCall(const DescribeCallRequest& request);
+  // Waits until `deadline` for the edges of a call that has moved here.
+  void DescribeCall(const DescribeCallRequest& request, Timestamp deadline,
+                    const Messenger::ResponseCallback<DescribeCallRequest>& responder);
   void ReadStoredCall(const CallId& call_id, const Messenger::ResponseCallback<StoredCallRequest>& responder);
   void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
@@ -62,6 +67,7 @@ class ControllerService {
   EdgeCoverage edge_coverage_{context_};
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

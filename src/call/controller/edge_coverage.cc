@@ -16,8 +16,10 @@ constexpr TimeDelta kRecentDepartureAge = 600ms;
 EdgeCoverage::EdgeCoverage(const ControllerContext& context)
     : context_(context),
       start_time_(context.scheduler.GetNow()),
+      change_time_(start_time_),
       membership_observer_(context.membership.AddObserver(
-          {.on_node_revoked =
+          {.on_node_added = [this](const NodeRecord& node) { RecordChange(node.identity.id); },
+           .on_node_revoked =
                [this](const NodeIdentity& node) {
                  silent_edges_.erase(node);
                  HandleDeparture(node.id);
@@ -25,24 +27,42 @@ EdgeCoverage::EdgeCoverage(const ControllerContext& context)
            .on_schedulability_changed =
                [this](const NodeRecord& node) { HandleDeparture(node.identity.id); }})) {}
 
+void EdgeCoverage::RecordChange(NodeId node_id) {
+  change_time_ = context_.scheduler.GetNow();
+  if (node_id == context_.membership.GetSelf().identity.id) start_time_ = change_time_;
+}
+
 void EdgeCoverage::HandleDeparture(NodeId node_id) {
   const Timestamp now = context_.scheduler.GetNow();
-  if (node_id == context_.membership.GetSelf().identity.id) start_time_ = now;
+  RecordChange(node_id);
   while (!departures_.empty() && now - departures_.front().first >= kTakeoverDuration)
     departures_.pop_front();
   departures_.emplace_back(now, node_id);
 }
 
-SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) const {
-  const Timestamp min_time = context_.scheduler.GetNow() - kTakeoverDuration;
+bool EdgeCoverage::HasControllerDeparted(const CallId& call_id, Timestamp min_time) const {
   std::vector<NodeRecord> candidates = {{context_.membership.GetSelf().identity}};
   for (const auto& [time, node_id] : departures_) {
     if (time > min_time) candidates.push_back({{node_id}});
   }
+  return SelectNodeByHash(candidates, call_id) != &candidates.front();
+}
+
+bool EdgeCoverage::IsCallMoving(const CallId& call_id) const {
+  const Timestamp min_time = context_.scheduler.GetNow() - kFirstReportDelay;
+  return start_time_ > min_time || HasControllerDeparted(call_id, min_time);
+}
+
+bool EdgeCoverage::AreCallsMoving() const {
+  return context_.scheduler.GetNow() - change_time_ < kFirstReportDelay;
+}
+
+SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) const {
+  const Timestamp min_time = context_.scheduler.GetNow() - kTakeoverDuration;
   const bool has_recent_departure =
       !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
-  outcome.may_have_unknown_edges = start_time_ > min_time || has_recent_departure ||
-                                   SelectNodeByHash(candidates, call_id) != &candidates.front();
+  outcome.may_have_unknown_edges =
+      start_time_ > min_time || has_recent_departure || HasControllerDeparted(call_id, min_time);
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
   return outcome;
 }

@@ -19,13 +19,25 @@ class EdgeCoverage {
   void HandleReport(const NodeIdentity& node) { silent_edges_.erase(node); }
   // Adds what the controller of `call_id` cannot know.
   SettingsOutcome CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) const;
+  // Whether `call_id` may have moved here so recently that the first report of an edge is still on its way.
+  bool IsCallMoving(const CallId& call_id) const;
+  // Likewise for any call and any node.
+  bool AreCallsMoving() const;
+
+  // An edge reports as soon as its view changes, and retries a refused report within 400 ms.
+  static constexpr TimeDelta kFirstReportDelay = 800ms;
 
  private:
+  void RecordChange(NodeId node_id);
   void HandleDeparture(NodeId node_id);
+  // Whether a node that has departed since `min_time` was the controller of `call_id`.
+  bool HasControllerDeparted(const CallId& call_id, Timestamp min_time) const;
 
   const ControllerContext& context_;
   // Since when this node has been a candidate for controllers.
   Timestamp start_time_;
+  // Of the last change of the candidates.
+  Timestamp change_time_;
   // The nodes that have recently ceased to be candidates, the oldest first.
   std::deque<std::pair<Timestamp, NodeId>> departures_;
   std::set<NodeIdentity> silent_edges_;

@@ -84,7 +84,7 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
       holder != participant_ids_by_identity_.end()) {
     const Entry& held = entries_.at(holder->second);
     // Reports arrive in any order, also that of a session that its client has given up.
-    const bool is_older = participant.join_time < held.participant.join_time;
+    const bool is_older = participant.HasJoinedBefore(held.participant);
     if (is_older && !held.participant.is_dialling) return false;
     if (participant.is_dialling) return true;
     speaker_rank = held.speaker_rank;

@@ -191,6 +191,7 @@ Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key,
     return MakePublishError();
   admission->participant.edge_node = context.membership.GetSelf().identity;
   admission->participant.needs_participant_list = join.needs_participant_list;
+  if (!join.resume) admission->participant.join_sequence = join.sequence;
   return admission;
 }
 

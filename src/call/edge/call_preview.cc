@@ -38,13 +38,17 @@ void FetchCallPreview(const EdgeContext& context, const std::string& token, cons
               CreatePreview(claims, participant_count,
                             {description->settings, description->summary.recording_id.has_value()}, now));
         }
-        messenger.Call(
-            self, StoredCallRequest{claims.call_id}, kStoreTimeout,
-            [claims, participant_count, now, callback](const Result<StoredCall>& stored) {
-              if (stored) return callback(CreatePreview(claims, participant_count, *stored, now));
-              callback(Error{ErrorCode::kUnavailable,
-                             "it is unknown whether the call is recorded: " + stored.GetError().message});
-            });
+        messenger.Call(self, StoredCallRequest{claims.call_id}, kStoreTimeout,
+                       [claims, participant_count, now, callback,
+                        settings = description ? description->settings
+                                               : CallSettings()](const Result<StoredCall>& stored) {
+                         if (stored) return callback(CreatePreview(claims, participant_count, *stored, now));
+                         // Calls start without etcd, so the lobby must open too.
+                         CallPreview preview = CreatePreview(claims, participant_count,
+                                                             {settings, /*has_active_recording=*/true}, now);
+                         preview.is_complete = false;
+                         callback(preview);
+                       });
       });
 }
 

@@ -13,6 +13,8 @@ struct CallPreview {
   bool is_recording = false;
   // Set if a running call would refuse the join.
   std::optional<DepartureReason> eviction;
+  // If false, etcd did not answer: `is_recording` is true because it may be, and `eviction` may be missing.
+  bool is_complete = true;
 };
 
 // Verifies `token` and asks its call's controller. `callback` may run at once.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "call/protocol/call_state.h"
 #include "media/policy/view_selection.h"
 
 namespace ronde {
@@ -44,6 +45,7 @@ struct JoinRequest {
   bool needs_participant_list = false;
   bool allows_redirect = false;
   bool has_signalling_connection = true;
+  std::optional<JoinSequence> sequence;  // Only with `token`.
 };
 
 }  // namespace ronde

@@ -20,6 +20,15 @@ inline constexpr size_t kMaxAnnouncedPublishers = 32;
 // Likewise for `CallState::attendees`, apart from the active speaker.
 inline constexpr size_t kMaxListedParticipants = 100;
 
+// Orders the joins of one client, which nodes may carry out in another order.
+struct JoinSequence {
+  uint64_t client_id = 0;  // Random.
+  uint32_t number = 0;
+
+  bool operator==(const JoinSequence&) const = default;
+  RONDE_SERIALIZE(client_id, number)
+};
+
 struct Participant {
   ParticipantId id{};
   uint32_t generation = 0;
@@ -43,14 +52,21 @@ struct Participant {
   bool is_dialling = false;
   // A room can use several generations before it has joined.
   uint32_t join_generation = 1;
+  std::optional<JoinSequence> join_sequence;
 
   bool IsResumed() const { return generation > join_generation; }
+  // Compares two sessions of one identity.
+  bool HasJoinedBefore(const Participant& other) const {
+    if (join_sequence && other.join_sequence && join_sequence->client_id == other.join_sequence->client_id)
+      return join_sequence->number < other.join_sequence->number;
+    return join_time < other.join_time;
+  }
   Meeting GetMeeting() const { return meeting.value_or(Meeting{join_time}); }
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
                   composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, meeting,
-                  is_dialling, join_generation)
+                  is_dialling, join_generation, join_sequence)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next

@@ -92,6 +92,10 @@ JoinRequest ReadJoin(const JsonReader& reader) {
                    ReadPositions(resume), resume.ReadBoolean("handover", false)};
   } else {
     join.token = reader.ReadString("token");
+    if (reader.HasField("client_id")) {
+      join.sequence = {static_cast<uint64_t>(reader.ReadInteger("client_id", 1, int64_t{1} << 53)),
+                       static_cast<uint32_t>(reader.ReadInteger("join_number", 0, UINT32_MAX))};
+    }
   }
   join.sdp = reader.ReadString("sdp");
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);

@@ -92,6 +92,7 @@ std::string FormatPreview(const CallPreview& preview, const std::vector<std::str
                                    {"can_record", preview.claims.can_record},
                                    {"participant_count", preview.participant_count},
                                    {"recording", preview.is_recording},
+                                   {"is_complete", preview.is_complete},
                                    {"standbys", json::array(standbys.begin(), standbys.end())}});
 }
 

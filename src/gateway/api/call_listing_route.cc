@@ -50,7 +50,8 @@ void RespondIfComplete(CallListing& listing) {
   listing.responder(
       MakeJsonResponse({{"calls", std::move(page)},
                         {"next_start_after", ToNullable(survey.last_call_id)},
-                        {"is_complete", survey.unreachable_nodes.empty() && created_call_ids.IsOk()},
+                        {"is_complete", survey.unreachable_nodes.empty() && !survey.are_calls_moving &&
+                                            created_call_ids.IsOk()},
                         {"unreachable_nodes", ToIdArray(survey.unreachable_nodes)},
                         {"is_metadata_store_reachable", created_call_ids.IsOk()}}));
 }

@@ -10,6 +10,9 @@ namespace {
 
 constexpr TimeDelta kNodeTimeout = 500ms;
 constexpr TimeDelta kGroupTimeout = kNodeTimeout + 250ms;
+// These cover one change of the membership.
+constexpr TimeDelta kMovingCallsTimeout = 1500ms;
+constexpr TimeDelta kMovingCallsRetryDelay = 300ms;
 // Up to this many nodes are asked directly.
 constexpr size_t kMaxDirectCount = 32;
 
@@ -30,6 +33,7 @@ void MergeSurvey(Survey& total, Survey part) {
   std::ranges::copy(part.unreachable_nodes, std::back_inserter(total.unreachable_nodes));
   total.records.Merge(std::move(part.records));
   total.was_connected |= part.was_connected;
+  total.are_calls_moving |= part.are_calls_moving;
   if (part.last_call_id && (!total.last_call_id || *part.last_call_id < *total.last_call_id))
     total.last_call_id = std::move(part.last_call_id);
 }
@@ -85,10 +89,23 @@ void ClusterSurvey::CollectRecords(const CallRecordQuery& query, Callback callba
 
 void ClusterSurvey::CollectCalls(const CallId& start_after, size_t limit, const std::string& search,
                                  Callback callback) {
+  CollectSettledCalls(start_after, limit, search, context_.scheduler.GetNow() + kMovingCallsTimeout,
+                      std::move(callback));
+}
+
+void ClusterSurvey::CollectSettledCalls(const CallId& start_after, size_t limit, const std::string& search,
+                                        Timestamp deadline, Callback callback) {
   const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
   SurveyRequest request{{}, start_after, EstimateCallsPerNode(limit, nodes.size()), search};
   std::ranges::transform(nodes, std::back_inserter(request.node_ids), GetNodeId);
-  Collect(request, SelectGroupSize(nodes.size()), [limit, callback = std::move(callback)](Survey survey) {
+  Collect(request, SelectGroupSize(nodes.size()), [=, this, callback = std::move(callback)](Survey survey) {
+    const Timestamp retry_time = context_.scheduler.GetNow() + kMovingCallsRetryDelay;
+    if (survey.are_calls_moving && survey.unreachable_nodes.empty() && retry_time < deadline) {
+      context_.scheduler.ScheduleTask(retry_time, guard_.Bind([=, this] {
+        CollectSettledCalls(start_after, limit, search, deadline, callback);
+      }));
+      return;
+    }
     LimitCalls(survey, limit);
     callback(std::move(survey));
   });
@@ -142,7 +159,8 @@ Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
   if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
   if (!CheckLease()) return {.unreachable_nodes = {context_.membership.GetSelf().identity.id}};
   Survey survey{.calls = sources_.list_calls(request.start_after,
-                                             request.search.empty() ? request.calls_per_node + 1 : SIZE_MAX)};
+                                             request.search.empty() ? request.calls_per_node + 1 : SIZE_MAX),
+                .are_calls_moving = sources_.are_calls_moving()};
   std::erase_if(survey.calls,
                 [&](const CallSummary& call) { return !MatchesSearch(call.call_id, request.search); });
   LimitCalls(survey, request.calls_per_node);

@@ -43,8 +43,10 @@ struct Survey {
   std::vector<NodeId> unreachable_nodes;
   bool was_connected = false;  // For a notice: as in SettingsOutcome.
   CallRecords records;
+  // `calls` may lack a call or a participant, because a controller has just moved.
+  bool are_calls_moving = false;
 
-  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected, records)
+  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected, records, are_calls_moving)
 };
 
 struct SurveyRequest {
@@ -74,6 +76,7 @@ class ClusterSurvey {
     // Returns the value for `Survey::was_connected`.
     std::function<bool(const CallSettingsNotice&)> apply_notice;
     std::function<CallRecords(const CallRecordQuery&)> find_records;
+    std::function<bool()> are_calls_moving = [] { return false; };
   };
 
   ClusterSurvey(const ControllerContext& context, Sources sources);
@@ -84,10 +87,12 @@ class ClusterSurvey {
   void BroadcastNotice(std::vector<NodeId> node_ids, const CallSettingsNotice& notice, Callback callback);
   void CollectRecords(const CallRecordQuery& query, Callback callback);
   // Returns up to `limit` calls of all live nodes. With very uneven IDs, it may return fewer although more
-  // follow.
+  // follow. It repeats the survey for a moment while calls are moving.
   void CollectCalls(const CallId& start_after, size_t limit, const std::string& search, Callback callback);
 
  private:
+  void CollectSettledCalls(const CallId& start_after, size_t limit, const std::string& search,
+                           Timestamp deadline, Callback callback);
   void Collect(const SurveyRequest& request, size_t group_size, Callback callback);
   void CollectGroup(const SurveyRequest& request, const Callback& callback);
   Survey SurveyLocalNode(const SurveyRequest& request) const;

@@ -30,6 +30,10 @@ const STANDBY_PROBE_TIMEOUT_MS = 1000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
 
+// These order the joins of this page, so that one that a slow node carries out late does not replace the next.
+const CLIENT_ID = 1 + Math.floor(Math.random() * Number.MAX_SAFE_INTEGER);
+let joinCount = 0;
+
 // Settles once the joins that `leave` found in flight are answered. Each would replace a join that overtook it.
 let cancelledJoins: Promise<unknown> | undefined;
 
@@ -97,8 +101,6 @@ export class CallClient {
   /** Set while the node's silence is the only cause of a reconnect. */
   private silenceTime: number | undefined;
   private abandonedJoinTime = -Infinity;
-  /** Of a join with a join token, which replaces this client's participant if a node carries it out. */
-  private abandonedNewJoinTime = -Infinity;
   private pendingJoin: Promise<Joined> | undefined;
   private isResumable = true;
   /** A node reports the absence of mutes only to a resume. */
@@ -199,12 +201,11 @@ export class CallClient {
       this.reconnect();
     });
     const connecting = SignallingConnection.connect(urls, timeoutMs, spares);
-    let credentials: Credentials | undefined;
     try {
       const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
       if (this.hasLeft) throw createCancellationError();
-      credentials = createCredentials();
+      const credentials = createCredentials();
       this.pendingJoin = signalling.sendRequest(
         {
           type: "join",
@@ -214,14 +215,13 @@ export class CallClient {
           view: this.view,
           list_participants: true,
           ...credentials,
+          ...("token" in credentials && { client_id: CLIENT_ID, join_number: ++joinCount }),
         },
         "joined",
         timeoutMs,
       );
       return [signalling, media, await this.pendingJoin] as const;
     } catch (error) {
-      if (error instanceof UnansweredJoin && credentials && "token" in credentials)
-        this.abandonedNewJoinTime = performance.now();
       media.close();
       connecting.then((signalling) => signalling.close()).catch(() => {});
       throw error;
@@ -364,12 +364,6 @@ export class CallClient {
         if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));
         if (message.code !== "conflict")
           return console.warn(`the node reported ${message.code}: ${message.message}`);
-        if (performance.now() - this.abandonedNewJoinTime < ABANDONED_JOIN_LIFETIME_MS) {
-          // The replacement has ended the resume token.
-          this.abandonedNewJoinTime = -Infinity;
-          this.isResumable = false;
-          return this.reconnect();
-        }
         // A newer connection has replaced this one. During a failover, that is this client's own.
         if (this.isReconnecting || performance.now() - this.abandonedJoinTime < ABANDONED_JOIN_LIFETIME_MS)
           return this.reconnect();

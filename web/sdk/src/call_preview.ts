@@ -11,6 +11,8 @@ export interface CallPreview {
   canRecord: boolean;
   participantCount: number;
   isRecording: boolean;
+  /** False while etcd is down: `isRecording` is true because it may be, and `connect` may report a removal. */
+  isComplete: boolean;
   /** Other nodes of the cluster. `connect` accepts each of them. */
   standbyUrls: string[];
 }
@@ -27,6 +29,7 @@ export async function fetchCallPreview(url: string, token: string): Promise<Call
     canRecord: preview.can_record,
     participantCount: preview.participant_count,
     isRecording: preview.recording,
+    isComplete: preview.is_complete ?? true,
     standbyUrls: (preview.standbys ?? []).filter((standby) => isStandbyAllowed(standby, signalling.url)),
   };
 }

@@ -108,7 +108,8 @@ export interface Preview {
   can_record: boolean;
   participant_count: number;
   recording: boolean;
-  /** Absent from a node of release 0.2.0. */
+  /** These two are absent from a node of release 0.2.0. */
+  is_complete?: boolean;
   standbys?: string[];
 }
 
@@ -136,6 +137,8 @@ export type ClientMessage =
       sources: SourceDeclaration[];
       view: View;
       list_participants: true;
+      client_id?: number;
+      join_number?: number;
     } & Credentials)
   | { type: "preview"; token: string }
   | { type: "view"; view: View }

@@ -60,6 +60,8 @@ export class Room extends EventEmitter<RoomEvents> {
   private view: View | undefined;
   private callState: CallState | undefined;
   private audioElements: HTMLAudioElement[] = [];
+  /** Set from the start of `connect` until its caller has added its listeners. */
+  private deferredActions: (() => void)[] | undefined;
 
   constructor({
     videoCodec = "vp8",
@@ -116,15 +118,22 @@ export class Room extends EventEmitter<RoomEvents> {
     });
     if (this.view) this.client.setView(this.view);
     this.state = "connecting";
+    this.deferredActions = [];
     try {
       await this.client.join();
     } catch (error) {
       this.client.leave();
+      this.deferredActions = undefined;
       if (!this.listenerLifetime.signal.aborted) this.state = "new";
       this.setMediaConnected(false);
       throw error;
     }
     const { signal } = this.listenerLifetime;
+    setTimeout(() => {
+      const actions = this.deferredActions ?? [];
+      this.deferredActions = undefined;
+      for (const action of actions) if (!signal.aborted) action();
+    });
     addEventListener("pagehide", () => this.disconnect(), { signal });
     // No observer reports a change of the CSS property "visibility", or of the pixel ratio.
     const timer = setInterval(this.subscriptions.scheduleView, VIEW_POLL_INTERVAL_MS);
@@ -195,8 +204,9 @@ export class Room extends EventEmitter<RoomEvents> {
     // A device can open between the join and its answer.
     for (const { kind, track } of Object.values(this.localParticipant.sources))
       if (track && !this.localParticipant.canPublish) this.localParticipant.publishTrack(kind, null);
-    media.observeConnection(() => this.setMediaConnected(media.isConnected()));
-    this.setMediaConnected(media.isConnected());
+    const updateMediaState = () => this.runAfterConnect(() => this.setMediaConnected(media.isConnected()));
+    media.observeConnection(updateMediaState);
+    updateMediaState();
     this.playAudio(media.getAudioTracks());
     if (!isFailover && !isHandover) return;
     // The new node reports only tiles that are late.
@@ -205,6 +215,12 @@ export class Room extends EventEmitter<RoomEvents> {
     this.participants.delayRemovals();
     this.subscriptions.applySlots([]);
     this.emit("reconnected");
+  }
+
+  /** For an event that can precede the admission, which listeners added after `await connect` must get too. */
+  private runAfterConnect(action: () => void): void {
+    if (this.deferredActions) this.deferredActions.push(action);
+    else action();
   }
 
   private setMediaConnected(isConnected: boolean): void {
@@ -219,8 +235,7 @@ export class Room extends EventEmitter<RoomEvents> {
       Object.assign(new Audio(), { srcObject: new MediaStream([track]) }),
     );
     this.startAudio().catch((error: Error) => {
-      // A later task, so that the caller of `connect` has added its listeners.
-      if (error.name === "NotAllowedError") setTimeout(() => this.emit("audioPlaybackBlocked"));
+      if (error.name === "NotAllowedError") this.runAfterConnect(() => this.emit("audioPlaybackBlocked"));
     });
   }
 
@@ -241,7 +256,7 @@ export class Room extends EventEmitter<RoomEvents> {
           message.topic,
         );
       case "muted":
-        return this.applyMutedKinds(new Set(message.kinds));
+        return this.runAfterConnect(() => this.applyMutedKinds(new Set(message.kinds)));
       case "late_tiles":
         return this.emit(
           "lateTilesChanged",
