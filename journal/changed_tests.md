@@ -28,4 +28,12 @@ A model that wrote none of these changes compared each test, helper and checker 
 | Checker: a tile's transit time | Allows the workload's clock drift instead of 25% | Stricter, but **looser for rates under 0.75. Restored** as an upper limit. |
 | Checker: [the other rules](restored_checks.md), and `promise_checks_test.cc` | Fewer excuses | Stricter |
 | The load generator's backoff | Retries a lost session within 1 s | It mirrors the SDK, which a test compares. |
-| `audio_ingress_test.cc`, `controller_service_test.cc`, `device_streams_test.cc`, `record_merge_test.cc`, `recording_service_test.cc`, `unsaved_tail_test.cc`, `sip_entry_test.cc`, `room_dialogs.test.js`, and the helpers | Signatures, includes and new options | No assertion changed |
+| `RecordingPlaybackTest.PlaysWhileRecordingAndExportsWithTwoNodesDown` | Measures the gap's silence 50 ms later | As strict: the interval has the same length, and the packet that spans the gap's start is now saved. |
+| `rooms.test.js` | Samples a gap under 300 ms in its middle | As strict. The old samples lay outside a gap under 150 ms. |
+| `MarksGapWhenAllDisksAreFull`, `ListedTailStaysReadableWithoutThirdWritableNode` | The stop completes up to 90 s later | The same final assertions, and new ones for the wait. The later stop is a cost of LOSS-11, which saves the buffer meanwhile. |
+| `SipDevicesTest.KeepsARoomWithEightSrtpContextsThroughManyTakeovers` | Its room refuses a skipped SDP version | As strict for SRTP. A room that accepts one no longer gets consecutive versions, which after a crash could repeat (ROOM-3). |
+| Expected failures FIX-1, LOSS-11, LEAK-13, 2.7, 2.9, 2.10, 2.12, 4.1, 4.2 | Assert the promise | Stricter. The test of 4.2 counts checked PINs instead of answered calls, with half the bound. |
+| Expected failures ROOM-1, 1.6, 4.1, 4.3 | Show a narrower case | They match what the README still lists. |
+| Mutants `old_disk_answer`, `recording_failover` | Follow the rewritten lines | The same mutations |
+| `scripts/test`, `cluster.js`, `sdk_large_call.test.js`, `sdk_phone.test.js`, `sdk_reconnect.test.js`, `sdk_discarded_frames.test.js` | More assertions, codecs and suites | Stricter. `client_faults` and `timing` do not gate, and did not run by default before. |
+| `synthetic_client_test.cc`, `overload_control_test.cc`, `audio_ingress_test.cc`, `controller_service_test.cc`, `device_streams_test.cc`, `record_merge_test.cc`, `recording_service_test.cc`, `unsaved_tail_test.cc`, `sip_entry_test.cc`, `room_dialogs.test.js`, and the helpers | Signatures, includes and new options | No assertion changed |

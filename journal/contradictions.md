@@ -35,6 +35,7 @@ still give two PINs, which programs revoke separately.
 ## Stored formats
 
 A comparison of all `RONDE_SERIALIZE` lists and enums with 0.2.0 found only appended fields. The stored ones are in the recording record, with its
-copy and archive page, the call settings, the meeting note, the room dialog and the resume token. `tests/upgrade/0.2.0` pins each.
+copy and archive page, the call settings, the meeting note, the room dialog, the resume token and a segment's entry in the ledger's index and the uploaded index.
+The former's field takes a byte that was zero. `tests/upgrade/0.2.0` pins each; the two indexes were written by 0.2.0's encoders after the change.
 
 The purge time of 0.2.0 is no longer read. By reading only: a disk image that is under 30 days old can therefore return a recording whose tombstone 0.2.0 had already purged.

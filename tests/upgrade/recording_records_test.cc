@@ -6,6 +6,8 @@
 #include "call/controller/settings_store.h"
 #include "platform/files.h"
 #include "recording/catalog/catalog_format.h"
+#include "recording/reader/uploaded_segments.h"
+#include "recording/store/ledger_files.h"
 #include "recording/store/record_files.h"
 #include "testing/fake_cluster/fake_cluster.h"
 
@@ -74,6 +76,34 @@ CallSettings CreateCallSettings() {
           .removed_identities = {"ada", "bo"},
           .muted_kinds_by_identity = {{"cy", {SourceKind::kCamera, SourceKind::kScreen}}},
           .layout = CompositeLayout::kSpeaker};
+}
+
+SegmentInfo CreateSegmentInfo() {
+  return {.file_offset = 2,
+          .size = 3,
+          .start_time = CaptureTime(4us),
+          .end_time = CaptureTime(5us),
+          .frame_count = 6,
+          .checksum = 7,
+          .video_checksum = 8,
+          .is_from_predecessor = true};
+}
+
+TEST(RecordingRecordsTest, ReadsLedgerIndex) {
+  simulation::SimulatedWorld world(1);
+  Disk& disk = world.AddHost().GetDisk();
+  const std::string data = ReadFixture("ledger_index.bin");
+  disk.WriteFile(kRecordingId + ".13.12.index", 0, Bytes(data.begin(), data.end()), [](const Status&) {});
+  LedgerFiles files(disk);
+  const Task<Result<std::vector<SegmentInfo>>> read = files.ReadIndex({kRecordingId, Epoch{12}, 13}, 0, 1);
+  world.RunFor(1s);
+  EXPECT_THAT(*read.operator co_await().await_resume(), ElementsAre(CreateSegmentInfo()));
+}
+
+TEST(RecordingRecordsTest, ReadsUploadedIndex) {
+  const ObjectIndex expected{{{9, {CreateSegmentInfo(), 10, 11}}}};
+  EXPECT_EQ(Serialize(*ObjectIndex::Decode(AsBytes(ReadFixture("uploaded_index.bin")), "index.bin")),
+            Serialize(expected));
 }
 
 TEST(RecordingRecordsTest, ReadsRecordingRecord) {
