@@ -34,6 +34,7 @@ A model that wrote none of these changes compared each test, helper and checker 
 | `SipDevicesTest.KeepsARoomWithEightSrtpContextsThroughManyTakeovers` | Its room refuses a skipped SDP version | As strict for SRTP. A room that accepts one no longer gets consecutive versions, which after a crash could repeat (ROOM-3). |
 | Expected failures FIX-1, LOSS-11, LEAK-13, 2.7, 2.9, 2.10, 2.12, 4.1, 4.2 | Assert the promise | Stricter. The test of 4.2 counts checked PINs instead of answered calls, with half the bound. |
 | Expected failures ROOM-1, 1.6, 4.1, 4.3 | Show a narrower case | They match what the README still lists. |
+| `LobbyTest.PreviewOfEmptyCallFailsWhileRecordingIsUnknown`, and the abandoned join in `sdk_session.test.js` | Replaced | They asserted the causes of CLIENT-4 and CLIENT-9. Their successors are as strict: unknown never reads as not recorded, and an abandoned join replaces nobody. |
 | Mutants `old_disk_answer`, `recording_failover` | Follow the rewritten lines | The same mutations |
 | `scripts/test`, `cluster.js`, `sdk_large_call.test.js`, `sdk_phone.test.js`, `sdk_reconnect.test.js`, `sdk_discarded_frames.test.js` | More assertions, codecs and suites | Stricter. `client_faults` and `timing` do not gate, and did not run by default before. |
 | `synthetic_client_test.cc`, `overload_control_test.cc`, `audio_ingress_test.cc`, `controller_service_test.cc`, `device_streams_test.cc`, `record_merge_test.cc`, `recording_service_test.cc`, `unsaved_tail_test.cc`, `sip_entry_test.cc`, `room_dialogs.test.js`, and the helpers | Signatures, includes and new options | No assertion changed |
