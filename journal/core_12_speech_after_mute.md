@@ -3,12 +3,12 @@
 Found by a model tester. After an uplink stall of 4 s and a mute, a listener of the mix heard the speaker for 0.9 s more, and the
 recording had 3.9 s more. The packets had reached the node before the request, and waited in the jitter buffers of LOSS-8's fix.
 
-**Fix, for listeners.** When an edge applies new settings, which the 200 waits for, it drops the backlog of each speaker whom it does not know to be allowed.
+**Fix, for listeners.** When an edge applies new settings, which the 200 waits for, it drops the buffer of each forbidden speaker (see FIX-23).
 A marker in the speaker's audio stream was considered, but the realtime lane can lose it.
 
 **Test.** `AudioMixerTest.DiscardsTheBacklogOfOneSpeaker`.
 
-**Cost.** In a call too large to list all speakers, a moderation request also drops the jitter backlog of the unlisted ones.
+**Cost.** A moderation request also drops a stall's backlog of any speaker that the call's state does not list.
 
 **Open, for recordings** (`RecordingAudioTest.HasNoSpeechAfterItsSourceWasMuted`). The backlog is speech from before the mute, which browsers
 have heard. Its own interval is in segments that are already saved, so it can only be placed late or be lost.

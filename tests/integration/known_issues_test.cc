@@ -33,6 +33,32 @@ TEST_F(KnownIssueTest, StayThatSpansACrashOfAllNodesEnds) {
   ExpectKnownIssue("1.6", HasEvent("participant.left", "alice"));
 }
 
+TEST_F(KnownIssueTest, OutdatedWebhookQueueReplacesNoNewerOne) {
+  get_receiver_status_ = [] { return 503; };
+  const auto add_stay = [&](const std::string& identity, int node_index) {
+    ScriptedParticipant& participant = Join(identity, node_index);
+    const int controller_index = FindController();
+    participant.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(10s);
+    return controller_index;
+  };
+  const int first_index = add_stay("alice", 0);
+  cluster_.KillNode(first_index);
+  world_.RunFor(2s);
+  api_node_index_ = (first_index + 1) % kNodeCount;
+  add_stay("bob", api_node_index_);
+  for (int offset = 1; offset < kNodeCount; ++offset) cluster_.KillNode((first_index + offset) % kNodeCount);
+  for (int offset = 0; offset < kNodeCount; ++offset) {
+    ASSERT_TRUE(cluster_.RestartNode((first_index + offset) % kNodeCount, EventDisk::kKept));
+    world_.RunFor(offset == 0 ? 5s : 0s);
+  }
+  world_.RunFor(5s);
+  get_receiver_status_ = [] { return 200; };
+  world_.RunFor(75s);
+  ASSERT_TRUE(HasEvent("participant.left", "alice"));
+  ExpectKnownIssue("FIX-25", HasEvent("participant.left", "bob"));
+}
+
 TEST_F(KnownIssueTest, SpeakerOrderSurvivesACrashOfAllNodes) {
   ScriptedParticipant& alice = Join("alice", 0);
   const auto is_alice_first = [&] {

@@ -94,5 +94,35 @@ TEST_F(SipAdmissionTest, RoomThatDialsByShortPinOrWithoutAnOfferIsNotResumed) {
   }
 }
 
+TEST_F(SipAdmissionTest, RefusedInviteEndsNoResumeTokenOfItsIdentity) {
+  ExhaustEncoderSlots();
+  ScriptedParticipant& client = Join("boardroom", 0);
+  client.CloseConnection();
+  world_.RunFor(7s);
+  ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), 1, "call"), 486);
+  world_.RunFor(1s);
+  client.Connect(0);
+  world_.RunFor(1s);
+  EXPECT_TRUE(client.IsInCall());
+}
+
+TEST_F(SipAdmissionTest, MutesOfOthersCostNoSpeechOfAPhone) {
+  ScriptedRoom& speaker = AddRoom(kPhoneSdp);
+  ScriptedRoom& listener = AddRoom(kPhoneSdp);
+  for (ScriptedRoom& room : rooms_) ASSERT_EQ(room.Dial(0, "call").status, 200);
+  speaker.StartMicrophone();
+  world_.RunFor(2s);
+  // The stall leaves a few packets in the jitter buffer.
+  cluster_.SetNodePaused(0, true);
+  world_.RunFor(100ms);
+  cluster_.SetNodePaused(0, false);
+  world_.RunFor(200ms);
+  listener.frames.clear();
+  const Timestamp start_time = world_.GetNow();
+  RequestJson("POST", "/v1/calls/call/participants/other/mute", R"({"kind": "microphone"})");
+  world_.RunFor(start_time + 400ms - world_.GetNow());
+  EXPECT_GE(listener.CountAudiblePackets(), 19);
+}
+
 }  // namespace
 }  // namespace ronde::tools

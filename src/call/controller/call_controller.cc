@@ -194,7 +194,8 @@ void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& 
   for (const ParticipantId participant_id : roster_.TakeReplacedParticipants())
     ended_sessions_.AddSession(call_id_, participant_id);
   for (const Participant& participant : report.participants) {
-    if (roster_.FindParticipant(participant.id) != nullptr) ended_sessions_.AddJoin(call_id_, participant);
+    if (!participant.is_dialling && roster_.FindParticipant(participant.id) != nullptr)
+      ended_sessions_.AddJoin(call_id_, participant);
   }
   for (const auto& [participant_id, generation] : report.pending_handovers) {
     const Roster::HandoverVerdict verdict =

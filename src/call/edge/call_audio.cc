@@ -38,14 +38,14 @@ void CallAudio::ApplyState(const CallState& state) {
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {
   if (std::exchange(settings_version_, settings.version) == settings.version || mixers_.empty()) return;
   const WallTime now = context_.scheduler.GetWallTime();
-  std::set<ParticipantId> allowed_ids;
-  for (const Participant* participant : state.ListParticipants()) {
-    if (!settings.FindEviction(*participant, now) &&
-        !settings.GetMutedKinds(participant->identity, now).contains(SourceKind::kMicrophone))
-      allowed_ids.insert(participant->id);
-  }
-  for (auto& [codec, mixer] : mixers_)
-    mixer.DiscardBuffers([&](ParticipantId participant_id) { return !allowed_ids.contains(participant_id); });
+  const std::vector<const Participant*> participants = state.ListParticipants();
+  const auto should_discard = [&](ParticipantId participant_id, const JitterBuffer& buffer) {
+    const auto entry = std::ranges::find(participants, participant_id, &Participant::id);
+    if (entry == participants.end()) return buffer.HasBacklog();
+    return settings.FindEviction(**entry, now) ||
+           settings.GetMutedKinds((*entry)->identity, now).contains(SourceKind::kMicrophone);
+  };
+  for (auto& [codec, mixer] : mixers_) mixer.DiscardBuffers(should_discard);
 }
 
 void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {

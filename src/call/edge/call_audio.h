@@ -29,8 +29,8 @@ class CallAudio {
   CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks);
 
   void ApplyState(const CallState& state);
-  // After a change of the settings, drops the audio that waits in the mixes, unless `state` lists its speaker
-  // and `settings` allow its microphone.
+  // After a change of the settings, drops the mixes' buffers of the speakers that they forbid. Of a speaker
+  // that `state` does not list, it drops only the backlog of a stall.
   void ApplySettings(const CallSettings& settings, const CallState& state);
   // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
   void PublishPacket(const std::shared_ptr<Frame>& packet);

@@ -20,7 +20,9 @@ std::optional<DepartureReason> CallSettings::FindEviction(const Participant& par
   if (now >= expiry_time) return std::nullopt;
   if (has_ended || (end_time && participant.join_time < *end_time)) return DepartureReason::kCallEnded;
   if (removed_identities.contains(participant.identity)) return DepartureReason::kRemoved;
-  if (const std::optional<uint32_t> caller_hash = ReadCallerHash(participant.identity)) {
+  // A backend's identity can have the same form, but not the participant's ID.
+  if (const std::optional<uint32_t> caller_hash = ReadCallerHash(participant.identity);
+      caller_hash && participant.identity == FormatPinIdentity(participant.id)) {
     for (const auto& [identity, removal_time] : pin_removal_times) {
       // Release 0.2.0 readmits an identity without erasing its time.
       if (participant.join_time >= removal_time && ReadCallerHash(identity) == caller_hash &&

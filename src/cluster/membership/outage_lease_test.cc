@@ -185,6 +185,19 @@ TEST(OutageLeaseTest, KnownIssueRestartedMonitorsCountNodesThatRegisterDuringPar
   ExpectKnownIssue("LEAK-15", cluster.IsInStore(cluster.GetIdentity(0)) || !cluster.HasLease(0));
 }
 
+TEST(OutageLeaseTest, KnownIssueReplacementsOfFailedMajorityRevokeNobody) {
+  MembershipTestCluster cluster(3);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  for (const size_t index : {0, 1}) cluster.CrashProcess(cluster.nodes[index]);
+  for (int count = 0; count < 3; ++count) {
+    cluster.nodes.push_back({cluster.world.AddHost()});
+    cluster.StartNode(cluster.nodes.size() - 1);
+  }
+  cluster.RunFor(10s);
+  ASSERT_TRUE(cluster.HasLease(5));
+  ExpectKnownIssue("FIX-12", !cluster.IsInStore(identity));
+}
+
 TEST(OutageLeaseTest, KeepsBothSidesRunningWhenMostNodesAreCutFromMonitors) {
   MembershipTestCluster cluster(5);
   cluster.SetNodesIsolated({0, 1, 2}, true);

@@ -48,6 +48,16 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
                                std::span<const Departure> departures) {
   for (const Participant& participant : participants) {
     if (participant.is_dialling) continue;
+    for (const Departure& departure : departures) {
+      const Participant& previous = departure.participant;
+      if (departure.reason != DepartureReason::kLeft || previous.is_dialling ||
+          previous.id == participant.id || previous.identity != participant.identity ||
+          previous.join_time > participant.join_time)
+        continue;
+      // A short stay of the same identity, which no earlier report had.
+      RemovePredecessor(previous, departures);
+      AddParticipant(previous);
+    }
     RemovePredecessor(participant, departures);
     AddParticipant(participant);
   }

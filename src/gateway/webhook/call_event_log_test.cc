@@ -5,6 +5,7 @@
 #include <boost/json/parse.hpp>
 
 #include "base/serialization.h"
+#include "testing/known_issue.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde {
@@ -77,6 +78,28 @@ TEST_F(CallEventLogTest, LeaveKeepsItsReasonIfSameReportHasRejoin) {
   log_.ApplyReport({{successor}}, {{{CreateParticipant(1), DepartureReason::kLeft}}});
   ASSERT_THAT(ListPendingTypes(), ElementsAre("participant.left", "participant.joined"));
   EXPECT_EQ(boost::json::parse(log_.GetState().pending_events[0].text).at("reason"), "left");
+}
+
+TEST_F(CallEventLogTest, ShortStayPrecedesTheNextSessionOfItsIdentity) {
+  log_.ApplyReport({{CreateParticipant(9)}}, {});
+  log_.AcknowledgeEvents(2);
+  Participant second = CreateParticipant(2);
+  second.identity = "1";
+  log_.ApplyReport({{second}}, {{{CreateParticipant(1), DepartureReason::kLeft}}});
+  EXPECT_THAT(ListPendingTypes(),
+              ElementsAre("participant.joined", "participant.left", "participant.joined"));
+}
+
+TEST_F(CallEventLogTest, LeaveKeepsItsReasonIfAnotherEdgeReportsTheRejoinFirst) {
+  log_.ApplyReport({{CreateParticipant(1)}}, {});
+  log_.AcknowledgeEvents(2);
+  Participant second = CreateParticipant(2);
+  second.identity = "1";
+  log_.ApplyReport({{second}}, {});
+  log_.ApplyReport({}, {{{CreateParticipant(1), DepartureReason::kLeft}}});
+  ASSERT_THAT(ListPendingTypes(), ElementsAre("participant.left", "participant.joined"));
+  ExpectKnownIssue("FIX-22",
+                   boost::json::parse(log_.GetState().pending_events[0].text).at("reason") == "left");
 }
 
 }  // namespace

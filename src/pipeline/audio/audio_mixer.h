@@ -31,8 +31,8 @@ class AudioMixer {
   // `packet` is in the form that `AudioIngress` produces. Does nothing while there is no listener.
   void AddPacket(const FramePointer& packet);
   // Drops the buffered packets of each source for which `should_discard` returns true.
-  void DiscardBuffers(const std::function<bool(ParticipantId)>& should_discard) {
-    std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first); });
+  void DiscardBuffers(const std::function<bool(ParticipantId, const JitterBuffer&)>& should_discard) {
+    std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first, entry.second); });
   }
   // Mixes all buffered packets at once, ahead of their ticks, and restarts the clock. Returns how far the
   // last tick was in the future.

@@ -279,7 +279,9 @@ TEST(AudioMixerTest, DiscardsTheBacklogOfOneSpeaker) {
   for (const int speaker_number : {1, 2})
     harness.ScheduleTurn(speaker_number, 0ms, 40, 20, [](TimeDelta time) { return 800ms + time / 2000; });
   harness.world.RunFor(990ms);
-  harness.GetMixer().DiscardBuffers([](ParticipantId id) { return id == ParticipantId{1}; });
+  harness.GetMixer().DiscardBuffers([](ParticipantId id, const JitterBuffer& buffer) {
+    return id == ParticipantId{1} && buffer.HasBacklog();
+  });
   harness.world.RunFor(2s);
   const std::vector<SpeechStamp> stamps = ListStamps(listener.outputs);
   EXPECT_EQ(std::ranges::count(stamps, ParticipantId{1}, &SpeechStamp::participant_id), 10);

@@ -61,6 +61,8 @@ JitterBuffer::Entry JitterBuffer::TakeEntry() {
   return entry;
 }
 
+bool JitterBuffer::HasBacklog() const { return std::ssize(entries_) * kAudioPacketDuration > kMaxLateness; }
+
 bool JitterBuffer::IsExpired(Timestamp now) const {
   return IsEmpty() && now - arrival_time_ > 2 * kJitterWindow;
 }

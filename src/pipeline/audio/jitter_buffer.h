@@ -33,6 +33,8 @@ class JitterBuffer {
   // `next_tick_time` is the first tick that is not mixed yet. Ignores a packet that is out of order.
   void AddPacket(const FramePointer& packet, Timestamp now, Timestamp next_tick_time);
   bool IsEmpty() const { return entries_.empty(); }
+  // True if it holds more than any jitter needs, as after a stall.
+  bool HasBacklog() const;
   bool HasEntry(Timestamp tick_time) const { return !IsEmpty() && entries_.front().tick_time <= tick_time; }
   // Requires an entry.
   Entry TakeEntry();
