@@ -6,4 +6,4 @@ Found by a model tester. After four node failures, the node with the oldest queu
 
 **Open; no fix was tried.** A later copy could be merged by event ID.
 
-**Test.** `KnownIssueTest.OutdatedWebhookQueueReplacesNoNewerOne` is expected to fail.
+**Test.** `LargeClusterKnownIssueTest.OutdatedWebhookQueueReplacesNoNewerOne` is expected to fail.

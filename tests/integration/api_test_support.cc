@@ -128,11 +128,11 @@ json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {
   return entry != last_messages_.end() ? entry->second : json::value();
 }
 
-ApiTest::ApiTest(uint64_t seed, int encoder_slots, double burn_ns_per_pixel)
+ApiTest::ApiTest(uint64_t seed, int encoder_slots, double burn_ns_per_pixel, int node_count)
     : world_(seed),
       cluster_(
           world_,
-          {.node_count = kNodeCount, .encoder_slots = encoder_slots, .burn_ns_per_pixel = burn_ns_per_pixel},
+          {.node_count = node_count, .encoder_slots = encoder_slots, .burn_ns_per_pixel = burn_ns_per_pixel},
           nullptr,
           [this](simulation::SimulatedHost& host) {
             return transports_

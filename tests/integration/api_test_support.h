@@ -71,7 +71,8 @@ class ApiTest : public testing::Test {
   static constexpr int kNodeCount = 5;
 
   explicit ApiTest(uint64_t seed = 1, int encoder_slots = 24,
-                   double burn_ns_per_pixel = WorkloadCluster().burn_ns_per_pixel);
+                   double burn_ns_per_pixel = WorkloadCluster().burn_ns_per_pixel,
+                   int node_count = kNodeCount);
 
   HttpResponse SendRequest(const HttpRequest& request);
   boost::json::value RequestJson(const std::string& method, const std::string& target,

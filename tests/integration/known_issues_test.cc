@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/rendezvous_hash.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
@@ -13,6 +14,8 @@ namespace json = boost::json;
 
 class KnownIssueTest : public ApiTest {
  protected:
+  using ApiTest::ApiTest;
+
   ScriptedRoom& AddRoom() { return rooms_.emplace_back(world_, cluster_, CreateSdp()); }
 
   bool HasEvent(std::string_view type, std::string_view identity) const {
@@ -33,24 +36,34 @@ TEST_F(KnownIssueTest, StayThatSpansACrashOfAllNodesEnds) {
   ExpectKnownIssue("1.6", HasEvent("participant.left", "alice"));
 }
 
-TEST_F(KnownIssueTest, OutdatedWebhookQueueReplacesNoNewerOne) {
+class LargeClusterKnownIssueTest : public KnownIssueTest {
+ protected:
+  static constexpr int kLargeNodeCount = 9;
+
+  LargeClusterKnownIssueTest()
+      : KnownIssueTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel,
+                       kLargeNodeCount) {}
+};
+
+TEST_F(LargeClusterKnownIssueTest, OutdatedWebhookQueueReplacesNoNewerOne) {
+  std::vector<NodeRecord> nodes(kLargeNodeCount);
+  for (int index = 0; index < kLargeNodeCount; ++index) nodes[index].identity.id = NodeId(index);
+  const std::vector<const NodeRecord*> ranking = RankNodesByHash(nodes, "call");
+  const auto get_index = [&](int rank) { return static_cast<int>(ToInteger(ranking[rank]->identity.id)); };
   get_receiver_status_ = [] { return 503; };
-  const auto add_stay = [&](const std::string& identity, int node_index) {
-    ScriptedParticipant& participant = Join(identity, node_index);
-    const int controller_index = FindController();
-    participant.SendMessage(R"({"type": "leave"})");
+  const auto add_stay = [&](const std::string& identity) {
+    Join(identity, get_index(kLargeNodeCount - 1)).SendMessage(R"({"type": "leave"})");
     world_.RunFor(10s);
-    return controller_index;
   };
-  const int first_index = add_stay("alice", 0);
-  cluster_.KillNode(first_index);
+  add_stay("alice");
+  cluster_.KillNode(get_index(0));
   world_.RunFor(2s);
-  api_node_index_ = (first_index + 1) % kNodeCount;
-  add_stay("bob", api_node_index_);
-  for (int offset = 1; offset < kNodeCount; ++offset) cluster_.KillNode((first_index + offset) % kNodeCount);
-  for (int offset = 0; offset < kNodeCount; ++offset) {
-    ASSERT_TRUE(cluster_.RestartNode((first_index + offset) % kNodeCount, EventDisk::kKept));
-    world_.RunFor(offset == 0 ? 5s : 0s);
+  add_stay("bob");
+  for (const int rank : {1, 2, 3}) cluster_.KillNode(get_index(rank));
+  world_.RunFor(2s);
+  for (const int rank : {0, 1, 2, 3}) {
+    ASSERT_TRUE(cluster_.RestartNode(get_index(rank), EventDisk::kKept));
+    if (rank == 0) world_.RunFor(5s);
   }
   world_.RunFor(5s);
   get_receiver_status_ = [] { return 200; };

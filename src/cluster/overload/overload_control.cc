@@ -219,11 +219,10 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
 int OverloadControl::CountUsableSlots(int rendition_count) const {
   const int slot_count = membership_.GetSelf().encoder_slots;
   if (!config_.is_enabled || !config_.measure_usage) return slot_count;
+  // Without a measured cost, a lower figure could reserve the whole node, which would then never measure one.
+  if (rendition_count <= CountStartingRenditions()) return slot_count;
   double capacity = slot_count;
   if (const double cost = EstimateRenditionCost(rendition_count); cost > 0) capacity = kEncoderLimit / cost;
-  // No cost has been measured yet.
-  if (rendition_count <= CountStartingRenditions())
-    capacity = std::min<double>(capacity, std::max(config_.max_starting_rendition_count, 1));
   return std::max(static_cast<int>(std::min<double>(capacity, slot_count)), rendition_count);
 }
 

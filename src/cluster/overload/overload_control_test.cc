@@ -36,7 +36,8 @@ class OverloadControlTest : public testing::Test {
     control_.emplace(
         OverloadControl::Config{.measure_usage = [this] { return MeasureUsage(); },
                                 .is_network_congested = [this] { return is_network_congested_; },
-                                .count_skipped_pictures = [this] { return skipped_picture_count_; }},
+                                .count_skipped_pictures = [this] { return skipped_picture_count_; },
+                                .max_starting_rendition_count = max_starting_rendition_count_},
         node.host, *node.membership, node.counters);
   }
 
@@ -65,6 +66,7 @@ class OverloadControlTest : public testing::Test {
   double encoder_load_ = 0;
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
+  int max_starting_rendition_count_ = std::numeric_limits<int>::max();
   TimeDelta stall_queue_delay_ = 400ms;
   bool is_network_congested_ = false;
   uint64_t skipped_picture_count_ = 0;
@@ -279,6 +281,13 @@ TEST_F(OverloadControlTest, PublishesTheSlotsThatItsCoresCannotEncode) {
     EXPECT_EQ(membership.GetSelf().encoder_slots - membership.GetLoad(NodeId{0}).unusable_slot_count,
               expected_count);
   }
+}
+
+TEST_F(OverloadControlTest, IdleNodePublishesAllItsSlots) {
+  max_starting_rendition_count_ = 2;
+  Start();
+  world_.RunFor(2s);
+  EXPECT_EQ(cluster_->GetNode(0).membership->GetLoad(NodeId{0}).unusable_slot_count, 0);
 }
 
 TEST_F(OverloadControlTest, ProtectsRunningRenditions) {
