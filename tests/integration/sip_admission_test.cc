@@ -112,16 +112,19 @@ TEST_F(SipAdmissionTest, MutesOfOthersCostNoSpeechOfAPhone) {
   for (ScriptedRoom& room : rooms_) ASSERT_EQ(room.Dial(0, "call").status, 200);
   speaker.StartMicrophone();
   world_.RunFor(2s);
-  // The stall leaves a few packets in the jitter buffer.
-  cluster_.SetNodePaused(0, true);
-  world_.RunFor(100ms);
-  cluster_.SetNodePaused(0, false);
-  world_.RunFor(200ms);
   listener.frames.clear();
-  const Timestamp start_time = world_.GetNow();
+  const Timestamp end_time = world_.GetNow() + 600ms;
+  // The stall leaves 10 packets in the jitter buffer.
+  cluster_.SetNodePaused(0, true);
+  world_.RunFor(200ms);
+  cluster_.SetNodePaused(0, false);
+  world_.RunFor(50ms);
   RequestJson("POST", "/v1/calls/call/participants/other/mute", R"({"kind": "microphone"})");
-  world_.RunFor(start_time + 400ms - world_.GetNow());
-  EXPECT_GE(listener.CountAudiblePackets(), 19);
+  ASSERT_LT(world_.GetNow(), end_time);
+  world_.RunFor(end_time - world_.GetNow());
+  speaker.StopMicrophone();
+  world_.RunFor(1s);
+  EXPECT_GE(listener.CountAudiblePackets(), 29);
 }
 
 }  // namespace

@@ -67,8 +67,8 @@ void EndedSessions::AddJoin(const CallId& call_id, const Participant& participan
   if (const auto entry = latest_joins_.find(join.identity_hash); entry != latest_joins_.end()) {
     const SessionEnd& latest = entry->second;
     if (latest.participant_id == participant.id) return;
-    // The cluster clock has stepped back since that join.
-    if (participant.generation == 1 && latest.join_time > now)
+    // The cluster clock has stepped back since that join, or this one has replaced it although it was later.
+    if (participant.generation == 1 && (latest.join_time > now || HasEnded(latest.participant_id)))
       join.join_time = std::max(join.join_time, latest.join_time + 1us);
     if (join.join_time <= latest.join_time) return;
   }

@@ -17,6 +17,9 @@ constexpr int kSweptKeyCount = 8;
 constexpr int kMaxAttemptCount = 8;
 // A lookup is repeated after each concurrent wrong PIN in the cluster.
 constexpr int kMaxLookupAttemptCount = 20;
+constexpr size_t kMaxLookupCount = 1000;
+
+Error CreateBusyError() { return {ErrorCode::kUnavailable, "too many PINs are being checked: try again"}; }
 
 struct ShortPinRecord {
   CallId call_id;
@@ -136,10 +139,13 @@ void ShortPinStore::FindCall(std::string_view pin, std::string_view client_key, 
       .remaining_attempt_count = kMaxLookupAttemptCount};
   for (const std::string& token_key : token_key_.GetAcceptedKeys())
     lookup.pin_keys.push_back(ComputeKey(pin, token_key));
-  ExecuteLookup(std::move(lookup), {});
+  if (lookups_.size() == kMaxLookupCount) return lookup.callback(CreateBusyError());
+  lookups_.push_back(std::move(lookup));
+  if (lookups_.size() == 1) ExecuteLookup({});
 }
 
-void ShortPinStore::ExecuteLookup(Lookup lookup, MetadataTransaction transaction) {
+void ShortPinStore::ExecuteLookup(MetadataTransaction transaction) {
+  const Lookup& lookup = lookups_.front();
   transaction.reads = lookup.limit.ListReads();
   if (lookup.bucket_revision) {
     for (const std::string& key : lookup.pin_keys) {
@@ -149,22 +155,32 @@ void ShortPinStore::ExecuteLookup(Lookup lookup, MetadataTransaction transaction
   }
   metadata_store_.ExecuteTransaction(
       std::move(transaction),
-      guard_.Bind([this, lookup = std::move(lookup)](const Result<MetadataResponse>& response) mutable {
-        HandleLookupResponse(std::move(lookup), response);
-      }));
+      guard_.Bind([this](const Result<MetadataResponse>& response) { HandleLookupResponse(response); }));
 }
 
-void ShortPinStore::HandleLookupResponse(Lookup lookup, const Result<MetadataResponse>& response) {
-  if (!response) return lookup.callback(Error{ErrorCode::kUnavailable, response.GetError().message});
+void ShortPinStore::HandleLookupResponse(const Result<MetadataResponse>& response) {
+  if (!response) {
+    // The others would each wait for the same timeout.
+    for (const Lookup& lookup : std::exchange(lookups_, {}))
+      lookup.callback(Error{ErrorCode::kUnavailable, response.GetError().message});
+    return;
+  }
+  Lookup& lookup = lookups_.front();
   const Revision revision = PinGuessLimit::GetBucketRevision(response->reads);
   if (lookup.bucket_revision && (response->conditions_held || revision == lookup.bucket_revision))
-    return lookup.callback(DecodeCall(std::span(response->reads).last(lookup.pin_keys.size())));
+    return FinishLookup(DecodeCall(std::span(response->reads).last(lookup.pin_keys.size())));
   Result<MetadataTransaction> debit = lookup.limit.CreateDebit(response->reads);
-  if (!debit) return lookup.callback(debit.GetError());
-  if (lookup.remaining_attempt_count-- == 0)
-    return lookup.callback(Error{ErrorCode::kUnavailable, "too many PINs are being checked: try again"});
+  if (!debit) return FinishLookup(debit.GetError());
+  if (lookup.remaining_attempt_count-- == 0) return FinishLookup(CreateBusyError());
   lookup.bucket_revision = revision;
-  ExecuteLookup(std::move(lookup), *std::move(debit));
+  ExecuteLookup(*std::move(debit));
+}
+
+void ShortPinStore::FinishLookup(const Result<CallId>& result) {
+  const auto callback = std::move(lookups_.front().callback);
+  lookups_.pop_front();
+  if (!lookups_.empty()) ExecuteLookup({});
+  callback(result);
 }
 
 Result<CallId> ShortPinStore::DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const {

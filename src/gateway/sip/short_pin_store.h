@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/crypto/key_ring.h"
@@ -53,8 +54,10 @@ class ShortPinStore {
     std::optional<Revision> bucket_revision;  // At which the limit has admitted the client.
   };
 
-  void ExecuteLookup(Lookup lookup, MetadataTransaction transaction);
-  void HandleLookupResponse(Lookup lookup, const Result<MetadataResponse>& response);
+  // These apply to the first of `lookups_`.
+  void ExecuteLookup(MetadataTransaction transaction);
+  void HandleLookupResponse(const Result<MetadataResponse>& response);
+  void FinishLookup(const Result<CallId>& result);
   Result<CallId> DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const;
   // `expired_revisions` has the keys of the expired records of `request`, which do not prevent a new PIN.
   void StorePin(const PinRequest& request, WallTime expiry_time, int attempt_index,
@@ -65,6 +68,8 @@ class ShortPinStore {
   Scheduler& scheduler_;
   MetadataStore& metadata_store_;
   const KeyRing token_key_;
+  // One runs at a time: of concurrent wrong PINs, only one could be counted.
+  std::deque<Lookup> lookups_;
   CallbackGuard guard_;
 };
 

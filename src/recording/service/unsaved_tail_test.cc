@@ -130,6 +130,24 @@ TEST_F(WriterBufferTest, SavesBacklogsOfTwoWritersThatAreKilledDuringStorageFaul
     EXPECT_LE(gap.end_time - gap.start_time, kFailoverTime + 600ms);
 }
 
+TEST_F(WriterBufferTest, SavesBacklogAfterAllOtherNodesHaveRestarted) {
+  SetStorageFault(true);
+  world.RunFor(10s);
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    if (index == writer) continue;
+    cluster.RestartNode(index);
+    world.RunFor(4s);
+  }
+  cluster.KillNode(writer);
+  world.RunFor(kFailoverTime);
+  cluster.StartEncoder(spare, id);
+  SetStorageFault(false);
+  world.RunFor(10s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
+  EXPECT_LE(timeline.gaps[0].end_time - timeline.gaps[0].start_time, kFailoverTime + 600ms);
+}
+
 TEST_F(WriterBufferTest, KeepsTheAudioOfLongBacklog) {
   cluster.StopEncoders(writer);
   RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();

@@ -209,6 +209,7 @@ void TailSender::MarkSaved(const SegmentInfo& segment) {
   if (segment.is_from_predecessor) return;
   saved_end_time_ = segment.end_time;
   frames_.EraseSavedFrames(segment.end_time);
+  sent_frames_.EraseSavedFrames(segment.end_time);
 }
 
 bool TailSender::IsSendDue() const {
@@ -218,16 +219,32 @@ bool TailSender::IsSendDue() const {
 }
 
 void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {
-  const StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
+  StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
   std::erase(write_set, context_.membership.GetSelf().identity);
-  if (write_set.empty() || !context_.membership.HasLease()) return;
-  // The hash spreads one node's recordings over its links.
-  const size_t index = ComputeHash(AsBytes(ledger_id.recording_id)) % write_set.size();
-  // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
-  const bool has_backlog = !message.frames.video.empty() &&
-                           GetCaptureTime(message.frames.video.front()) - saved_end_time_ > kMaxTailDuration;
-  if (!has_backlog || !context_.IsNodeLive(holder_.id) || holder_ == NodeIdentity{})
-    holder_ = write_set[index];
+  if (!write_set.empty() && context_.membership.HasLease()) {
+    // The hash spreads one node's recordings over its links.
+    const size_t index = ComputeHash(AsBytes(ledger_id.recording_id)) % write_set.size();
+    // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
+    const bool has_backlog =
+        !message.frames.video.empty() &&
+        GetCaptureTime(message.frames.video.front()) - saved_end_time_ > kMaxTailDuration;
+    if ((!has_backlog || !context_.membership.IsLive(holder_)) &&
+        std::exchange(holder_, write_set[index]) != write_set[index] && has_backlog)
+      resend_time_ = CaptureTime();
+    context_.messenger.Send(holder_.id, message);
+    ResendPage(ledger_id);
+  }
+  if (CountBytes(sent_frames_) < kMaxTailBytes) MergeFrames(std::move(message.frames), sent_frames_);
+}
+
+void TailSender::ResendPage(const LedgerId& ledger_id) {
+  if (!resend_time_) return;
+  const StoreTailMessage message{ledger_id, saved_end_time_,
+                                 ReadPage(sent_frames_, {ledger_id, *resend_time_})};
+  resend_time_.reset();
+  if (message.frames.video.empty()) return;
+  const CaptureTime last_time = GetCaptureTime(message.frames.video.back());
+  if (last_time < GetCaptureTime(sent_frames_.video.back())) resend_time_ = last_time + 1us;
   context_.messenger.Send(holder_.id, message);
 }
 

@@ -36,8 +36,14 @@ class TailSender {
   void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
 
  private:
+  void ResendPage(const LedgerId& ledger_id);
+
   RecordingContext& context_;
   TailFrames frames_;
+  // Until they are saved, for the next holder.
+  TailFrames sent_frames_;
+  // The holder lacks `sent_frames_` from this time on.
+  std::optional<CaptureTime> resend_time_;
   CaptureTime saved_end_time_;
   // The node that received the last frames.
   NodeIdentity holder_;

@@ -1,0 +1,7 @@
+# FIX-15: with etcd and one of three nodes down, a call starts after 1.9 s
+
+Found by a model tester. It took 0.8 s before the fix of 2.1.
+
+**Cause.** The first admission waits for three copies of the meeting's note, or for 1 s, and the dead node cannot be revoked.
+
+**Kept as that fix's cost.** Admitting with fewer copies before the timeout would take a slow node for a dead one.
