@@ -183,5 +183,12 @@ TEST_F(RecordingAudioTest, HandoverRepeatsNoPacket) {
                    first_packet->second->sequence > cluster.recordings.at(0).audio.back().second->sequence);
 }
 
+TEST_F(RecordingAudioTest, WriterHasSpeechThatArrivedASecondAgo) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(5500ms);
+  // A crash loses what the writer has not got.
+  ExpectKnownIssue("FIX-16", cluster.recordings.at(0).audio.back().second->sequence + 2 >= send_times.size());
+}
+
 }  // namespace
 }  // namespace ronde

@@ -18,6 +18,12 @@ constexpr TimeDelta kMaxRequestDelay = 500ms;
 // A composite's capture time starts at the cluster clock's wall time.
 CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
 
+// Assumes the full frame rate.
+CaptureTime GetUnextendedEndTime(const TimelineSegment& segment) {
+  return std::min(segment.end_time, segment.start_time + TimeDelta(1s) * segment.frame_count /
+                                                             kMainComposite.GetFormat().frame_rate);
+}
+
 class TimelineBuilder {
  public:
   explicit TimelineBuilder(RecordingTimeline& timeline) : timeline_(timeline) {}
@@ -134,7 +140,10 @@ class TimelineBuilder {
     if (timeline_.segments.empty()) return;
     const TimelineSegment& last = timeline_.segments.back();
     const TimeDelta overlap = last.end_time - last.time_offset - start_time;
-    if (overlap > kMaxRecordedFrameInterval) total_extension_ += overlap;
+    if (overlap <= kMaxRecordedFrameInterval) return;
+    // A successor that starts later than the last frame is no handover, and gets its whole gap.
+    const TimeDelta extension = last.end_time - GetUnextendedEndTime(last);
+    total_extension_ += extension - overlap > kMaxRecordedFrameInterval ? extension : overlap;
   }
 
   // True if a ledger starts before the last segment ends, and does not continue that segment's frames. After
@@ -142,11 +151,8 @@ class TimelineBuilder {
   bool IsHiddenBreak(CaptureTime start_time) const {
     if (timeline_.segments.empty() || start_time + total_extension_ >= *end_time_) return false;
     const TimelineSegment& last = timeline_.segments.back();
-    // Its last frame may be extended beyond the successor's first one.
-    const CaptureTime min_time =
-        last.start_time + TimeDelta(1s) * last.frame_count / kMainComposite.GetFormat().frame_rate;
     const CaptureTime time = start_time + last.time_offset;
-    return time < std::min(min_time, last.end_time) - kMaxRecordedFrameInterval ||
+    return time < GetUnextendedEndTime(last) - kMaxRecordedFrameInterval ||
            time > last.end_time + kMaxRecordedFrameInterval;
   }
 

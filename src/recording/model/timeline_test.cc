@@ -86,5 +86,11 @@ TEST(TimelineTest, ExtendedFrameShortensNoLaterHole) {
   EXPECT_EQ(timeline.gaps[1].end_time - timeline.gaps[1].start_time, 1s);
 }
 
+TEST(TimelineTest, MarksAbsenceThatAnExtendedFrameCovers) {
+  const RecordingTimeline timeline = CreateStoppedTimeline({10s, 15s}, 17s, 4s);
+  ASSERT_EQ(timeline.gaps.size(), 1);
+  EXPECT_EQ(timeline.gaps[0].end_time - timeline.gaps[0].start_time, 3s);
+}
+
 }  // namespace
 }  // namespace ronde
