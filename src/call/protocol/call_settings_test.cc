@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "call/protocol/meeting_note.h"
+#include "call/protocol/pin_identity.h"
+
 namespace ronde {
 namespace {
 
@@ -13,6 +16,17 @@ TEST(CallSettingsTest, RemovalOfBackendIdentityWithPinPrefixRefusesNoOther) {
     EXPECT_EQ(settings.FindEviction(participant, WallTime(1s)).has_value(), identity == "sip-101")
         << identity;
   }
+}
+
+TEST(CallSettingsTest, RedialOfRemovedRoomIsNoMeeting) {
+  const auto create_identity = [](uint64_t random_id) {
+    return FormatPinIdentity(CreatePinParticipantId(ParticipantId{random_id << 32}, "caller"));
+  };
+  CallSettings settings{.expiry_time = WallTime(1h), .removed_identities = {create_identity(1)}};
+  settings.pin_removal_times[create_identity(1)] = WallTime();
+  MeetingNote note;
+  note.unadmitted_identities = {create_identity(2)};
+  EXPECT_TRUE(note.IsRefused(settings, WallTime(1s)));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "call/protocol/meeting_note_store.h"
+#include "call/protocol/pin_identity.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -22,8 +23,10 @@ constexpr TimeDelta kSyncTimeout = 1s;
 bool MeetingNote::IsRefused(const CallSettings& settings, WallTime now) const {
   return !unadmitted_identities.empty() &&
          std::ranges::all_of(unadmitted_identities, [&](const std::string& identity) {
-           return settings.FindEviction({.identity = identity, .join_time = last_occupied_time}, now)
-               .has_value();
+           const Participant participant{.id = ParsePinIdentity(identity).value_or(ParticipantId{}),
+                                         .identity = identity,
+                                         .join_time = last_occupied_time};
+           return settings.FindEviction(participant, now).has_value();
          });
 }
 

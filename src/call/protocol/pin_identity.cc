@@ -25,13 +25,19 @@ std::string FormatPinIdentity(ParticipantId participant_id) {
   return fmt::format("{}{}", kPrefix, ToInteger(participant_id));
 }
 
-std::optional<uint32_t> ReadCallerHash(std::string_view identity) {
+std::optional<ParticipantId> ParsePinIdentity(std::string_view identity) {
   if (!identity.starts_with(kPrefix)) return std::nullopt;
   uint64_t participant_id = 0;
   const char* const end = identity.data() + identity.size();
   const auto [position, error] = std::from_chars(identity.data() + kPrefix.size(), end, participant_id);
   if (error != std::errc() || position != end) return std::nullopt;
-  return static_cast<uint32_t>(participant_id & kCallerHashMask);
+  return ParticipantId{participant_id};
+}
+
+std::optional<uint32_t> ReadCallerHash(std::string_view identity) {
+  const std::optional<ParticipantId> participant_id = ParsePinIdentity(identity);
+  if (!participant_id) return std::nullopt;
+  return static_cast<uint32_t>(ToInteger(*participant_id) & kCallerHashMask);
 }
 
 }  // namespace ronde

@@ -12,7 +12,8 @@ namespace ronde {
 
 ParticipantId CreatePinParticipantId(ParticipantId random_id, std::string_view caller);
 std::string FormatPinIdentity(ParticipantId participant_id);
-// Returns nothing for any other kind of identity.
+// These return nothing for any other kind of identity.
+std::optional<ParticipantId> ParsePinIdentity(std::string_view identity);
 std::optional<uint32_t> ReadCallerHash(std::string_view identity);
 
 }  // namespace ronde
